@@ -1,0 +1,1 @@
+"""A loss-tolerant parameter server for PyTorch."""

@@ -1,0 +1,1 @@
+"""Events: the records that nodes write to their JSON Lines logs."""

@@ -1,0 +1,13 @@
+"""Events of training and evaluation scripts."""
+
+from typing import Literal
+
+from ltps.events.base import Event
+
+
+class MetricsLogged(Event, tag="metrics"):
+    """Slices are named "metric/slice", as in "ndcg/site:a". A non-finite value is logged as null."""
+
+    step: int
+    source: Literal["training", "evaluation"]
+    values: dict[str, float]

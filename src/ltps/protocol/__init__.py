@@ -1,0 +1,1 @@
+"""Protocol state machines. They perform no I/O and take the time as an argument."""

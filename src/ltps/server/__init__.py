@@ -1,0 +1,1 @@
+"""The server process: shards, aggregators and a checkpoint store."""

@@ -1,0 +1,1 @@
+"""Model description, placement, codecs and optimizers."""

@@ -1,0 +1,1 @@
+"""The worker side of the protocol, without PyTorch."""
