@@ -1,0 +1,1 @@
+"""Benchmarks; run the modules from the repository root with `python -m`."""
