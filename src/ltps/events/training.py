@@ -6,8 +6,8 @@ from ltps.events.base import Event
 
 
 class MetricsLogged(Event, tag="metrics"):
-    """Slices are named "metric/slice", as in "ndcg/site:a". A non-finite value is logged as null."""
+    """Slices are named "metric/slice", as in "ndcg/site:a". Non-finite values become null."""
 
     step: int
     source: Literal["training", "evaluation"]
-    values: dict[str, float]
+    values: dict[str, float | None]

@@ -1,0 +1,14 @@
+"""The PyTorch interface of a training script; see docs/training.md."""
+
+from ltps.torch.initializers import constant_initializer, normal_initializer, uniform_initializer
+from ltps.torch.rowwise_adagrad import RowwiseAdagrad
+from ltps.torch.trainer import Trainer, get_job_config
+
+__all__ = [
+    "RowwiseAdagrad",
+    "Trainer",
+    "constant_initializer",
+    "get_job_config",
+    "normal_initializer",
+    "uniform_initializer",
+]

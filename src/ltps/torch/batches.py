@@ -1,0 +1,144 @@
+"""Batch sources, and the prefetching of the table rows that their next batches use."""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from typing import Any, Protocol
+
+from torch import Tensor
+
+from ltps.tensors.layout import Ids
+from ltps.torch.remote_table import RemoteTable
+from ltps.worker.client import WorkerClient
+
+GetIds = Callable[[Any], Mapping[str, Tensor | list[Tensor] | tuple[Tensor, ...]]]
+
+
+@dataclass
+class Batch:
+    value: Any
+    partition: int
+    ids: dict[str, Ids] | None = None
+    """The sorted unique ids by table, once they are computed."""
+    prefetched_step: int | None = None
+
+
+class BatchSource(Protocol):
+    def take_batch(self, step: int) -> Batch | None:
+        """Consume the next batch of `step`; None at the end of the data."""
+
+    def end_step(self, step: int) -> bool:
+        """Record that `step` takes no more batches, and return whether the data ends with it."""
+
+    def peek_batches(self, step: int, offset: int) -> list[Batch]:
+        """Return the batches expected for `step + offset`, where `step` is the next to start."""
+
+    def get_position(self) -> Any:
+        """Return a serializable record of what was consumed."""
+
+    def restore_position(self, position: Any, skipped_step_count: int) -> None:
+        """Continue `skipped_step_count` steps after `position`; None is the start of the data."""
+
+
+class FunctionSource:
+    """Batches from `load_batch(partition_index, step)`, which ends them with StopIteration."""
+
+    def __init__(
+        self, load_batch: Callable[[int, int], Any], client: WorkerClient, worker_index: int
+    ) -> None:
+        self._load_batch = load_batch
+        self._client = client
+        self._worker_index = worker_index
+        self._step_count = client.config.job.step_count
+        self._batches: dict[tuple[int, int], Batch | None] = {}
+        self._is_batch_taken = False
+
+    def take_batch(self, step: int) -> Batch | None:
+        if self._is_batch_taken:
+            raise RuntimeError(
+                f"trainer.step() was not called for step {step}; with a load_batch function, "
+                "accumulate gradients within one iteration"
+            )
+        self._is_batch_taken = True
+        return self._get_batch(step)
+
+    def end_step(self, step: int) -> bool:
+        self._is_batch_taken = False
+        self._batches = {key: batch for key, batch in self._batches.items() if key[1] > step}
+        return self._step_count is None and self._get_batch(step + 1) is None
+
+    def peek_batches(self, step: int, offset: int) -> list[Batch]:
+        batch = self._get_batch(step + offset)
+        return [] if batch is None else [batch]
+
+    def get_position(self) -> None:
+        """The step is the position."""
+
+    def restore_position(self, position: Any, skipped_step_count: int) -> None:
+        self._batches.clear()
+        self._is_batch_taken = False
+
+    def _get_batch(self, step: int) -> Batch | None:
+        if self._step_count is not None and step >= self._step_count:
+            return None
+        # The end of an absent worker's partition must not end this worker's.
+        batch = self._load_once(self._client.get_partition(step), step)
+        return batch or self._load_once(self._worker_index, step)
+
+    def _load_once(self, partition: int, step: int) -> Batch | None:
+        if (partition, step) not in self._batches:
+            try:
+                self._batches[partition, step] = Batch(self._load_batch(partition, step), partition)
+            except StopIteration:
+                self._batches[partition, step] = None
+        return self._batches[partition, step]
+
+
+class RowPrefetcher:
+    def __init__(
+        self, get_ids: GetIds | None, tables: Mapping[str, RemoteTable], client: WorkerClient
+    ) -> None:
+        """`tables` has every name of each table."""
+        self._get_ids = get_ids
+        self._tables = tables
+        self._client = client
+        self._offsets = range(client.config.sync.prefetch_depth + 1 if get_ids else 1)
+
+    def load_batches(self, source: BatchSource, step: int) -> None:
+        """Do the local work of `request_rows` early, while parameters are in transit."""
+        for offset in self._offsets:
+            self._collect_ids(source.peek_batches(step, offset))
+
+    def request_rows(self, source: BatchSource, step: int) -> None:
+        """Request the rows of `step` and of the following `sync.prefetch_depth` steps."""
+        for offset in self._offsets:
+            batches = source.peek_batches(step, offset)
+            is_requested = all(batch.prefetched_step == step + offset for batch in batches)
+            for name, ids in self._collect_ids(batches).items():
+                if len(ids) and not is_requested:
+                    self._client.prefetch_rows(step + offset, name, ids)
+                if offset == 0:
+                    self._tables[name].announce_ids(ids)
+            for batch in batches:
+                batch.prefetched_step = step + offset
+
+    def _collect_ids(self, batches: list[Batch]) -> dict[str, Ids]:
+        if self._get_ids is None:
+            return {}
+        ids_by_batch = []
+        for batch in batches:
+            if batch.ids is None:
+                batch.ids = self._merge_ids([self._get_ids(batch.value)])
+            ids_by_batch.append(batch.ids)
+        return ids_by_batch[0] if len(batches) == 1 else self._merge_ids(ids_by_batch)
+
+    def _merge_ids(self, mappings: list[Any]) -> dict[str, Ids]:
+        tensors: dict[RemoteTable, list[Any]] = {}
+        for mapping in mappings:
+            for name, ids in mapping.items():
+                if name not in self._tables:
+                    raise ValueError(
+                        f"get_ids returned {name!r}, but the tables are {sorted(self._tables)}"
+                    )
+                items = ids if isinstance(ids, list | tuple) else [ids]
+                tensors.setdefault(self._tables[name], []).extend(items)
+        return {table.name: table.get_valid_ids(items) for table, items in tensors.items()}

@@ -1,0 +1,120 @@
+"""The state that a worker adds to a checkpoint: buffers and the script's `state`."""
+
+from collections.abc import MutableMapping
+from pathlib import Path
+from typing import Any, Protocol, runtime_checkable
+
+import safetensors.torch
+import torch
+from torch import Tensor, nn
+
+from ltps.protocol.assignment import WorkerState
+from ltps.tensors.model import ModelSpec
+from ltps.torch.serialization import decode_value, encode_tensors, encode_value
+
+MAX_STATE_BYTES = 32 << 20
+"""A worker's state travels in one reliable message."""
+
+
+@runtime_checkable
+class Stateful(Protocol):
+    def state_dict(self) -> Any: ...
+
+    def load_state_dict(self, state_dict: Any, /) -> Any: ...
+
+
+UserState = Stateful | MutableMapping[str, Any]
+
+
+class LocalState:
+    def __init__(self, model: nn.Module, spec: ModelSpec, user_state: UserState) -> None:
+        if not isinstance(user_state, Stateful | MutableMapping):
+            raise TypeError(
+                "`state` must be a dict, or have state_dict() and load_state_dict(); "
+                f"got {type(user_state).__name__}"
+            )
+        self._model = model
+        self._user_state = user_state
+        self._declared_names = set() if isinstance(user_state, Stateful) else set(user_state)
+        """Keys that survive a restore although a checkpoint of an older script lacks them."""
+        self._remote_names = {
+            name for parameter in spec.parameters for name in (parameter.name, *parameter.aliases)
+        }
+        if renamed := self._remote_names - model.state_dict(keep_vars=True).keys():
+            raise ValueError(f"parameters {sorted(renamed)} are missing from model.state_dict()")
+
+    def capture_state(self, step: int, trainer_values: dict[str, Any]) -> WorkerState:
+        values = {
+            "trainer": trainer_values,
+            "rng": torch.get_rng_state(),
+            "state": encode_value(self._get_user_values(), "state"),
+        }
+        state = WorkerState(
+            step, encode_tensors(self._get_buffers()), encode_value(values, "checkpoint")
+        )
+        if (byte_count := len(state.buffers) + len(state.trainer_state)) > MAX_STATE_BYTES:
+            raise ValueError(
+                f"buffers and `state` take {byte_count} bytes; the limit is {MAX_STATE_BYTES}. "
+                "Make large constants frozen parameters or non-persistent buffers."
+            )
+        return state
+
+    def restore_state(self, state: WorkerState, is_own: bool) -> dict[str, Any]:
+        """Load `state`, and return the `trainer_values` that it was captured with."""
+        self.restore_buffers(state)
+        values = decode_value(state.trainer_state)
+        if values["state"] != encode_value(self._get_user_values(), "state"):
+            self._load_user_values(decode_value(values["state"]))
+        if is_own:
+            torch.set_rng_state(values["rng"])
+        return values["trainer"]
+
+    def restore_buffers(self, state: WorkerState) -> None:
+        self._load_buffers(safetensors.torch.load(state.buffers), "the checkpoint")
+
+    def load_initial_buffers(self, path: Path) -> None:
+        with safetensors.safe_open(path, "pt") as file:
+            names = set(file.keys()) - self._remote_names
+            buffers = {name: file.get_tensor(name) for name in names}
+        self._load_buffers(buffers, f"job.initial_state ({path})")
+
+    def _get_buffers(self) -> dict[str, Tensor]:
+        entries = self._model.state_dict(keep_vars=True)
+        buffers = {name: value for name, value in entries.items() if name not in self._remote_names}
+        for name, value in buffers.items():
+            if not isinstance(value, Tensor) or value.layout != torch.strided:
+                raise TypeError(
+                    f"state_dict entry {name!r} is not a dense tensor, so it cannot be exported"
+                )
+        return buffers
+
+    def _load_buffers(self, buffers: dict[str, Tensor], origin: str) -> None:
+        names = self._get_buffers().keys()
+        if names != buffers.keys():
+            raise ValueError(
+                f"{origin} is of a different model: it lacks {sorted(names - buffers.keys())} "
+                f"and has the unexpected entries {sorted(buffers.keys() - names)}"
+            )
+        if buffers:
+            self._model.load_state_dict(buffers, strict=False)
+
+    def _get_user_values(self) -> Any:
+        if isinstance(self._user_state, Stateful):
+            return self._user_state.state_dict()
+        return {
+            name: value.state_dict() if isinstance(value, Stateful) else value
+            for name, value in self._user_state.items()
+        }
+
+    def _load_user_values(self, values: Any) -> None:
+        state = self._user_state
+        if isinstance(state, Stateful):
+            state.load_state_dict(values)
+            return
+        for name, value in values.items():
+            if isinstance(state.get(name), Stateful):
+                state[name].load_state_dict(value)
+            else:
+                state[name] = value
+        for name in state.keys() - values.keys() - self._declared_names:
+            del state[name]

@@ -1,0 +1,133 @@
+"""Derives a ModelSpec from a module, and refuses what the shards cannot train."""
+
+from collections import defaultdict
+from collections.abc import Mapping
+
+import msgspec
+import torch
+from torch import Tensor, nn
+
+from ltps.tensors.model import Initializer, ModelSpec, ParameterSpec
+from ltps.tensors.optimizers import validate_optimizers
+from ltps.torch.schedule import Schedule
+
+_Lookup = nn.Embedding | nn.EmbeddingBag
+_UNSUPPORTED_MODULES = {
+    nn.parallel.DistributedDataParallel: "pass the module that it wraps",
+    nn.DataParallel: "pass the module that it wraps",
+    nn.SyncBatchNorm: "use BatchNorm or LayerNorm",
+    torch.jit.ScriptModule: "pass the module without TorchScript",
+}
+
+
+def describe_model(
+    model: nn.Module,
+    schedule: Schedule,
+    initializers: Mapping[str, Initializer],
+    has_initial_state: bool,
+) -> ModelSpec:
+    """Return the spec of the float32 parameters. Other state_dict entries stay on the workers."""
+    for name, module in model.named_modules():
+        _check_module(name or "model", module)
+    for name, buffer in model.named_buffers():
+        if not buffer.is_cpu:
+            raise ValueError(f"buffer {name!r} is on device {buffer.device}; it must be on the CPU")
+    names_by_parameter: dict[Tensor, list[str]] = defaultdict(list)
+    for name, parameter in model.named_parameters(remove_duplicate=False):
+        names_by_parameter[parameter].append(name)
+    if unknown := set(initializers).difference(*names_by_parameter.values()):
+        raise ValueError(f"`initializers` names {sorted(unknown)}, which are not parameters")
+    group_indices = _get_group_indices(schedule, names_by_parameter)
+    specs = []
+    for tensor, names in names_by_parameter.items():
+        _check_parameter(names[0], tensor)
+        if tensor.dtype != torch.float32:
+            if tensor.is_meta or (tensor.requires_grad and tensor in group_indices):
+                raise ValueError(f"parameter {names[0]!r} has dtype {tensor.dtype}; use float32")
+            continue
+        initializer = next((initializers[name] for name in names if name in initializers), None)
+        if tensor.is_meta and initializer is None and not has_initial_state:
+            raise ValueError(
+                f"parameter {names[0]!r} is on the meta device, so it needs an entry in "
+                "`initializers`, or job.initial_state"
+            )
+        specs.append(_describe_parameter(model, names, group_indices.get(tensor), initializer))
+    spec = ModelSpec(tuple(specs), schedule.get_group_specs())
+    validate_optimizers(spec)
+    return spec
+
+
+def _describe_parameter(
+    model: nn.Module, names: list[str], group_index: int | None, initializer: Initializer | None
+) -> ParameterSpec:
+    owners = [model.get_submodule(name.rpartition(".")[0]) for name in names]
+    lookups = [
+        owner
+        for name, owner in zip(names, owners, strict=True)
+        if isinstance(owner, _Lookup) and name.rpartition(".")[2] == "weight"
+    ]
+    if initializer is not None:
+        if not isinstance(initializer, Initializer):
+            raise TypeError(
+                f"initializers[{names[0]!r}] must come from normal_initializer, "
+                "uniform_initializer or constant_initializer"
+            )
+        if lookups:
+            initializer = msgspec.structs.replace(initializer, padding_row=lookups[0].padding_idx)
+    return ParameterSpec(
+        name=names[0],
+        shape=tuple(model.get_parameter(names[0]).shape),
+        group_index=group_index,
+        # A weight tied to any other kind of module has a dense gradient in PyTorch too.
+        is_table=sum(lookup.sparse for lookup in lookups) == len(owners),
+        initializer=initializer,
+        aliases=tuple(names[1:]),
+    )
+
+
+def _get_group_indices(
+    schedule: Schedule, names_by_parameter: dict[Tensor, list[str]]
+) -> dict[Tensor, int]:
+    group_indices: dict[Tensor, int] = {}
+    for index, parameters in enumerate(schedule.get_group_parameters()):
+        for parameter in parameters:
+            if parameter not in names_by_parameter:
+                raise ValueError(
+                    f"parameter group {index} has a tensor of shape {tuple(parameter.shape)} "
+                    "that is not a parameter of the model"
+                )
+            if parameter in group_indices:
+                name = names_by_parameter[parameter][0]
+                raise ValueError(f"parameter {name!r} appears more than once in the optimizers")
+            group_indices[parameter] = index
+    return group_indices
+
+
+def _check_module(name: str, module: nn.Module) -> None:
+    for module_class, advice in _UNSUPPORTED_MODULES.items():
+        if isinstance(module, module_class):
+            raise ValueError(f"{name!r}: {module_class.__name__} is not supported; {advice}")
+    if not isinstance(module, _Lookup):
+        return
+    if module.max_norm is not None:
+        raise ValueError(
+            f"{name!r}: max_norm is not supported, because it modifies the weight on the worker; "
+            "normalize the lookup's output instead"
+        )
+    if not module.sparse:
+        return
+    if module.scale_grad_by_freq:
+        raise ValueError(f"{name!r}: scale_grad_by_freq requires sparse=False, as in PyTorch")
+    if isinstance(module, nn.EmbeddingBag) and module.mode == "max":
+        raise ValueError(f"{name!r}: mode='max' requires sparse=False, as in PyTorch")
+    if module.weight._backward_hooks or module.weight._post_accumulate_grad_hooks:
+        raise ValueError(f"{name!r}: gradient hooks on a sparse=True weight are not supported")
+
+
+def _check_parameter(name: str, parameter: Tensor) -> None:
+    if nn.parameter.is_lazy(parameter):
+        raise ValueError(f"parameter {name!r} is lazy; run a forward pass before the Trainer")
+    if not (parameter.is_cpu or parameter.is_meta):
+        raise ValueError(f"parameter {name!r} is on device {parameter.device}; use cpu or meta")
+    if parameter.layout != torch.strided:
+        raise ValueError(f"parameter {name!r} has layout {parameter.layout}; use a dense tensor")

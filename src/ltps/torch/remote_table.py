@@ -1,0 +1,259 @@
+"""Embedding tables whose rows are on the shards.
+
+A table's Parameter keeps its identity and shape but loses its storage, and becomes a RemoteWeight.
+PyTorch dispatches `F.embedding` and `F.embedding_bag` on it to the RemoteTable, so modules are not
+patched. The forward pass is PyTorch's own kernel on the step's rows. The backward pass adds
+straight into one gradient row per id (journal/trainer.md).
+"""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+from torch.autograd.function import once_differentiable
+from torch.nn import functional
+
+from ltps.tensors.layout import Ids, Values
+from ltps.torch.row_cache import ABSENT, RowCache, get_unique_ids
+
+_METADATA_PROPERTIES = (
+    *("device", "dtype", "grad_fn", "is_cpu", "is_cuda", "is_leaf", "is_meta", "is_sparse"),
+    *("layout", "ndim", "requires_grad", "retains_grad", "shape"),
+)
+_METADATA_FUNCTIONS = {
+    *(getattr(Tensor, name).__get__ for name in _METADATA_PROPERTIES),
+    *(Tensor.__hash__, Tensor.__len__, Tensor.dim, Tensor.element_size, Tensor.is_complex),
+    *(Tensor.is_floating_point, Tensor.numel, Tensor.requires_grad_, Tensor.size),
+    vars(torch._C.TensorBase)["requires_grad"].__set__,
+}
+
+
+class RemoteWeight(nn.Parameter):
+    table: "RemoteTable"
+
+    @classmethod
+    def __torch_function__(
+        cls, function: Any, types: Any, args: Sequence[Any] = (), kwargs: Any = None
+    ) -> Any:
+        kwargs = kwargs or {}
+        if function is functional.embedding:
+            return args[1].table.look_up_rows(args[0], **kwargs)
+        if function is functional.embedding_bag:
+            return args[1].table.look_up_bags(args[0], **kwargs)
+        if function in _METADATA_FUNCTIONS:
+            with torch._C.DisableTorchFunctionSubclass():
+                return function(*args, **kwargs)
+        weights = [
+            item
+            for argument in (*args, *kwargs.values())
+            for item in (argument if isinstance(argument, list | tuple) else [argument])
+            if isinstance(item, cls)
+        ]
+        raise RuntimeError(
+            f"{torch.overrides.resolve_name(function) or function} cannot use "
+            f"{weights[0].table.name!r}: the table is on the shards and supports only embedding "
+            "lookups. `ltps export` writes its values."
+        )
+
+    @property
+    def grad(self) -> Tensor | None:
+        return self.table.get_sparse_gradient()
+
+    @grad.setter
+    def grad(self, gradient: Tensor | None) -> None:
+        self.table.set_sparse_gradient(gradient)
+
+    def __repr__(self) -> str:  # type: ignore[override]
+        return f"RemoteWeight({self.table.name!r}, shape={self.table.shape})"
+
+
+class _GradientTap(torch.autograd.Function):
+    """The identity function; its backward pass also passes the gradient to a callback."""
+
+    @staticmethod
+    def forward(
+        context: Any, output: Tensor, leaf: Tensor, on_gradient: Callable[[Tensor], None]
+    ) -> Tensor:
+        context.on_gradient = on_gradient
+        return output.detach()
+
+    @staticmethod
+    @once_differentiable
+    def backward(context: Any, gradient: Tensor) -> tuple[Tensor | None, Tensor, None]:
+        context.on_gradient(gradient)
+        return gradient if context.needs_input_grad[0] else None, gradient.new_empty(0), None
+
+
+class RemoteTable:
+    def __init__(
+        self, name: str, weight: nn.Parameter, pull_rows: Callable[[str, Ids], Values]
+    ) -> None:
+        self.name = name
+        self.shape = (weight.shape[0], weight.shape[1])
+        self._weight = weight
+        self._pull_rows = pull_rows
+        self._cache = RowCache(self.shape[1], self._pull_checked_rows)
+        self._announced_ids: Ids | None = None
+        self._reset_count = 0
+        self._has_cached_gradient = False
+        self._sparse_gradient: Tensor | None = None
+        """The part of the gradient that the script has seen as `weight.grad`."""
+        weight.grad = None
+        weight.data = torch.zeros(()).expand(self.shape)
+        weight.__class__ = RemoteWeight
+        vars(weight)["table"] = self
+
+    def reset_rows(self) -> None:
+        """Drop the rows and the gradient of the previous step."""
+        self._cache.clear()
+        self._announced_ids = None
+        self._reset_count += 1
+        self.set_sparse_gradient(None)
+
+    def announce_ids(self, ids: Ids) -> None:
+        """Make the next lookup pull `ids` (sorted, unique), so that later lookups pull nothing."""
+        self._announced_ids = ids
+
+    def get_valid_ids(self, tensors: Sequence[Any]) -> Ids:
+        """Return the sorted unique ids in `tensors` that are in range."""
+        arrays = [np.asarray(tensor, np.int64).ravel() for tensor in tensors]
+        ids = get_unique_ids(np.concatenate(arrays or [np.empty(0, np.int64)]))
+        start, stop = np.searchsorted(ids, (0, self.shape[0]))
+        return ids[start:stop]
+
+    def get_gradient(self) -> tuple[Ids, Values] | None:
+        """Return sorted unique ids and their gradient rows, or None without a backward pass."""
+        if self._sparse_gradient is None:
+            return self._cache.get_gradient() if self._has_cached_gradient else None
+        self._merge_cached_gradient()
+        gradient = self._sparse_gradient.coalesce()
+        return gradient.indices()[0].numpy(), gradient.values().numpy()
+
+    def get_sparse_gradient(self) -> Tensor | None:
+        self._merge_cached_gradient()
+        return self._sparse_gradient
+
+    def set_sparse_gradient(self, gradient: Tensor | None) -> None:
+        if gradient is not None and not (
+            gradient.is_sparse and gradient.sparse_dim() == 1 and gradient.shape == self.shape
+        ):
+            raise ValueError(f"{self.name}.grad must be a row-sparse tensor of shape {self.shape}")
+        self._cache.clear_gradient()
+        self._has_cached_gradient = False
+        self._sparse_gradient = gradient
+
+    def look_up_rows(self, ids: Tensor, padding_idx: int | None, **options: Any) -> Tensor:
+        positions = self._load_rows(ids, options)
+        output = torch.from_numpy(self._cache.values).index_select(0, torch.from_numpy(positions))
+        return self._track_gradient(
+            output.view(*ids.shape, self.shape[1]),
+            positions,
+            np.arange(len(positions) + 1),
+            np.ones(len(positions), np.float32),
+            self._find_padding(padding_idx),
+        )
+
+    def look_up_bags(
+        self,
+        ids: Tensor,
+        offsets: Tensor | None,
+        mode: str,
+        per_sample_weights: Tensor | None,
+        include_last_offset: bool,
+        padding_idx: int | None,
+        **options: Any,
+    ) -> Tensor:
+        if mode == "max":
+            raise ValueError(f"{self.name!r}: mode='max' does not support sparse=True")
+        if ids.is_nested:
+            offsets, include_last_offset = ids.offsets(), True  # type: ignore[attr-defined]
+            ids = ids.values()
+            per_sample_weights = None if per_sample_weights is None else per_sample_weights.values()
+        positions = self._load_rows(ids, options)
+        padding = self._find_padding(padding_idx)
+        output = functional.embedding_bag(
+            torch.from_numpy(positions).view(ids.shape),
+            torch.from_numpy(self._cache.values),
+            offsets,
+            mode=mode,
+            per_sample_weights=per_sample_weights,
+            include_last_offset=include_last_offset,
+            padding_idx=None if padding == ABSENT else padding,
+        )
+        if offsets is None:
+            bounds = np.arange(len(ids) + 1) * ids.shape[1]
+        else:
+            bounds = np.append(offsets.numpy(), len(positions))[: len(output) + 1]
+            if (np.diff(bounds) < 0).any():
+                raise ValueError(f"offsets into {self.name!r} must not decrease")
+        if per_sample_weights is not None:
+            weights = per_sample_weights.detach().numpy().flatten()
+        elif mode == "mean":
+            bag_sizes = np.diff(np.append(0, np.cumsum(positions != padding))[bounds])
+            weights = np.repeat(1 / np.maximum(bag_sizes, 1, dtype=np.float32), np.diff(bounds))
+        else:
+            weights = np.ones(len(positions), np.float32)
+        return self._track_gradient(output, positions, bounds, weights, padding)
+
+    def _load_rows(self, ids: Tensor, options: dict[str, Any]) -> Ids:
+        if ids.dtype not in (torch.int32, torch.int64):
+            raise TypeError(f"ids for {self.name!r} must be int32 or int64, got {ids.dtype}")
+        if options["max_norm"] is not None or options["scale_grad_by_freq"]:
+            raise ValueError(f"{self.name!r} supports neither max_norm nor scale_grad_by_freq")
+        if (announced := self._announced_ids) is not None:
+            self._announced_ids = None
+            announced = announced[self._cache.find_positions(announced) == ABSENT]
+            if len(announced):
+                self._cache.append_rows(announced)
+        return self._cache.load_rows(ids.reshape(-1).long().numpy())
+
+    def _pull_checked_rows(self, ids: Ids) -> Values:
+        for row_id in (ids[0], ids[-1]):
+            if not 0 <= row_id < self.shape[0]:
+                raise IndexError(
+                    f"id {row_id} is out of range for {self.name!r}, which has {self.shape[0]} rows"
+                )
+        return self._pull_rows(self.name, ids)
+
+    def _find_padding(self, padding_idx: int | None) -> int:
+        if padding_idx is None:
+            return ABSENT
+        return int(self._cache.find_positions(np.array([padding_idx % self.shape[0]]))[0])
+
+    def _track_gradient(
+        self, output: Tensor, positions: Ids, offsets: Ids, weights: Values, padding: int
+    ) -> Tensor:
+        if not (torch.is_grad_enabled() and self._weight.requires_grad):
+            return output
+        reset_count = self._reset_count
+        gradients: list[Tensor] = []
+
+        def accumulate_gradient(_: Tensor) -> None:
+            if reset_count != self._reset_count:
+                raise RuntimeError(f"backward() reached an earlier step's lookup in {self.name!r}")
+            gradient = gradients[-1].detach().reshape(-1, self.shape[1]).contiguous().numpy()
+            gradients.clear()
+            self._cache.add_gradient(positions, offsets, weights, padding, gradient)
+            self._has_cached_gradient = True
+
+        # The leaf stands for the weight: its hook runs in backward() but not in autograd.grad().
+        leaf = torch.empty(0, requires_grad=True)
+        leaf.register_hook(accumulate_gradient)
+        return _GradientTap.apply(output, leaf, gradients.append)
+
+    def _merge_cached_gradient(self) -> None:
+        if not self._has_cached_gradient:
+            return
+        ids, values = self._cache.get_gradient()
+        gradient = torch.sparse_coo_tensor(
+            torch.tensor(ids[None]),
+            torch.tensor(values),
+            self.shape,
+            check_invariants=False,
+            is_coalesced=True,
+        )
+        if self._sparse_gradient is not None:
+            gradient = (gradient + self._sparse_gradient).coalesce()
+        self.set_sparse_gradient(gradient)

@@ -1,0 +1,90 @@
+"""A worker's view of the model: dense parameters in the snapshot, tables on the shards."""
+
+import math
+from collections.abc import Callable
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+
+from ltps.tensors.layout import Ids, Layout, Values
+from ltps.tensors.model import ModelSpec
+from ltps.torch.dense_parameters import DenseParameters
+from ltps.torch.remote_table import RemoteTable
+from ltps.worker.client import Gradient
+
+_NORM_SAMPLE_ROW_COUNT = 256
+
+
+class ModelReplica:
+    def __init__(
+        self, model: nn.Module, spec: ModelSpec, pull_rows: Callable[[str, Ids], Values]
+    ) -> None:
+        """Convert the tables of `model` in place, which releases their storage."""
+        self.tables: dict[str, RemoteTable] = {}
+        self._parameters = list(model.parameters())
+        self._dense_parameters: dict[str, Tensor] = {}
+        self._dense: DenseParameters | None = None
+        for parameter_spec in spec.parameters:
+            name = parameter_spec.name
+            parameter = model.get_parameter(name)
+            if parameter.is_meta:
+                zeros = nn.Parameter(torch.zeros(()).expand(parameter.shape))
+                torch.utils.swap_tensors(parameter, zeros.requires_grad_(parameter.requires_grad))
+            if parameter_spec.is_table:
+                self.tables[name] = RemoteTable(name, parameter, pull_rows)
+            else:
+                self._dense_parameters[name] = parameter
+        self.clear_gradients()
+
+    def bind_snapshot(self, layout: Layout, snapshot: Values) -> None:
+        if self._dense is None:
+            self._dense = DenseParameters(self._dense_parameters, layout, snapshot)
+
+    def reset_step(self) -> None:
+        self.clear_gradients()
+        for table in self.tables.values():
+            table.reset_rows()
+
+    def clear_gradients(self) -> None:
+        for parameter in self._parameters:
+            parameter.grad = None
+
+    def collect_gradient(self) -> Gradient:
+        """Return the accumulated gradient. Its arrays are valid until the next backward pass."""
+        if self._dense is None:
+            raise RuntimeError("no step has started")
+        self._dense.check_unmodified()
+        tables = {
+            name: gradient
+            for name, table in self.tables.items()
+            if (gradient := table.get_gradient()) is not None
+        }
+        return Gradient(*self._dense.pack_gradients(), tables)
+
+    @torch.no_grad()
+    def clip_gradient_norm(self, max_norm: float, norm_type: float) -> float:
+        gradients = []
+        for parameter in self._dense_parameters.values():
+            if parameter.grad is not None:
+                parameter.grad = parameter.grad.to_dense()
+                gradients.append(parameter.grad)
+        for table in self.tables.values():
+            if (gradient := table.get_sparse_gradient()) is not None:
+                table.set_sparse_gradient(gradient := gradient.coalesce())
+                gradients.append(gradient.values())
+        norms = [torch.linalg.vector_norm(item, norm_type) for item in gradients if item.numel()]
+        norm = float(torch.linalg.vector_norm(torch.stack(norms), norm_type)) if norms else 0.0
+        if (scale := max_norm / (norm + 1e-6)) < 1:
+            for gradient in gradients:
+                gradient.mul_(scale)
+        return norm
+
+
+def estimate_norm(gradient: Gradient) -> float:
+    """Estimate the 2-norm of `gradient` from evenly spaced rows, in constant time."""
+    total = 0.0
+    for values in (gradient.dense_values, *(values for _, values in gradient.tables.values())):
+        stride = len(values) // _NORM_SAMPLE_ROW_COUNT + 1
+        total += stride * np.square(values[::stride], dtype=np.float64).sum()
+    return math.sqrt(total)

@@ -1,0 +1,147 @@
+"""The rows of one table that the current step uses, and their summed gradients.
+
+Rows have consecutive *positions*, found through an open-addressing hash table. Each row is pulled
+once per step, so all lookups of a step read the same values. Buffers are reused across steps.
+"""
+
+from collections.abc import Callable
+
+import numba
+import numpy as np
+from numpy.typing import NDArray
+
+from ltps.tensors.layout import Ids, Values
+
+ABSENT = -1
+
+
+def get_unique_ids(ids: Ids) -> Ids:
+    """Equivalent to `np.unique(ids)` for one dimension, and several times faster."""
+    ids = np.sort(ids)
+    is_first = np.ones(len(ids), np.bool_)
+    np.not_equal(ids[1:], ids[:-1], out=is_first[1:])
+    return ids[is_first]
+
+
+class RowCache:
+    def __init__(self, width: int, pull_rows: Callable[[Ids], Values]) -> None:
+        self._pull_rows = pull_rows
+        self._row_count = 0
+        self._ids: Ids = np.empty(1, np.int64)
+        self._slots: Ids = np.full(2, ABSENT, np.int64)
+        self._has_gradient: NDArray[np.bool_] = np.zeros(1, np.bool_)
+        self._gradient: Values = np.zeros((1, width), np.float32)
+        self.values: Values = np.zeros((1, width), np.float32)
+        """Row values by position. The last row is never assigned to an id."""
+
+    def clear(self) -> None:
+        self._row_count = 0
+        self._slots.fill(ABSENT)
+        self.clear_gradient()
+
+    def clear_gradient(self) -> None:
+        self._has_gradient.fill(False)
+
+    def find_positions(self, ids: Ids) -> Ids:
+        """Return the position of each id, or ABSENT."""
+        return _find_positions(self._slots, self._ids, ids)
+
+    def load_rows(self, ids: Ids) -> Ids:
+        """Pull the rows among `ids` that are absent, and return the position of each id."""
+        positions = self.find_positions(ids)
+        if (is_absent := positions == ABSENT).any():
+            self.append_rows(get_unique_ids(ids[is_absent]))
+            positions = self.find_positions(ids)
+        return positions
+
+    def append_rows(self, ids: Ids) -> None:
+        """Pull `ids`, which are sorted, unique and absent."""
+        values = self._pull_rows(ids)
+        start, stop = self._row_count, self._row_count + len(ids)
+        if stop >= len(self._ids):
+            self._grow_buffers(1 << stop.bit_length())
+        self._ids[start:stop] = ids
+        self.values[start:stop] = values
+        _insert_positions(self._slots, self._ids, start, stop)
+        self._row_count = stop
+
+    def add_gradient(
+        self, positions: Ids, offsets: Ids, weights: Values, padding: int, gradient: Values
+    ) -> None:
+        """Add `weights[i] * gradient[bag]` to row `positions[i]` unless it is row `padding`.
+
+        A bag holds the indices i from `offsets[bag]` up to `offsets[bag + 1]`.
+        """
+        _scatter_bags(
+            self._gradient, self._has_gradient, positions, offsets, weights, padding, gradient
+        )
+
+    def get_gradient(self) -> tuple[Ids, Values]:
+        """Return the sorted ids that have a gradient, and its rows. Both may be views."""
+        ids = self._ids[: self._row_count]
+        positions = np.flatnonzero(self._has_gradient)
+        if len(positions) == len(ids) and (ids[1:] > ids[:-1]).all():
+            return ids, self._gradient[: len(ids)]
+        positions = positions[np.argsort(ids[positions], kind="stable")]
+        return ids[positions], self._gradient.take(positions, axis=0)
+
+    def _grow_buffers(self, capacity: int) -> None:
+        extension = (0, capacity - len(self._ids))
+        self._ids = np.pad(self._ids, extension)
+        self._has_gradient = np.pad(self._has_gradient, extension)
+        self._gradient = np.pad(self._gradient, (extension, (0, 0)))
+        self.values = np.pad(self.values, (extension, (0, 0)))
+        self._slots = np.full(4 * capacity, ABSENT, np.int64)
+        _insert_positions(self._slots, self._ids, 0, self._row_count)
+
+
+@numba.njit(inline="always")
+def _find_slot(slots: Ids, ids: Ids, row_id: int) -> int:
+    """Return the slot that holds the position of `row_id`, or the empty slot where it belongs."""
+    mask = len(slots) - 1
+    slot = (row_id * 0x61C8864680B583EB >> 32) & mask
+    while slots[slot] != ABSENT and ids[slots[slot]] != row_id:
+        slot = (slot + 1) & mask
+    return slot
+
+
+@numba.njit("void(i8[::1], i8[::1], i8, i8)", cache=True, nogil=True)
+def _insert_positions(slots: Ids, ids: Ids, start: int, stop: int) -> None:
+    for position in range(start, stop):
+        slots[_find_slot(slots, ids, ids[position])] = position
+
+
+@numba.njit("i8[::1](i8[::1], i8[::1], i8[:])", cache=True, nogil=True)
+def _find_positions(slots: Ids, ids: Ids, queries: Ids) -> Ids:
+    positions = np.empty(len(queries), np.int64)
+    for index in range(len(queries)):
+        positions[index] = slots[_find_slot(slots, ids, queries[index])]
+    return positions
+
+
+@numba.njit(
+    "void(f4[:, ::1], b1[::1], i8[::1], i8[::1], f4[:], i8, f4[:, ::1])", cache=True, nogil=True
+)
+def _scatter_bags(
+    sums: Values,
+    has_gradient: NDArray[np.bool_],
+    positions: Ids,
+    offsets: Ids,
+    weights: Values,
+    padding: int,
+    gradient: Values,
+) -> None:
+    for bag in range(len(gradient)):
+        source = gradient[bag]
+        for index in range(offsets[bag], offsets[bag + 1]):
+            position, weight = positions[index], weights[index]
+            if position == padding:
+                continue
+            target = sums[position]
+            if has_gradient[position]:
+                for column in range(len(source)):
+                    target[column] += weight * source[column]
+            else:
+                has_gradient[position] = True
+                for column in range(len(source)):
+                    target[column] = weight * source[column]

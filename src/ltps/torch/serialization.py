@@ -1,0 +1,96 @@
+"""A MessagePack encoding of nested Python, NumPy and PyTorch values that runs no code to decode."""
+
+import enum
+from collections import Counter, OrderedDict, deque
+from typing import Any
+
+import numpy as np
+import safetensors.torch
+import torch
+from msgspec import msgpack
+
+
+class _Tag(enum.IntEnum):
+    """Part of the checkpoint format."""
+
+    LIST = 0
+    TUPLE = 1
+    SET = 2
+    DEQUE = 3
+    DICT = 4
+    ORDERED_DICT = 5
+    COUNTER = 6
+    BIG_INTEGER = 7
+    TENSOR = 8
+    ARRAY = 9
+    NUMPY_SCALAR = 10
+
+
+_COLLECTIONS: dict[int, Any] = {_Tag.LIST: list, _Tag.TUPLE: tuple, _Tag.SET: set}
+_MAPPINGS: dict[int, Any] = {_Tag.DICT: dict, _Tag.ORDERED_DICT: OrderedDict, _Tag.COUNTER: Counter}
+_CONTAINER_TAGS = {container: tag for tag, container in (_COLLECTIONS | _MAPPINGS).items()}
+
+
+def encode_tensors(tensors: dict[str, torch.Tensor]) -> bytes:
+    """Return `tensors` as safetensors. They may share memory and have any strides."""
+    return safetensors.torch.save(
+        {
+            name: tensor.detach().clone(memory_format=torch.contiguous_format)
+            for name, tensor in tensors.items()
+        }
+    )
+
+
+def encode_value(value: Any, name: str) -> bytes:
+    """Encode `value`, or raise a TypeError with the path from `name` to the unsupported part."""
+    return msgpack.encode(_build_tree(value, name))
+
+
+def decode_value(data: bytes) -> Any:
+    return _parse_tree(msgpack.decode(data))
+
+
+def _build_tree(value: Any, path: str) -> Any:
+    """Return a MessagePack scalar, or a list that starts with a tag."""
+    if isinstance(value, torch.Tensor):
+        return [_Tag.TENSOR, encode_tensors({"value": value})]
+    if isinstance(value, np.ndarray | np.generic) and value.dtype.kind in "biufc":
+        array_tag = _Tag.ARRAY if isinstance(value, np.ndarray) else _Tag.NUMPY_SCALAR
+        return [array_tag, value.dtype.str, value.shape, value.tobytes()]
+    if type(value) is int and value.bit_length() > 63:
+        return [_Tag.BIG_INTEGER, hex(value)]
+    if value is None or type(value) in (bool, int, float, str, bytes):
+        return value
+    if type(value) is deque:
+        return [_Tag.DEQUE, _build_tree(list(value), path), value.maxlen]
+    tag = _CONTAINER_TAGS.get(type(value))
+    if tag in _MAPPINGS:
+        items = [
+            [_build_tree(key, path), _build_tree(item, f"{path}[{key!r}]")]
+            for key, item in value.items()
+        ]
+        return [tag, *items]
+    if tag in _COLLECTIONS:
+        return [tag, *(_build_tree(item, f"{path}[{index}]") for index, item in enumerate(value))]
+    raise TypeError(
+        f"{path} has type {type(value).__name__}, which a checkpoint cannot hold; use numbers, "
+        "strings, bytes, tensors, NumPy arrays, lists, tuples, sets and dicts"
+    )
+
+
+def _parse_tree(tree: Any) -> Any:
+    match tree:
+        case [_Tag.TENSOR, data]:
+            return safetensors.torch.load(data)["value"]
+        case [_Tag.ARRAY | _Tag.NUMPY_SCALAR as tag, dtype, shape, data]:
+            array = np.frombuffer(data, dtype).reshape(shape).copy()
+            return array if tag == _Tag.ARRAY else array[()]
+        case [_Tag.BIG_INTEGER, digits]:
+            return int(digits, 16)
+        case [_Tag.DEQUE, items, max_length]:
+            return deque(_parse_tree(items), max_length)
+        case [tag, *items] if tag in _MAPPINGS:
+            return _MAPPINGS[tag]({_parse_tree(key): _parse_tree(item) for key, item in items})
+        case [tag, *items]:
+            return _COLLECTIONS[tag](map(_parse_tree, items))
+    return tree
