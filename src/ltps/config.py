@@ -1,17 +1,35 @@
 """The job file's schema."""
 
+import datetime
+import re
 from pathlib import Path
-from typing import Literal
+from typing import Literal, Self
 
-from pydantic import BaseModel, ConfigDict, Field
+from pydantic import BaseModel, ConfigDict, Field, field_validator, model_validator
 
 Encoding = Literal["fp32", "bf16", "int8"]
 Compensation = Literal["residual", "rescale", "none"]
 DataScope = Literal["global", "site", "worker"]
 
 
+def parse_stop_time(text: str, now: datetime.datetime) -> datetime.datetime:
+    """Parse an ISO 8601 date and time, or a time of day, which is its next occurrence after `now`.
+
+    A value without a UTC offset is local time.
+    """
+    if re.match(r"\d{4}-\d\d-\d\d[T ]", text):
+        return datetime.datetime.fromisoformat(text).astimezone()
+    if not re.match(r"\d\d?:", text):
+        raise ValueError(f'expected "HH:MM" or "YYYY-MM-DDTHH:MM", got {text!r}')
+    time_of_day = datetime.time.fromisoformat("0" + text if text[1] == ":" else text)
+    stop_time = datetime.datetime.combine(now.astimezone(time_of_day.tzinfo), time_of_day)
+    if stop_time.timestamp() <= now.timestamp():
+        stop_time += datetime.timedelta(days=1)
+    return stop_time.astimezone()
+
+
 class Section(BaseModel):
-    model_config = ConfigDict(extra="forbid", frozen=True)
+    model_config = ConfigDict(extra="forbid", frozen=True, allow_inf_nan=False)
 
 
 class JobSection(Section):
@@ -21,7 +39,16 @@ class JobSection(Section):
     initial_state: Path | None = None
     evaluation_script: Path | None = None
     stop_time: str | None = None
-    seed: int = Field(default=0, ge=0)
+    seed: int = Field(default=0, ge=0, lt=2**63)
+
+    @field_validator("stop_time", mode="before")
+    @classmethod
+    def _validate_stop_time(cls, value: object) -> object:
+        if isinstance(value, datetime.date | datetime.time):
+            value = value.isoformat()
+        if isinstance(value, str):
+            parse_stop_time(value, datetime.datetime.now())
+        return value
 
 
 class DataSection(Section):
@@ -36,6 +63,16 @@ class ClusterSection(Section):
     failure_timeout_s: float = Field(default=3, gt=0)
     stall_timeout_s: float = Field(default=300, gt=0)
 
+    @field_validator("sites")
+    @classmethod
+    def _validate_sites(cls, sites: list[str]) -> list[str]:
+        if not sites or len(set(sites)) < len(sites):
+            raise ValueError(f"expected one or more distinct names, got {sites!r}")
+        for site in sites:
+            if not site.isprintable() or not 1 <= len(site.encode()) <= 32:
+                raise ValueError(f"a name has 1 to 32 bytes of printable text, got {site!r}")
+        return sites
+
 
 class SyncSection(Section):
     staleness_bound: int = Field(default=4, ge=0, le=64)
@@ -47,6 +84,17 @@ class SyncSection(Section):
     extrapolation: bool = True
     aggregation: bool = True
     retransmission: Literal["over_limit", "until_deadline"] = "over_limit"
+
+    @model_validator(mode="after")
+    def _validate_staleness_bound(self) -> Self:
+        if (self.pipeline_depth or 0) > self.staleness_bound:
+            raise ValueError(
+                f"pipeline_depth = {self.pipeline_depth} exceeds "
+                f"staleness_bound = {self.staleness_bound}"
+            )
+        if self.compensation == "residual" and self.staleness_bound == 0:
+            raise ValueError('compensation = "residual" requires staleness_bound >= 1')
+        return self
 
     def get_compensation(self) -> Compensation:
         return self.compensation or ("residual" if self.staleness_bound else "rescale")
@@ -82,6 +130,13 @@ class MetricsSection(Section):
     port: int = Field(default=0, ge=0, le=65535)
 
 
+class LogsSection(Section):
+    max_process_mb: float = Field(default=32, gt=0)
+
+    def get_max_bytes(self) -> int:
+        return int(self.max_process_mb * 1e6)
+
+
 class JobConfig(Section):
     job: JobSection
     cluster: ClusterSection
@@ -91,3 +146,4 @@ class JobConfig(Section):
     checkpoint: CheckpointSection = CheckpointSection()
     metadata: MetadataSection = MetadataSection()
     metrics: MetricsSection = MetricsSection()
+    logs: LogsSection = LogsSection()
