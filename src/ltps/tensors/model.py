@@ -10,12 +10,16 @@ OptimizerKind = Literal[
 Hyperparameters = list[dict[str, Any]]
 """The numerical options of each parameter group, under their `torch.optim` names."""
 
+_MAX_DIFFERENCE_COUNT = 8
+
 
 class Initializer(msgspec.Struct, frozen=True):
     """`arguments` is (mean, std) for normal, (low, high) for uniform and (value,) for constant."""
 
     kind: Literal["normal", "uniform", "constant"]
     arguments: tuple[float, ...]
+    padding_row: int | None = None
+    """A table row that starts as zero, like `padding_idx` of `nn.Embedding`."""
 
 
 class ParameterSpec(msgspec.Struct, frozen=True):
@@ -39,3 +43,49 @@ class GroupSpec(msgspec.Struct, frozen=True):
 class ModelSpec(msgspec.Struct, frozen=True):
     parameters: tuple[ParameterSpec, ...]
     groups: tuple[GroupSpec, ...]
+
+
+def describe_model_difference(expected: ModelSpec, actual: ModelSpec) -> str | None:
+    """Return why the state of `expected` cannot be used for `actual`, or None if it can.
+
+    Hyperparameters and initializers may differ.
+    """
+    expected_parameters = _describe_parameters(expected)
+    actual_parameters = _describe_parameters(actual)
+    differences = [
+        f"parameter {name!r} is unexpected"
+        for name in actual_parameters
+        if name not in expected_parameters
+    ]
+    for name, attributes in expected_parameters.items():
+        if name not in actual_parameters:
+            differences.append(f"parameter {name!r} is missing")
+            continue
+        differences += [
+            f"parameter {name!r} has {key} {actual_parameters[name][key]}, expected {value}"
+            for key, value in attributes.items()
+            if actual_parameters[name][key] != value
+        ]
+    if not differences:
+        differences = [
+            f"parameter order differs: found {actual_name!r}, expected {name!r}"
+            for name, actual_name in zip(expected_parameters, actual_parameters, strict=True)
+            if name != actual_name
+        ][:1]
+    if len(differences) > _MAX_DIFFERENCE_COUNT:
+        differences[_MAX_DIFFERENCE_COUNT:] = [f"{len(differences) - _MAX_DIFFERENCE_COUNT} more"]
+    return "; ".join(differences) or None
+
+
+def _describe_parameters(model: ModelSpec) -> dict[str, dict[str, object]]:
+    return {
+        parameter.name: {
+            "shape": tuple(parameter.shape),
+            "storage": "sparse table" if parameter.is_table else "dense",
+            "optimizer": "none (frozen)"
+            if parameter.group_index is None
+            else model.groups[parameter.group_index].optimizer,
+            "aliases": sorted(parameter.aliases),
+        }
+        for parameter in model.parameters
+    }

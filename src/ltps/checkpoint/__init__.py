@@ -1,0 +1,1 @@
+"""Checkpoint format, stores, replication, restore and export."""

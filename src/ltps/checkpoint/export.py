@@ -1,0 +1,203 @@
+"""Finds the newest saved checkpoint in store directories and exports it as a plain state_dict."""
+
+import contextlib
+import io
+import math
+import os
+from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from ltps.checkpoint.file_system import Buffer, LocalFileSystem
+from ltps.checkpoint.format import (
+    WORKERS_PART,
+    CheckpointError,
+    CheckpointId,
+    CorruptDataError,
+    Manifest,
+    get_shard_part_name,
+)
+from ltps.checkpoint.parts import decode_buffers, decode_workers_part
+from ltps.checkpoint.store import CHECKPOINTS_DIRECTORY, StoreReader
+from ltps.protocol.assignment import WorkerState
+from ltps.tensors.layout import Layout, Values
+from ltps.tensors.model import ParameterSpec
+from ltps.tensors.safetensors_header import create_entry, encode_header, read_header
+from ltps.tensors.shard_state import get_parameter_rows
+
+_THREAD_COUNT = 4
+_WINDOW_SIZE = 16 << 20
+_VALUE_SIZE = 4
+
+
+class NoCheckpointError(CheckpointError):
+    """The directories hold no manifest."""
+
+
+@dataclass(frozen=True)
+class SavedCheckpoint:
+    manifest: Manifest
+    stores: list[StoreReader]
+
+    def find_part(self, part: str) -> Path:
+        """Return a replica of `part` that matches the manifest's checksum."""
+        checkpoint_id = self.manifest.checkpoint_id
+        corrupt_paths = []
+        for store in self.stores:
+            path = store.get_part_path(checkpoint_id, part)
+            if store.verify_part(checkpoint_id, part, self.manifest.parts[part]):
+                return path
+            if path.exists():
+                corrupt_paths.append(str(path))
+        cause = f"corrupt: {', '.join(corrupt_paths)}" if corrupt_paths else "none was found"
+        raise CheckpointError(
+            f"the checkpoint at {checkpoint_id} has no intact replica of part {part} ({cause})"
+        )
+
+    def read_worker_states(self) -> dict[int, WorkerState]:
+        return decode_workers_part(self.find_part(WORKERS_PART).read_bytes())
+
+
+def find_stores(directories: Iterable[Path]) -> list[StoreReader]:
+    """Return the stores in and below `directories`."""
+    store_directories = set()
+    for directory in directories:
+        for parent, children, _ in os.walk(directory):
+            if any(Path(parent, CHECKPOINTS_DIRECTORY).glob("generation-*-step-*")):
+                store_directories.add(Path(parent).resolve())
+                children.remove(CHECKPOINTS_DIRECTORY)
+    return [StoreReader(LocalFileSystem(), path) for path in sorted(store_directories)]
+
+
+def find_newest_checkpoint(directories: Iterable[Path]) -> SavedCheckpoint:
+    """Raises CheckpointError, instead of returning an older checkpoint, if a newer may be saved."""
+    directories = list(directories)
+    stores = find_stores(directories)
+    manifests: dict[CheckpointId, Manifest | None] = {}
+    for store in stores:
+        for checkpoint_id, manifest in store.read_manifests().items():
+            manifests[checkpoint_id] = manifest or manifests.get(checkpoint_id)
+    if not manifests:
+        raise NoCheckpointError(f"no saved checkpoint in {', '.join(map(str, directories))}")
+    newest_id = max(manifests)
+    if (manifest := manifests[newest_id]) is None:
+        raise CorruptDataError(f"every manifest of the checkpoint at {newest_id} is corrupt")
+    # A saved manifest is on a majority of the stores, so half of them cannot all lack it.
+    store_count = len(set().union(*manifest.replicas.values()))
+    started_id = max(started for store in stores for started in store.list_checkpoints())
+    if started_id > newest_id and 2 * len(stores) < store_count:
+        raise CheckpointError(
+            f"found only {len(stores)} of {store_count} stores, and the others may have saved "
+            f"the checkpoint at {started_id}"
+        )
+    return SavedCheckpoint(manifest, stores)
+
+
+def export_checkpoint(checkpoint: SavedCheckpoint, output_path: Path) -> None:
+    """Atomically write the parameters, their aliases and the first worker's buffers."""
+    manifest = checkpoint.manifest
+    layout = Layout(manifest.model, manifest.shard_count)
+    states = checkpoint.read_worker_states()
+    buffers = decode_buffers(states[min(states)].buffers) if states else {}
+    entries = {
+        name: create_entry("F32", parameter.shape)
+        for parameter in manifest.model.parameters
+        for name in (parameter.name, *parameter.aliases)
+    }
+    if duplicates := entries.keys() & buffers.keys():
+        raise CheckpointError(f"{min(duplicates)!r} is both a parameter and a buffer")
+    entries |= {name: entry for name, (entry, _) in buffers.items()}
+    # Wider dtypes come first, so that every tensor is aligned.
+    order = sorted(
+        entries, key=lambda key: -entries[key].size / (math.prod(entries[key].shape) or 1)
+    )
+    metadata = {"format": "pt", "step": str(manifest.checkpoint_id.step)}
+    encoded_header = encode_header({name: entries[name] for name in order}, metadata)
+    header = read_header(io.BytesIO(encoded_header).read)
+
+    with (
+        contextlib.ExitStack() as open_parts,
+        _create_atomically(output_path) as output,
+        ThreadPoolExecutor(_THREAD_COUNT) as pool,
+    ):
+
+        def open_part(shard: int) -> _ShardPart:
+            part = _ShardPart(checkpoint.find_part(get_shard_part_name(shard)))
+            open_parts.callback(part.close)
+            return part
+
+        def export_window(window: tuple[ParameterSpec, range]) -> None:
+            parameter, rows = window
+            segment, parameter_rows = get_parameter_rows(layout, parameter)
+            values = _gather_rows(layout, parts, segment, rows)
+            start = (rows.start - parameter_rows.start) * values.shape[1]
+            data = values.reshape(-1)[: math.prod(parameter.shape) - start].data.cast("B")
+            for name in (parameter.name, *parameter.aliases):
+                _write_range(output, header.get_offset(name) + start * _VALUE_SIZE, data)
+
+        parts = list(pool.map(open_part, range(manifest.shard_count)))
+        _write_range(output, 0, encoded_header)
+        for name, (_, data) in buffers.items():
+            _write_range(output, header.get_offset(name), data)
+        list(pool.map(export_window, _iterate_windows(layout)))
+
+
+class _ShardPart:
+    """Keeps a verified part open, so that a running job's retention cannot interrupt the export."""
+
+    def __init__(self, path: Path) -> None:
+        self._file = path.open("rb")
+        self._header = read_header(self._file.read)
+
+    def read_parameters(self, segment: int, first_row: int, row_count: int) -> Values:
+        name = f"{segment}.parameters"
+        width = self._header.tensors[name].shape[1]
+        offset = self._header.get_offset(name) + first_row * width * _VALUE_SIZE
+        data = os.pread(self._file.fileno(), row_count * width * _VALUE_SIZE, offset)
+        return np.frombuffer(data, np.float32).reshape(row_count, width)
+
+    def close(self) -> None:
+        self._file.close()
+
+
+def _iterate_windows(layout: Layout) -> Iterator[tuple[ParameterSpec, range]]:
+    for parameter in layout.model.parameters:
+        segment, rows = get_parameter_rows(layout, parameter)
+        length = 1 + _WINDOW_SIZE // (layout.segments[segment].row_width * _VALUE_SIZE)
+        for start in range(0, len(rows), length):
+            yield parameter, rows[start : start + length]
+
+
+def _gather_rows(layout: Layout, parts: list[_ShardPart], segment: int, rows: range) -> Values:
+    local_rows = np.arange(rows.start // len(parts), -(-rows.stop // len(parts)))
+    first_row = local_rows[0] * len(parts)
+    values = np.empty(
+        (len(local_rows) * len(parts), layout.segments[segment].row_width), np.float32
+    )
+    for shard, part in enumerate(parts):
+        positions = layout.get_global_rows(shard, local_rows) - first_row
+        values[positions] = part.read_parameters(segment, int(local_rows[0]), len(local_rows))
+    return values[rows.start - first_row : rows.stop - first_row]
+
+
+def _write_range(descriptor: int, offset: int, data: Buffer) -> None:
+    while data:
+        size = os.pwrite(descriptor, data, offset)
+        offset, data = offset + size, data[size:]
+
+
+@contextlib.contextmanager
+def _create_atomically(path: Path) -> Iterator[int]:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    temporary_path = path.with_name(f"{path.name}.{os.urandom(4).hex()}.tmp")
+    try:
+        with temporary_path.open("xb") as file:
+            yield file.fileno()
+            os.fsync(file.fileno())
+        temporary_path.replace(path)
+        LocalFileSystem().sync_directory(path.parent)
+    finally:
+        temporary_path.unlink(missing_ok=True)

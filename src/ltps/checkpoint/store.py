@@ -1,0 +1,296 @@
+"""One directory of checkpoint parts and manifests, and the generation that it has granted.
+
+Invariants:
+- A file appears under its final name only when it is complete and synced.
+- A write method returns only after the file and its directory entries are durable.
+- The granted generation never decreases. A store that lost its grant gets a new store id.
+
+Methods block and are not thread-safe. A failing or full disk raises OSError.
+"""
+
+import contextlib
+import hashlib
+import itertools
+import re
+import uuid
+from collections.abc import Collection, Iterable, Iterator
+from pathlib import Path
+
+import msgspec
+
+from ltps.checkpoint.file_system import Buffer, FileSystem
+from ltps.checkpoint.format import (
+    CheckpointError,
+    CheckpointId,
+    CorruptDataError,
+    Manifest,
+    PartInfo,
+    decode_record,
+    encode_record,
+)
+
+CHECKPOINTS_DIRECTORY = "checkpoints"
+PIECE_SIZE = 1 << 20
+
+_GRANT_FILE = "store.json"
+_MANIFEST_FILE = "manifest.json"
+_PART_SUFFIX = ".safetensors"
+_TEMPORARY_SUFFIX = ".tmp"
+
+
+class StaleGenerationError(CheckpointError):
+    """The store has granted a newer generation than the writer's."""
+
+
+class _Grant(msgspec.Struct, frozen=True):
+    store_id: str
+    generation: int = 0
+    data: bytes = b""
+
+
+class AtomicWriter:
+    """Writes a temporary file and renames it to `path` on commit. Any failure aborts it."""
+
+    def __init__(self, file_system: FileSystem, path: Path, writer_id: int) -> None:
+        self._file_system = file_system
+        self._path = path
+        self._temporary_path = path.with_name(f"{path.name}.{writer_id}{_TEMPORARY_SUFFIX}")
+        self._digest = hashlib.sha256()
+        self.size = 0
+        self._file = file_system.create_file(self._temporary_path)
+
+    def append(self, data: Buffer) -> None:
+        self.extend([data])
+
+    def extend(self, pieces: Iterable[Buffer]) -> None:
+        with self._abort_on_error():
+            for piece in pieces:
+                self._digest.update(piece)
+                self._file.append(piece)
+                self.size += len(piece)
+
+    def commit(self, expected_checksum: str | None = None) -> PartInfo:
+        checksum = self._digest.hexdigest()
+        with self._abort_on_error():
+            if expected_checksum not in (None, checksum):
+                raise CorruptDataError(
+                    f"{self._path}: checksum is {checksum}, expected {expected_checksum}"
+                )
+            self._file.sync()
+            self._file.close()
+            self._file_system.rename_file(self._temporary_path, self._path)
+            self._file_system.sync_directory(self._path.parent)
+        return PartInfo(self.size, checksum)
+
+    def abort(self) -> None:
+        """Remove the temporary file. Idempotent; has no effect after `commit`."""
+        with contextlib.suppress(OSError):
+            self._file.close()
+        with contextlib.suppress(OSError):
+            self._file_system.remove_file(self._temporary_path)
+
+    @contextlib.contextmanager
+    def _abort_on_error(self) -> Iterator[None]:
+        try:
+            yield
+        except BaseException:
+            self.abort()
+            raise
+
+
+class StoreReader:
+    """Read-only access to a store directory, which a running server may be modifying."""
+
+    def __init__(self, file_system: FileSystem, directory: Path) -> None:
+        self._file_system = file_system
+        self.directory = directory
+
+    def list_checkpoints(self) -> list[CheckpointId]:
+        """Return the checkpoints that have a directory here, saved or not, oldest first."""
+        names = self._list_directory(self.directory / CHECKPOINTS_DIRECTORY)
+        matches = (re.fullmatch(r"generation-([0-9]+)-step-([0-9]+)", name) for name in names)
+        return sorted(CheckpointId(int(match[1]), int(match[2])) for match in matches if match)
+
+    def list_parts(self) -> dict[CheckpointId, list[str]]:
+        """Return the names of the committed parts, without verifying their content."""
+        return {
+            checkpoint_id: [
+                name.removesuffix(_PART_SUFFIX)
+                for name in self._list_directory(self._get_directory(checkpoint_id))
+                if name.endswith(_PART_SUFFIX)
+            ]
+            for checkpoint_id in self.list_checkpoints()
+        }
+
+    def read_manifests(self) -> dict[CheckpointId, Manifest | None]:
+        """Return every manifest file's content, oldest first; None if it is corrupt."""
+        manifests: dict[CheckpointId, Manifest | None] = {}
+        for checkpoint_id in self.list_checkpoints():
+            path = self._get_directory(checkpoint_id) / _MANIFEST_FILE
+            try:
+                manifests[checkpoint_id] = decode_record(self._read_file(path), Manifest)
+            except FileNotFoundError:
+                continue
+            except CorruptDataError:
+                manifests[checkpoint_id] = None
+        return manifests
+
+    def list_manifests(self) -> list[Manifest]:
+        """Return the intact manifests, oldest first."""
+        return [manifest for manifest in self.read_manifests().values() if manifest is not None]
+
+    def get_part_size(self, checkpoint_id: CheckpointId, part: str) -> int:
+        return self._file_system.get_size(self.get_part_path(checkpoint_id, part))
+
+    def read_part_range(
+        self, checkpoint_id: CheckpointId, part: str, offset: int, length: int
+    ) -> bytes:
+        """Return up to `length` unverified bytes."""
+        return self._file_system.read_range(self.get_part_path(checkpoint_id, part), offset, length)
+
+    def read_part(self, checkpoint_id: CheckpointId, part: str, info: PartInfo) -> Iterator[bytes]:
+        """Yield the part in pieces, then raise CorruptDataError unless it matches `info`."""
+        path = self.get_part_path(checkpoint_id, part)
+        if (size := self._file_system.get_size(path)) != info.size:
+            raise CorruptDataError(f"{path}: size is {size} bytes, expected {info.size}")
+        digest = hashlib.sha256()
+        for offset in range(0, size, PIECE_SIZE):
+            piece = self._file_system.read_range(path, offset, PIECE_SIZE)
+            digest.update(piece)
+            yield piece
+        if digest.hexdigest() != info.checksum:
+            raise CorruptDataError(f"{path}: checksum mismatch")
+
+    def verify_part(self, checkpoint_id: CheckpointId, part: str, info: PartInfo) -> bool:
+        try:
+            return sum(map(len, self.read_part(checkpoint_id, part, info))) == info.size
+        except (OSError, CorruptDataError):
+            return False
+
+    def get_part_path(self, checkpoint_id: CheckpointId, part: str) -> Path:
+        if not re.fullmatch(r"[a-z0-9-]+", part):
+            raise CheckpointError(f"invalid part name {part!r}")
+        return self._get_directory(checkpoint_id) / (part + _PART_SUFFIX)
+
+    def _get_directory(self, checkpoint_id: CheckpointId) -> Path:
+        name = f"generation-{checkpoint_id.generation}-step-{checkpoint_id.step}"
+        return self.directory / CHECKPOINTS_DIRECTORY / name
+
+    def _list_directory(self, path: Path) -> list[str]:
+        try:
+            return sorted(self._file_system.list_directory(path))
+        except FileNotFoundError:
+            return []
+
+    def _read_file(self, path: Path) -> bytes:
+        return self._file_system.read_range(path, 0, self._file_system.get_size(path))
+
+
+class CheckpointStore(StoreReader):
+    """The only writer of a store directory. `store_id` is used if the directory has no id."""
+
+    def __init__(
+        self, file_system: FileSystem, directory: Path, store_id: str | None = None
+    ) -> None:
+        super().__init__(file_system, directory)
+        self._writer_ids = itertools.count()
+        self._remove_temporary_files()
+        try:
+            self._grant = decode_record(self._read_file(directory / _GRANT_FILE), _Grant)
+        except (FileNotFoundError, CorruptDataError):
+            self._grant = _Grant(store_id or uuid.uuid4().hex)
+            # On a full disk the parts must stay readable; the first grant persists the id.
+            with contextlib.suppress(OSError):
+                self._write_file(directory / _GRANT_FILE, [encode_record(self._grant)])
+
+    @property
+    def store_id(self) -> str:
+        return self._grant.store_id
+
+    @property
+    def granted_generation(self) -> int:
+        return self._grant.generation
+
+    @property
+    def grant_data(self) -> bytes:
+        return self._grant.data
+
+    @property
+    def is_empty(self) -> bool:
+        """Whether the store has no record of any grant, and so must catch up before it votes."""
+        return self._grant.generation == 0
+
+    def grant_generation(self, generation: int, data: bytes = b"") -> None:
+        """Persist `generation` with `data`. Repeating the granted generation replaces `data`."""
+        self._check_generation(generation)
+        grant = _Grant(self.store_id, generation, data)
+        self._write_file(self.directory / _GRANT_FILE, [encode_record(grant)])
+        self._grant = grant
+
+    def open_part_writer(self, checkpoint_id: CheckpointId, part: str) -> AtomicWriter:
+        return self._open_writer(self.get_part_path(checkpoint_id, part))
+
+    def write_part(
+        self, checkpoint_id: CheckpointId, part: str, pieces: Iterable[Buffer]
+    ) -> PartInfo:
+        return self._write_file(self.get_part_path(checkpoint_id, part), pieces)
+
+    def write_manifest(self, manifest: Manifest, generation: int) -> None:
+        """`generation` is the writer's; it exceeds the manifest's when a store catches up."""
+        self._check_generation(generation)
+        path = self._get_directory(manifest.checkpoint_id) / _MANIFEST_FILE
+        self._write_file(path, [encode_record(manifest)])
+
+    def prune_checkpoints(self, keep: Collection[CheckpointId], older_than: CheckpointId) -> None:
+        """Remove the checkpoints before `older_than`, except `keep` and the newest manifest's."""
+        retained = {*keep, *list(self.read_manifests())[-1:]}
+        for checkpoint_id in self.list_checkpoints():
+            if checkpoint_id < older_than and checkpoint_id not in retained:
+                self._remove_checkpoint(checkpoint_id)
+
+    def _remove_checkpoint(self, checkpoint_id: CheckpointId) -> None:
+        directory = self._get_directory(checkpoint_id)
+        # The manifest is removed first, so that a crash leaves no manifest without its parts.
+        with contextlib.suppress(FileNotFoundError):
+            self._file_system.remove_file(directory / _MANIFEST_FILE)
+            self._file_system.sync_directory(directory)
+        for name in self._list_directory(directory):
+            self._file_system.remove_file(directory / name)
+        self._file_system.remove_directory(directory)
+
+    def _remove_temporary_files(self) -> None:
+        for directory in [self.directory, *map(self._get_directory, self.list_checkpoints())]:
+            for name in self._list_directory(directory):
+                if re.fullmatch(r".+\.(json|safetensors)\.[0-9]+\.tmp", name):
+                    with contextlib.suppress(OSError):
+                        self._file_system.remove_file(directory / name)
+
+    def _check_generation(self, generation: int) -> None:
+        if generation < self.granted_generation:
+            raise StaleGenerationError(
+                f"generation {generation} is older than the granted {self.granted_generation}"
+            )
+
+    def _open_writer(self, path: Path) -> AtomicWriter:
+        self._make_directories(path.parent)
+        for directory in path.parents[1:]:
+            # Whoever created an ancestor may not have synced it. Those above the store may be
+            # unreadable or on a read-only file system.
+            try:
+                self._file_system.sync_directory(directory)
+            except OSError:
+                if directory.is_relative_to(self.directory):
+                    raise
+        return AtomicWriter(self._file_system, path, next(self._writer_ids))
+
+    def _make_directories(self, path: Path) -> None:
+        try:
+            self._file_system.make_directory(path)
+        except FileNotFoundError:
+            self._make_directories(path.parent)
+            self._file_system.make_directory(path)
+
+    def _write_file(self, path: Path, pieces: Iterable[Buffer]) -> PartInfo:
+        writer = self._open_writer(path)
+        writer.extend(pieces)
+        return writer.commit()

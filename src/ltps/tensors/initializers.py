@@ -1,0 +1,152 @@
+"""A shard's initial parameters: from a state_dict file, from worker 0, or generated from a seed."""
+
+import hashlib
+import math
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+
+import numba
+import numpy as np
+import safetensors.numpy
+
+from ltps.tensors.layout import Ids, Layout, Values
+from ltps.tensors.model import Initializer, ParameterSpec
+from ltps.tensors.shard_state import ShardState, get_local_rows, get_parameter_rows
+from ltps.tensors.state_file import InitialStateError, StateFile, take_rows
+
+__all__ = [
+    "InitialStateError",
+    "create_initial_state",
+    "encode_initial_rows",
+    "generate_parameter",
+    "generate_rows",
+    "select_initial_rows",
+]
+
+_WINDOW_VALUE_COUNT = 1 << 22
+"""How many consecutive values of a parameter are processed at once, over all shards."""
+
+
+def create_initial_state(
+    layout: Layout,
+    shard: int,
+    seed: int,
+    initial_rows: bytes = b"",
+    initial_state: Path | None = None,
+) -> ShardState:
+    """Take each parameter from `initial_state`, else from `initial_rows`, else its initializer."""
+    state_file = StateFile(initial_state, layout.model) if initial_state else None
+    given_rows = safetensors.numpy.load(initial_rows) if initial_rows else {}
+    state = ShardState(layout, shard)
+    for parameter in layout.model.parameters:
+        segment, local_rows = get_local_rows(layout, shard, parameter)
+        destination = state.parameters[segment][local_rows.start : local_rows.stop]
+        width = destination.shape[1]
+        for window, rows in _iterate_windows(layout, shard, parameter):
+            if state_file:
+                values = state_file.read_rows(parameter, rows, width)
+            elif parameter.name in given_rows:
+                values = given_rows[parameter.name][window]
+            elif parameter.initializer:
+                values = generate_rows(parameter.initializer, seed, parameter.name, rows, width)
+                values[-1, math.prod(parameter.shape) - rows[-1] * width :] = 0
+            else:
+                raise InitialStateError(
+                    f"parameter {parameter.name!r} has no initial values: "
+                    "give it an initializer or set job.initial_state"
+                )
+            if parameter.group_index is not None and not np.isfinite(values).all():
+                raise InitialStateError(
+                    f"parameter {parameter.name!r} has non-finite initial values"
+                )
+            destination[window] = values
+    return state
+
+
+def select_initial_rows(
+    layout: Layout, shard: int, initial_values: Mapping[str, np.ndarray]
+) -> dict[str, Values]:
+    """Return the rows that `shard` holds of each parameter in `initial_values`."""
+    selected = {}
+    for parameter in layout.model.parameters:
+        if (values := initial_values.get(parameter.name)) is None:
+            continue
+        if values.size != math.prod(parameter.shape):
+            raise InitialStateError(
+                f"the initial values of {parameter.name!r} have shape {values.shape}, "
+                f"expected {parameter.shape}"
+            )
+        segment, local_rows = get_local_rows(layout, shard, parameter)
+        width = layout.segments[segment].row_width
+        flat_values = values.reshape(-1)
+        selected[parameter.name] = np.empty((len(local_rows), width), np.float32)
+        for window, rows in _iterate_windows(layout, shard, parameter):
+            selected[parameter.name][window] = take_rows(flat_values, rows, width)
+    return selected
+
+
+def encode_initial_rows(
+    layout: Layout, shard: int, initial_values: Mapping[str, np.ndarray]
+) -> bytes:
+    return safetensors.numpy.save(select_initial_rows(layout, shard, initial_values))
+
+
+def generate_rows(initializer: Initializer, seed: int, name: str, rows: Ids, width: int) -> Values:
+    """Each value depends only on `seed`, `name` and its index in the flattened parameter."""
+    values = np.empty((len(rows), width), np.float32)
+    if initializer.kind == "constant":
+        values.fill(initializer.arguments[0])
+    else:
+        digest = hashlib.sha256(f"{seed}:{name}".encode()).digest()
+        key = np.uint64(int.from_bytes(digest[:8], "little"))
+        is_normal = initializer.kind == "normal"
+        first, second = initializer.arguments
+        scale = second if is_normal else second - first
+        _fill_random(values, np.array(rows, np.int64), key, is_normal, first, scale)
+    if initializer.padding_row is not None:
+        values[rows == initializer.padding_row] = 0
+    return values
+
+
+def generate_parameter(parameter: ParameterSpec, seed: int) -> Values:
+    """Return the whole parameter, with the values that the shards generate."""
+    if parameter.initializer is None:
+        raise InitialStateError(f"parameter {parameter.name!r} has no initializer")
+    rows, width = np.arange(math.prod(parameter.shape[:1])), math.prod(parameter.shape[1:])
+    values = generate_rows(parameter.initializer, seed, parameter.name, rows, width)
+    return values.reshape(parameter.shape)
+
+
+def _iterate_windows(
+    layout: Layout, shard: int, parameter: ParameterSpec
+) -> Iterator[tuple[slice, Ids]]:
+    """Yield slices of the parameter's local rows, with their row indices within the parameter."""
+    segment, global_rows = get_parameter_rows(layout, parameter)
+    _, local_rows = get_local_rows(layout, shard, parameter)
+    length = 1 + _WINDOW_VALUE_COUNT // (layout.segments[segment].row_width * layout.shard_count)
+    for start in range(0, len(local_rows), length):
+        window = slice(start, start + length)
+        indices = np.arange(local_rows[window].start, local_rows[window].stop)
+        yield window, layout.get_global_rows(shard, indices) - global_rows.start
+
+
+@numba.njit(
+    "void(float32[:, ::1], int64[::1], uint64, boolean, float32, float32)", cache=True, nogil=True
+)
+def _fill_random(
+    values: Values, rows: Ids, key: np.uint64, is_normal: bool, offset: float, scale: float
+) -> None:
+    """SplitMix64, evaluated at each value's index; the Box-Muller transform for normal values."""
+    width = values.shape[1]
+    for i, row in enumerate(rows):
+        for j in range(width):
+            bits = key + np.uint64(row * width + j) * np.uint64(0x9E3779B97F4A7C15)
+            bits = (bits ^ (bits >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
+            bits = (bits ^ (bits >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
+            bits ^= bits >> np.uint64(31)
+            sample = np.float32(np.int64(bits >> np.uint64(40))) * np.float32(2.0**-24)
+            if is_normal:
+                uniform = np.float32(np.int64(bits & np.uint64(2**40 - 1)) + 1)
+                radius = np.sqrt(np.float32(-2) * np.log(uniform * np.float32(2.0**-40)))
+                sample = radius * np.cos(np.float32(2 * np.pi) * sample)
+            values[i, j] = offset + scale * sample
