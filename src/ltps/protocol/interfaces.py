@@ -121,7 +121,9 @@ class Network(Protocol):
 
 
 class Executor(Protocol):
-    def submit(self, function: Callable[[], T], on_done: Callable[[Future[T], float], None]) -> None:
+    def submit(
+        self, function: Callable[[], T], on_done: Callable[[Future[T], float], None]
+    ) -> None:
         """Run blocking `function` in the background, in submission order.
 
         `on_done(future, now)` is called on the node's thread.

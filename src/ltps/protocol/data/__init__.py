@@ -1,0 +1,1 @@
+"""The data plane: gradient and parameter exchange over one hop."""

@@ -1,0 +1,339 @@
+"""The chunk format: a header, records of equal size, and the gaps between ascending block ids.
+
+A chunk decodes on its own. `ChunkParser.split_runs` validates received chunks; every other
+function here requires chunks that passed it or came from `pack_chunks`.
+"""
+
+import enum
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import numpy as np
+from numba import njit
+from numpy.typing import NDArray
+
+from ltps.protocol.interfaces import ChunkBatch
+from ltps.tensors.codec import INT8, Records, add_record, get_record_size
+from ltps.tensors.layout import Ids, Layout, Values
+
+# Header fields as (offset, size); unsigned and little-endian.
+Field = tuple[int, int]
+KIND = (0, 1)
+ENCODING = (1, 1)
+GAP_SIZE = (2, 1)  # Bytes per id gap; 0 if the ids are consecutive.
+IS_RETRANSMISSION = (3, 1)
+SHARD = (4, 2)
+SEGMENT = (6, 2)
+GENERATION = (8, 4)
+MESSAGE_ID = (12, 4)  # The step of a gradient, the version of dense parameters, or a request id.
+CHUNK_INDEX = (16, 3)
+BLOCK_COUNT = (19, 2)
+OLDEST_STEP = (21, 4)  # The oldest origin step of a gradient, or the oldest parameter version.
+FIRST_ID = (25, 4)
+HEADER_SIZE = 29
+
+Payloads = NDArray[np.uint8]
+Lengths = NDArray[np.int32]
+
+
+class ChunkKind(enum.IntEnum):
+    GRADIENT = 1
+    DENSE = 2
+    ROWS = 3
+
+
+class MessageKey(NamedTuple):
+    """The header fields that all chunks of one message share."""
+
+    kind: int
+    generation: int
+    shard: int
+    message_id: int
+
+
+@njit(inline="always")
+def _read(payloads: Payloads, chunk: int, field: Field) -> int:
+    value = 0
+    for index in range(field[1]):
+        value |= int(np.int64(payloads[chunk, field[0] + index])) << 8 * index
+    return value
+
+
+@njit(inline="always")
+def _write(payloads: Payloads, chunk: int, field: Field, value: int) -> None:
+    for index in range(field[1]):
+        payloads[chunk, field[0] + index] = value >> 8 * index & 0xFF
+
+
+@njit(inline="always")
+def _copy_bytes(target: Payloads, source: Payloads, size: int) -> None:
+    for index in range(size):
+        target[index] = source[index]
+
+
+@njit("i8[::1](u1[:, ::1], i8, i8)", cache=True)
+def _read_column(payloads: Payloads, offset: int, size: int) -> Ids:
+    return np.array([_read(payloads, chunk, (offset, size)) for chunk in range(len(payloads))])
+
+
+@njit("void(u1[:, ::1], i8, i8, i8[::1])", cache=True)
+def _write_column(payloads: Payloads, offset: int, size: int, values: Ids) -> None:
+    for chunk in range(len(payloads)):
+        _write(payloads, chunk, (offset, size), values[chunk])
+
+
+def read_field(chunks: ChunkBatch, field: Field) -> Ids:
+    return _read_column(chunks.payloads, *field)
+
+
+def write_field(chunks: ChunkBatch, field: Field, values: Ids) -> None:
+    _write_column(chunks.payloads, *field, values)
+
+
+@njit(
+    "Tuple((u1[:, ::1], i4[::1]))(UniTuple(i8, 4), i8, i8, i8[::1], u1[:, ::1], i8[::1], i8)",
+    cache=True,
+    nogil=True,
+)
+def _pack_chunks(
+    key: tuple[int, ...],
+    segment: int,
+    encoding: int,
+    ids: Ids,
+    records: Records,
+    steps: Ids,
+    chunk_size: int,
+) -> tuple[Payloads, Lengths]:
+    kind, generation, shard, message_id = key
+    largest_gap = np.diff(ids).max() - 1 if len(ids) > 1 else 0
+    gap_size = 0
+    while largest_gap >> 8 * gap_size > 0:
+        gap_size += 1
+    record_size = records.shape[1]
+    capacity = (chunk_size - HEADER_SIZE + gap_size) // (record_size + gap_size)
+    chunk_count = max(1, -(-len(ids) // capacity))
+    payloads = np.zeros((chunk_count, chunk_size), np.uint8)
+    lengths = np.empty(chunk_count, np.int32)
+    record_bytes = records.reshape(-1)
+    for chunk in range(chunk_count):
+        start = chunk * capacity
+        stop = min(start + capacity, len(ids))
+        _write(payloads, chunk, KIND, kind)
+        _write(payloads, chunk, ENCODING, encoding)
+        _write(payloads, chunk, GAP_SIZE, gap_size)
+        _write(payloads, chunk, SHARD, shard)
+        _write(payloads, chunk, SEGMENT, segment)
+        _write(payloads, chunk, GENERATION, generation)
+        _write(payloads, chunk, MESSAGE_ID, message_id)
+        _write(payloads, chunk, CHUNK_INDEX, chunk)
+        _write(payloads, chunk, BLOCK_COUNT, stop - start)
+        oldest_step = steps[0] if len(steps) == 1 else steps[start:stop].min()
+        _write(payloads, chunk, OLDEST_STEP, oldest_step)
+        _write(payloads, chunk, FIRST_ID, ids[start] if stop > start else 0)
+        size = (stop - start) * record_size
+        _copy_bytes(payloads[chunk, HEADER_SIZE:], record_bytes[start * record_size :], size)
+        length = HEADER_SIZE + size
+        for block in range(start + 1, stop):
+            _write(payloads, chunk, (length, gap_size), ids[block] - ids[block - 1] - 1)
+            length += gap_size
+        lengths[chunk] = length
+    return payloads, lengths
+
+
+def pack_chunks(
+    key: MessageKey,
+    segment: int,
+    encoding: int,
+    ids: Ids,
+    records: Records,
+    steps: Ids | int,
+    chunk_size: int,
+) -> ChunkBatch:
+    """Pack `records` with strictly ascending `ids` into one or more chunks.
+
+    `steps` is the origin step or version of all blocks, or of each block.
+    """
+    step_array = np.array(steps, np.int64, ndmin=1)
+    return ChunkBatch(
+        *_pack_chunks(tuple(map(int, key)), segment, encoding, ids, records, step_array, chunk_size)
+    )
+
+
+@njit(inline="always")
+def _read_gap(payloads: Payloads, lengths: Lengths, chunk: int, remaining_count: int) -> int:
+    """Return the id increment that precedes the chunk's last `remaining_count` blocks."""
+    gap_size = _read(payloads, chunk, GAP_SIZE)
+    return 1 + _read(payloads, chunk, (lengths[chunk] - remaining_count * gap_size, gap_size))
+
+
+@njit("i8[::1](u1[:, ::1], i4[::1])", cache=True)
+def _read_ids(payloads: Payloads, lengths: Lengths) -> Ids:
+    block_counts = _read_column(payloads, *BLOCK_COUNT)
+    ids = np.empty(block_counts.sum(), np.int64)
+    position = 0
+    for chunk, block_count in enumerate(block_counts):
+        block_id = _read(payloads, chunk, FIRST_ID)
+        for block in range(block_count):
+            if block:
+                block_id += _read_gap(payloads, lengths, chunk, block_count - block)
+            ids[position] = block_id
+            position += 1
+    return ids
+
+
+def read_ids(chunks: ChunkBatch) -> Ids:
+    """Return the id of every block, in chunk order."""
+    return _read_ids(chunks.payloads, chunks.lengths)
+
+
+@njit("u1[:, ::1](u1[:, ::1], i8)", cache=True, nogil=True)
+def read_records(payloads: Payloads, record_size: int) -> Records:
+    """Return the record of every block, in chunk order."""
+    sizes = _read_column(payloads, *BLOCK_COUNT) * record_size
+    record_bytes = np.empty(sizes.sum(), np.uint8)
+    offset = 0
+    for chunk, size in enumerate(sizes):
+        _copy_bytes(record_bytes[offset:], payloads[chunk, HEADER_SIZE:], size)
+        offset += size
+    return record_bytes.reshape(-1, record_size)
+
+
+@njit("void(u1[:, ::1], f4, f4[:, ::1], i8[::1])", cache=True, nogil=True, error_model="numpy")
+def add_values(payloads: Payloads, scale: float, target: Values, positions: Ids) -> None:
+    """Add `scale` times block i of the chunks to `target[positions[i]]`."""
+    index = 0
+    for chunk in range(len(payloads)):
+        encoding = _read(payloads, chunk, ENCODING)
+        record_size = get_record_size(encoding, target.shape[1])
+        for block in range(_read(payloads, chunk, BLOCK_COUNT)):
+            record = payloads[chunk, HEADER_SIZE + block * record_size :]
+            add_record(record, encoding, np.float32(scale), target[positions[index]])
+            index += 1
+
+
+@njit(inline="always")
+def _is_valid(payloads: Payloads, lengths: Lengths, chunk: int, segment_shapes: Ids) -> bool:
+    if not HEADER_SIZE <= lengths[chunk] <= payloads.shape[1]:
+        return False
+    segment, encoding = _read(payloads, chunk, SEGMENT), _read(payloads, chunk, ENCODING)
+    block_count, gap_size = _read(payloads, chunk, BLOCK_COUNT), _read(payloads, chunk, GAP_SIZE)
+    if segment >= len(segment_shapes) or encoding > INT8 or gap_size > 4:
+        return False
+    if block_count == 0:
+        return lengths[chunk] == HEADER_SIZE
+    record_size = get_record_size(encoding, segment_shapes[segment, 1])
+    if lengths[chunk] != HEADER_SIZE + block_count * (record_size + gap_size) - gap_size:
+        return False
+    last_id = _read(payloads, chunk, FIRST_ID)
+    for remaining_count in range(1, block_count):
+        last_id += _read_gap(payloads, lengths, chunk, remaining_count)
+    return last_id < segment_shapes[segment, 0]
+
+
+@njit("i8[:, ::1](u1[:, ::1], i4[::1], i8[:, ::1])", cache=True)
+def _find_runs(payloads: Payloads, lengths: Lengths, segment_shapes: Ids) -> Ids:
+    """Return a row (start, stop, *MessageKey) for each run of valid chunks of one message."""
+    runs = np.empty((len(payloads), 6), np.int64)
+    run_count = 0
+    previous_key = (-1, -1, -1, -1)
+    for chunk in range(len(payloads)):
+        if not _is_valid(payloads, lengths, chunk, segment_shapes):
+            previous_key = (-1, -1, -1, -1)
+            continue
+        key = (
+            _read(payloads, chunk, KIND),
+            _read(payloads, chunk, GENERATION),
+            _read(payloads, chunk, SHARD),
+            _read(payloads, chunk, MESSAGE_ID),
+        )
+        if key != previous_key:
+            runs[run_count, 0] = chunk
+            for index in range(4):
+                runs[run_count, 2 + index] = key[index]
+            run_count += 1
+            previous_key = key
+        runs[run_count - 1, 1] = chunk + 1
+    return runs[:run_count]
+
+
+class ChunkParser:
+    """Validates received chunks against a layout and groups them by message."""
+
+    def __init__(self, layout: Layout, generation: int) -> None:
+        self._generation = generation
+        self._segment_shapes = np.array(
+            [(segment.local_block_count, segment.block_width) for segment in layout.segments]
+        )
+
+    def split_runs(self, chunks: ChunkBatch) -> Iterator[tuple[MessageKey, ChunkBatch]]:
+        """Yield each run of one message's chunks, omitting invalid ones and other generations."""
+        runs = _find_runs(chunks.payloads, chunks.lengths, self._segment_shapes)
+        for start, stop, *fields in runs.tolist():
+            key = MessageKey(*fields)
+            if key.generation == self._generation:
+                yield key, chunks[start:stop]
+
+
+def concatenate_chunks(batches: list[ChunkBatch]) -> ChunkBatch:
+    if len(batches) == 1:
+        return batches[0]
+    lengths = np.concatenate([batch.lengths for batch in batches])
+    width = max(batch.payloads.shape[1] for batch in batches)
+    payloads = np.zeros((len(lengths), width), np.uint8)
+    start = 0
+    for batch in batches:
+        payloads[start : start + len(batch), : batch.payloads.shape[1]] = batch.payloads
+        start += len(batch)
+    return ChunkBatch(payloads, lengths)
+
+
+@njit("Tuple((u1[::1], i8[::1], i8, i8))(u1[:, ::1], u1[::1])", cache=True)
+def _mark_chunks(payloads: Payloads, marks: Payloads) -> tuple[Payloads, Ids, int, int]:
+    """Set bit 0 of `marks[chunk index]` for a first transmission and bit 1 for a retransmission.
+
+    Return `marks` (grown if necessary), the positions of previously unmarked chunks, their block
+    count, and the number of new first transmissions.
+    """
+    indices = _read_column(payloads, *CHUNK_INDEX)
+    if indices.max() >= len(marks):
+        marks = np.concatenate((marks, np.zeros(indices.max() + 1, np.uint8)))
+    positions = np.empty(len(payloads), np.int64)
+    new_count = block_count = first_transmission_count = 0
+    for chunk, index in enumerate(indices):
+        bit = 2 if _read(payloads, chunk, IS_RETRANSMISSION) else 1
+        if marks[index] == 0:
+            positions[new_count] = chunk
+            new_count += 1
+            block_count += _read(payloads, chunk, BLOCK_COUNT)
+        if bit == 1 and not marks[index] & 1:
+            first_transmission_count += 1
+        marks[index] |= bit
+    return marks, positions[:new_count], block_count, first_transmission_count
+
+
+class ChunkCollector:
+    """Keeps one copy of each chunk of a message."""
+
+    def __init__(self) -> None:
+        self.batches: list[ChunkBatch] = []
+        self.chunk_count = 0
+        self.block_count = 0
+        self.first_transmission_count = 0
+        self._marks = np.zeros(64, np.uint8)
+
+    def add_chunks(self, chunks: ChunkBatch) -> int:
+        """Copy the chunks that are new, and return how many there are."""
+        self._marks, positions, block_count, first_transmission_count = _mark_chunks(
+            chunks.payloads, self._marks
+        )
+        if len(positions):
+            self.batches.append(chunks[positions])
+        self.chunk_count += len(positions)
+        self.block_count += block_count
+        self.first_transmission_count += first_transmission_count
+        return len(positions)
+
+    def find_missing_indices(self, chunk_count: int) -> Ids:
+        is_missing = np.ones(chunk_count, np.bool_)
+        is_missing[: len(self._marks)] = self._marks[:chunk_count] == 0
+        return np.flatnonzero(is_missing)

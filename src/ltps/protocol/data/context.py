@@ -1,0 +1,64 @@
+"""What all data plane components of one process share during one generation."""
+
+from collections import defaultdict
+from dataclasses import dataclass
+
+from ltps.config import JobConfig
+from ltps.events.base import EventSink
+from ltps.protocol.assignment import Assignment
+from ltps.protocol.interfaces import Network, NodeContext, Peer
+from ltps.tensors.codec import ENCODING_CODES
+from ltps.tensors.layout import Layout
+
+
+@dataclass(frozen=True)
+class DataContext:
+    config: JobConfig
+    network: Network
+    events: EventSink
+    identity: Peer
+    layout: Layout
+    generation: int
+    first_step: int
+    chunk_size: int
+    shard_servers: list[Peer]
+
+    @classmethod
+    def from_assignment(
+        cls, context: NodeContext, identity: Peer, assignment: Assignment, layout: Layout
+    ) -> "DataContext":
+        return cls(
+            context.config,
+            context.network,
+            context.events,
+            identity,
+            layout,
+            assignment.generation,
+            assignment.first_step,
+            assignment.chunk_size,
+            assignment.shard_servers,
+        )
+
+    def get_encoding(self, peer: Peer) -> int:
+        transport = self.config.transport
+        if peer.site == self.identity.site:
+            return ENCODING_CODES[transport.encoding]
+        return ENCODING_CODES[transport.get_inter_site_encoding()]
+
+    def compute_routes(self, site: str) -> list[Peer]:
+        """Return the server that the workers of `site` use for each shard.
+
+        The site's servers take turns as the aggregators of remote shards. Workers in a site
+        without a server use the shards directly.
+        """
+        shard_counts: dict[Peer, int] = defaultdict(int)
+        for server in self.shard_servers:
+            if server.site == site:
+                shard_counts[server] += 1
+        routes = list(self.shard_servers)
+        if shard_counts and self.config.sync.aggregation:
+            for shard, server in enumerate(self.shard_servers):
+                if server.site != site:
+                    routes[shard] = min(shard_counts, key=shard_counts.__getitem__)
+                    shard_counts[routes[shard]] += 1
+        return routes

@@ -1,0 +1,154 @@
+"""Gradients as sets of blocks, and their conversion to and from chunks."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+import numpy as np
+
+from ltps.protocol.data import chunks as chunk_format
+from ltps.protocol.data.chunks import MessageKey
+from ltps.protocol.interfaces import ChunkBatch
+from ltps.tensors.codec import INT8, add_rows, encode_records
+from ltps.tensors.layout import Ids, Values
+
+
+@dataclass(slots=True)
+class GradientPart:
+    """Blocks of one segment on one shard, none of which contains anything older than
+    `origin_step`. `ids` is strictly ascending."""
+
+    segment: int
+    origin_step: int
+    ids: Ids
+    values: Values
+
+    def select_blocks(self, mask: np.ndarray) -> "GradientPart":
+        return GradientPart(self.segment, self.origin_step, self.ids[mask], self.values[mask])
+
+
+@dataclass(slots=True)
+class EncodedGradient:
+    """A message's chunks, with the chunk index of every block of every part."""
+
+    chunks: ChunkBatch
+    parts: list[tuple[GradientPart, Ids]]
+    rounding_errors: list[tuple[GradientPart, Ids]]
+
+
+def merge_ids(id_arrays: list[Ids]) -> Ids:
+    """Return the ascending union. `np.unique` is several times slower, because it hashes."""
+    ids = np.sort(np.concatenate(id_arrays))
+    is_first = np.ones(len(ids), np.bool_)
+    np.not_equal(ids[1:], ids[:-1], out=is_first[1:])
+    return ids[is_first]
+
+
+def locate_ids(sorted_ids: Ids, ids: Ids) -> tuple[Ids, np.ndarray]:
+    """Return the position of each of `ids` in nonempty `sorted_ids`, and whether it is there."""
+    positions = np.minimum(sorted_ids.searchsorted(ids), len(sorted_ids) - 1)
+    return positions, sorted_ids[positions] == ids
+
+
+def _sum_parts(parts: list[GradientPart]) -> tuple[Ids, Values, Ids, list[Ids]]:
+    """Return the ids, sums and oldest origin steps of the blocks, and each part's positions."""
+    ids = merge_ids([part.ids for part in parts]) if len(parts) > 1 else parts[0].ids
+    sums = np.zeros((len(ids), parts[0].values.shape[1]), np.float32)
+    origin_steps = np.empty(len(ids), np.int64)
+    part_positions = []
+    parts.sort(key=lambda part: -part.origin_step)
+    for part in parts:
+        is_complete = len(part.ids) == len(ids)
+        positions = np.arange(len(ids)) if is_complete else ids.searchsorted(part.ids)
+        add_rows(sums, positions, part.values)
+        origin_steps[positions] = part.origin_step
+        part_positions.append(positions)
+    return ids, sums, origin_steps, part_positions
+
+
+def encode_gradient(
+    key: MessageKey,
+    parts: list[GradientPart],
+    rounding_errors: list[GradientPart],
+    encoding: int,
+    chunk_size: int,
+    generator: np.random.Generator,
+) -> EncodedGradient:
+    """Sum nonempty `parts` by block and pack the sums into chunks, indexed in shuffled order.
+
+    Blocks share a chunk only if their oldest origin steps are equal, so that a residual does not
+    age the blocks beside it. `rounding_errors` are added to the blocks that are sent anyway.
+    """
+    parts_by_segment = defaultdict(list)
+    for part in parts:
+        parts_by_segment[part.segment].append(part)
+    batches: list[ChunkBatch] = []
+    placed_parts, placed_errors = [], []
+    chunk_count = 0
+    for segment, segment_parts in parts_by_segment.items():
+        ids, sums, origin_steps, part_positions = _sum_parts(segment_parts)
+        for error in rounding_errors:
+            if error.segment == segment:
+                positions, is_sent = locate_ids(ids, error.ids)
+                add_rows(sums, positions[is_sent], error.values[is_sent])
+        chunk_indices = np.empty(len(ids), np.int64)
+        for origin_step in {part.origin_step for part in segment_parts}:
+            positions = (origin_steps == origin_step).nonzero()[0]
+            if not len(positions):
+                continue
+            records = encode_records(sums, positions, encoding)
+            batch = chunk_format.pack_chunks(
+                key, segment, encoding, ids[positions], records, origin_step, chunk_size
+            )
+            chunk_indices[positions] = np.arange(chunk_count, chunk_count + len(batch)).repeat(
+                chunk_format.read_field(batch, chunk_format.BLOCK_COUNT)
+            )
+            chunk_count += len(batch)
+            batches.append(batch)
+            if encoding == INT8:
+                chunk_format.add_values(batch.payloads, -1.0, sums, positions)
+        for part, positions in zip(segment_parts, part_positions, strict=True):
+            placed_parts.append((part, chunk_indices[positions]))
+        if encoding == INT8:
+            placed_errors.append((GradientPart(segment, key.message_id, ids, sums), chunk_indices))
+    if not batches:
+        empty = ChunkBatch(np.empty((0, chunk_size), np.uint8), np.empty(0, np.int32))
+        return EncodedGradient(empty, [], [])
+    order = generator.permutation(chunk_count)
+    chunks = chunk_format.concatenate_chunks(batches)[order]
+    chunk_format.write_field(chunks, chunk_format.CHUNK_INDEX, np.arange(chunk_count))
+    shuffled_indices = order.argsort()
+    return EncodedGradient(
+        chunks,
+        [(part, shuffled_indices[indices]) for part, indices in placed_parts],
+        [(part, shuffled_indices[indices]) for part, indices in placed_errors],
+    )
+
+
+def sum_chunks(
+    scaled_batches: Iterable[tuple[ChunkBatch, float]], block_widths: list[int], by_origin: bool
+) -> list[GradientPart]:
+    """Sum (chunks, scale) pairs into one part per segment, or per segment and origin step."""
+    batches_by_scale = defaultdict(list)
+    for batch, scale in scaled_batches:
+        batches_by_scale[scale].append(batch)
+    groups = defaultdict(list)
+    for scale, batches in batches_by_scale.items():
+        chunks = chunk_format.concatenate_chunks(batches)
+        keys = chunk_format.read_field(chunks, chunk_format.SEGMENT) << 32
+        if by_origin:
+            keys |= chunk_format.read_field(chunks, chunk_format.OLDEST_STEP)
+        for key in merge_ids([keys]).tolist():
+            group = chunks[(keys == key).nonzero()[0]]
+            groups[key].append((group, scale, chunk_format.read_ids(group)))
+    parts = []
+    for key, members in groups.items():
+        segment = key >> 32
+        ids = merge_ids([block_ids for _, _, block_ids in members])
+        sums = np.zeros((len(ids), block_widths[segment]), np.float32)
+        origin_steps = []
+        for group, scale, block_ids in members:
+            chunk_format.add_values(group.payloads, scale, sums, ids.searchsorted(block_ids))
+            origin_steps.append(chunk_format.read_field(group, chunk_format.OLDEST_STEP).min())
+        parts.append(GradientPart(segment, int(min(origin_steps)), ids, sums))
+    return parts

@@ -1,0 +1,182 @@
+"""The sending side of a gradient hop, with bounded residual carry.
+
+Invariants:
+- Every pending block is in exactly one of: an unsent message, a message without a receipt, or
+  the residual. Only a receipt moves a sent block anywhere, so none is delivered twice.
+- No chunk contains a part older than `staleness_bound` relative to its message's step.
+"""
+
+from collections import deque
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+
+from ltps.events.data_plane import DiscardReason, GradientAccount, GradientDiscarded
+from ltps.protocol.data.chunks import IS_RETRANSMISSION, ChunkKind, MessageKey, write_field
+from ltps.protocol.data.context import DataContext
+from ltps.protocol.data.gradient import EncodedGradient, GradientPart, encode_gradient, merge_ids
+from ltps.protocol.data.messages import EndMarker, Receipt, RetransmitRequest
+from ltps.protocol.interfaces import Peer, Priority, Transfer
+from ltps.tensors.layout import DENSE_SEGMENT
+
+MAX_LOGGED_ROW_COUNT = 32
+DISCARD_WINDOW_STEP_COUNT = 16
+
+
+def log_discard(
+    context: DataContext,
+    shard: int,
+    part: GradientPart,
+    reason: DiscardReason,
+    is_in_account: bool = True,
+) -> None:
+    segment = context.layout.segments[part.segment]
+    local_rows = merge_ids([part.ids // segment.blocks_per_row])
+    rows = {}
+    if part.segment != DENSE_SEGMENT and len(local_rows) <= MAX_LOGGED_ROW_COUNT:
+        rows[segment.name] = context.layout.get_global_rows(shard, local_rows).tolist()
+    context.events.emit(
+        GradientDiscarded(
+            context.generation, shard, part.origin_step, reason, len(part.ids), rows, is_in_account
+        )
+    )
+
+
+@dataclass(slots=True)
+class _SentMessage:
+    gradient: EncodedGradient
+    transfers: list[Transfer]
+
+
+class GradientSender:
+    def __init__(
+        self, context: DataContext, shard: int, receiver: Peer, account: GradientAccount
+    ) -> None:
+        self._context = context
+        self._shard = shard
+        self._receiver = receiver
+        self._account = account
+        self._unsent: deque[tuple[EndMarker, list[GradientPart]]] = deque()
+        self._sent: dict[int, _SentMessage] = {}
+        self._residual: list[GradientPart] = []
+        self._rounding_errors: list[GradientPart] = []
+        self._recent_computed_count = 0.0
+        self._recent_discarded_count = 0.0
+        self._generator = np.random.default_rng(
+            (context.config.job.seed, context.generation, context.identity.index, shard)
+        )
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether every pushed message has its receipt."""
+        return not self._unsent and not self._sent
+
+    def queue_message(self, marker: EndMarker, parts: list[GradientPart]) -> None:
+        """Enter `parts` in the account; `send_messages` encodes and sends them."""
+        block_count = sum(len(part.ids) for part in parts)
+        self._account.computed += block_count
+        self._account.pending += block_count
+        decay = 1 - 1 / DISCARD_WINDOW_STEP_COUNT
+        self._recent_computed_count = self._recent_computed_count * decay + block_count
+        self._recent_discarded_count *= decay
+        self._unsent.append((marker, parts))
+
+    def send_messages(self) -> None:
+        """Send the queued messages. A flush waits for the receipts of all earlier messages."""
+        while self._unsent and not (self._unsent[0][0].is_flush and self._sent):
+            self._send_message(*self._unsent.popleft())
+
+    def _send_message(self, marker: EndMarker, parts: list[GradientPart]) -> None:
+        context, peer_id = self._context, self._receiver.peer_id
+        for part in self._residual:
+            if marker.step - part.origin_step > context.config.sync.staleness_bound:
+                self._discard_part(part, "expired")
+            else:
+                parts.append(part)
+        gradient = encode_gradient(
+            MessageKey(ChunkKind.GRADIENT, context.generation, self._shard, marker.step),
+            parts,
+            self._rounding_errors,
+            context.get_encoding(self._receiver),
+            context.chunk_size,
+            self._generator,
+        )
+        self._residual, self._rounding_errors = [], []
+        discarded_fraction = self._recent_discarded_count / max(1, self._recent_computed_count)
+        marker = msgspec.structs.replace(
+            marker,
+            chunk_count=len(gradient.chunks),
+            discarded_fraction=marker.discarded_fraction + discarded_fraction,
+        )
+        self._account.sent_chunk_count += marker.chunk_count
+        message = self._sent[marker.step] = _SentMessage(gradient, [])
+
+        def send_marker() -> None:
+            context.network.send_message(peer_id, marker)
+
+        if marker.chunk_count:
+            message.transfers.append(
+                context.network.send_chunks(
+                    peer_id, gradient.chunks, Priority.GRADIENTS, on_sent=send_marker
+                )
+            )
+        else:
+            send_marker()
+
+    def handle_retransmit_request(self, request: RetransmitRequest) -> None:
+        message = self._sent[request.step]
+        chunks = message.gradient.chunks[np.array(request.chunk_indices)]
+        write_field(chunks, IS_RETRANSMISSION, np.ones(len(chunks), np.int64))
+        self._account.retransmitted_chunk_count += len(chunks)
+        # The open step waits for these chunks, so they precede the gradients of later steps.
+        message.transfers.append(
+            self._context.network.send_chunks(
+                self._receiver.peer_id, chunks, Priority.PARAMETERS, repair=True
+            )
+        )
+
+    def handle_receipt(self, receipt: Receipt) -> None:
+        message = self._sent.pop(receipt.step)
+        for transfer in message.transfers:
+            transfer.cancel()
+        bitmap = np.frombuffer(receipt.bitmap, np.uint8)
+        is_missing = np.unpackbits(bitmap, count=len(message.gradient.chunks)) == 0
+        accepted_chunk_count = len(is_missing) - int(np.count_nonzero(is_missing))
+        self._account.accepted_chunk_count += accepted_chunk_count
+        compensation = self._context.config.sync.get_compensation()
+        for part, chunk_indices in message.gradient.parts:
+            missing = part.select_blocks(is_missing[chunk_indices].nonzero()[0])
+            applied_count = len(part.ids) - len(missing.ids)
+            self._account.applied += applied_count
+            self._account.pending -= applied_count
+            if not len(missing.ids):
+                continue
+            if compensation == "residual":
+                self._residual.append(missing)
+            elif compensation == "rescale" and accepted_chunk_count:
+                self._account.rescaled += len(missing.ids)
+                self._account.pending -= len(missing.ids)
+            else:
+                self._discard_part(missing, "uncompensated")
+        for error, chunk_indices in message.gradient.rounding_errors:
+            error.values[is_missing[chunk_indices]] = 0
+            self._rounding_errors.append(error)
+        self.send_messages()
+
+    def discard_pending(self, reason: DiscardReason) -> None:
+        """Stop sending. Blocks without a receipt count as discarded, though some may be applied."""
+        parts = self._residual + [part for _, parts in self._unsent for part in parts]
+        for message in self._sent.values():
+            parts += [part for part, _ in message.gradient.parts]
+            for transfer in message.transfers:
+                transfer.cancel()
+        self._residual, self._unsent, self._sent = [], deque(), {}
+        for part in parts:
+            self._discard_part(part, reason)
+
+    def _discard_part(self, part: GradientPart, reason: DiscardReason) -> None:
+        self._account.pending -= len(part.ids)
+        self._account.discarded += len(part.ids)
+        self._recent_discarded_count += len(part.ids)
+        log_discard(self._context, self._shard, part, reason)

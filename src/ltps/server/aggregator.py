@@ -1,0 +1,87 @@
+"""An aggregator: a remote shard's representative in one site.
+
+It sums the site's gradients and forwards them as one message, taking over the residual for what
+it accepted. It relays dense parameters and caches rows, both with their versions unchanged.
+"""
+
+import copy
+import functools
+
+from ltps.events.data_plane import AccountClosed, DiscardReason, GradientAccount, GradientForwarded
+from ltps.protocol.data.chunks import MessageKey
+from ltps.protocol.data.client import ShardClient, decode_request_ids
+from ltps.protocol.data.closed_step import ClosedStep
+from ltps.protocol.data.context import DataContext
+from ltps.protocol.data.messages import Join, RowRequest
+from ltps.protocol.data.row_cache import RowCache
+from ltps.protocol.interfaces import ChunkBatch, DataPlaneMessage, Peer, PeerId
+from ltps.server.shard_service import ShardService
+from ltps.tensors.codec import get_record_size
+
+
+class Aggregator(ShardService):
+    def __init__(self, context: DataContext, shard: int) -> None:
+        super().__init__(context, shard, is_aggregator=True)
+        self._account = GradientAccount()
+        self._upstream = ShardClient(context, shard, context.shard_servers[shard], self._account)
+        self._encoding = context.get_encoding(self._upstream.server)
+        self._caches = {}
+        for index in context.layout.table_segments.values():
+            segment = context.layout.segments[index]
+            record_size = get_record_size(self._encoding, segment.block_width)
+            self._caches[index] = RowCache(
+                self._upstream, index, segment.local_block_count, record_size
+            )
+
+    def get_version(self) -> int:
+        return self._upstream.dense.newest_version
+
+    def handle_join(self, first_step: int) -> None:
+        self._upstream.send_participation(Join, first_step)
+
+    def handle_closed_step(self, closed: ClosedStep) -> None:
+        self._upstream.sender.queue_message(closed.marker, closed.parts)
+        self._upstream.sender.send_messages()
+        self.context.events.emit(
+            GradientForwarded(
+                self.context.generation, self.shard, closed.marker.step, copy.copy(self._account)
+            )
+        )
+
+    def serve_rows(self, client: Peer, request: RowRequest) -> None:
+        self._caches[request.segment].read_blocks(
+            decode_request_ids(request),
+            request.minimum_version,
+            functools.partial(self.send_rows, client, request, self._encoding),
+        )
+
+    def handle_message(self, source: PeerId, message: DataPlaneMessage, now: float) -> None:
+        if source == self._upstream.server.peer_id:
+            self._upstream.handle_message(message)
+        else:
+            super().handle_message(source, message, now)
+
+    def handle_chunks(
+        self, source: PeerId, key: MessageKey, chunks: ChunkBatch, now: float
+    ) -> None:
+        if source != self._upstream.server.peer_id:
+            super().handle_chunks(source, key, chunks, now)
+            return
+        self._upstream.handle_chunks(key, chunks)
+        dense = self._upstream.dense
+        if dense.complete_version > self.publisher.version:
+            complete_chunks = dense.get_complete_chunks()
+            self.publisher.publish_version(dense.complete_version, lambda _: complete_chunks)
+            # Without workers in this site, the shard's open step gets an empty message.
+            self.receiver.allow_empty_steps(dense.complete_version + 1)
+
+    def poll(self, now: float) -> float:
+        timer = super().poll(now)
+        for cache in self._caches.values():
+            cache.send_fetch()
+        return timer
+
+    def close(self, reason: DiscardReason) -> None:
+        super().close(reason)
+        self._upstream.sender.discard_pending(reason)
+        self.context.events.emit(AccountClosed(self.context.generation, self.shard, self._account))

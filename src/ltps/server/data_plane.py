@@ -1,0 +1,111 @@
+"""The shards and aggregators that one server hosts during one generation."""
+
+import math
+
+from ltps.events.data_plane import DiscardReason
+from ltps.protocol.assignment import Assignment
+from ltps.protocol.data.chunks import ChunkParser
+from ltps.protocol.data.closed_step import HyperparameterMismatchError
+from ltps.protocol.data.context import DataContext
+from ltps.protocol.interfaces import (
+    ChunkBatch,
+    DataPlaneMessage,
+    Message,
+    NodeContext,
+    Peer,
+    PeerId,
+)
+from ltps.server.aggregator import Aggregator
+from ltps.server.shard import Shard, SnapshotCallback
+from ltps.server.shard_service import ShardService
+from ltps.tensors.layout import Layout
+from ltps.tensors.shard_state import ShardState
+
+
+class ServerDataPlane:
+    def __init__(
+        self,
+        node_context: NodeContext,
+        identity: Peer,
+        assignment: Assignment,
+        layout: Layout,
+        states: dict[int, ShardState],
+    ) -> None:
+        context = DataContext.from_assignment(node_context, identity, assignment, layout)
+        self._context = context
+        self._parser = ChunkParser(layout, context.generation)
+        self.failure: str | None = None
+        self._shards = {shard: Shard(context, shard, state) for shard, state in states.items()}
+        self._services: dict[int, ShardService] = dict(self._shards)
+        for site in dict.fromkeys(server.site for server in assignment.shard_servers):
+            for shard, server in enumerate(context.compute_routes(site)):
+                if server == assignment.shard_servers[shard]:
+                    continue
+                if server.peer_id == identity.peer_id:
+                    self._services[shard] = Aggregator(context, shard)
+                elif shard in self._shards:
+                    self._shards[shard].add_clients([server], is_founding=True)
+        self._workers: dict[PeerId, Peer] = {}
+        founders = assignment.founding_workers
+        self._add_workers([peer for peer in assignment.workers if peer.peer_id in founders], True)
+        self.update_workers(assignment.workers)
+
+    def _add_workers(self, workers: list[Peer], is_founding: bool) -> None:
+        self._workers.update((peer.peer_id, peer) for peer in workers)
+        for site in dict.fromkeys(peer.site for peer in workers):
+            site_workers = [peer for peer in workers if peer.site == site]
+            for shard, server in enumerate(self._context.compute_routes(site)):
+                if server.peer_id == self._context.identity.peer_id:
+                    self._services[shard].add_clients(site_workers, is_founding)
+
+    def update_workers(self, workers: list[Peer]) -> None:
+        """Fence the incarnations that are not in `workers`, and admit the new ones."""
+        live_ids = {peer.peer_id for peer in workers}
+        for peer_id in [peer_id for peer_id in self._workers if peer_id not in live_ids]:
+            del self._workers[peer_id]
+            for service in self._services.values():
+                service.remove_client(peer_id)
+            self._context.network.remove_peer(peer_id)
+        self._add_workers([peer for peer in workers if peer.peer_id not in self._workers], False)
+
+    def get_steps(self) -> dict[int, int]:
+        return {index: shard.get_version() for index, shard in self._shards.items()}
+
+    def request_snapshot(self, step: int, on_reached: SnapshotCallback) -> bool:
+        """Call `on_reached` as each shard reaches `step`. Return False if one is past it."""
+        if any(version > step for version in self.get_steps().values()):
+            return False
+        for shard in self._shards.values():
+            shard.request_snapshot(step, on_reached)
+        return True
+
+    def advance_to(self, step: int) -> None:
+        """Let every shard reach version `step` although no worker is left."""
+        for shard in self._shards.values():
+            shard.receiver.allow_empty_steps(step)
+
+    def handle_message(self, source: PeerId, message: Message, now: float) -> None:
+        if (
+            isinstance(message, DataPlaneMessage)
+            and message.generation == self._context.generation
+            and (service := self._services.get(message.shard))
+        ):
+            service.handle_message(source, message, now)
+
+    def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
+        for key, run in self._parser.split_runs(chunks):
+            if service := self._services.get(key.shard):
+                service.handle_chunks(source, key, run, now)
+
+    def poll(self, now: float) -> float:
+        if self.failure is None and self._services:
+            try:
+                return max(now, min([service.poll(now) for service in self._services.values()]))
+            except HyperparameterMismatchError as error:
+                self.failure = str(error)
+        return math.inf
+
+    def close(self, reason: DiscardReason) -> None:
+        for service in self._services.values():
+            service.close(reason)
+        self._services = {}

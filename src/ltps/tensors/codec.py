@@ -1,0 +1,108 @@
+"""Wire encodings of one block of values, called a record.
+
+fp32 and bf16 records are little-endian values. An int8 record is the block's largest magnitude
+as bf16, rounded up, followed by each value as a multiple of 1/127 of that magnitude.
+"""
+
+import numpy as np
+from numba import njit
+from numpy.typing import NDArray
+
+from ltps.config import Encoding
+from ltps.tensors.layout import Ids, Values
+
+FP32, BF16, INT8 = range(3)
+ENCODING_CODES: dict[Encoding, int] = {"fp32": FP32, "bf16": BF16, "int8": INT8}
+MAX_GRADIENT_MAGNITUDE = np.float32(1e18)
+"""Optimizers square gradients, so a much larger value would make their state infinite."""
+
+Records = NDArray[np.uint8]
+
+
+@njit("i8(i8, i8)", cache=True, nogil=True)
+def get_record_size(encoding: int, width: int) -> int:
+    if encoding == INT8:
+        return width + 2
+    return width * (4 if encoding == FP32 else 2)
+
+
+@njit(inline="always")
+def _encode_int8(block: Values, record: Records) -> None:
+    magnitude_bits = np.uint32(0)
+    for column in range(len(block)):
+        bits = np.uint32(np.float32(block[column]).view(np.uint32) & 0x7FFFFFFF)
+        magnitude_bits = max(magnitude_bits, bits)
+    rounded_bits = (magnitude_bits + 0xFFFF) >> 16
+    record[0], record[1] = rounded_bits & 0xFF, rounded_bits >> 8
+    magnitude = np.uint32(rounded_bits << 16).view(np.float32)
+    scale = np.float32(127) / magnitude if magnitude > 1e-35 else np.float32(0)
+    levels = record[2:]
+    for column in range(len(block)):
+        levels[column] = np.int32(np.rint(block[column] * scale))
+
+
+@njit("u1[:, ::1](f4[:, ::1], i8[::1], i8)", cache=True, nogil=True, error_model="numpy")
+def encode_records(values: Values, indices: Ids, encoding: int) -> Records:
+    """Encode the blocks `values[indices]`, rounding to nearest."""
+    width = values.shape[1]
+    records = np.empty((len(indices), get_record_size(encoding, width)), np.uint8)
+    bits = values.view(np.uint32)
+    if encoding == INT8:
+        for index, source in enumerate(indices):
+            _encode_int8(values[source], records[index])
+    elif encoding == BF16:
+        halves = records.view(np.uint16)
+        for index, source in enumerate(indices):
+            for column in range(width):
+                word = bits[source, column]
+                halves[index, column] = np.uint32(word + 0x7FFF + ((word >> 16) & 1)) >> 16
+    else:
+        words = records.view(np.uint32)
+        for index, source in enumerate(indices):
+            for column in range(width):
+                words[index, column] = bits[source, column]
+    return records
+
+
+@njit(inline="always")
+def _read_uint16(record: Records, offset: int) -> np.uint32:
+    # Unsigned indices remove the negative-index check, which prevents vectorization.
+    return np.uint32(record[np.uint64(offset)] | np.uint32(record[np.uint64(offset + 1)]) << 8)
+
+
+@njit(inline="always")
+def add_record(record: Records, encoding: int, scale: np.float32, block: Values) -> None:
+    """Add `scale` times the values at the start of `record` to `block`."""
+    if encoding == INT8:
+        magnitude = np.uint32(_read_uint16(record, 0) << 16).view(np.float32)
+        unit = scale * magnitude / np.float32(127)
+        for column in range(len(block)):
+            block[column] += unit * np.float32(np.int8(record[np.uint64(column + 2)]))
+    elif encoding == BF16:
+        for column in range(len(block)):
+            bits = np.uint32(_read_uint16(record, 2 * column) << 16)
+            block[column] += scale * np.uint32(bits).view(np.float32)
+    else:
+        for column in range(len(block)):
+            bits = _read_uint16(record, 4 * column) | _read_uint16(record, 4 * column + 2) << 16
+            block[column] += scale * np.uint32(bits).view(np.float32)
+
+
+@njit("b1[::1](f4[:, ::1])", cache=True, nogil=True)
+def find_finite_rows(values: Values) -> NDArray[np.bool_]:
+    """Return which rows have only magnitudes of at most MAX_GRADIENT_MAGNITUDE."""
+    is_finite = np.empty(len(values), np.bool_)
+    for row in range(len(values)):
+        finite_count = np.int32(0)
+        for column in range(values.shape[1]):
+            finite_count += np.int32(abs(values[row, column]) <= MAX_GRADIENT_MAGNITUDE)
+        is_finite[row] = finite_count == values.shape[1]
+    return is_finite
+
+
+@njit("void(f4[:, ::1], i8[::1], f4[:, ::1])", cache=True, nogil=True)
+def add_rows(target: Values, positions: Ids, values: Values) -> None:
+    """Compute `target[positions] += values` without temporary arrays."""
+    for row, position in enumerate(positions):
+        for column in range(values.shape[1]):
+            target[position, column] += values[row, column]

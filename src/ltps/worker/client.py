@@ -1,0 +1,136 @@
+"""The blocking interface between a training script's thread and its WorkerNode."""
+
+import functools
+from collections.abc import Callable
+from concurrent.futures import Future
+from typing import Any, Protocol
+
+import numpy as np
+
+from ltps.config import DataScope
+from ltps.protocol.assignment import ExitCode, Outcome, WorkerState
+from ltps.protocol.interfaces import Peer
+from ltps.tensors.layout import Ids, Layout, Values
+from ltps.tensors.model import Hyperparameters, ModelSpec
+from ltps.worker.gradient import Gradient
+from ltps.worker.node import StepStart, WorkerNode
+
+OUTCOME_POLL_INTERVAL_S = 0.05
+
+
+class Scheduler(Protocol):
+    def call_soon(self, function: Callable[[float], Any], /) -> None:
+        """Call `function(now)` on the node's thread, in call order."""
+
+
+class JobEndedError(SystemExit):
+    """The job ended, or this worker was evicted, during a blocking call."""
+
+    def __init__(self, outcome: Outcome) -> None:
+        super().__init__(int(outcome.exit_code))
+        self.outcome = outcome
+
+
+class WorkerClient:
+    def __init__(self, node: WorkerNode, loop: Scheduler) -> None:
+        self._node = node
+        self._loop = loop
+        self.config = node.context.config
+        self.events = node.context.events
+
+    def _run_operation(self, start: Callable[[Callable[[Any], None], float], Any]) -> Any:
+        """Call `start(set_result, now)` on the node's thread and wait for the result."""
+        future: Future[Any] = Future()
+
+        def run(now: float) -> None:
+            try:
+                start(future.set_result, now)
+            except Exception as error:
+                future.set_exception(error)
+
+        self._loop.call_soon(run)
+        while True:
+            try:
+                return future.result(OUTCOME_POLL_INTERVAL_S)
+            except TimeoutError:
+                if self._node.is_closed and self._node.outcome:
+                    raise JobEndedError(self._node.outcome) from None
+
+    def wait_for_identity(self) -> Peer:
+        return self._run_operation(lambda set_result, _: self._node.await_identity(set_result))
+
+    def declare_model(
+        self,
+        model: ModelSpec,
+        initial_values: dict[str, np.ndarray],
+        data_scope: DataScope,
+        initial_state: WorkerState | None = None,
+    ) -> Layout:
+        return self._run_operation(
+            lambda set_result, _: set_result(
+                self._node.declare_model(model, initial_values, data_scope, initial_state)
+            )
+        )
+
+    def get_dense(self) -> Values:
+        """Return the array that every StepStart refers to."""
+        return self._node.dense
+
+    def begin_step(self) -> StepStart | None:
+        """Wait until parameters are fresh enough. Return None if no step is left."""
+        return self._run_operation(lambda set_result, _: self._node.begin_step(set_result))
+
+    def get_partition(self, step: int) -> int:
+        return self._node.get_partition(step)
+
+    def prefetch_rows(self, step: int, table: str, ids: Ids) -> None:
+        """Start pulling the rows with ascending `ids` for a future `step`."""
+        self._loop.call_soon(lambda _: self._node.prefetch_rows(step, table, ids))
+
+    def pull_rows(self, table: str, ids: Ids) -> Values:
+        """Return the rows with ascending `ids` for the current step."""
+        return self._run_operation(
+            lambda set_result, _: self._node.pull_rows(table, ids, set_result)
+        )
+
+    def push_gradient(
+        self, gradient: Gradient, hyperparameters: Hyperparameters, is_last: bool = False
+    ) -> bool:
+        """Copy and queue `gradient`. Return False if it is refused as non-finite."""
+        return self._run_operation(
+            lambda set_result, now: set_result(
+                self._node.push_gradient(gradient, hyperparameters, is_last, now)
+            )
+        )
+
+    def submit_state(self, state: WorkerState) -> None:
+        self._loop.call_soon(lambda _: self._node.submit_state(state))
+
+    def finish(self, state: WorkerState) -> bool:
+        """Return True once the job has finished and is saved, or False after a rollback."""
+        try:
+            return self._run_operation(
+                lambda set_result, _: self._node.finish(state, functools.partial(set_result, False))
+            )
+        except JobEndedError as error:
+            if error.outcome.exit_code != ExitCode.FINISHED:
+                raise
+            return True
+
+    def fail(self, exit_code: ExitCode, reason: str) -> None:
+        """End the job."""
+        self._loop.call_soon(lambda _: self._node.control.report_failure(exit_code, reason))
+
+
+_current_client: WorkerClient | None = None
+
+
+def set_current_client(client: WorkerClient) -> None:
+    global _current_client
+    _current_client = client
+
+
+def get_current_client() -> WorkerClient:
+    if _current_client is None:
+        raise RuntimeError("this script must be started by `ltps run` or `ltps node`")
+    return _current_client

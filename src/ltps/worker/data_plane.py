@@ -1,0 +1,221 @@
+"""A worker's exchange with all shards during one generation.
+
+Invariant: step t starts only with dense parameters of version `t - staleness_bound` or later,
+and rows for it are requested with at least that minimum version.
+"""
+
+import copy
+import math
+from collections import deque
+
+import msgspec
+
+from ltps.events.data_plane import (
+    AccountClosed,
+    DiscardReason,
+    GradientAccount,
+    GradientDiscarded,
+    StepsSkipped,
+    WorkerStep,
+)
+from ltps.protocol.data.chunks import ChunkParser
+from ltps.protocol.data.client import ShardClient
+from ltps.protocol.data.context import DataContext
+from ltps.protocol.data.messages import EndMarker, Join, Leave
+from ltps.protocol.interfaces import ChunkBatch, DataPlaneMessage
+from ltps.tensors.layout import Ids, Values
+from ltps.tensors.model import Hyperparameters
+from ltps.worker.gradient import Gradient, split_gradient
+from ltps.worker.rows import StepRows
+
+FALLBACK_DEADLINE_FRACTION = 0.85
+"""A worker uses older dense chunks if its step would otherwise exceed this part of the deadline."""
+
+
+class WorkerDataPlane:
+    def __init__(self, context: DataContext, is_founding: bool) -> None:
+        self.context = context
+        self._parser = ChunkParser(context.layout, context.generation)
+        self._account = GradientAccount()
+        self._clients = [
+            ShardClient(context, shard, server, self._account)
+            for shard, server in enumerate(context.compute_routes(context.identity.site))
+        ]
+        # Workers start at different servers. Aggregators come first, being a hop further away.
+        servers = list(dict.fromkeys(client.server for client in self._clients))
+        self._push_order = sorted(
+            range(len(self._clients)),
+            key=lambda shard: (
+                self._clients[shard].server == context.shard_servers[shard],
+                (servers.index(self._clients[shard].server) - context.identity.index)
+                % len(servers),
+            ),
+        )
+        self._unsent_shards: deque[int] = deque()
+        self._has_joined = is_founding
+        self.step = context.first_step
+        """The step being computed, or else the next one."""
+        self._stop_step: float = context.config.job.step_count or math.inf
+        self._has_left = False
+        self._rows: dict[int, dict[str, StepRows]] = {}
+        self._dense_version = 0
+        self._push_time: float | None = None
+        self._fallback_time = math.inf
+        self.wait_s = 0.0
+
+    def handle_message(self, message: DataPlaneMessage) -> None:
+        if message.generation != self.context.generation:
+            return
+        self._clients[message.shard].handle_message(message)
+        if not self._has_joined:
+            steps = [client.rejoin_step for client in self._clients]
+            if None not in steps:
+                self._has_joined = True
+                self.step = int(min(max(step or 0 for step in steps), self._stop_step))
+                for client in self._clients:
+                    client.send_participation(Join, self.step)
+
+    def handle_chunks(self, chunks: ChunkBatch) -> None:
+        for key, run in self._parser.split_runs(chunks):
+            if key.shard < len(self._clients):
+                self._clients[key.shard].handle_chunks(key, run)
+
+    @property
+    def has_steps_left(self) -> bool:
+        return not self._has_joined or self.step < self._stop_step
+
+    def _get_oldest_version(self) -> int:
+        return min([client.dense.complete_version for client in self._clients])
+
+    def get_start_time(self) -> float:
+        """Return when the next step can start with the parameters received so far."""
+        if not self._has_joined:
+            return math.inf
+        oldest_version = self._get_oldest_version()
+        target_version = self._get_target_version()
+        if oldest_version >= target_version:
+            return -math.inf
+        # Older copies replace lost chunks only. A step that is delayed is waited for, since
+        # running ahead of it would make all of the following steps stale.
+        is_published = all(
+            client.dense.newest_version >= target_version for client in self._clients
+        )
+        if is_published and oldest_version >= self._get_minimum_version(self.step):
+            return self._fallback_time
+        return math.inf
+
+    def _get_target_version(self) -> int:
+        depth = self.context.config.sync.get_pipeline_depth()
+        return max(self.step - depth, self.context.first_step)
+
+    def _get_minimum_version(self, step: int) -> int:
+        return max(step - self.context.config.sync.staleness_bound, self.context.first_step)
+
+    def skip_closed_steps(self) -> None:
+        """Move a lagging worker to the lowest open step."""
+        open_step = self._get_oldest_version()
+        if self._has_joined and self.has_steps_left and open_step > self.step:
+            self.context.events.emit(
+                StepsSkipped(self.context.generation, self.step, open_step - self.step)
+            )
+            self.step = open_step
+            self._rows = {step: rows for step, rows in self._rows.items() if step >= open_step}
+
+    def read_dense(self, dense: Values) -> None:
+        self._dense_version = self._get_oldest_version()
+        for client in self._clients:
+            client.dense.decode_rows(dense, self._get_target_version())
+
+    def request_rows(self, step: int, table: str, ids: Ids) -> StepRows:
+        tables = self._rows.setdefault(step, {})
+        if table not in tables:
+            tables[table] = StepRows(self.context.layout, table, self._clients)
+        minimum_version = max(self._get_target_version(), self._get_minimum_version(step))
+        tables[table].request_rows(ids, minimum_version)
+        return tables[table]
+
+    def push_gradient(
+        self,
+        gradient: Gradient,
+        hyperparameters: Hyperparameters,
+        is_last: bool,
+        partition: int,
+        now: float,
+    ) -> bool:
+        """Queue the current step's gradient. Return False if it is refused as non-finite."""
+        context, step = self.context, self.step
+        self.step += 1
+        if is_last or not self.has_steps_left:
+            self.leave()
+        sharded = split_gradient(context.layout, gradient, step)
+        if not sharded.is_finite:
+            block_count = sum(len(part.ids) for parts in sharded.parts_by_shard for part in parts)
+            self._account.computed += block_count
+            self._account.discarded += block_count
+            context.events.emit(
+                GradientDiscarded(context.generation, None, step, "non_finite", block_count, {})
+            )
+        encoded = msgspec.msgpack.encode(hyperparameters, order="sorted")
+        segments = sharded.segments if sharded.is_finite else []
+        for shard, parts in enumerate(sharded.parts_by_shard):
+            marker = EndMarker(context.generation, shard, step, encoded, segments, self._has_left)
+            self._clients[shard].sender.queue_message(marker, parts if sharded.is_finite else [])
+        self._unsent_shards.extend(self._push_order)
+        self._record_step(step, partition, now)
+        return sharded.is_finite
+
+    def _record_step(self, step: int, partition: int, now: float) -> None:
+        context = self.context
+        interval_s = None if self._push_time is None else now - self._push_time
+        tables = self._rows.pop(step, {}).values()
+        context.events.emit(
+            WorkerStep(
+                context.generation,
+                step,
+                partition,
+                interval_ms=None if interval_s is None else round(interval_s * 1000, 3),
+                wait_ms=round(self.wait_s * 1000, 3),
+                dense_version=self._dense_version,
+                row_version=min(
+                    (version for rows in tables for version in rows.versions), default=None
+                ),
+                account=copy.copy(self._account),
+            )
+        )
+        self._fallback_time = math.inf
+        if interval_s is not None and (deadline_ms := context.config.sync.step_deadline_ms):
+            slack_s = FALLBACK_DEADLINE_FRACTION * deadline_ms / 1000 - (interval_s - self.wait_s)
+            # A job that misses its deadline anyway gains nothing from stale parameters.
+            if slack_s > 0 and interval_s * 1000 <= deadline_ms:
+                self._fallback_time = now + slack_s
+        self._push_time, self.wait_s = now, 0.0
+
+    def send_next_shard(self) -> bool:
+        """Encode one shard's message, so that its datagrams leave while the next is encoded.
+
+        Return whether more remain.
+        """
+        if self._unsent_shards:
+            self._clients[self._unsent_shards.popleft()].sender.send_messages()
+        return bool(self._unsent_shards)
+
+    def leave(self) -> None:
+        """Tell every hop that this worker pushes no further step."""
+        if self._has_joined and not self._has_left:
+            self._has_left, self._stop_step = True, self.step
+            for client in self._clients:
+                client.send_participation(Leave, self.step)
+
+    @property
+    def is_drained(self) -> bool:
+        """Whether the worker has left and every shard has applied its last step."""
+        return (
+            self._has_left
+            and self._get_oldest_version() >= self.step
+            and all(client.sender.is_idle for client in self._clients)
+        )
+
+    def close(self, reason: DiscardReason) -> None:
+        for client in self._clients:
+            client.sender.discard_pending(reason)
+        self.context.events.emit(AccountClosed(self.context.generation, None, self._account))

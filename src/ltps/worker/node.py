@@ -1,0 +1,228 @@
+"""A worker: joins the control protocol to one data plane per generation.
+
+The caller has at most one outstanding `begin_step`, `pull_rows` or `finish`.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import numpy as np
+
+from ltps.config import DataScope
+from ltps.protocol.assignment import Assignment, Outcome, WorkerState
+from ltps.protocol.data.context import DataContext
+from ltps.protocol.interfaces import (
+    ChunkBatch,
+    DataPlaneMessage,
+    Message,
+    NodeContext,
+    Peer,
+    PeerId,
+)
+from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout, Values
+from ltps.tensors.model import Hyperparameters, ModelSpec
+from ltps.worker.control import WorkerControl
+from ltps.worker.data_plane import WorkerDataPlane
+from ltps.worker.gradient import Gradient
+from ltps.worker.partitions import PartitionRotation
+
+
+@dataclass(frozen=True)
+class StepStart:
+    generation: int
+    step: int
+    dense: Values
+    """Segment 0: the same array for every step, rewritten only between steps."""
+    is_restore: bool
+    """Whether this is the first step of this process or of a new generation."""
+    restored_states: dict[int, WorkerState]
+    needs_state: bool
+    """Whether a checkpoint needs `submit_state` for this step."""
+
+
+class WorkerNode:
+    def __init__(self, context: NodeContext) -> None:
+        self.context = context
+        self.control = WorkerControl(context)
+        self._assignment: Assignment | None = None
+        self._data_plane: WorkerDataPlane | None = None
+        self._caller_generation: int | None = None
+        """The generation of the caller's last step; what it computes for another is dropped."""
+        self._captured_checkpoint: tuple[int, int] | None = None
+        self._partitions: dict[int, int] = {}
+        self._operation: Callable[[float], float | None] | None = None
+        """The outstanding call. It returns None when complete, else its next timer."""
+        self._wait_start_time: float | None = None
+        self.is_closed = False
+        """Whether the outcome is known and the final account is logged."""
+
+    @property
+    def outcome(self) -> Outcome | None:
+        return self.control.outcome
+
+    def await_identity(self, on_ready: Callable[[Peer], None]) -> None:
+        def try_identity(now: float) -> float | None:
+            if self.control.identity is None:
+                return math.inf
+            on_ready(self.control.identity)
+            return None
+
+        self._operation = try_identity
+
+    def declare_model(
+        self,
+        model: ModelSpec,
+        initial_values: dict[str, np.ndarray],
+        data_scope: DataScope,
+        initial_state: WorkerState | None = None,
+    ) -> Layout:
+        self._layout = Layout(model, self.context.config.cluster.shard_count)
+        self._data_scope = data_scope
+        row_count = self._layout.segments[DENSE_SEGMENT].row_count
+        self.dense = np.zeros((row_count, DENSE_WIDTH), np.float32)
+        self.control.declare_model(model, initial_values, data_scope, initial_state)
+        return self._layout
+
+    def _get_caller_data_plane(self) -> WorkerDataPlane | None:
+        plane = self._data_plane
+        return plane if plane and plane.context.generation == self._caller_generation else None
+
+    def begin_step(self, on_ready: Callable[[StepStart | None], None]) -> None:
+        """Call `on_ready` once parameters are fresh enough, or with None if no step is left."""
+
+        def try_begin(now: float) -> float | None:
+            if (plane := self._data_plane) is None:
+                return math.inf
+            plane.skip_closed_steps()
+            if plane.has_steps_left and (start_time := plane.get_start_time()) > now:
+                return start_time
+            step_start = self._start_step(plane) if plane.has_steps_left else None
+            self._caller_generation = plane.context.generation
+            on_ready(step_start)
+            return None
+
+        self._operation = try_begin
+
+    def _start_step(self, plane: WorkerDataPlane) -> StepStart:
+        generation, checkpoint_step = plane.context.generation, self.control.checkpoint_step
+        plane.read_dense(self.dense)
+        needs_state = False
+        if checkpoint_step is not None and plane.step >= checkpoint_step:
+            needs_state = self._captured_checkpoint != (generation, checkpoint_step)
+            self._captured_checkpoint = (generation, checkpoint_step)
+        is_restore = generation != self._caller_generation
+        self._partitions = {
+            step: partition
+            for step, partition in self._partitions.items()
+            if step >= plane.step and not is_restore
+        }
+        states = self.control.restored_states if is_restore else {}
+        return StepStart(generation, plane.step, self.dense, is_restore, states, needs_state)
+
+    def get_partition(self, step: int) -> int:
+        """Return the partition to read for `step`; a membership change does not alter an answer."""
+        return self._partitions.setdefault(step, self._rotation.get_partition(step))
+
+    def prefetch_rows(self, step: int, table: str, ids: Ids) -> None:
+        if plane := self._get_caller_data_plane():
+            plane.request_rows(step, table, ids)
+
+    def pull_rows(self, table: str, ids: Ids, on_ready: Callable[[Values], None]) -> None:
+        """Call `on_ready` with the rows, or with zeros if the step's generation has ended."""
+        plane = self._get_caller_data_plane()
+        rows = plane and plane.request_rows(plane.step, table, ids)
+
+        def try_gather(now: float) -> float | None:
+            if not rows or plane is not self._data_plane:
+                width = self._layout.segments[self._layout.table_segments[table]].row_width
+                on_ready(np.zeros((len(ids), width), np.float32))
+            elif rows.pending_fetch_count:
+                return math.inf
+            else:
+                on_ready(rows.gather_rows(ids))
+            return None
+
+        self._operation = try_gather
+
+    def push_gradient(
+        self, gradient: Gradient, hyperparameters: Hyperparameters, is_last: bool, now: float
+    ) -> bool:
+        """Return False if the gradient is refused as non-finite."""
+        if (plane := self._get_caller_data_plane()) is None:
+            return True
+        partition = self.get_partition(plane.step)
+        return plane.push_gradient(gradient, hyperparameters, is_last, partition, now)
+
+    def submit_state(self, state: WorkerState) -> None:
+        if self._get_caller_data_plane():
+            self.control.submit_state(state)
+
+    def finish(self, state: WorkerState, on_rollback: Callable[[], None]) -> None:
+        """Report the end of this worker's steps, then wait for the outcome or a new generation."""
+        plane = self._get_caller_data_plane()
+        has_reported = False
+
+        def try_report(now: float) -> float | None:
+            nonlocal has_reported
+            if plane is None or plane is not self._data_plane:
+                on_rollback()
+                return None
+            plane.leave()
+            if not has_reported and plane.is_drained:
+                has_reported = True
+                self.control.report_finished(state)
+            return math.inf
+
+        self._operation = try_report
+
+    def handle_message(self, source: PeerId, message: Message, now: float) -> None:
+        if not isinstance(message, DataPlaneMessage):
+            self.control.handle_message(source, message, now)
+            self._follow_assignment()
+        elif self._data_plane:
+            self._data_plane.handle_message(message)
+
+    def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
+        if self._data_plane:
+            self._data_plane.handle_chunks(chunks)
+
+    def _follow_assignment(self) -> None:
+        assignment, identity = self.control.assignment, self.control.identity
+        if assignment is None or identity is None or assignment is self._assignment:
+            return
+        previous, self._assignment = self._assignment, assignment
+        self._rotation = PartitionRotation(identity, assignment, self._data_scope)
+        if previous and previous.generation == assignment.generation:
+            return
+        if self._data_plane:
+            self._data_plane.close("rollback")
+        context = DataContext.from_assignment(self.context, identity, assignment, self._layout)
+        self._data_plane = WorkerDataPlane(context, identity.peer_id in assignment.founding_workers)
+        self._wait_start_time = None
+
+    def poll(self, now: float) -> float:
+        timer = math.inf
+        if self._operation and not self.outcome:
+            timer = self._poll_operation(self._operation, now)
+        if self._data_plane and self._data_plane.send_next_shard():
+            timer = now
+        timer = min(timer, self.control.poll(now))
+        if self.outcome and (plane := self._data_plane):
+            if plane.is_drained:
+                plane.read_dense(self.dense)
+            plane.close("shutdown")
+            self._data_plane = None
+        self.is_closed = self.outcome is not None
+        return timer
+
+    def _poll_operation(self, operation: Callable[[float], float | None], now: float) -> float:
+        if self._data_plane and self._wait_start_time is not None:
+            self._data_plane.wait_s += now - self._wait_start_time
+        self._operation = self._wait_start_time = None
+        timer = operation(now)
+        if timer is None:
+            # The callback may have started the next operation.
+            return math.inf if self._operation is None else now
+        self._operation, self._wait_start_time = operation, now
+        return timer

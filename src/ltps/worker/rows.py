@@ -1,0 +1,77 @@
+"""The rows of one table that a worker reads during one step.
+
+Each row is pulled once per step, so every lookup in the step sees the same value.
+"""
+
+import functools
+from dataclasses import dataclass
+
+import numpy as np
+
+from ltps.protocol.data.chunks import OLDEST_STEP, add_values, read_field, read_ids
+from ltps.protocol.data.client import ShardClient
+from ltps.protocol.data.gradient import locate_ids
+from ltps.protocol.interfaces import ChunkBatch
+from ltps.tensors.layout import Ids, Layout, Values
+from ltps.worker.gradient import group_rows_by_shard
+
+
+@dataclass(slots=True)
+class _RowSet:
+    ids: Ids
+    blocks: Values
+
+
+class StepRows:
+    def __init__(self, layout: Layout, table: str, clients: list[ShardClient]) -> None:
+        self._layout = layout
+        self._segment_index = layout.table_segments[table]
+        self._segment = layout.segments[self._segment_index]
+        self._clients = clients
+        self._row_sets: list[_RowSet] = []
+        self.pending_fetch_count = 0
+        self.versions: set[int] = set()
+
+    def request_rows(self, ids: Ids, minimum_version: int) -> None:
+        """Pull those of ascending `ids` that have not been requested for this step."""
+        for row_set in self._row_sets:
+            if np.array_equal(row_set.ids, ids):
+                return
+            ids = ids[~locate_ids(row_set.ids, ids)[1]]
+        if not len(ids):
+            return
+        segment = self._segment
+        blocks = np.zeros((len(ids) * segment.blocks_per_row, segment.block_width), np.float32)
+        self._row_sets.append(_RowSet(ids, blocks))
+        for shard, positions, local_rows in group_rows_by_shard(self._layout, ids):
+            block_ids = segment.get_block_ids(local_rows)
+            self.pending_fetch_count += 1
+            self._clients[shard].fetch_blocks(
+                self._segment_index,
+                block_ids,
+                minimum_version,
+                functools.partial(
+                    self._store_blocks, blocks, block_ids, segment.get_block_ids(positions)
+                ),
+            )
+
+    def _store_blocks(
+        self, blocks: Values, block_ids: Ids, positions: Ids, chunks: ChunkBatch
+    ) -> None:
+        add_values(
+            chunks.payloads, 1.0, blocks, positions[block_ids.searchsorted(read_ids(chunks))]
+        )
+        self.versions.add(int(read_field(chunks, OLDEST_STEP).min()))
+        self.pending_fetch_count -= 1
+
+    def gather_rows(self, ids: Ids) -> Values:
+        """Return a copy of requested rows. No fetch may be pending."""
+        width = self._segment.row_width
+        values = np.empty((len(ids), width), np.float32)
+        for row_set in self._row_sets:
+            rows = row_set.blocks.reshape(len(row_set.ids), -1)[:, :width]
+            if np.array_equal(row_set.ids, ids):
+                return rows.copy()
+            positions, is_present = locate_ids(row_set.ids, ids)
+            values[is_present] = rows[positions[is_present]]
+        return values
