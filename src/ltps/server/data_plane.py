@@ -33,6 +33,8 @@ class ServerDataPlane:
     ) -> None:
         context = DataContext.from_assignment(node_context, identity, assignment, layout)
         self._context = context
+        self.assignment = assignment
+        self.states = states
         self._parser = ChunkParser(layout, context.generation)
         self.failure: str | None = None
         self._shards = {shard: Shard(context, shard, state) for shard, state in states.items()}

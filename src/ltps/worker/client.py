@@ -76,6 +76,9 @@ class WorkerClient:
         """Return the array that every StepStart refers to."""
         return self._node.dense
 
+    def get_restored_states(self) -> dict[int, WorkerState]:
+        return self._node.control.restored_states
+
     def begin_step(self) -> StepStart | None:
         """Wait until parameters are fresh enough. Return None if no step is left."""
         return self._run_operation(lambda set_result, _: self._node.begin_step(set_result))

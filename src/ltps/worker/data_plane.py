@@ -84,14 +84,14 @@ class WorkerDataPlane:
     def has_steps_left(self) -> bool:
         return not self._has_joined or self.step < self._stop_step
 
-    def _get_oldest_version(self) -> int:
+    def get_oldest_version(self) -> int:
         return min([client.dense.complete_version for client in self._clients])
 
     def get_start_time(self) -> float:
         """Return when the next step can start with the parameters received so far."""
         if not self._has_joined:
             return math.inf
-        oldest_version = self._get_oldest_version()
+        oldest_version = self.get_oldest_version()
         target_version = self._get_target_version()
         if oldest_version >= target_version:
             return -math.inf
@@ -113,7 +113,7 @@ class WorkerDataPlane:
 
     def skip_closed_steps(self) -> None:
         """Move a lagging worker to the lowest open step."""
-        open_step = self._get_oldest_version()
+        open_step = self.get_oldest_version()
         if self._has_joined and self.has_steps_left and open_step > self.step:
             self.context.events.emit(
                 StepsSkipped(self.context.generation, self.step, open_step - self.step)
@@ -122,7 +122,7 @@ class WorkerDataPlane:
             self._rows = {step: rows for step, rows in self._rows.items() if step >= open_step}
 
     def read_dense(self, dense: Values) -> None:
-        self._dense_version = self._get_oldest_version()
+        self._dense_version = self.get_oldest_version()
         for client in self._clients:
             client.dense.decode_rows(dense, self._get_target_version())
 
@@ -211,7 +211,7 @@ class WorkerDataPlane:
         """Whether the worker has left and every shard has applied its last step."""
         return (
             self._has_left
-            and self._get_oldest_version() >= self.step
+            and self.get_oldest_version() >= self.step
             and all(client.sender.is_idle for client in self._clients)
         )
 

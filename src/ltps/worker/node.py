@@ -45,6 +45,7 @@ class WorkerNode:
     def __init__(self, context: NodeContext) -> None:
         self.context = context
         self.control = WorkerControl(context)
+        self.control.has_final_parameters = self._has_version
         self._assignment: Assignment | None = None
         self._data_plane: WorkerDataPlane | None = None
         self._caller_generation: int | None = None
@@ -60,6 +61,9 @@ class WorkerNode:
     @property
     def outcome(self) -> Outcome | None:
         return self.control.outcome
+
+    def _has_version(self, version: int) -> bool:
+        return self._data_plane is None or self._data_plane.get_oldest_version() >= version
 
     def await_identity(self, on_ready: Callable[[Peer], None]) -> None:
         def try_identity(now: float) -> float | None:
@@ -107,6 +111,7 @@ class WorkerNode:
     def _start_step(self, plane: WorkerDataPlane) -> StepStart:
         generation, checkpoint_step = plane.context.generation, self.control.checkpoint_step
         plane.read_dense(self.dense)
+        self.control.step = plane.step
         needs_state = False
         if checkpoint_step is not None and plane.step >= checkpoint_step:
             needs_state = self._captured_checkpoint != (generation, checkpoint_step)
