@@ -101,7 +101,7 @@ class RemoteTable:
         self._sparse_gradient: Tensor | None = None
         """The part of the gradient that the script has seen as `weight.grad`."""
         weight.grad = None
-        weight.data = torch.zeros(()).expand(self.shape)
+        weight.data = torch.tensor(torch.nan).expand(self.shape)
         weight.__class__ = RemoteWeight
         vars(weight)["table"] = self
 
@@ -144,11 +144,16 @@ class RemoteTable:
         self._has_cached_gradient = False
         self._sparse_gradient = gradient
 
+    def refuse_nested_ids(self, module: nn.Module, arguments: tuple[Any, ...]) -> None:
+        """A forward pre-hook: a nested tensor's own dispatch would bypass the RemoteWeight's."""
+        if arguments and getattr(arguments[0], "is_nested", False):
+            raise TypeError(f"{self.name!r} cannot look up a nested tensor; pass its values()")
+
     def look_up_rows(self, ids: Tensor, padding_idx: int | None, **options: Any) -> Tensor:
         positions = self._load_rows(ids, options)
-        output = torch.from_numpy(self._cache.values).index_select(0, torch.from_numpy(positions))
+        local_ids = torch.from_numpy(positions).view(ids.shape)
         return self._track_gradient(
-            output.view(*ids.shape, self.shape[1]),
+            functional.embedding(local_ids, torch.from_numpy(self._cache.values)),
             positions,
             np.arange(len(positions) + 1),
             np.ones(len(positions), np.float32),
@@ -167,10 +172,6 @@ class RemoteTable:
     ) -> Tensor:
         if mode == "max":
             raise ValueError(f"{self.name!r}: mode='max' does not support sparse=True")
-        if ids.is_nested:
-            offsets, include_last_offset = ids.offsets(), True  # type: ignore[attr-defined]
-            ids = ids.values()
-            per_sample_weights = None if per_sample_weights is None else per_sample_weights.values()
         positions = self._load_rows(ids, options)
         padding = self._find_padding(padding_idx)
         output = functional.embedding_bag(

@@ -11,7 +11,7 @@ from ltps.tensors.layout import Ids, Layout, Values
 from ltps.tensors.model import ModelSpec
 from ltps.torch.dense_parameters import DenseParameters
 from ltps.torch.remote_table import RemoteTable
-from ltps.worker.client import Gradient
+from ltps.worker.gradient import Gradient
 
 _NORM_SAMPLE_ROW_COUNT = 256
 
@@ -32,14 +32,16 @@ class ModelReplica:
                 zeros = nn.Parameter(torch.zeros(()).expand(parameter.shape))
                 torch.utils.swap_tensors(parameter, zeros.requires_grad_(parameter.requires_grad))
             if parameter_spec.is_table:
-                self.tables[name] = RemoteTable(name, parameter, pull_rows)
+                table = self.tables[name] = RemoteTable(name, parameter, pull_rows)
+                for alias in (name, *parameter_spec.aliases):
+                    owner = model.get_submodule(alias.rpartition(".")[0])
+                    owner.register_forward_pre_hook(table.refuse_nested_ids)
             else:
                 self._dense_parameters[name] = parameter
         self.clear_gradients()
 
     def bind_snapshot(self, layout: Layout, snapshot: Values) -> None:
-        if self._dense is None:
-            self._dense = DenseParameters(self._dense_parameters, layout, snapshot)
+        self._dense = DenseParameters(self._dense_parameters, layout, snapshot)
 
     def reset_step(self) -> None:
         self.clear_gradients()

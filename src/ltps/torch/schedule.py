@@ -15,6 +15,7 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
 from ltps.tensors.model import GroupSpec, Hyperparameters, OptimizerKind
+from ltps.tensors.optimizers import select_options
 from ltps.torch.rowwise_adagrad import RowwiseAdagrad
 
 _OPTIMIZER_KINDS: dict[type[Optimizer], OptimizerKind] = {
@@ -26,7 +27,6 @@ _OPTIMIZER_KINDS: dict[type[Optimizer], OptimizerKind] = {
     optim.SparseAdam: "sparse_adam",
     optim.RMSprop: "rmsprop",
 }
-_IMPLEMENTATION_OPTIONS = {"capturable", "differentiable", "foreach", "fused"}
 _SNAPSHOT_COUNT = 4
 
 
@@ -71,11 +71,7 @@ class Schedule:
             )
         self._check_scheduler_steps()
         return [
-            {
-                name: _convert_option(group[name])
-                for name in optimizer.defaults
-                if name not in _IMPLEMENTATION_OPTIONS
-            }
+            select_options(_OPTIMIZER_KINDS[type(optimizer)], group)
             for optimizer, group in self._groups
         ]
 
@@ -129,12 +125,6 @@ class Schedule:
         for (_, group), options in zip(self._groups, snapshot.groups, strict=True):
             group.update(options)
         self._step = snapshot.step
-
-
-def _convert_option(value: Any) -> Any:
-    if isinstance(value, tuple | list):
-        return [float(item) for item in value]
-    return value if isinstance(value, bool) else float(value)
 
 
 def _refuse_step(optimizer: Optimizer, *_: Any) -> None:

@@ -20,7 +20,8 @@ from ltps.torch.local_state import LocalState, UserState
 from ltps.torch.model_spec import describe_model
 from ltps.torch.replica import ModelReplica, estimate_norm
 from ltps.torch.schedule import Schedule
-from ltps.worker.client import StepStart, get_current_client
+from ltps.worker.client import get_current_client
+from ltps.worker.node import StepStart
 
 T = TypeVar("T")
 
@@ -28,6 +29,11 @@ T = TypeVar("T")
 def get_job_config() -> JobConfig:
     """Return the running job's configuration, with `--set` options applied."""
     return get_current_client().config
+
+
+def get_worker_index() -> int:
+    """Return this worker's index, for scripts that need it before they build a Trainer."""
+    return get_current_client().wait_for_identity().index
 
 
 class Trainer:
@@ -112,11 +118,8 @@ class Trainer:
         if self._source is None:
             raise RuntimeError("the script left the Trainer without a loop over iterate_batches")
         # The script left its loop early, which ends this worker's data.
-        if self._start is not None:
-            if not self._is_step_open:
-                self._open_step(self._start, self._source)
-            self._push_empty_step()
-        if not self._finish():
+        is_rolled_back = self._start is not None and self._start.generation != self.generation
+        if is_rolled_back or not self._finish():
             # A rollback needs the loop again, so the launcher has to restart the script.
             raise SystemExit(ExitCode.EVICTED)
 
@@ -131,6 +134,9 @@ class Trainer:
             epoch_count: Passes over an iterable; None repeats it until `job.step_count`.
         """
         batches = self._open_source(source, epoch_count)
+        if self._start is None:  # This process started after the last step.
+            states = self._client.get_restored_states()
+            self._restore_state(states, min((s.step for s in states.values()), default=0), batches)
         while not self._is_finished:
             if self._start is None:
                 if not self._finish():
@@ -139,7 +145,7 @@ class Trainer:
             self._open_step(self._start, batches)
             while self._is_step_open:
                 if (batch := batches.take_batch(self.step_index)) is None:
-                    self._push_empty_step()
+                    self._start, self._is_step_open = None, False
                 else:
                     self.partition_index = batch.partition
                     yield batch.value
@@ -205,10 +211,11 @@ class Trainer:
         self._data_scope = data_scope
         self._connect_hook.remove()
         self._initial_state = self._capture_state(0)
-        self._layout = self._client.declare_model(
+        layout = self._client.declare_model(
             self._spec, self._initial_values, data_scope, self._initial_state
         )
         self._initial_values = {}
+        self._replica.bind_snapshot(layout, self._client.get_dense())
         self._begin_step()
 
     def _connect_before_forward(self, *_: object) -> None:
@@ -226,8 +233,6 @@ class Trainer:
 
     def _begin_step(self) -> None:
         self._start = self._client.begin_step()
-        if self._start is not None:
-            self._replica.bind_snapshot(self._layout, self._start.dense)
         self._replica.reset_step()
 
     def _open_step(self, start: StepStart, source: BatchSource) -> None:
@@ -236,16 +241,11 @@ class Trainer:
         self._schedule.seek_step(start.step)
         if start.is_restore:
             self._restore_state(start.restored_states, start.step, source)
-        if start.needs_state and self._pending_state is None:
+        if start.needs_state:
             self._pending_state = self._capture_state(start.step)
             self._schedule.save_snapshot()
         self._prefetcher.request_rows(source, start.step)
         self._is_step_open = True
-
-    def _push_empty_step(self) -> None:
-        self._replica.clear_gradients()
-        self._push_gradient(None, is_last=True)
-        self._begin_step()
 
     def _push_gradient(self, loss: float | None, is_last: bool) -> None:
         gradient = self._replica.collect_gradient()
@@ -254,7 +254,9 @@ class Trainer:
         self._is_step_open = False
         self._next_step = self.step_index + 1
         if loss is None:
-            self._divergence.record_gradient_norm(estimate_norm(gradient) if is_finite else math.nan)
+            self._divergence.record_gradient_norm(
+                estimate_norm(gradient) if is_finite else math.nan
+            )
         else:
             self._divergence.record_loss(loss, is_finite)
         if self._divergence.bad_step_count >= MAX_BAD_STEP_COUNT:
@@ -301,3 +303,7 @@ class Trainer:
         self._divergence = DivergenceMonitor(values["divergence"])
         self._pending_state = None
         self._next_step = step
+
+
+def _convert_scalar(value: SupportsFloat) -> float:
+    return float(value.detach() if isinstance(value, Tensor) else value)

@@ -1,0 +1,83 @@
+"""DataLoader jobs on real processes: every item counts once per epoch."""
+
+import numpy as np
+import pytest
+
+from tests.training.scripts.count_items import BATCHES_PER_STEP, DECAY, EPOCH_COUNT, PATH
+from tests.training.settings import EXACT_MODE
+
+PARTITION_SIZE = 120
+STEP_COUNT = PARTITION_SIZE * EPOCH_COUNT // BATCHES_PER_STEP
+
+
+def start_counting_job(jobs, partition_sizes):
+    settings = {
+        **EXACT_MODE,
+        "job.arguments": list(map(str, partition_sizes)),
+        "cluster.worker_count": len(partition_sizes),
+        "checkpoint.interval_s": 1,
+    }
+    return jobs.start_job(jobs.write_job(PATH, settings))
+
+
+def run_job_with_kill(jobs, node):
+    """Kill `node` a few steps after a checkpoint of the second epoch."""
+    job = start_counting_job(jobs, [PARTITION_SIZE] * 2)
+    saved = job.wait_for_event("checkpoint_saved", lambda event: event["step"] > STEP_COUNT / 3)
+    job.wait_for_step(saved["step"] + 3)
+    job.signal_node(node)
+    job.wait_for_exit()
+    expected_rate_sum = sum(DECAY**step for step in range(STEP_COUNT))
+    assert job.load_model()["rate_sum"] == pytest.approx(expected_rate_sum, rel=1e-5)
+    return job
+
+
+def test_rollback_restores_position_schedule_buffers_and_state(jobs):
+    job = run_job_with_kill(jobs, "server:1")
+    assert STEP_COUNT / 3 < job.read_events("generation_started")[-1]["first_step"] < STEP_COUNT
+    model = job.load_model()
+    np.testing.assert_array_equal(model["counts.weight"], EPOCH_COUNT / 2)
+    assert model["batch_count"] == PARTITION_SIZE * EPOCH_COUNT
+    item_sums = [event["values"]["item_sum"] for event in job.read_events("metrics")]
+    assert sum(item_sums) == EPOCH_COUNT * sum(range(2 * PARTITION_SIZE))
+
+
+def test_restarted_worker_continues_at_the_current_step(jobs):
+    job = run_job_with_kill(jobs, "worker:1")
+    assert len(job.read_events("generation_started")) == 1
+    steps = job.read_events("worker_step", node="worker:1")
+    assert len({event["incarnation"] for event in steps}) == 2
+    assert steps[-1]["step"] == STEP_COUNT - 1
+
+
+def test_finished_workers_leave_the_mean_and_are_not_missing(jobs):
+    job = start_counting_job(jobs, [4, 0, 12])
+    job.wait_for_exit()
+    # Worker 0's three epochs coincide with worker 2's first, so those items have weight 1/2.
+    assert job.load_model()["counts.weight"].ravel().tolist() == [1.5] * 4 + [2.5] * 12
+    closed_steps = job.read_events("step_closed", shard=0)
+    assert [event["missing_fraction"] for event in closed_steps] == [0] * 18
+
+
+@pytest.mark.parametrize("ending", ["stop_iteration", "break"])
+def test_function_source_without_step_count(jobs, ending):
+    script = """
+        import sys, torch, ltps
+
+        def load_batch(partition, step):
+            if step >= 5 and sys.argv[1] == "stop_iteration":
+                raise StopIteration
+            return torch.tensor(partition)
+
+        model = torch.nn.Embedding.from_pretrained(torch.ones(2, 1), freeze=False, sparse=True)
+        with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), lr=2)) as trainer:
+            assert model(torch.tensor(0)) == 1
+            for ids in trainer.iterate_batches(load_batch):
+                model(ids).sum().backward()
+                trainer.step()
+                if trainer.step_index == 4 and sys.argv[1] == "break":
+                    break
+    """
+    job = jobs.run_job(jobs.write_job(script, {**EXACT_MODE, "job.arguments": [ending]}))
+    assert job.load_model()["weight"].tolist() == [[-4], [-4]]
+    assert job.read_events("checkpoint_saved")[-1]["step"] == 5

@@ -1,0 +1,79 @@
+"""In exact mode, a cluster of real processes matches single-process PyTorch."""
+
+import pytest
+import torch
+from safetensors.torch import load_file
+
+from ltps.tensors.initializers import generate_parameter
+from ltps.tensors.model import ParameterSpec
+from tests.training.scripts import feature_cases
+from tests.training.settings import EXACT_MODE
+
+WORKER_COUNT = 3
+
+
+def build_reference():
+    """Build worker 0's model, with values in its meta-device tensors."""
+    torch.manual_seed(0)
+    model, optimizers, schedulers = feature_cases.build_training()
+    for name, initializer in feature_cases.INITIALIZERS.items():
+        parameter = model.get_parameter(name)
+        spec = ParameterSpec(name, tuple(parameter.shape), 0, ".table." in name, initializer)
+        values = torch.tensor(generate_parameter(spec, seed=0))
+        torch.utils.swap_tensors(parameter, torch.nn.Parameter(values))
+        for optimizer in optimizers:
+            if parameter in optimizer.state:
+                optimizer.state[parameter] = {"step": torch.zeros(()), "sum": values * 0}
+    table = model["meta_table"].table
+    table.weight.data[table.padding_idx] = 0
+    return model, optimizers, schedulers
+
+
+def compute_worker_gradients(model, partition, step, max_norm):
+    model.zero_grad()
+    feature_cases.compute_gradients(model, feature_cases.load_batch(partition, step))
+    gradients = {item: item.grad for item in model.parameters() if item.grad is not None}
+    if max_norm is None:
+        return gradients
+    norm = torch.cat([gradient.to_dense().flatten() for gradient in gradients.values()]).norm()
+    assert norm > max_norm
+    return {parameter: gradient * (max_norm / norm) for parameter, gradient in gradients.items()}
+
+
+def train_reference(max_norm):
+    model, optimizers, schedulers = build_reference()
+    for step in range(feature_cases.STEP_COUNT):
+        workers = [compute_worker_gradients(model, 0, step, max_norm)]
+        first_worker_buffers = {name: buffer.clone() for name, buffer in model.named_buffers()}
+        for partition in range(1, WORKER_COUNT):
+            workers.append(compute_worker_gradients(model, partition, step, max_norm))
+        model.load_state_dict(first_worker_buffers, strict=False)
+        for parameter in model.parameters():
+            terms = [gradients[parameter] for gradients in workers if parameter in gradients]
+            parameter.grad = sum(terms[1:], terms[0]) / WORKER_COUNT if terms else None
+        for optimizer_or_scheduler in optimizers + schedulers:
+            optimizer_or_scheduler.step()
+    return model
+
+
+@pytest.mark.parametrize(("max_norm", "sites"), [(None, ["a"]), (0.5, ["a", "b"])])
+def test_every_feature_and_optimizer_matches_pytorch(jobs, max_norm, sites):
+    settings = {
+        **EXACT_MODE,
+        "job.step_count": feature_cases.STEP_COUNT,
+        "job.arguments": [str(max_norm)] if max_norm else [],
+        "cluster.worker_count": WORKER_COUNT,
+        "cluster.sites": sites,
+    }
+    job = jobs.start_job(jobs.write_job(feature_cases.PATH, settings))
+    model = train_reference(max_norm)
+    job.wait_for_exit()
+
+    exported = load_file(job.output_directory / "model.safetensors")
+    errors = {
+        name: (exported[name] - expected).abs().max().item()
+        for name, expected in model.state_dict().items()
+        if not torch.allclose(exported[name], expected, rtol=1e-5, atol=1e-5)
+    }
+    assert errors == {}
+    model.load_state_dict(exported, strict=True)

@@ -1,0 +1,52 @@
+import pytest
+import torch
+from torch import optim
+
+from ltps.torch.schedule import Schedule
+from tests.training.scripts.feature_cases import SCHEDULERS, STEP_COUNT
+
+
+def build_scheduler(name):
+    return SCHEDULERS[name](optim.Adam([torch.zeros(1, requires_grad=True)], lr=0.1))
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("name", SCHEDULERS)
+def test_hyperparameters_depend_only_on_the_step(name):
+    scheduler, expected = build_scheduler(name), []
+    for _ in range(STEP_COUNT):
+        group = scheduler.optimizer.param_groups[0]
+        expected.append((group["lr"], list(group["betas"])))
+        scheduler.optimizer.step()
+        scheduler.step()
+
+    scheduler = build_scheduler(name)
+    schedule = Schedule([scheduler.optimizer], [scheduler])
+    schedule.disable_local_updates()
+    for step in [0, 1, 2, 9, 2, 3, 6, 11, 7, 1, 5, 0, 10]:
+        schedule.seek_step(step)
+        [options] = schedule.get_hyperparameters()
+        assert (options["lr"], options["betas"]) == expected[step]
+        if step in (2, 6):
+            schedule.save_snapshot()
+
+
+@pytest.mark.parametrize("name", ["step_lr", "chained_lr"])
+@pytest.mark.parametrize(
+    ("misuse", "message"),
+    [
+        (lambda scheduler: scheduler.step(), r"remove scheduler\.step"),
+        (lambda scheduler: scheduler.optimizer.step(), r"replace Adam\.step\(\) with trainer"),
+        (
+            lambda scheduler: scheduler.optimizer.add_param_group({"params": [torch.zeros(1)]}),
+            "add_param_group",
+        ),
+    ],
+)
+def test_local_updates_are_refused(name, misuse, message):
+    scheduler = build_scheduler(name)
+    schedule = Schedule([scheduler.optimizer], [scheduler])
+    schedule.disable_local_updates()
+    with pytest.raises(RuntimeError, match=message):
+        misuse(scheduler)
+        schedule.get_hyperparameters()
