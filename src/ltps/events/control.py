@@ -73,3 +73,31 @@ class CheckpointSaved(Event, tag="checkpoint_saved"):
     duration_s: float
     replicas: dict[str, list[str]]
     """Store ids by part."""
+
+
+class CheckpointStarted(Event, tag="checkpoint_started"):
+    """The coordinator announced the step of a checkpoint."""
+
+    generation: int
+    step: int
+
+
+class CheckpointDelayed(Event, tag="checkpoint_delayed"):
+    """A checkpoint still lacks a part, a replica or a majority for its manifest."""
+
+    generation: int
+    step: int
+    reason: str
+
+
+class StoreFailed(Event, tag="store_failed"):
+    """A store could not write a file, or holds a corrupt replica."""
+
+    store_id: str
+    reason: str
+
+
+class RecoveryBlocked(Event, tag="recovery_blocked"):
+    """The coordinator cannot start a generation yet."""
+
+    reason: str

@@ -1,0 +1,304 @@
+"""The messages of the control plane. docs/recovery.md describes the exchanges."""
+
+from typing import Any, NamedTuple
+
+import msgspec
+
+from ltps.checkpoint.format import CheckpointId, Manifest, PartInfo
+from ltps.checkpoint.replication import PartLocation
+from ltps.config import DataScope, JobConfig
+from ltps.protocol.assignment import Outcome, WorkerState
+from ltps.protocol.interfaces import Message, Peer, PeerId, Role
+from ltps.tensors.model import ModelSpec
+
+
+class Slot(NamedTuple):
+    """Identifies a supervised process across its restarts."""
+
+    host_id: str
+    role: Role
+    local_index: int
+
+
+class Placement(msgspec.Struct, frozen=True):
+    """The constant part of an Assignment."""
+
+    generation: int
+    first_step: int
+    chunk_size: int
+    shard_servers: list[Peer]
+    partition_sites: list[str]
+
+
+class PeerDelta(msgspec.Struct, frozen=True):
+    is_reset: bool
+    """Whether `added` replaces the receiver's list."""
+    added: list[Peer]
+    removed: list[PeerId]
+    """Incarnations that are fenced permanently."""
+
+
+class GenerationRecord(msgspec.Struct, frozen=True):
+    """What a store persists when it grants a generation."""
+
+    history_id: str
+    """Shared by all generations that descend from one start from initial values."""
+    generation: int
+    voter_sets: list[dict[str, Slot]]
+    """Slots by store id. A quorum is a majority of each set; a voter change has several sets."""
+    base_generation: int
+    """The newest generation that has chosen its checkpoint."""
+    base: CheckpointId | None
+    """That choice. A newer manifest of an earlier generation was never acknowledged."""
+
+
+class StoreReport(msgspec.Struct, frozen=True):
+    store_id: str
+    record: GenerationRecord | None
+    manifest_ids: list[CheckpointId]
+    corrupt_manifest_ids: list[CheckpointId]
+    manifests: list[Manifest]
+    """The newest manifests, except those that the coordinator is known to have."""
+    parts: list[tuple[CheckpointId, list[str]]]
+    error: str | None = None
+
+
+class ServerStatus(msgspec.Struct, frozen=True):
+    """What a new leader needs in order to adopt a running generation."""
+
+    stores: list[StoreReport]
+    placement: Placement | None
+    workers: list[Peer]
+    founding_workers: list[PeerId]
+    fenced: list[PeerId]
+
+
+def get_shared_settings(config: JobConfig) -> dict[str, Any]:
+    """Return the settings that must be equal on all hosts."""
+    return {
+        "job.step_count": config.job.step_count,
+        "job.seed": config.job.seed,
+        "cluster.worker_count": config.cluster.worker_count,
+        "cluster.shard_count": config.cluster.shard_count,
+        "cluster.failure_timeout_s": config.cluster.failure_timeout_s,
+        "transport.encoding": config.transport.encoding,
+        "transport.inter_site_encoding": config.transport.inter_site_encoding,
+        **{f"sync.{key}": value for key, value in config.sync.model_dump().items()},
+    }
+
+
+# Sessions.
+
+
+class Heartbeat(Message, frozen=True):
+    sequence: int
+    term: int
+    leader_time: float
+    """Echoes the newest reply, which shows the leader that its datagrams arrive."""
+    chunk_size: int
+    generation: int
+    steps: tuple[int, int] | None
+    """The lowest and highest version of a server's shards, or a worker's step twice."""
+    unreachable_servers: list[int]
+    has_reached_all_servers: bool
+
+
+class HeartbeatReply(Message, frozen=True):
+    sequence: int
+    term: int
+    """Identifies one period of leadership. Terms are not ordered."""
+    leader_time: float
+    eviction_reason: str | None
+    step: int | None
+    saved_step: int | None
+
+
+class Register(Message, frozen=True):
+    term: int
+    session_number: int
+    slot: Slot
+    site: str
+    index: int | None
+    """The index that an earlier registration assigned."""
+    requested_index: int | None
+    generation: int
+    """The newest generation in which this process took part, or 0."""
+    chunk_size: int
+    settings: dict[str, Any]
+    job_outcome: Outcome | None
+    is_collector: bool
+    server_status: ServerStatus | None
+
+
+class Registered(Message, frozen=True):
+    session_number: int
+    identity: Peer
+
+
+class RegistrationRefused(Message, frozen=True):
+    outcome: Outcome
+
+
+class PeersChanged(Message, frozen=True):
+    """For servers and workers, the servers to probe; for launchers, the collectors."""
+
+    delta: PeerDelta
+
+
+class ReachabilityProbe(Message, frozen=True):
+    is_reply: bool
+
+
+class ChildExited(Message, frozen=True):
+    slot: Slot
+    peer_id: PeerId | None
+    reason: str
+
+
+# Generations.
+
+
+class ModelDeclared(Message, frozen=True):
+    model: ModelSpec
+    data_scope: DataScope
+
+
+class Retention(msgspec.Struct, frozen=True):
+    keep: list[CheckpointId]
+    older_than: CheckpointId
+
+
+class UpdateStores(Message, frozen=True):
+    number: int
+    record: GenerationRecord
+    manifest: Manifest | None
+    is_grant: bool
+    """If set, a store refuses a generation that it has granted before."""
+    retention: Retention | None
+
+
+class StoresUpdated(Message, frozen=True):
+    number: int
+    stores: list[StoreReport]
+
+
+class RestoreShards(Message, frozen=True):
+    generation: int
+    step: int
+    model: ModelSpec
+    shards: list[int]
+    source_shard_count: int | None
+    """None if the parts are a worker's initial values."""
+    locations: dict[str, PartLocation]
+
+
+class RestoreEnded(Message, frozen=True):
+    generation: int
+    error: str | None
+
+
+class AssignmentChanged(Message, frozen=True):
+    number: int
+    placement: Placement | None
+    """None if the receiver has it."""
+    is_founding: bool
+    workers: PeerDelta
+
+
+class AssignmentApplied(Message, frozen=True):
+    generation: int
+    number: int
+
+
+class WorkerStatesRequest(Message, frozen=True):
+    generation: int
+    index: int
+
+
+class WorkerStatesReply(Message, frozen=True):
+    generation: int
+    states: dict[int, WorkerState]
+
+
+# Checkpoints.
+
+
+class CheckpointAnnounced(Message, frozen=True):
+    checkpoint_id: CheckpointId
+    is_final: bool
+
+
+class CheckpointMissed(Message, frozen=True):
+    checkpoint_id: CheckpointId
+    step: int
+    """The highest version of the sender's shards."""
+
+
+class WorkerStateSubmitted(Message, frozen=True):
+    generation: int
+    index: int
+    state: WorkerState
+    is_final: bool
+
+
+class PartCreated(Message, frozen=True):
+    checkpoint_id: CheckpointId
+    part: str
+    info: PartInfo
+    store_id: str | None
+    """None if the local write failed and the server holds the part in memory."""
+
+
+class CopyPart(Message, frozen=True):
+    """Verify the part in the given store, and download it if it is absent or corrupt."""
+
+    location: PartLocation
+    store_id: str
+
+
+class CopyEnded(Message, frozen=True):
+    checkpoint_id: CheckpointId
+    part: str
+    store_id: str
+    error: str | None
+
+
+class ReplicaCorrupt(Message, frozen=True):
+    checkpoint_id: CheckpointId
+    part: str
+    store_id: str
+    error: str
+
+
+class LocateCheckpoint(Message, frozen=True):
+    number: int
+
+
+class CheckpointLocated(Message, frozen=True):
+    number: int
+    manifest: Manifest | None
+    locations: list[PartLocation]
+
+
+# The end of a job.
+
+
+class WorkerFinished(Message, frozen=True):
+    generation: int
+    step: int
+
+
+class StopRequested(Message, frozen=True):
+    outcome: Outcome
+    should_save: bool
+
+
+class EndJob(Message, frozen=True):
+    outcome: Outcome
+    saved_step: int | None
+    may_exit: bool
+    """False for a server that must still serve the final parameters and checkpoint."""
+
+
+class EndAcknowledged(Message, frozen=True):
+    """The sender no longer needs any other node."""

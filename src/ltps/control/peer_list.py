@@ -1,0 +1,60 @@
+"""Peer lists that the coordinator replicates to nodes as deltas."""
+
+from ltps.control.messages import AssignmentChanged, PeerDelta, Placement
+from ltps.protocol.assignment import Assignment
+from ltps.protocol.interfaces import Peer, PeerId
+
+PeerList = dict[PeerId, Peer]
+"""Never modified in place, so that the coordinator can share one among many members."""
+
+
+class DeltaEncoder:
+    """Computes the delta to `peers` once for each distinct list that receivers have."""
+
+    def __init__(self, peers: PeerList) -> None:
+        self.peers = peers
+        self._deltas: list[tuple[PeerList, PeerDelta]] = []
+
+    def get_delta(self, known: PeerList | None) -> PeerDelta:
+        if known is None:
+            return PeerDelta(True, list(self.peers.values()), [])
+        for base, delta in self._deltas:
+            if base is known:
+                return delta
+        added = [peer for peer_id, peer in self.peers.items() if peer_id not in known]
+        delta = PeerDelta(False, added, [peer_id for peer_id in known if peer_id not in self.peers])
+        self._deltas.append((known, delta))
+        return delta
+
+
+def apply_delta(peers: PeerList, delta: PeerDelta) -> PeerList:
+    result = {} if delta.is_reset else dict(peers)
+    for peer_id in delta.removed:
+        result.pop(peer_id, None)
+    return result | {peer.peer_id: peer for peer in delta.added}
+
+
+class AssignmentDecoder:
+    """Rebuilds a node's Assignment from AssignmentChanged messages."""
+
+    def __init__(self) -> None:
+        self.placement: Placement | None = None
+        self.workers: PeerList = {}
+        self.founding_workers: list[PeerId] = []
+
+    def apply_change(self, change: AssignmentChanged) -> Assignment:
+        self.workers = apply_delta(self.workers, change.workers)
+        if change.placement and change.placement != self.placement:
+            self.placement = change.placement
+            self.founding_workers = list(self.workers) if change.is_founding else []
+        if self.placement is None:
+            raise ValueError("the first AssignmentChanged message has no placement")
+        return Assignment(
+            generation=self.placement.generation,
+            first_step=self.placement.first_step,
+            chunk_size=self.placement.chunk_size,
+            shard_servers=self.placement.shard_servers,
+            workers=sorted(self.workers.values(), key=lambda peer: peer.index),
+            founding_workers=frozenset(self.founding_workers),
+            partition_sites=self.placement.partition_sites,
+        )

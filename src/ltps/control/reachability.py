@@ -1,0 +1,62 @@
+"""Detects partitions between nodes that both still reach the coordinator."""
+
+from ltps.control.clock import ActiveClock
+from ltps.control.messages import ReachabilityProbe
+from ltps.control.peer_list import PeerList
+from ltps.protocol.interfaces import Network, PeerId
+
+UNREACHABLE_TIMEOUT_COUNT = 2
+"""A probe needs both directions, so it gets twice as many attempts as a heartbeat."""
+
+_TICKS_PER_ROUND = 16
+_MAX_REPORTED_COUNT = 96
+"""Keeps a heartbeat within one datagram at the smallest MTU."""
+
+
+class ReachabilityMonitor:
+    """Probes servers in rotation, and repeats an unanswered probe on every tick."""
+
+    def __init__(self, network: Network, clock: ActiveClock) -> None:
+        self._network = network
+        self._clock = clock
+        self._servers: PeerList = {}
+        self._unanswered_since: dict[PeerId, float] = {}
+        self._never_reached: set[PeerId] = set()
+        self._tick_count = network.peer_id[0]
+
+    def set_servers(self, servers: PeerList) -> None:
+        for peer_id in servers:
+            if peer_id not in self._servers and peer_id != self._network.peer_id:
+                self._unanswered_since[peer_id] = self._clock.now
+                self._never_reached.add(peer_id)
+        for peer_id in self._servers.keys() - servers.keys():
+            self._clear_probe(peer_id)
+        self._servers = servers
+
+    def handle_probe(self, source: PeerId, probe: ReachabilityProbe) -> None:
+        if probe.is_reply:
+            self._clear_probe(source)
+        else:
+            self._network.send_unreliable(source, ReachabilityProbe(is_reply=True))
+
+    def send_probes(self) -> None:
+        self._tick_count += 1
+        for peer_id in list(self._servers)[self._tick_count % _TICKS_PER_ROUND :: _TICKS_PER_ROUND]:
+            if peer_id != self._network.peer_id:
+                self._unanswered_since.setdefault(peer_id, self._clock.now)
+        for peer_id in self._unanswered_since:
+            self._network.send_unreliable(peer_id, ReachabilityProbe(is_reply=False))
+
+    def get_unreachable_servers(self) -> list[int]:
+        return [
+            self._servers[peer_id].index
+            for peer_id, start in self._unanswered_since.items()
+            if self._clock.has_elapsed(start, UNREACHABLE_TIMEOUT_COUNT)
+        ][:_MAX_REPORTED_COUNT]
+
+    def has_reached_all_servers(self) -> bool:
+        return bool(self._servers) and not self._never_reached
+
+    def _clear_probe(self, peer_id: PeerId) -> None:
+        self._unanswered_since.pop(peer_id, None)
+        self._never_reached.discard(peer_id)

@@ -1,0 +1,213 @@
+"""A node's session with the leading coordinator: discovery, registration and heartbeats."""
+
+import math
+from collections import deque
+
+from ltps.control import messages
+from ltps.control.clock import HEARTBEATS_PER_TIMEOUT, ActiveClock
+from ltps.control.peer_list import PeerList, apply_delta
+from ltps.control.reachability import ReachabilityMonitor
+from ltps.protocol.assignment import ExitCode, Outcome
+from ltps.protocol.interfaces import ChunkBatch, Message, NodeContext, Peer, PeerId, Role
+
+MAX_FENCED_COUNT = 4096
+_DISCOVERY_THRESHOLD = 3
+"""After this many unanswered heartbeats, a node looks for another leader."""
+
+
+class SessionNode:
+    """Base of every Node that registers with the coordinator.
+
+    A node registers again with each new leader and then repeats its persistent messages, so a
+    leader needs no state from its predecessor.
+    """
+
+    def __init__(self, context: NodeContext, role: Role, is_collector: bool = False) -> None:
+        self.identity: Peer | None = None
+        self.outcome: Outcome | None = None
+        """Set when this process should exit."""
+        self.job_outcome: Outcome | None = None
+        self.job_step: int | None = None
+        self.saved_step: int | None = None
+        self._context = context
+        self._network = context.network
+        self._slot = messages.Slot(context.host_id, role, context.local_index)
+        self._is_collector = is_collector
+        self._clock = ActiveClock(context.config.cluster.failure_timeout_s)
+        self._reachability = ReachabilityMonitor(context.network, self._clock)
+        self._peers: PeerList = {}
+        self._fenced: deque[PeerId] = deque(maxlen=MAX_FENCED_COUNT)
+        self._generation = 0
+        self._leader: PeerId | None = None
+        self._reply = messages.HeartbeatReply(0, 0, 0.0, None, None, None)
+        self._reply_time = 0.0
+        self._sequence = 0
+        self._session_number = 0
+        self._is_registered = False
+        self._persistent_messages: dict[type[Message], Message] = {}
+        self._next_tick = -math.inf
+
+    def request_stop(self, exit_code: ExitCode, reason: str, save: bool = True) -> None:
+        """End the whole job, after a checkpoint if `save` is set."""
+        self._send_persistent(messages.StopRequested(Outcome(ExitCode(exit_code), reason), save))
+
+    def handle_message(self, source: PeerId, message: Message, now: float) -> None:
+        self._clock.advance(now)
+        if isinstance(message, messages.HeartbeatReply):
+            self._handle_reply(source, message)
+        elif isinstance(message, messages.ReachabilityProbe):
+            self._reachability.handle_probe(source, message)
+        elif source == self._leader:
+            self._handle_session_message(message)
+        else:
+            self._handle_peer_message(source, message)
+
+    def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
+        """The control plane uses no chunks."""
+
+    def poll(self, now: float) -> float:
+        self._clock.advance(now)
+        if now >= self._next_tick:
+            self._next_tick = now + self._clock.tick_interval_s
+            self._send_heartbeat()
+            self._reachability.send_probes()
+            self._check_leader_timeout()
+            self._handle_tick()
+        return self._next_tick
+
+    def _handle_leader_message(self, message: Message) -> None:
+        raise NotImplementedError
+
+    def _handle_peer_message(self, source: PeerId, message: Message) -> None:
+        raise NotImplementedError
+
+    def _handle_tick(self) -> None:
+        raise NotImplementedError
+
+    def _get_steps(self) -> tuple[int, int] | None:
+        return None
+
+    def _set_outcome(self, outcome: Outcome) -> None:
+        self.outcome = self.outcome or outcome
+
+    def _send_to_leader(self, message: Message) -> None:
+        """Send `message` in the current session; without one, drop it."""
+        if self._leader is not None and self._is_registered:
+            self._network.send_message(self._leader, message)
+
+    def _send_persistent(self, message: Message) -> None:
+        """Send `message` to this and every later leader, until one of its type replaces it."""
+        self._persistent_messages[type(message)] = message
+        self._send_to_leader(message)
+
+    def _fence_peers(self, peer_ids: list[PeerId]) -> None:
+        for peer_id in peer_ids:
+            if peer_id != self._network.peer_id:
+                self._network.remove_peer(peer_id)
+                self._fenced.append(peer_id)
+
+    def _begin_registration(self) -> None:
+        self._send_registration(None)
+
+    def _send_registration(self, server_status: messages.ServerStatus | None) -> None:
+        registration = messages.Register(
+            term=self._reply.term,
+            session_number=self._session_number,
+            slot=self._slot,
+            site=self._context.site,
+            index=self.identity.index if self.identity else None,
+            requested_index=self._context.requested_index,
+            generation=self._generation,
+            chunk_size=self._network.get_chunk_size(),
+            settings=messages.get_shared_settings(self._context.config),
+            job_outcome=self.job_outcome,
+            is_collector=self._is_collector,
+            server_status=server_status,
+        )
+        if self._leader is not None:
+            self._network.send_message(self._leader, registration)
+
+    def _send_heartbeat(self) -> None:
+        self._sequence += 1
+        heartbeat = messages.Heartbeat(
+            sequence=self._sequence,
+            term=self._reply.term,
+            leader_time=self._reply.leader_time,
+            chunk_size=self._network.get_chunk_size(),
+            generation=self._generation,
+            steps=self._get_steps(),
+            unreachable_servers=self._reachability.get_unreachable_servers(),
+            has_reached_all_servers=self._reachability.has_reached_all_servers(),
+        )
+        if self._leader and self._sequence - self._reply.sequence <= _DISCOVERY_THRESHOLD:
+            self._network.send_unreliable(self._leader, heartbeat)
+        else:
+            for address in self._context.coordinator_addresses:
+                self._network.send_unreliable(address, heartbeat)
+
+    def _handle_reply(self, source: PeerId, reply: messages.HeartbeatReply) -> None:
+        if reply.sequence <= self._reply.sequence:
+            return
+        is_new_term = (source, reply.term) != (self._leader, self._reply.term)
+        if is_new_term and self._sequence - reply.sequence > HEARTBEATS_PER_TIMEOUT:
+            return
+        self._leader, self._reply, self._reply_time = source, reply, self._clock.now
+        if reply.step is not None:
+            self.job_step = reply.step
+        if reply.saved_step is not None and self.job_outcome is None:
+            self.saved_step = reply.saved_step
+        if reply.eviction_reason is not None:
+            self._set_outcome(Outcome(ExitCode.EVICTED, f"evicted: {reply.eviction_reason}"))
+        elif is_new_term:
+            self._session_number += 1
+            self._is_registered = False
+            self._begin_registration()
+
+    def _handle_session_message(self, message: Message) -> None:
+        match message:
+            case messages.Registered() if message.session_number == self._session_number:
+                self._complete_registration(message.identity)
+            case messages.RegistrationRefused():
+                self._set_outcome(message.outcome)
+            case _ if not self._is_registered:
+                return
+            case messages.PeersChanged():
+                self._update_peers(message.delta)
+            case messages.EndJob():
+                self.job_outcome = message.outcome
+                if message.saved_step is not None:
+                    self.saved_step = message.saved_step
+                self._handle_leader_message(message)
+            case _:
+                self._handle_leader_message(message)
+
+    def _complete_registration(self, identity: Peer) -> None:
+        if self.identity is None:
+            self.identity = identity
+            self._network.set_identity(identity)
+            self._context.events.set_node_name(identity.name)
+        self._is_registered = True
+        for message in self._persistent_messages.values():
+            self._send_to_leader(message)
+
+    def _update_peers(self, delta: messages.PeerDelta) -> None:
+        self._peers = apply_delta(self._peers, delta)
+        for peer in delta.added:
+            if peer.peer_id != self._network.peer_id:
+                self._network.add_peer(peer)
+        self._fence_peers(delta.removed)
+        if self._slot.role != "launcher":
+            self._reachability.set_servers(self._peers)
+
+    def _check_leader_timeout(self) -> None:
+        timeout_s = self._context.config.cluster.stall_timeout_s
+        if self.job_outcome and self._clock.has_elapsed(self._reply_time, 3):
+            self._set_outcome(self.job_outcome)
+        elif self._clock.now - self._reply_time > timeout_s:
+            addresses = [f"{host}:{port}" for host, port in self._context.coordinator_addresses]
+            reason = (
+                f"no coordinator at {', '.join(addresses)} answered within "
+                f"cluster.stall_timeout_s={timeout_s:g}: check the address, the job secret "
+                "and the firewall"
+            )
+            self._set_outcome(Outcome(ExitCode.STALLED, reason))

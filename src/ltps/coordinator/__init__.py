@@ -1,0 +1,1 @@
+"""The coordinator: membership, generations and checkpoint commits."""

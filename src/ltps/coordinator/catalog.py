@@ -1,0 +1,256 @@
+"""The generation record and the newest manifest, replicated on a majority of the stores.
+
+Invariants:
+- `manifest` is at least as new as any acknowledged checkpoint once `check_quorum` has passed.
+- `saved` changes only after a majority of the voters hold that manifest.
+- Stores prune only checkpoints that are older than `saved` or than the running generation.
+"""
+
+import itertools
+from dataclasses import dataclass
+
+from ltps.checkpoint.format import CheckpointId, Manifest
+from ltps.control import messages
+from ltps.control.clock import ActiveClock
+from ltps.control.messages import GenerationRecord, StoreReport
+from ltps.coordinator import quorum
+from ltps.coordinator.errors import JobError, RecoveryBlockedError, format_names
+from ltps.coordinator.leadership import JobMetadata, Leadership
+from ltps.coordinator.membership import Member, Membership
+from ltps.protocol.assignment import ExitCode
+
+
+@dataclass
+class _Request:
+    update: messages.UpdateStores
+    reply_time: float | None = None
+
+
+class Catalog:
+    def __init__(
+        self,
+        membership: Membership,
+        leadership: Leadership,
+        clock: ActiveClock,
+        retention_count: int,
+    ) -> None:
+        metadata = leadership.metadata
+        self.record = metadata.record
+        self.generation = metadata.record.generation if metadata.record else 0
+        """The highest generation known to be in use."""
+        self.saved = metadata.manifest
+        self.is_committed = False
+        """Whether a majority and the metadata store have `record` and `manifest`."""
+        self._membership = membership
+        self._leadership = leadership
+        self._clock = clock
+        self._retention_count = retention_count
+        self._manifests = {self.saved.checkpoint_id: self.saved} if self.saved else {}
+        self._has_committed = False
+        self._retention: messages.Retention | None = None
+        self._requests: dict[Member, _Request] = {}
+        self._request_numbers = itertools.count()
+
+    @property
+    def manifest(self) -> Manifest | None:
+        """The newest manifest that is, or may have been, acknowledged."""
+        newest = max(filter(self._is_valid, self._manifests), default=None)
+        return None if newest is None else self._manifests[newest]
+
+    def add_manifest(self, manifest: Manifest) -> None:
+        if self.saved is None or manifest.checkpoint_id >= self.saved.checkpoint_id:
+            self._manifests.setdefault(manifest.checkpoint_id, manifest)
+        self.generation = max(self.generation, manifest.checkpoint_id.generation)
+
+    def merge_reports(self, servers: list[Member], is_running: bool) -> None:
+        for member in servers:
+            for report in member.stores:
+                if report.record:
+                    self._merge_record(member, report, report.record)
+                # Without a record, nothing shows that the manifests belong to the running job.
+                if report.record or not is_running:
+                    for manifest in report.manifests:
+                        self.add_manifest(manifest)
+
+    def take_census(self, servers: list[Member]) -> quorum.VoterCensus:
+        present = {report.store_id: member.slot for member in servers for report in member.stores}
+        return quorum.count_voters(self.record.voter_sets if self.record else [], present)
+
+    def has_majority(self, servers: list[Member]) -> bool:
+        store_ids = {report.store_id for member in servers for report in member.stores}
+        return bool(servers) and quorum.has_quorum(self.take_census(servers).voter_sets, store_ids)
+
+    def check_quorum(self, servers: list[Member]) -> None:
+        """Raise unless the stores of `servers` show which checkpoint was saved last."""
+        absent = self.take_census(servers).absent
+        names = format_names(map(self._get_slot_name, absent.values()))
+        if not self.has_majority(servers):
+            raise RecoveryBlockedError(
+                f"no majority of the checkpoint stores is reachable (missing: {names or 'all'})"
+            )
+        manifest = self.manifest
+        newest_id = manifest.checkpoint_id if manifest else CheckpointId(0, 0)
+        reports = [report for member in servers for report in member.stores]
+        corrupt = {
+            report.store_id
+            for report in reports
+            if any(key > newest_id and self._is_valid(key) for key in report.corrupt_manifest_ids)
+        }
+        intact = {report.store_id for report in reports if report.record} - corrupt
+        if self.record is None:
+            is_known = not corrupt and not any(report.error for report in reports)
+        else:
+            stored = self._leadership.metadata.record
+            is_known = (self.record.base is None or self.record.base <= newest_id) and (
+                self._has_committed
+                or quorum.intersects_every_quorum(self.record.voter_sets, intact)
+                or (not absent and stored is not None and stored == self.record)
+            )
+        if not is_known:
+            reason = (
+                "the newest saved checkpoint cannot be determined: too many stores are empty, "
+                "unreadable or have a corrupt manifest" + self.describe_store_errors()
+            )
+            if absent:
+                raise RecoveryBlockedError(f"{reason} (missing: {names})", ExitCode.CHECKPOINT_LOST)
+            raise JobError(ExitCode.CHECKPOINT_LOST, reason)
+
+    def propose_record(self, record: GenerationRecord, servers: list[Member]) -> None:
+        """Write `record` to all stores. If its generation is new, each store grants it once."""
+        is_grant = record.generation > self.generation
+        self.record, self.generation, self.is_committed = record, record.generation, False
+        for member in servers:
+            self._send_update(member, record, is_grant)
+
+    def handle_reply(self, member: Member, reply: messages.StoresUpdated) -> None:
+        request = self._requests.get(member)
+        if request and request.update.number == reply.number:
+            member.stores, request.reply_time = reply.stores, self._clock.now
+
+    def has_replied(self, member: Member) -> bool:
+        return member in self._requests and self._requests[member].reply_time is not None
+
+    def is_replicated(self, servers: list[Member], manifest: Manifest | None) -> bool:
+        """Return whether a majority of the voters hold `record` and `manifest`."""
+        store_ids = {
+            report.store_id
+            for member in servers
+            for report in member.stores
+            if self._is_current(report, manifest)
+        }
+        return self.record is not None and quorum.has_quorum(self.record.voter_sets, store_ids)
+
+    def replicate(self, servers: list[Member]) -> None:
+        """Bring every store up to date, and commit once a majority is."""
+        record, manifest = self.record, self.manifest
+        if record is None:
+            return
+        metadata = self._leadership.metadata
+        is_recorded = self._has_committed and metadata.record is record
+        is_recorded = is_recorded and metadata.manifest is manifest
+        if not is_recorded and self.is_replicated(servers, manifest):
+            self._leadership.metadata = JobMetadata(record, manifest, metadata.indexes)
+            self._has_committed = is_recorded = True
+            self.is_committed = False
+        self.is_committed = is_recorded and (self.is_committed or self._leadership.is_flushed)
+        if self.is_committed:
+            self._commit(record, manifest, servers)
+        self._requests = {
+            member: request
+            for member, request in self._requests.items()
+            if self._membership.members.get(member.peer.peer_id) is member
+        }
+        for member in servers:
+            if self._needs_update(member, manifest):
+                self._send_update(member, record, is_grant=False)
+
+    def has_pending_update(self, member: Member) -> bool:
+        return member in self._requests and not self.has_replied(member)
+
+    def describe_store_errors(self) -> str:
+        errors = [
+            f"{member.peer.name}: {report.error}"
+            for member in self._membership.get_members("server")
+            for report in member.stores
+            if report.error
+        ]
+        return f" ({format_names(errors)})" if errors else ""
+
+    def _commit(
+        self, record: GenerationRecord, manifest: Manifest | None, servers: list[Member]
+    ) -> None:
+        self.saved = manifest
+        limit = CheckpointId(record.generation, 0)
+        keep: list[CheckpointId] = []
+        if manifest:
+            self._manifests = {manifest.checkpoint_id: manifest}
+            limit = max(limit, manifest.checkpoint_id)
+        if self._retention and self._retention.older_than == limit:
+            return
+        if manifest:
+            ids = {key for member in servers for item in member.stores for key in item.manifest_ids}
+            older = [key for key in sorted(ids) if key < manifest.checkpoint_id]
+            if self._retention:
+                older = [key for key in self._retention.keep if key < manifest.checkpoint_id]
+            keep = [*older, manifest.checkpoint_id][-self._retention_count :]
+        self._retention = messages.Retention(keep, limit)
+
+    def _is_valid(self, checkpoint_id: CheckpointId) -> bool:
+        record = self.record
+        if record is None or checkpoint_id.generation >= record.base_generation:
+            return True
+        return record.base is not None and checkpoint_id <= record.base
+
+    def _is_current(self, report: StoreReport, manifest: Manifest | None) -> bool:
+        has_manifest = manifest is None or manifest.checkpoint_id in report.manifest_ids
+        return has_manifest and report.error is None and report.record == self.record
+
+    def _needs_update(self, member: Member, manifest: Manifest | None) -> bool:
+        request = self._requests.get(member)
+        if request is None:
+            return True
+        if request.reply_time is None:
+            return False
+        update = request.update
+        if (update.record, update.manifest, update.retention) != (
+            self.record,
+            manifest,
+            self._retention,
+        ):
+            return True
+        has_error = any(report.error for report in member.stores)
+        return has_error and self._clock.has_elapsed(request.reply_time)
+
+    def _send_update(self, member: Member, record: GenerationRecord, is_grant: bool) -> None:
+        number = next(self._request_numbers)
+        update = messages.UpdateStores(number, record, self.manifest, is_grant, self._retention)
+        self._requests[member] = _Request(update)
+        self._membership.send(member, update)
+
+    def _merge_record(self, member: Member, report: StoreReport, record: GenerationRecord) -> None:
+        self.generation = max(self.generation, record.generation)
+        known = self.record
+        if known and known.history_id != record.history_id:
+            is_established = bool(self._manifests) or self._has_committed
+            if report.manifest_ids and is_established:
+                raise JobError(
+                    ExitCode.INVALID_INPUT,
+                    f"the store of {member.peer.name} on host {member.slot.host_id} holds "
+                    f"{report.manifest_ids[-1]} of a different training run: move away the "
+                    "data directories and the coordinator metadata of one of the two runs",
+                )
+            if is_established:
+                return
+            if report.manifest_ids:
+                known = None
+        if known is None or _get_order(record) > _get_order(known):
+            self.record = record
+
+    def _get_slot_name(self, slot: messages.Slot) -> str:
+        index = self._membership.indexes.find_index(slot)
+        name = "a server" if index is None else f"server:{index}"
+        return f"{name} on host {slot.host_id}"
+
+
+def _get_order(record: GenerationRecord) -> tuple[int, int]:
+    return record.generation, record.base_generation

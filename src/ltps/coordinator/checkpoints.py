@@ -1,0 +1,211 @@
+"""Schedules the checkpoints of one generation, and acknowledges them."""
+
+import math
+from collections import deque
+from dataclasses import dataclass, field
+
+from ltps.checkpoint.format import CheckpointId, Manifest, get_part_names
+from ltps.control import messages
+from ltps.coordinator.cluster import Cluster
+from ltps.coordinator.errors import format_names
+from ltps.coordinator.generation import RunningGeneration
+from ltps.coordinator.membership import Member
+from ltps.coordinator.replicas import ReplicaSet
+from ltps.events.control import CheckpointDelayed, CheckpointSaved, CheckpointStarted
+
+_MIN_LEAD_TICK_COUNT = 2
+_MAX_LEAD_TICK_COUNT = 64
+_RATE_WINDOW_TICK_COUNT = 10
+_DELAY_TIMEOUT_COUNT = 10
+
+
+@dataclass
+class _PendingCheckpoint:
+    announcement: messages.CheckpointAnnounced
+    replicas: ReplicaSet
+    start_time: float
+    warning_time: float
+    recipients: set[Member] = field(default_factory=set)
+    manifest: Manifest | None = None
+
+
+class CheckpointScheduler:
+    def __init__(self, cluster: Cluster, generation: RunningGeneration, last_start: float) -> None:
+        self.last_start = last_start
+        """When the newest saved checkpoint was announced; the interval counts from here."""
+        self._cluster = cluster
+        self._catalog = cluster.catalog
+        self._clock = cluster.clock
+        self._generation = generation
+        self._part_names = get_part_names(cluster.config.cluster.shard_count)
+        self._pending: _PendingCheckpoint | None = None
+        self._saved_replicas: ReplicaSet | None = None
+        self._step_samples: deque[tuple[float, int]] = deque(maxlen=_RATE_WINDOW_TICK_COUNT)
+        self._highest_step = generation.placement.first_step
+        self._lead_tick_count = _MIN_LEAD_TICK_COUNT
+
+    def handle_part(self, member: Member, created: messages.PartCreated) -> None:
+        if self._pending and created.checkpoint_id == self._pending.replicas.checkpoint_id:
+            self._pending.replicas.add_part(member, created)
+
+    def handle_copy_result(self, member: Member, result: messages.CopyEnded) -> None:
+        for replicas in (self._saved_replicas, self._pending.replicas if self._pending else None):
+            if replicas and replicas.checkpoint_id == result.checkpoint_id:
+                replicas.handle_copy_result(member, result)
+
+    def handle_miss(self, miss: messages.CheckpointMissed) -> None:
+        pending = self._pending
+        if (
+            pending
+            and not pending.manifest
+            and miss.checkpoint_id == pending.replicas.checkpoint_id
+        ):
+            self._pending = None
+            self._highest_step = max(self._highest_step, miss.step)
+            self._lead_tick_count = min(2 * self._lead_tick_count, _MAX_LEAD_TICK_COUNT)
+
+    def get_final_step(self) -> int | None:
+        step = self._generation.get_final_step()
+        return None if step is None else max(step, self._highest_step)
+
+    def update(self, is_urgent: bool) -> bool:
+        """Advance the pending checkpoint, and return whether it has just been saved."""
+        self._sample_step()
+        if self._pending:
+            self._advance_pending(self._pending)
+        self._catalog.replicate(self._cluster.servers)
+        pending, saved = self._pending, self._catalog.saved
+        if pending and saved and pending.manifest is saved:
+            self._acknowledge(pending, saved)
+            return True
+        if self._catalog.is_committed:
+            self._repair_replicas()
+            if self._generation.servers and self._cluster.model:
+                self._schedule(is_urgent)
+        return False
+
+    def is_copying(self) -> bool:
+        """Return whether the pending checkpoint can be saved without any further step."""
+        pending = self._pending
+        return pending is not None and len(pending.replicas.parts) == len(self._part_names)
+
+    def describe_wait(self) -> str:
+        pending = self._pending
+        if pending is None or pending.manifest:
+            errors = self._catalog.describe_store_errors()
+            return f"no majority of the checkpoint stores can write a manifest{errors}"
+        replicas = pending.replicas
+        if missing := [part for part in self._part_names if part not in replicas.parts]:
+            return f"{format_names(missing)} did not reach {replicas.checkpoint_id}"
+        parts = format_names(replicas.find_incomplete_parts())
+        return f"{parts} lacks a second replica ({replicas.last_error or 'still copying'})"
+
+    def _sample_step(self) -> None:
+        self._highest_step = max(self._highest_step, self._generation.get_step_range()[1])
+        samples, now = self._step_samples, self._clock.now
+        if not self._generation.has_step_reports():
+            samples.clear()
+        elif not samples or now - samples[-1][0] >= self._clock.tick_interval_s:
+            samples.append((now, self._highest_step))
+
+    def _choose_step(self) -> int:
+        """Return a step that no node will have passed when the announcement reaches it."""
+        start_time, start_step = self._step_samples[0]
+        rate = (self._highest_step - start_step) / (self._clock.now - start_time)
+        lead_step_count = math.ceil(rate * self._lead_tick_count * self._clock.tick_interval_s)
+        return (
+            self._highest_step
+            + lead_step_count
+            + self._cluster.config.sync.get_pipeline_depth()
+            + self._lead_tick_count // _MIN_LEAD_TICK_COUNT
+        )
+
+    def _schedule(self, is_urgent: bool) -> None:
+        config, pending, saved = self._cluster.config, self._pending, self._catalog.saved
+        if (final_step := self.get_final_step()) is not None:
+            if saved is None or saved.checkpoint_id.step < final_step:
+                self._announce(final_step, is_final=True)
+            return
+        if len(self._step_samples) < 2:
+            return
+        step = self._choose_step()
+        if config.job.step_count is not None and step >= config.job.step_count:
+            return
+        if pending is None:
+            if is_urgent or self._clock.now - self.last_start >= config.checkpoint.interval_s:
+                self._announce(step, is_final=False)
+        elif self._clock.has_elapsed(pending.start_time) and not pending.replicas.parts:
+            # Steps have become much slower than they were at the announcement.
+            distance = pending.replicas.checkpoint_id.step - self._highest_step
+            if distance > 8 * (step - self._highest_step):
+                self._announce(step, is_final=False)
+
+    def _announce(self, step: int, is_final: bool) -> None:
+        checkpoint_id, now = CheckpointId(self._generation.number, step), self._clock.now
+        announcement = messages.CheckpointAnnounced(checkpoint_id, is_final)
+        if self._pending is None or self._pending.announcement != announcement:
+            replicas = ReplicaSet(self._cluster.membership, self._clock, checkpoint_id, {})
+            self._pending = _PendingCheckpoint(announcement, replicas, now, now)
+            self._cluster.events.emit(CheckpointStarted(checkpoint_id.generation, step))
+            self._advance_pending(self._pending)
+
+    def _advance_pending(self, pending: _PendingCheckpoint) -> None:
+        replicas, checkpoint_id = pending.replicas, pending.replicas.checkpoint_id
+        if len(replicas.parts) < len(self._part_names):
+            self._send_announcement(pending)
+        replicas.request_copies(self._cluster.connectivity.usable_servers)
+        if (
+            pending.manifest is None
+            and self._cluster.model
+            and len(replicas.parts) == len(self._part_names)
+            and not replicas.find_incomplete_parts()
+        ):
+            pending.manifest = Manifest(
+                checkpoint_id=checkpoint_id,
+                model=self._cluster.model,
+                shard_count=self._cluster.config.cluster.shard_count,
+                worker_count=self._cluster.config.cluster.worker_count,
+                parts={part: replicas.parts[part] for part in self._part_names},
+                replicas={part: list(replicas.get_holders(part)) for part in self._part_names},
+                is_final=pending.announcement.is_final,
+            )
+            self._catalog.add_manifest(pending.manifest)
+        if self._clock.has_elapsed(pending.warning_time, _DELAY_TIMEOUT_COUNT):
+            pending.warning_time = self._clock.now
+            self._cluster.events.emit(
+                CheckpointDelayed(
+                    checkpoint_id.generation, checkpoint_id.step, self.describe_wait()
+                )
+            )
+
+    def _send_announcement(self, pending: _PendingCheckpoint) -> None:
+        generation = self._generation
+        workers = [] if pending.announcement.is_final else generation.get_worker_members()
+        for member in workers + generation.servers:
+            if member.generation == generation.number and member not in pending.recipients:
+                pending.recipients.add(member)
+                self._cluster.membership.send(member, pending.announcement)
+
+    def _acknowledge(self, pending: _PendingCheckpoint, manifest: Manifest) -> None:
+        self._pending, self._saved_replicas = None, pending.replicas
+        self.last_start = pending.start_time
+        self._lead_tick_count = max(self._lead_tick_count * 3 // 4, _MIN_LEAD_TICK_COUNT)
+        self._cluster.events.emit(
+            CheckpointSaved(
+                generation=manifest.checkpoint_id.generation,
+                step=manifest.checkpoint_id.step,
+                duration_s=self._clock.now - pending.start_time,
+                replicas=manifest.replicas,
+            )
+        )
+
+    def _repair_replicas(self) -> None:
+        saved, replicas = self._catalog.saved, self._saved_replicas
+        if saved is None:
+            return
+        if replicas is None or replicas.checkpoint_id != saved.checkpoint_id:
+            membership = self._cluster.membership
+            replicas = ReplicaSet(membership, self._clock, saved.checkpoint_id, saved.parts)
+            self._saved_replicas = replicas
+        if self._generation.servers:
+            replicas.request_copies(self._cluster.connectivity.usable_servers)

@@ -1,0 +1,38 @@
+"""The state that the components of a leading coordinator share."""
+
+from ltps.control.clock import ActiveClock
+from ltps.coordinator.catalog import Catalog
+from ltps.coordinator.leadership import Leadership
+from ltps.coordinator.membership import Member, Membership
+from ltps.coordinator.placement import Connectivity
+from ltps.protocol.interfaces import NodeContext
+from ltps.tensors.model import ModelSpec
+
+
+class Cluster:
+    def __init__(self, context: NodeContext, leadership: Leadership, clock: ActiveClock) -> None:
+        self.config = context.config
+        self.events = context.events
+        self.peer_id = context.network.peer_id
+        self.clock = clock
+        self.membership = Membership(context, clock, leadership.metadata.indexes)
+        retention_count = context.config.checkpoint.retention_count
+        self.catalog = Catalog(self.membership, leadership, clock, retention_count)
+        self.connectivity = Connectivity(self.membership, clock)
+        self.servers: list[Member] = []
+        """The responsive servers."""
+        self.model: ModelSpec | None = None
+        self.declaration_time = clock.now
+        """When a worker last declared the model."""
+
+    def update(self, is_running: bool) -> None:
+        """Derive the shared state from the members' latest messages."""
+        self.servers = self.membership.get_members("server")
+        self.catalog.merge_reports(self.servers, is_running)
+        connected_servers = self.membership.get_connected_servers()
+        self.membership.set_majority_contact(self.catalog.has_majority(connected_servers))
+        self.connectivity.update(self.servers, self.catalog.generation)
+
+    def get_ready_workers(self, shard_servers: list[Member]) -> list[Member]:
+        workers = self.membership.get_members("worker")
+        return [member for member in workers if self.connectivity.can_join(member, shard_servers)]

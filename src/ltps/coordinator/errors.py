@@ -1,0 +1,31 @@
+"""Conditions that interrupt the coordinator's state machines."""
+
+from collections.abc import Iterable
+
+from ltps.protocol.assignment import ExitCode, Outcome
+
+_MAX_LISTED_COUNT = 8
+
+
+class JobError(Exception):
+    """The job must end."""
+
+    def __init__(self, exit_code: ExitCode, reason: str, should_save: bool = False) -> None:
+        super().__init__(reason)
+        self.outcome = Outcome(exit_code, reason)
+        self.should_save = should_save
+
+
+class RecoveryBlockedError(Exception):
+    """No generation can start yet. If this persists, the job ends with `exit_code`."""
+
+    def __init__(self, reason: str, exit_code: ExitCode = ExitCode.STALLED) -> None:
+        super().__init__(reason)
+        self.outcome = Outcome(exit_code, reason)
+
+
+def format_names(names: Iterable[str]) -> str:
+    unique = list(dict.fromkeys(names))
+    omitted_count = len(unique) - _MAX_LISTED_COUNT
+    suffix = f" and {omitted_count} more" if omitted_count > 0 else ""
+    return ", ".join(unique[:_MAX_LISTED_COUNT]) + suffix

@@ -1,0 +1,256 @@
+"""A running generation: its workers, and the failures that end it."""
+
+from collections import Counter
+
+from ltps.control import messages
+from ltps.control.peer_list import DeltaEncoder, PeerList
+from ltps.coordinator.cluster import Cluster
+from ltps.coordinator.errors import JobError, format_names
+from ltps.coordinator.membership import Member
+from ltps.events.control import NodeLost
+from ltps.protocol.assignment import ExitCode
+from ltps.protocol.interfaces import Peer, PeerId
+
+_REBALANCE_TIMEOUT_COUNT = 4
+"""Exceeds the time that it takes to detect a partition around a server that has just joined."""
+
+
+class RunningGeneration:
+    """Created by a recovery, or adopted from the servers' reports by a new leader."""
+
+    def __init__(self, cluster: Cluster, placement: messages.Placement) -> None:
+        self.placement = placement
+        self.number = placement.generation
+        self.servers: list[Member] = []
+        """The servers that host shards; empty while any of them is not registered."""
+        self._cluster = cluster
+        self._membership = cluster.membership
+        self._server_ids = list(dict.fromkeys(peer.peer_id for peer in placement.shard_servers))
+        self._workers: DeltaEncoder | None = None
+        self._founding_workers: set[PeerId] = set()
+        self._change_number = 0
+        self._applied_numbers: dict[Member, int] = {}
+        self._finish_steps: dict[int, int] = {}
+        self._worker_progress: dict[PeerId, tuple[int | None, float]] = {}
+        """Each worker's step, and when it was last current."""
+        self._unread_since: dict[int, float] = {}
+        self._membership.has_job_started = True
+
+    @property
+    def workers(self) -> PeerList:
+        return self._workers.peers if self._workers else {}
+
+    def start(self, shard_servers: list[Member], workers: list[Member]) -> None:
+        self.servers = list(dict.fromkeys(shard_servers))
+        self._workers = DeltaEncoder({member.peer.peer_id: member.peer for member in workers})
+        self._founding_workers = set(self.workers)
+        self._send_changes(self.servers, self._workers)
+
+    def handle_acknowledgment(self, member: Member, applied: messages.AssignmentApplied) -> None:
+        if applied.generation == self.number:
+            self._applied_numbers[member] = applied.number
+
+    def has_step_reports(self) -> bool:
+        return bool(self.servers) and all(item.get_steps(self.number) for item in self.servers)
+
+    def get_worker_members(self) -> list[Member]:
+        members = self._membership.members
+        return [members[peer_id] for peer_id in self.workers if peer_id in members]
+
+    def get_step_range(self) -> tuple[int, int]:
+        """Return the lowest and the highest shard version, as of the latest heartbeats."""
+        steps = [step for member in self.servers for step in member.get_steps(self.number) or ()]
+        steps = steps or [self.placement.first_step]
+        return min(steps), max(steps)
+
+    def find_failure(self) -> str | None:
+        """Return the reason why this generation must be replaced, if there is one."""
+        if self._cluster.catalog.generation > self.number:
+            return f"a store has granted generation {self._cluster.catalog.generation}"
+        connectivity = self._cluster.connectivity
+        lost = [peer for peer in self.placement.shard_servers if self._has_lost_shards(peer)]
+        if lost:
+            return f"lost {format_names(peer.name for peer in lost)}"
+        usable = set(connectivity.usable_servers)
+        if any(member.is_responsive and member not in usable for member in self.servers):
+            return connectivity.describe_failed_paths()
+        for member in self.servers + self.get_worker_members():
+            if member.chunk_size < self.placement.chunk_size:
+                return f"a path of {member.peer.name} limits chunks to {member.chunk_size} bytes"
+        return None
+
+    def find_imbalance(self) -> str | None:
+        """Return a reason to move shards if one server has several and another has none."""
+        if len(self._server_ids) < len(self.placement.shard_servers):
+            for member in self._cluster.connectivity.usable_servers:
+                if member.peer.peer_id not in self._server_ids and self._cluster.clock.has_elapsed(
+                    member.responsive_since, _REBALANCE_TIMEOUT_COUNT
+                ):
+                    return f"moving shards to {member.peer.name}"
+        return None
+
+    def update(self) -> None:
+        """Evict and admit workers. Servers learn of a change before any worker does."""
+        members = [self._membership.members.get(peer_id) for peer_id in self._server_ids]
+        servers = [member for member in members if member and member.generation == self.number]
+        self.servers = servers if len(servers) == len(members) else []
+        if not self.servers:
+            return
+        for member in self._membership.members.values():
+            if member.finish and member.finish.generation == self.number:
+                self._finish_steps[member.peer.index] = member.finish.step
+        encoder = self._workers or self._adopt_workers()
+        workers = {key: peer for key, peer in encoder.peers.items() if self._retain_worker(peer)}
+        if self.get_final_step() is None:
+            self._admit_workers(workers)
+        if workers != encoder.peers:
+            encoder = DeltaEncoder(workers)
+            self._change_number += 1
+        self._workers = encoder
+        self._send_changes(self.servers, encoder)
+        if all(self._applied_numbers.get(item) == self._change_number for item in self.servers):
+            self._send_changes(self.get_worker_members(), encoder)
+        self._evict_hung_workers()
+        self._check_partitions()
+
+    def get_final_step(self) -> int | None:
+        """Return the step of the final checkpoint, once no worker has data left."""
+        config, finished = self._cluster.config, self._finish_steps
+        if not finished or not self.servers or self._workers is None:
+            return None
+        if any(peer.index not in finished for peer in self.workers.values()):
+            return None
+        step = max(*finished.values(), self.get_step_range()[1])
+        if config.job.step_count is not None and step >= config.job.step_count:
+            return step
+        return None if self._find_unread_partitions(list(finished)) else step
+
+    def describe_stall(self) -> str:
+        members = self._membership.members
+        peers = [*self.placement.shard_servers, *self.workers.values()]
+        if names := [
+            peer.name
+            for peer in peers
+            if peer.peer_id not in members or not members[peer.peer_id].is_responsive
+        ]:
+            return f"no heartbeat from {format_names(names)}"
+        if paths := self._cluster.connectivity.describe_failed_paths():
+            return paths
+        if not self.workers:
+            return "no worker is running"
+        step = self.get_step_range()[0]
+        steps = {
+            member.peer.name: (member.get_steps(self.number) or (-1,))[0]
+            for member in self.servers + self.get_worker_members()
+            if member.peer.role == "server" or member.peer.index not in self._finish_steps
+        }
+        servers = [item.peer.name for item in self.servers if steps.pop(item.peer.name) <= step]
+        lowest = min(steps.values(), default=0)
+        return (
+            f"step {step} does not close on {format_names(servers)} (see the step_delayed events); "
+            f"the slowest workers are {format_names(key for key in steps if steps[key] == lowest)}"
+        )
+
+    def _has_lost_shards(self, peer: Peer) -> bool:
+        member = self._membership.members.get(peer.peer_id)
+        if member is None and any(item.peer.index == peer.index for item in self._cluster.servers):
+            return True
+        return self._membership.is_lost(peer.peer_id) or bool(
+            member and member.generation != self.number
+        )
+
+    def _adopt_workers(self) -> DeltaEncoder:
+        """Merge the servers' lists. A worker that any of them has fenced is already evicted."""
+        workers: PeerList = {}
+        for member in self.servers:
+            if status := member.registration.server_status:
+                workers |= {peer.peer_id: peer for peer in status.workers}
+                self._founding_workers.update(status.founding_workers)
+        return DeltaEncoder(workers)
+
+    def _retain_worker(self, peer: Peer) -> bool:
+        member, connectivity = (
+            self._membership.members.get(peer.peer_id),
+            self._cluster.connectivity,
+        )
+        if self._membership.is_lost(peer.peer_id):
+            self._evict_worker(peer, "no contact with the coordinator within the failure timeout")
+        elif (
+            member
+            and connectivity.is_settled
+            and (server := connectivity.find_unreachable_server(member, self.servers))
+            and server in connectivity.usable_servers
+        ):
+            self._evict_worker(peer, f"{peer.name} cannot reach {server.peer.name}")
+        return peer.peer_id not in self._membership.eviction_reasons
+
+    def _evict_worker(self, peer: Peer, reason: str) -> None:
+        membership = self._membership
+        if (
+            peer.peer_id not in membership.members
+            and peer.peer_id not in membership.eviction_reasons
+        ):
+            self._cluster.events.emit(NodeLost(peer.name, reason))
+        membership.evict(peer.peer_id, reason)
+
+    def _admit_workers(self, workers: PeerList) -> None:
+        """Add the ready workers to `workers`."""
+        for member in self._cluster.get_ready_workers(self.servers):
+            if member.peer.index not in self._finish_steps:
+                workers.setdefault(member.peer.peer_id, member.peer)
+        counts = Counter(peer.index for peer in workers.values())
+        for peer in list(workers.values()):
+            if counts[peer.index] > 1 and peer.peer_id not in self._membership.members:
+                self._evict_worker(workers.pop(peer.peer_id), "the process was restarted")
+
+    def _send_changes(self, members: list[Member], workers: DeltaEncoder) -> None:
+        for member in members:
+            if member.known_workers is workers.peers and member.generation == self.number:
+                continue
+            is_server = member.peer.role == "server"
+            change = messages.AssignmentChanged(
+                number=self._change_number,
+                placement=None if member.generation == self.number else self.placement,
+                is_founding=is_server or member.peer.peer_id in self._founding_workers,
+                workers=workers.get_delta(member.known_workers),
+            )
+            member.known_workers, member.generation = workers.peers, self.number
+            self._membership.send(member, change)
+
+    def _evict_hung_workers(self) -> None:
+        """Evict a worker whose process responds, but whose script has fallen behind and stopped."""
+        config, now = self._cluster.config, self._cluster.clock.now
+        oldest_current_step = self.get_step_range()[0] - config.sync.staleness_bound - 1
+        previous, self._worker_progress = self._worker_progress, {}
+        for member in self.get_worker_members():
+            steps = member.get_steps(self.number)
+            step = steps[0] if steps else self.placement.first_step
+            if step >= oldest_current_step or member.peer.index in self._finish_steps:
+                continue
+            last_step, since = previous.get(member.peer.peer_id, (None, now))
+            self._worker_progress[member.peer.peer_id] = (step, since if step == last_step else now)
+            if step == last_step and now - since > config.data.max_partition_absence_s:
+                reason = f"the script stayed in step {step} for data.max_partition_absence_s"
+                self._evict_worker(member.peer, reason)
+
+    def _find_unread_partitions(self, readers: list[int]) -> list[int]:
+        """Return the unfinished partitions that none of the workers `readers` can read."""
+        scope, sites = self._membership.data_scope, self.placement.partition_sites
+        if scope == "global" and readers:
+            return []
+        reader_sites = {sites[index] for index in readers} if scope == "site" else set()
+        covered = {*readers, *self._finish_steps}
+        return [i for i, site in enumerate(sites) if i not in covered and site not in reader_sites]
+
+    def _check_partitions(self) -> None:
+        now, limit_s = self._cluster.clock.now, self._cluster.config.data.max_partition_absence_s
+        unread = self._find_unread_partitions([peer.index for peer in self.workers.values()])
+        self._unread_since = {index: self._unread_since.get(index, now) for index in unread}
+        expired = [index for index, since in self._unread_since.items() if now - since > limit_s]
+        if expired and self.get_final_step() is None:
+            names = format_names(f"partition {index} (worker:{index})" for index in expired)
+            raise JobError(
+                ExitCode.STALLED,
+                f"no worker has read {names} for data.max_partition_absence_s={limit_s:g}",
+                should_save=True,
+            )

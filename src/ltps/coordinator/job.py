@@ -1,0 +1,301 @@
+"""The life cycle of a job during one term of leadership."""
+
+import math
+
+import msgspec
+
+from ltps.checkpoint.replication import PartLocation
+from ltps.config import DataScope
+from ltps.control import messages
+from ltps.control.clock import ActiveClock
+from ltps.control.peer_list import PeerList
+from ltps.coordinator.checkpoints import CheckpointScheduler
+from ltps.coordinator.cluster import Cluster
+from ltps.coordinator.errors import JobError, RecoveryBlockedError
+from ltps.coordinator.generation import RunningGeneration
+from ltps.coordinator.leadership import Leadership
+from ltps.coordinator.membership import Member
+from ltps.coordinator.recovery import RecoveryAttempt
+from ltps.coordinator.replicas import list_replicas, sort_replicas
+from ltps.coordinator.shutdown import Shutdown
+from ltps.events.control import JobEnded, JobStarted, RecoveryBlocked, StoreFailed
+from ltps.protocol.assignment import ExitCode, Outcome
+from ltps.protocol.interfaces import Message, NodeContext, PeerId
+from ltps.tensors.model import describe_model_difference
+
+_STOP_TIMEOUT_COUNT = 10
+"""A stop request waits this long for the next step or copy before it abandons its checkpoint."""
+_SCOPES: list[DataScope] = ["global", "site", "worker"]
+
+
+class JobController:
+    def __init__(self, context: NodeContext, leadership: Leadership, clock: ActiveClock) -> None:
+        self.term = leadership.term or 0
+        self.cluster = Cluster(context, leadership, clock)
+        self.job_outcome: Outcome | None = None
+        self.may_exit = False
+        self.step: int | None = None
+        self._leadership = leadership
+        self._clock = clock
+        self._membership = self.cluster.membership
+        self._catalog = self.cluster.catalog
+        self._shutdown = Shutdown(self.cluster)
+        self._attempt: RecoveryAttempt | None = None
+        self._generation: RunningGeneration | None = None
+        self._checkpoints: CheckpointScheduler | None = None
+        self._previous_workers: PeerList = {}
+        self._recovery_reason: str | None = None
+        self._blocker: Outcome | None = None
+        self._logged_blocker: Outcome | None = None
+        self._retry_time = -math.inf
+        self._failed_attempt_count = 0
+        self._checkpoint_time: float | None = None
+        self._progress_time = self._activity_time = clock.now
+        self._stop: tuple[Outcome, int] | None = None
+        """A requested outcome, and the lowest step that must be saved before it."""
+        self._has_logged_start = False
+
+    @property
+    def saved_step(self) -> int | None:
+        saved = self._catalog.saved
+        return saved.checkpoint_id.step if saved else None
+
+    def request_stop(self, outcome: Outcome, should_save: bool) -> None:
+        if not should_save:
+            self._end_job(outcome)
+        elif self._stop is None:
+            self._stop = (outcome, -1)
+            self._activity_time = self._clock.now
+
+    def handle_message(self, source: PeerId, message: Message) -> None:
+        if isinstance(message, messages.Register) and message.term == self.term:
+            if message.job_outcome:
+                self.job_outcome = self.job_outcome or message.job_outcome
+            elif self.job_outcome is None:
+                self._log_start()
+            self._membership.handle_registration(source, message)
+        elif member := self._membership.members.get(source):
+            self._handle_member_message(member, message)
+
+    def update(self) -> None:
+        self._membership.update(should_log=self.job_outcome is None)
+        if self.job_outcome is None:
+            try:
+                self._advance()
+            except JobError as error:
+                self.request_stop(error.outcome, error.should_save)
+            self._check_end()
+        if self.job_outcome:
+            self.may_exit = self._shutdown.advance(self.job_outcome)
+        metadata, indexes = self._leadership.metadata, self._membership.indexes.records
+        if metadata.indexes != indexes:
+            self._leadership.metadata = msgspec.structs.replace(metadata, indexes=indexes)
+
+    def _handle_member_message(self, member: Member, message: Message) -> None:
+        match message:
+            case messages.ModelDeclared():
+                self._accept_declaration(member, message)
+            case messages.ChildExited() if self.job_outcome is None:
+                self._membership.handle_child_exit(message)
+            case messages.StoresUpdated():
+                self._catalog.handle_reply(member, message)
+            case messages.RestoreEnded() if self._attempt:
+                self._attempt.handle_restore_result(member, message)
+            case messages.AssignmentApplied() if self._generation:
+                self._generation.handle_acknowledgment(member, message)
+            case messages.WorkerFinished():
+                member.finish = message
+            case messages.CheckpointMissed() if self._checkpoints:
+                self._checkpoints.handle_miss(message)
+            case messages.PartCreated() if self._checkpoints:
+                self._checkpoints.handle_part(member, message)
+            case messages.CopyEnded() if self._checkpoints:
+                self._checkpoints.handle_copy_result(member, message)
+            case messages.ReplicaCorrupt():
+                self._mark_corrupt(message)
+            case messages.LocateCheckpoint():
+                self._locate_checkpoint(member, message.number)
+            case messages.StopRequested():
+                self.request_stop(message.outcome, message.should_save)
+            case messages.EndAcknowledged():
+                self._shutdown.acknowledged.add(member.peer.peer_id)
+
+    def _accept_declaration(self, member: Member, declaration: messages.ModelDeclared) -> None:
+        member.declaration = declaration
+        model = self.cluster.model = self.cluster.model or declaration.model
+        if difference := describe_model_difference(model, declaration.model):
+            reason = (
+                f"the model of {member.peer.name} differs from the other workers': {difference}"
+            )
+            self._end_job(Outcome(ExitCode.INVALID_INPUT, reason))
+        scopes = [self._membership.data_scope, declaration.data_scope]
+        self._membership.data_scope = max(scopes, key=_SCOPES.index)
+        self.cluster.declaration_time = self._clock.now
+        if not self._membership.has_job_started:
+            self._progress_time = self._clock.now
+
+    def _mark_corrupt(self, report: messages.ReplicaCorrupt) -> None:
+        reason = f"{report.part} of {report.checkpoint_id} is unreadable: {report.error}"
+        self.cluster.events.emit(StoreFailed(report.store_id, reason))
+        for member in self._membership.members.values():
+            if any(store.store_id == report.store_id for store in member.stores):
+                member.corrupt_replicas.add((report.checkpoint_id, report.part, report.store_id))
+
+    def _locate_checkpoint(self, member: Member, number: int) -> None:
+        locations = []
+        if saved := self._catalog.saved:
+            key = saved.checkpoint_id
+            replicas = list_replicas(self._membership.get_members("server"), key)
+            locations = [
+                PartLocation(key, part, info, sort_replicas(replicas.get(part, {}), member))
+                for part, info in saved.parts.items()
+            ]
+        self._membership.send(member, messages.CheckpointLocated(number, saved, locations))
+
+    def _advance(self) -> None:
+        self.cluster.update(is_running=self._generation is not None)
+        if self._generation is None and self._attempt is None:
+            self._adopt_generation()
+        failure = self._generation.find_failure() if self._generation else None
+        if self._generation is None or failure:
+            self._recover(failure)
+        else:
+            self._blocker = self._logged_blocker = None
+        if self._generation and self._checkpoints:
+            self._run_generation(self._generation, self._checkpoints)
+
+    def _adopt_generation(self) -> None:
+        for member in self.cluster.servers:
+            status = member.registration.server_status
+            if (
+                status
+                and status.placement
+                and status.placement.generation == self._catalog.generation
+            ):
+                # The age of the newest checkpoint is unknown, so the next one is due at once.
+                self._checkpoint_time = -math.inf
+                self._set_generation(RunningGeneration(self.cluster, status.placement))
+                return
+
+    def _set_generation(self, generation: RunningGeneration) -> None:
+        for peer_id in self._previous_workers:
+            if peer_id not in generation.workers:
+                self._membership.evict(peer_id, f"not ready for generation {generation.number}")
+        last_start = self._clock.now if self._checkpoint_time is None else self._checkpoint_time
+        self._generation, self._attempt = generation, None
+        self._checkpoints = CheckpointScheduler(self.cluster, generation, last_start)
+        self._failed_attempt_count = 0
+
+    def _run_generation(
+        self, generation: RunningGeneration, checkpoints: CheckpointScheduler
+    ) -> None:
+        try:
+            generation.update()
+        except JobError as error:
+            self.request_stop(error.outcome, error.should_save)
+        if generation.has_step_reports():
+            step = generation.get_step_range()[0]
+            if self.step is None or step > self.step:
+                self._progress_time = self._clock.now
+            self.step = step
+        if self._catalog.generation != generation.number:
+            return
+        is_saved = checkpoints.update(is_urgent=self._stop is not None)
+        if is_saved and self._stop is None and generation.get_final_step() is None:
+            # Directly after a checkpoint, moving shards loses the fewest steps.
+            if imbalance := generation.find_imbalance():
+                self._recover(imbalance)
+
+    def _recover(self, failure: str | None) -> None:
+        """Replace the running generation, which continues until its successor can be granted."""
+        default_reason = "coordinator restart" if self._membership.has_job_started else "start"
+        self._recovery_reason = failure or self._recovery_reason
+        try:
+            if self._attempt:
+                if generation := self._attempt.advance():
+                    self._set_generation(generation)
+            elif self._clock.now >= self._retry_time:
+                self._attempt = RecoveryAttempt(
+                    self.cluster, self._recovery_reason or default_reason
+                )
+                if self._generation and self._checkpoints:
+                    self._previous_workers = self._generation.workers
+                    self._checkpoint_time = self._checkpoints.last_start
+                self._generation = self._checkpoints = None
+        except RecoveryBlockedError as error:
+            self._handle_blocker(error.outcome)
+
+    def _handle_blocker(self, blocker: Outcome) -> None:
+        self._blocker = blocker
+        is_notable = self._attempt or self._clock.has_elapsed(self._progress_time, 3)
+        if is_notable and self._has_logged_start and blocker != self._logged_blocker:
+            self._logged_blocker = blocker
+            self.cluster.events.emit(RecoveryBlocked(blocker.reason))
+        if self._attempt:
+            backoff_tick_count = 2 ** min(self._failed_attempt_count, 4) - 1
+            self._retry_time = self._clock.now + backoff_tick_count * self._clock.tick_interval_s
+            self._failed_attempt_count += 1
+            self._attempt = None
+
+    def _check_end(self) -> None:
+        saved_step = -1 if self.saved_step is None else self.saved_step
+        final_step = self._checkpoints.get_final_step() if self._checkpoints else None
+        timeout_s = self.cluster.config.cluster.stall_timeout_s
+        if final_step is not None and saved_step >= final_step:
+            self._end_job(Outcome(ExitCode.FINISHED, f"finished at step {final_step}"))
+        elif self._stop:
+            self._check_stop(*self._stop, saved_step)
+        elif self._clock.now - self._progress_time > timeout_s:
+            cause = self._diagnose_stall()
+            reason = f"no progress for cluster.stall_timeout_s={timeout_s:g}: {cause.reason}"
+            self._end_job(Outcome(cause.exit_code, reason))
+
+    def _check_stop(self, outcome: Outcome, step: int, saved_step: int) -> None:
+        if step < 0 and self._generation and self.step is not None:
+            step = self.step
+            self._stop = (outcome, step)
+        # A new leader must first learn whether a generation is running.
+        may_adopt = self._membership.has_job_started and not self._attempt and self.step is None
+        if 0 <= step <= saved_step or (self._generation is None and not may_adopt):
+            self._end_job(outcome)
+            return
+        is_copying = self._checkpoints is not None and self._checkpoints.is_copying()
+        last_activity = max(self._progress_time, self._activity_time)
+        is_idle = not is_copying and self._clock.has_elapsed(last_activity, _STOP_TIMEOUT_COUNT)
+        has_no_workers = (
+            self._generation and self._generation.servers and not self._generation.workers
+        )
+        is_expired = (
+            self._clock.now - self._activity_time > self.cluster.config.cluster.stall_timeout_s
+        )
+        if is_idle or is_expired or (has_no_workers and not is_copying):
+            cause = self._diagnose_stall().reason
+            if is_copying and self._checkpoints:
+                cause = self._checkpoints.describe_wait()
+            reason = f"{outcome.reason}; no further checkpoint was saved: {cause}"
+            self._end_job(Outcome(outcome.exit_code, reason))
+
+    def _diagnose_stall(self) -> Outcome:
+        if self._attempt:
+            reason = self._attempt.describe_wait()
+        elif self._blocker:
+            return self._blocker
+        elif self._checkpoints and self._checkpoints.get_final_step() is not None:
+            reason = f"the final checkpoint is not saved: {self._checkpoints.describe_wait()}"
+        else:
+            reason = (
+                self._generation.describe_stall() if self._generation else "no server is running"
+            )
+        return Outcome(ExitCode.STALLED, reason)
+
+    def _log_start(self) -> None:
+        """A standby that takes the lease after the job has ended logs nothing."""
+        if not self._has_logged_start:
+            self._has_logged_start = True
+            self.cluster.events.emit(JobStarted(self.cluster.config.model_dump(mode="json")))
+
+    def _end_job(self, outcome: Outcome) -> None:
+        if self.job_outcome is None:
+            self.job_outcome = outcome
+            self._log_start()
+            self.cluster.events.emit(JobEnded(outcome.exit_code, outcome.reason, self.saved_step))

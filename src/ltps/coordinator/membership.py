@@ -1,0 +1,300 @@
+"""The registered processes and the failure detector.
+
+A member that is silent is only *unresponsive*, and may come back. *Eviction* is permanent: it
+applies to a process that has exited or been replaced, and to a worker that left a generation.
+"""
+
+from dataclasses import dataclass, field
+
+from ltps.checkpoint.format import CheckpointId
+from ltps.control import messages
+from ltps.control.clock import HEARTBEATS_PER_TIMEOUT, ActiveClock
+from ltps.control.peer_list import DeltaEncoder, PeerList
+from ltps.control.session import MAX_FENCED_COUNT
+from ltps.coordinator.indexes import IndexTable
+from ltps.coordinator.leadership import IndexRecord
+from ltps.events.control import NodeJoined, NodeLost
+from ltps.protocol.assignment import ExitCode, Outcome
+from ltps.protocol.interfaces import Message, NodeContext, Peer, PeerId, Role
+
+_SILENCE_TIMEOUT_COUNT = 1 + 3 / HEARTBEATS_PER_TIMEOUT
+"""A pause just below the failure timeout is preceded and followed by a heartbeat interval."""
+_ECHO_TIMEOUT_COUNT = 2
+_REMOVAL_TIMEOUT_COUNT = 5
+
+
+@dataclass(eq=False)
+class Member:
+    """One session of one process. Times are readings of the ActiveClock."""
+
+    peer: Peer
+    registration: messages.Register
+    registration_time: float
+    last_heard: float
+    last_echo: float
+    responsive_since: float
+    chunk_size: int
+    is_responsive: bool = True
+    heartbeat: messages.Heartbeat | None = None
+    generation: int = 0
+    """The generation whose placement the member has."""
+    known_peers: PeerList | None = None
+    known_workers: PeerList | None = None
+    declaration: messages.ModelDeclared | None = None
+    finish: messages.WorkerFinished | None = None
+    stores: list[messages.StoreReport] = field(default_factory=list)
+    corrupt_replicas: set[tuple[CheckpointId, str, str]] = field(default_factory=set)
+
+    @property
+    def slot(self) -> messages.Slot:
+        return self.registration.slot
+
+    def get_steps(self, generation: int) -> tuple[int, int] | None:
+        if self.heartbeat and self.heartbeat.generation == generation:
+            return self.heartbeat.steps
+        return None
+
+
+class Membership:
+    def __init__(
+        self, context: NodeContext, clock: ActiveClock, indexes: list[IndexRecord]
+    ) -> None:
+        self.members: dict[PeerId, Member] = {}
+        self.eviction_reasons: dict[PeerId, str] = {}
+        self.indexes = IndexTable(context.config.cluster, indexes)
+        self.has_job_started = False
+        """Whether any process of this launch has taken part in a generation."""
+        self.server_change_time = clock.now
+        self.data_scope = context.config.data.scope
+        self._context = context
+        self._network = context.network
+        self._clock = clock
+        self._start_time = clock.now
+        self._contact_since: float | None = None
+        self._waiting: dict[PeerId, messages.Register] = {}
+        self._by_role: dict[Role, dict[int, Member]] = {"server": {}, "worker": {}, "launcher": {}}
+        self._exited: dict[PeerId, float] = {}
+        """When each presumably dead process was last heard."""
+        self._fenced_slots: dict[messages.Slot, PeerId] = {}
+        self._servers = self._collectors = DeltaEncoder({})
+
+    def get_members(self, role: Role) -> list[Member]:
+        """Return the responsive members of `role`, by index."""
+        return [member for _, member in sorted(self._by_role[role].items()) if member.is_responsive]
+
+    def send(self, member: Member, message: Message) -> None:
+        self._network.send_message(member.peer.peer_id, message)
+
+    def is_lost(self, peer_id: PeerId) -> bool:
+        """Return whether the process has failed, as opposed to this coordinator being cut off."""
+        if peer_id in self.eviction_reasons:
+            return True
+        member = self.members.get(peer_id)
+        return (member is None or not member.is_responsive) and self._is_detector_reliable()
+
+    def get_connected_servers(self) -> list[Member]:
+        """Return the servers that show, sooner than a timeout would, that the network works."""
+        return [
+            member
+            for member in self.get_members("server")
+            if not self._clock.has_elapsed(member.last_heard, _SILENCE_TIMEOUT_COUNT / 2)
+            and not self._clock.has_elapsed(member.last_echo, _ECHO_TIMEOUT_COUNT / 2)
+        ]
+
+    def set_majority_contact(self, has_contact: bool) -> None:
+        if not has_contact:
+            self._contact_since = None
+        elif self._contact_since is None:
+            self._contact_since = self._clock.now
+
+    def handle_registration(self, source: PeerId, registration: messages.Register) -> None:
+        expected = messages.get_shared_settings(self._context.config)
+        for key, value in expected.items():
+            if registration.settings.get(key) != value:
+                reason = (
+                    f"{key} is {registration.settings.get(key)!r} on host "
+                    f"{registration.slot.host_id}, but {value!r} on the coordinator"
+                )
+                refusal = messages.RegistrationRefused(Outcome(ExitCode.INVALID_INPUT, reason))
+                self._network.send_message(source, refusal)
+                return
+        self.has_job_started |= registration.generation > 0
+        if registration.server_status:
+            for peer_id in registration.server_status.fenced:
+                self.evict(peer_id, "fenced by an earlier coordinator")
+        self._waiting = {
+            peer_id: other
+            for peer_id, other in self._waiting.items()
+            if other.slot != registration.slot
+        }
+        if not self._admit(source, registration):
+            self._waiting[source] = registration
+
+    def handle_heartbeat(self, source: PeerId, heartbeat: messages.Heartbeat, term: int) -> None:
+        now = self._clock.now
+        if source in self._exited:
+            self._exited[source] = now
+        member = self.members.get(source)
+        if member is None or (member.heartbeat and heartbeat.sequence <= member.heartbeat.sequence):
+            return
+        if self._clock.has_elapsed(member.last_heard, _SILENCE_TIMEOUT_COUNT / 2):
+            member.responsive_since = now
+        member.heartbeat, member.last_heard = heartbeat, now
+        member.chunk_size = heartbeat.chunk_size
+        if heartbeat.term == term:
+            member.last_echo = max(member.last_echo, heartbeat.leader_time)
+
+    def handle_child_exit(self, report: messages.ChildExited) -> None:
+        member = self._find_member(report.slot)
+        peer_id = report.peer_id
+        # A report without an incarnation may have been overtaken by the restarted process.
+        if peer_id is None and member and self._clock.has_elapsed(member.registration_time, 0.5):
+            peer_id = member.peer.peer_id
+        if peer_id is not None:
+            self._evict_exited(peer_id, report.reason)
+
+    def evict(self, peer_id: PeerId, reason: str) -> None:
+        if peer_id in self.eviction_reasons:
+            return
+        self.eviction_reasons[peer_id] = reason
+        if len(self.eviction_reasons) > 2 * MAX_FENCED_COUNT:
+            oldest = next(iter(self.eviction_reasons))
+            del self.eviction_reasons[oldest]
+            self._network.remove_peer(oldest)
+        if member := self.members.get(peer_id):
+            if member.is_responsive:
+                self._context.events.emit(NodeLost(member.peer.name, reason))
+            self._fenced_slots[member.slot] = peer_id
+            self._remove_member(member)
+
+    def update(self, should_log: bool) -> None:
+        """Apply timeouts, admit waiting processes and send the changes of the peer lists."""
+        for member in self.members.values():
+            self._update_responsiveness(member, should_log)
+        self._waiting = {
+            peer_id: registration
+            for peer_id, registration in self._waiting.items()
+            if not self._admit(peer_id, registration)
+        }
+        # A process that is still running must remain addressable to learn of its eviction.
+        for peer_id, last_heard in list(self._exited.items()):
+            if self._clock.has_elapsed(last_heard, _REMOVAL_TIMEOUT_COUNT):
+                del self._exited[peer_id]
+                self._network.remove_peer(peer_id)
+        self._send_peer_lists()
+
+    def _is_detector_reliable(self) -> bool:
+        return self._contact_since is not None and self._clock.has_elapsed(self._contact_since)
+
+    def _update_responsiveness(self, member: Member, should_log: bool) -> None:
+        timeout_s = self._clock.failure_timeout_s
+        is_silent = self._clock.now - member.last_heard > _SILENCE_TIMEOUT_COUNT * timeout_s
+        lacks_echo = self._clock.now - member.last_echo > _ECHO_TIMEOUT_COUNT * timeout_s
+        if member.is_responsive != (is_silent or lacks_echo):
+            return
+        member.is_responsive = not member.is_responsive
+        member.responsive_since = self._clock.now
+        if member.is_responsive:
+            self._log_join(member)
+        elif should_log:
+            cause = "sent no heartbeat" if is_silent else "received nothing from the coordinator"
+            reason = f"{cause} within cluster.failure_timeout_s={timeout_s:g}"
+            self._context.events.emit(NodeLost(member.peer.name, reason))
+
+    def _admit(self, source: PeerId, registration: messages.Register) -> bool:
+        """Return False if the process must wait for an index."""
+        slot, now = registration.slot, self._clock.now
+        if source in self.eviction_reasons:
+            return True
+        candidates = [
+            registration.index,
+            registration.requested_index,
+            self.indexes.find_index(slot),
+        ]
+        index = next((index for index in candidates if index is not None), None)
+        if index is None:
+            index = self._choose_index(registration)
+        if index is None:
+            return False
+        holder = self._by_role[slot.role].get(index)
+        if holder and holder.slot != slot and holder.is_responsive:
+            if registration.index is not None:
+                self.evict(source, f"another process is now {holder.peer.name}")
+            return registration.index is not None
+        self._replace_members(source, slot, holder)
+        peer = Peer(source, self._network.get_address(source), slot.role, index, registration.site)
+        member = Member(peer, registration, now, now, now, now, registration.chunk_size)
+        if status := registration.server_status:
+            member.stores = status.stores
+            member.generation = status.placement.generation if status.placement else 0
+            self.server_change_time = now
+        self.members[source] = self._by_role[slot.role][index] = member
+        self.indexes.assign_index(slot, index, registration.site)
+        self._network.add_peer(peer)
+        self.send(member, messages.Registered(registration.session_number, peer))
+        self._log_join(member)
+        return True
+
+    def _replace_members(self, source: PeerId, slot: messages.Slot, holder: Member | None) -> None:
+        if source in self.members:
+            self._remove_member(self.members[source])
+        if predecessor := self._find_member(slot):
+            self.evict(predecessor.peer.peer_id, "the process was restarted")
+        if fenced_id := self._fenced_slots.pop(slot, None):
+            self._exited[fenced_id] = self._clock.now
+        if holder and holder.slot != slot:
+            self.evict(holder.peer.peer_id, f"replaced by a process on host {slot.host_id}")
+
+    def _choose_index(self, registration: messages.Register) -> int | None:
+        role = registration.slot.role
+        # Running processes keep their indexes, so they must be given time to register first.
+        if self.has_job_started and not self._clock.has_elapsed(self._start_time):
+            return None
+
+        def can_reassign(record: IndexRecord) -> bool:
+            holder = self._by_role[role].get(record.index)
+            if not self.has_job_started:
+                return holder is None or (role == "worker" and not holder.is_responsive)
+            if role != "worker" or (
+                self.data_scope != "global" and record.site != registration.site
+            ):
+                return False
+            return self.is_lost(holder.peer.peer_id) if holder else self._is_detector_reliable()
+
+        return self.indexes.choose_index(registration.slot, registration.site, can_reassign)
+
+    def _find_member(self, slot: messages.Slot) -> Member | None:
+        members = self._by_role[slot.role].values()
+        return next((member for member in members if member.slot == slot), None)
+
+    def _evict_exited(self, peer_id: PeerId, reason: str) -> None:
+        self.evict(peer_id, reason)
+        self._exited[peer_id] = self._clock.now
+
+    def _remove_member(self, member: Member) -> None:
+        if member.peer.role == "server" and member.is_responsive:
+            self.server_change_time = self._clock.now
+        member.is_responsive = False
+        del self.members[member.peer.peer_id]
+        del self._by_role[member.peer.role][member.peer.index]
+
+    def _log_join(self, member: Member) -> None:
+        peer = member.peer
+        self._context.events.emit(NodeJoined(peer.name, peer.site, member.slot.host_id))
+
+    def _send_peer_lists(self) -> None:
+        servers = {member.peer.peer_id: member.peer for member in self._by_role["server"].values()}
+        collectors = {
+            member.peer.peer_id: member.peer
+            for member in self._by_role["launcher"].values()
+            if member.registration.is_collector
+        }
+        if servers != self._servers.peers:
+            self._servers = DeltaEncoder(servers)
+        if collectors != self._collectors.peers:
+            self._collectors = DeltaEncoder(collectors)
+        for member in self.members.values():
+            encoder = self._collectors if member.peer.role == "launcher" else self._servers
+            if member.is_responsive and member.known_peers is not encoder.peers:
+                self.send(member, messages.PeersChanged(encoder.get_delta(member.known_peers)))
+                member.known_peers = encoder.peers

@@ -1,0 +1,123 @@
+"""The Node of a coordinator process, which is either the leader or a standby."""
+
+import math
+
+from ltps.control import messages
+from ltps.control.clock import ActiveClock
+from ltps.coordinator.job import JobController
+from ltps.coordinator.leadership import Leadership
+from ltps.coordinator.metadata import MetadataStore
+from ltps.protocol.assignment import ExitCode, Outcome
+from ltps.protocol.interfaces import ChunkBatch, Message, NodeContext, Peer, PeerId
+
+_MIN_UPDATE_INTERVAL_S = 0.002
+_UPDATE_INTERVAL_PER_MEMBER_S = 50e-6
+"""An update takes time linear in the member count, so larger clusters batch more messages."""
+_MAX_EVICTION_REASON_LENGTH = 100
+
+
+class Coordinator:
+    def __init__(self, context: NodeContext, metadata: MetadataStore) -> None:
+        self.outcome: Outcome | None = None
+        """Set when this process should exit."""
+        self.job: JobController | None = None
+        """None on a standby."""
+        addresses = context.coordinator_addresses
+        index = context.requested_index or 0
+        self.identity = Peer(
+            context.network.peer_id,
+            addresses[index % len(addresses)],
+            "coordinator",
+            index,
+            context.site,
+        )
+        self._context = context
+        self._clock = ActiveClock(context.config.cluster.failure_timeout_s)
+        self._leadership = Leadership(context, metadata)
+        self._last_update = -math.inf
+        self._has_input = False
+        self._was_flushed = True
+        self._metadata_error_since: float | None = None
+        context.network.set_identity(self.identity)
+        context.events.set_node_name(self.identity.name)
+
+    def request_stop(self, exit_code: ExitCode, reason: str) -> None:
+        """Save a checkpoint and end the job. A standby only exits."""
+        outcome = Outcome(ExitCode(exit_code), reason)
+        if self.job:
+            self.job.request_stop(outcome, should_save=exit_code != ExitCode.DIVERGED)
+            self._has_input = True
+        else:
+            self.outcome = outcome
+
+    def handle_message(self, source: PeerId, message: Message, now: float) -> None:
+        job = self.job
+        if job is None:
+            return
+        holds_lease = self._leadership.holds_lease(now)
+        if holds_lease:
+            self._clock.advance(now)
+        if not isinstance(message, messages.Heartbeat):
+            job.handle_message(source, message)
+            self._has_input = True
+        elif holds_lease:
+            membership = job.cluster.membership
+            membership.handle_heartbeat(source, message, job.term)
+            reason = membership.eviction_reasons.get(source)
+            reply = messages.HeartbeatReply(
+                sequence=message.sequence,
+                term=job.term,
+                leader_time=self._clock.now,
+                eviction_reason=reason and reason[:_MAX_EVICTION_REASON_LENGTH],
+                step=job.step,
+                saved_step=job.saved_step,
+            )
+            self._context.network.send_unreliable(source, reply)
+
+    def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
+        """The coordinator is not on the step path."""
+
+    def poll(self, now: float) -> float:
+        leadership, timer = self._leadership, math.inf
+        if leadership.term is None:
+            if self.job:
+                self.outcome = self.job.job_outcome
+            self.job = None
+        elif self.job is None or self.job.term != leadership.term:
+            self._clock.advance(now)
+            self.job = JobController(self._context, leadership, self._clock)
+        if self.job and leadership.holds_lease(now):
+            self._metadata_error_since = None
+            timer = self._update_job(self.job, now)
+        else:
+            self._check_metadata_store(now)
+        return min(timer, leadership.poll(now))
+
+    def _update_job(self, job: JobController, now: float) -> float:
+        self._clock.advance(now)
+        self._has_input |= self._leadership.is_flushed != self._was_flushed
+        interval_s = self._clock.tick_interval_s
+        if self._has_input:
+            batch_s = len(job.cluster.membership.members) * _UPDATE_INTERVAL_PER_MEMBER_S
+            interval_s = min(interval_s, _MIN_UPDATE_INTERVAL_S + batch_s)
+        if now < self._last_update + interval_s:
+            return self._last_update + interval_s
+        job.update()
+        self._last_update, self._has_input = now, False
+        self._was_flushed = self._leadership.is_flushed
+        if job.may_exit:
+            self.outcome = job.job_outcome
+        return now + self._clock.tick_interval_s
+
+    def _check_metadata_store(self, now: float) -> None:
+        timeout_s = self._context.config.cluster.stall_timeout_s
+        if self._leadership.error is None:
+            self._metadata_error_since = None
+        elif self._metadata_error_since is None:
+            self._metadata_error_since = now
+        elif now - self._metadata_error_since > timeout_s:
+            reason = (
+                f"the metadata store was unavailable for cluster.stall_timeout_s={timeout_s:g}: "
+                f"{self._leadership.error}"
+            )
+            self.outcome = Outcome(ExitCode.STALLED, reason)

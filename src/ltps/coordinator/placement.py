@@ -1,0 +1,122 @@
+"""Chooses the servers and workers that can all reach each other, and places shards on servers."""
+
+import itertools
+from collections import Counter
+
+from ltps.checkpoint.format import get_shard_part_name
+from ltps.control.clock import ActiveClock
+from ltps.control.messages import Slot
+from ltps.control.reachability import UNREACHABLE_TIMEOUT_COUNT
+from ltps.coordinator.errors import format_names
+from ltps.coordinator.membership import Member, Membership
+from ltps.coordinator.replicas import REPLICA_COUNT, Stores
+
+
+class Connectivity:
+    """The pairs of members that reach the coordinator but not each other."""
+
+    def __init__(self, membership: Membership, clock: ActiveClock) -> None:
+        self.usable_servers: list[Member] = []
+        """The responsive servers, without a greedy vertex cover of the failed paths."""
+        self._membership = membership
+        self._clock = clock
+        self._failed_paths: list[tuple[Member, Member]] = []
+        self._healthy_time = clock.now
+        self._unreachable_servers: dict[Member, list[Member]] = {}
+        self._suspect_slots: set[Slot] = set()
+
+    @property
+    def is_settled(self) -> bool:
+        """Whether all members had time to report the partition that the first one noticed."""
+        return self._clock.has_elapsed(self._healthy_time, 1.25)
+
+    def update(self, servers: list[Member], generation: int) -> None:
+        # A member that has just returned may still be reported, or report others, as unreachable.
+        stable = {
+            member.peer.index: member
+            for member in servers
+            if self._clock.has_elapsed(member.responsive_since)
+        }
+        self._unreachable_servers = {
+            member: [stable[index] for index in indexes if index in stable]
+            for member in self._membership.members.values()
+            if member.heartbeat
+            and (indexes := member.heartbeat.unreachable_servers)
+            and member.is_responsive
+            and self._clock.has_elapsed(member.responsive_since)
+        }
+        self._failed_paths = [
+            (member, server)
+            for member, unreachable in self._unreachable_servers.items()
+            for server in unreachable
+        ]
+        if not self._failed_paths:
+            self._healthy_time = self._clock.now
+        excluded = _cover_paths(self._failed_paths, generation) if self.is_settled else []
+        usable = [member for member in servers if member not in excluded]
+        self.usable_servers = usable if len(usable) >= REPLICA_COUNT else servers
+
+    def find_unreachable_server(self, worker: Member, servers: list[Member]) -> Member | None:
+        unreachable = self._unreachable_servers.get(worker, ())
+        server = next((member for member in unreachable if member in servers), None)
+        if server:
+            self._suspect_slots.add(worker.slot)
+        return server
+
+    def can_join(self, worker: Member, servers: list[Member]) -> bool:
+        """Return whether `worker` is ready for a generation whose shards are on `servers`."""
+        if worker.declaration is None or self.find_unreachable_server(worker, servers):
+            return False
+        if worker.heartbeat and worker.heartbeat.has_reached_all_servers:
+            self._suspect_slots.discard(worker.slot)
+        # The successor of a partitioned worker first has to probe, or it would stall the job again.
+        return worker.slot not in self._suspect_slots or self._clock.has_elapsed(
+            worker.registration_time, UNREACHABLE_TIMEOUT_COUNT + 1
+        )
+
+    def describe_failed_paths(self) -> str:
+        return format_names(
+            f"{source.peer.name} cannot reach {server.peer.name}"
+            for source, server in self._failed_paths
+        )
+
+
+def place_shards(
+    servers: list[Member], shard_count: int, replicas: dict[str, Stores]
+) -> list[Member]:
+    """Return each shard's server: evenly, on its own index or else on a replica if possible."""
+    if len(servers) > shard_count:
+        sites: dict[str, list[Member]] = {}
+        for member in servers:
+            sites.setdefault(member.peer.site, []).append(member)
+        interleaved = itertools.chain.from_iterable(itertools.zip_longest(*sites.values()))
+        servers = [member for member in interleaved if member][:shard_count]
+    placement = {member.peer.index: member for member in servers if member.peer.index < shard_count}
+    loads = Counter(placement.values())
+    for shard in range(shard_count):
+        if shard not in placement:
+            holders = list(replicas.get(get_shard_part_name(shard), {}).values())
+            costs = {member: (loads[member], member not in holders) for member in servers}
+            placement[shard] = min(costs, key=costs.__getitem__)
+            loads[placement[shard]] += 1
+    return [placement[shard] for shard in range(shard_count)]
+
+
+def _cover_paths(paths: list[tuple[Member, Member]], generation: int) -> list[Member]:
+    """Return members whose removal leaves no failed path; of equals, those that host no shard."""
+    neighbors: dict[Member, set[Member]] = {}
+    for source, server in paths:
+        neighbors.setdefault(source, set()).add(server)
+        neighbors.setdefault(server, set()).add(source)
+
+    def get_priority(member: Member) -> tuple[int, bool, bool, int]:
+        is_worker = member.peer.role == "worker"
+        return len(neighbors[member]), is_worker, member.generation != generation, member.peer.index
+
+    cover = []
+    while any(neighbors.values()):
+        member = max(neighbors, key=get_priority)
+        cover.append(member)
+        for neighbor in neighbors.pop(member):
+            neighbors[neighbor].discard(member)
+    return cover

@@ -1,0 +1,233 @@
+"""Starts a generation.
+
+1. Grant: a majority of the stores grant a new generation, which fences all older ones, and report
+   their manifests.
+2. Restore: the newest manifest is written to a majority while the servers load their shards.
+
+An attempt that a second failure interrupts is dropped, and the next one uses a higher generation.
+"""
+
+import msgspec
+
+from ltps.checkpoint.format import WORKERS_PART, CheckpointId, get_shard_part_name
+from ltps.checkpoint.parts import get_source_shards
+from ltps.checkpoint.replication import PartLocation, Replica
+from ltps.control import messages
+from ltps.coordinator import quorum
+from ltps.coordinator.cluster import Cluster
+from ltps.coordinator.errors import JobError, RecoveryBlockedError, format_names
+from ltps.coordinator.generation import RunningGeneration
+from ltps.coordinator.membership import Member
+from ltps.coordinator.placement import place_shards
+from ltps.coordinator.replicas import (
+    REPLICA_COUNT,
+    Stores,
+    get_active_stores,
+    list_replicas,
+    sort_replicas,
+)
+from ltps.events.control import GenerationStarted
+from ltps.protocol.assignment import ExitCode
+from ltps.tensors.model import ModelSpec, describe_model_difference
+
+# How long to wait for missing processes, in failure timeouts since the last one arrived or exited.
+_SERVER_RESTART_TIMEOUT_COUNT = 0.8
+_SERVER_START_TIMEOUT_COUNT = 4
+_WORKER_START_TIMEOUT_COUNT = 30
+
+
+class RecoveryAttempt:
+    def __init__(self, cluster: Cluster, reason: str) -> None:
+        """Request the grant, or raise RecoveryBlockedError without disturbing any server."""
+        self._cluster = cluster
+        self._catalog = cluster.catalog
+        self._reason = reason
+        self._servers = cluster.servers
+        self._participants = list(cluster.servers)
+        self._shard_servers: list[Member] = []
+        self._restoring: list[Member] = []
+        self._error: str | None = None
+        self._start_time = cluster.clock.now
+        self._model = self._check_processes()
+        self._find_replicas()
+        census = self._catalog.take_census(self._servers)
+        active = {key: member.slot for key, member in get_active_stores(self._servers).items()}
+        voters = quorum.choose_voters(census, active)
+        previous = self._catalog.record
+        self._record = messages.GenerationRecord(
+            history_id=previous.history_id if previous else cluster.peer_id.hex(),
+            generation=self._catalog.generation + 1,
+            voter_sets=[*(other for other in census.voter_sets if other != voters), voters],
+            base_generation=previous.base_generation if previous else 0,
+            base=previous.base if previous else None,
+        )
+        self._catalog.propose_record(self._record, self._servers)
+
+    def handle_restore_result(self, member: Member, result: messages.RestoreEnded) -> None:
+        if result.generation == self._record.generation and member in self._restoring:
+            self._restoring.remove(member)
+            if result.error:
+                self._error = f"{member.peer.name}: {result.error}"
+
+    def advance(self) -> RunningGeneration | None:
+        """Return the generation once it can start. Raises RecoveryBlockedError on a failure."""
+        if self._error:
+            raise RecoveryBlockedError(self._error)
+        if lost := [member.peer.name for member in self._participants if not member.is_responsive]:
+            raise RecoveryBlockedError(f"{format_names(lost)} failed during the recovery")
+        if self._catalog.generation != self._record.generation:
+            raise RecoveryBlockedError(f"a store has granted generation {self._catalog.generation}")
+        if not self._shard_servers:
+            self._check_grant()
+            return None
+        self._catalog.replicate(self._cluster.servers)
+        if self._restoring or not self._catalog.is_committed:
+            return None
+        return self._start_generation()
+
+    def describe_wait(self) -> str:
+        if self._restoring:
+            return f"{format_names(member.peer.name for member in self._restoring)} did not restore"
+        return (
+            f"no majority of the checkpoint stores recorded generation {self._record.generation}"
+            + self._catalog.describe_store_errors()
+        )
+
+    def _check_processes(self) -> ModelSpec:
+        cluster, membership = self._cluster, self._cluster.membership
+        settings, clock = cluster.config.cluster, cluster.clock
+        usable = cluster.connectivity.usable_servers
+        ready = {member.peer.index for member in cluster.get_ready_workers(usable)}
+        if membership.has_job_started:
+            worker_timeout_s = 0.0
+            is_server_wait_over = clock.has_elapsed(
+                membership.server_change_time, _SERVER_RESTART_TIMEOUT_COUNT
+            )
+        else:
+            worker_timeout_s, server_timeout_s = (
+                min(count * settings.failure_timeout_s, settings.stall_timeout_s / 2)
+                for count in (_WORKER_START_TIMEOUT_COUNT, _SERVER_START_TIMEOUT_COUNT)
+            )
+            last_arrival = max(membership.server_change_time, cluster.declaration_time)
+            is_server_wait_over = clock.now - last_arrival > server_timeout_s
+        if len(self._servers) < settings.shard_count and not (is_server_wait_over and usable):
+            raise RecoveryBlockedError(
+                f"{len(self._servers)} of {settings.shard_count} servers are running"
+            )
+        is_worker_wait_over = ready and clock.now - cluster.declaration_time >= worker_timeout_s
+        if cluster.model is None or not (
+            len(ready) == settings.worker_count or is_worker_wait_over
+        ):
+            names = (f"worker:{i}" for i in range(settings.worker_count) if i not in ready)
+            raise RecoveryBlockedError(f"waiting for {format_names(names)} to declare the model")
+        self._catalog.check_quorum(self._servers)
+        if len(get_active_stores(usable)) < REPLICA_COUNT:
+            raise RecoveryBlockedError(f"checkpoints need {REPLICA_COUNT} stores, but 1 is running")
+        return cluster.model
+
+    def _find_replicas(self) -> dict[str, Stores]:
+        """Return the replicas of the checkpoint to restore, or raise if it cannot be restored."""
+        manifest = self._catalog.manifest
+        if manifest is None:
+            return {}
+        if difference := describe_model_difference(manifest.model, self._model):
+            raise JobError(
+                ExitCode.INVALID_INPUT,
+                f"the model differs from the checkpoint at {manifest.checkpoint_id}: {difference}",
+            )
+        replicas = list_replicas(self._servers, manifest.checkpoint_id)
+        if missing := [part for part in manifest.parts if part not in replicas]:
+            reason = (
+                f"the newest saved checkpoint, {manifest.checkpoint_id}, cannot be restored: "
+                f"no running server has an intact replica of {format_names(missing)}"
+            )
+            has_unresponsive_server = any(
+                member.peer.role == "server" and not member.is_responsive
+                for member in self._cluster.membership.members.values()
+            )
+            if has_unresponsive_server or self._catalog.take_census(self._servers).absent:
+                raise RecoveryBlockedError(reason, ExitCode.CHECKPOINT_LOST)
+            raise JobError(ExitCode.CHECKPOINT_LOST, reason)
+        return replicas
+
+    def _check_grant(self) -> None:
+        """Start the restore on the servers that answered; a hung disk is not waited for."""
+        replied = list(filter(self._catalog.has_replied, self._servers))
+        is_complete = len(replied) == len(self._servers)
+        if not is_complete and not self._cluster.clock.has_elapsed(self._start_time, 5):
+            return
+        usable = [item for item in self._cluster.connectivity.usable_servers if item in replied]
+        if usable and self._catalog.is_replicated(replied, None):
+            self._start_restore(usable)
+        elif is_complete:
+            raise RecoveryBlockedError(self.describe_wait())
+
+    def _start_restore(self, servers: list[Member]) -> None:
+        replicas, manifest = self._find_replicas(), self._catalog.manifest
+        shard_count = self._cluster.config.cluster.shard_count
+        self._shard_servers = place_shards(servers, shard_count, replicas)
+        self._restoring = list(dict.fromkeys(self._shard_servers))
+        worker = self._get_workers()[0]
+        if manifest is None:
+            self._participants.append(worker)
+        self._record = msgspec.structs.replace(
+            self._record,
+            voter_sets=self._record.voter_sets[-1:],
+            base_generation=self._record.generation,
+            base=manifest.checkpoint_id if manifest else None,
+        )
+        self._catalog.propose_record(self._record, self._servers)
+
+        def locate_part(part: str, reader: Member) -> PartLocation:
+            if manifest is None:
+                return PartLocation(CheckpointId(0, 0), part, None, [Replica(worker.peer, None)])
+            sources = sort_replicas(replicas[part], reader)
+            usable_ids = {member.peer.peer_id for member in servers}
+            sources.sort(key=lambda replica: replica.peer.peer_id not in usable_ids)
+            return PartLocation(manifest.checkpoint_id, part, manifest.parts[part], sources)
+
+        source_count = manifest.shard_count if manifest else shard_count
+        for member in self._restoring:
+            shards = [shard for shard, host in enumerate(self._shard_servers) if host is member]
+            parts = [WORKERS_PART] + [
+                get_shard_part_name(source)
+                for shard in shards
+                for source in get_source_shards(source_count, shard_count, shard)
+            ]
+            request = messages.RestoreShards(
+                generation=self._record.generation,
+                step=manifest.checkpoint_id.step if manifest else 0,
+                model=self._model,
+                shards=shards,
+                source_shard_count=manifest.shard_count if manifest else None,
+                locations={part: locate_part(part, member) for part in parts},
+            )
+            self._cluster.membership.send(member, request)
+
+    def _get_workers(self) -> list[Member]:
+        workers = self._cluster.get_ready_workers(self._shard_servers)
+        if not workers:
+            raise RecoveryBlockedError("no worker is running")
+        return workers
+
+    def _start_generation(self) -> RunningGeneration:
+        workers, base = self._get_workers(), self._record.base
+        placement = messages.Placement(
+            generation=self._record.generation,
+            first_step=base.step if base else 0,
+            chunk_size=min(member.chunk_size for member in self._shard_servers + workers),
+            shard_servers=[member.peer for member in self._shard_servers],
+            partition_sites=self._cluster.membership.indexes.get_partition_sites(),
+        )
+        self._cluster.events.emit(
+            GenerationStarted(
+                generation=placement.generation,
+                first_step=placement.first_step,
+                restored_generation=base.generation if base else None,
+                reason=self._reason,
+                shard_servers=[peer.index for peer in placement.shard_servers],
+            )
+        )
+        generation = RunningGeneration(self._cluster, placement)
+        generation.start(self._shard_servers, workers)
+        return generation

@@ -1,0 +1,161 @@
+"""Keeps two verified replicas of each part of one checkpoint."""
+
+from collections import Counter
+
+from ltps.checkpoint.format import CheckpointId, PartInfo
+from ltps.checkpoint.replication import PartLocation, Replica
+from ltps.control import messages
+from ltps.control.clock import ActiveClock
+from ltps.coordinator.membership import Member, Membership
+
+REPLICA_COUNT = 2
+
+Stores = dict[str, Member]
+"""Servers by store id."""
+
+
+def get_active_stores(servers: list[Member]) -> Stores:
+    """Return the stores that receive new data: one per server, or all those of a single server."""
+    store_count = None if len(servers) == 1 else 1
+    return {report.store_id: member for member in servers for report in member.stores[:store_count]}
+
+
+def list_replicas(servers: list[Member], checkpoint_id: CheckpointId) -> dict[str, Stores]:
+    """Return, by part, the stores that list a file which is not known to be corrupt."""
+    replicas: dict[str, Stores] = {}
+    for member in servers:
+        for report in member.stores:
+            for part in dict(report.parts).get(checkpoint_id, ()):
+                if (checkpoint_id, part, report.store_id) not in member.corrupt_replicas:
+                    replicas.setdefault(part, {})[report.store_id] = member
+    return replicas
+
+
+def sort_replicas(stores: Stores, reader: Member) -> list[Replica]:
+    """Return the replicas in `stores`, nearest to `reader` first."""
+    nearest = sorted(stores.items(), key=lambda item: -_get_proximity(item[1], reader))
+    return [Replica(member.peer, store_id) for store_id, member in nearest]
+
+
+class ReplicaSet:
+    def __init__(
+        self,
+        membership: Membership,
+        clock: ActiveClock,
+        checkpoint_id: CheckpointId,
+        parts: dict[str, PartInfo],
+    ) -> None:
+        self.checkpoint_id = checkpoint_id
+        self.parts = dict(parts)
+        self.last_error: str | None = None
+        self._membership = membership
+        self._clock = clock
+        self._verified: dict[str, Stores] = {}
+        self._memory_holders: dict[str, Member] = {}
+        self._copies: dict[str, dict[str, list[Member]]] = {}
+        """By part and destination store: the destination, then the first source."""
+        self._failure_times: dict[str, float] = {}
+
+    def add_part(self, member: Member, created: messages.PartCreated) -> None:
+        self.parts[created.part] = created.info
+        if created.store_id is None:
+            self._memory_holders[created.part] = member
+            self._failure_times[member.stores[0].store_id] = self._clock.now
+        else:
+            self._verified.setdefault(created.part, {})[created.store_id] = member
+
+    def handle_copy_result(self, member: Member, result: messages.CopyEnded) -> None:
+        if self._copies.get(result.part, {}).pop(result.store_id, None) is None:
+            return
+        if result.error:
+            self._failure_times[result.store_id] = self._clock.now
+            self.last_error = f"{member.peer.name}: {result.error}"
+        else:
+            self._failure_times.pop(result.store_id, None)
+            self._verified.setdefault(result.part, {})[result.store_id] = member
+            member.corrupt_replicas.discard((self.checkpoint_id, result.part, result.store_id))
+
+    def get_holders(self, part: str) -> Stores:
+        return {
+            store_id: member
+            for store_id, member in self._verified.get(part, {}).items()
+            if member.is_responsive
+            and (self.checkpoint_id, part, store_id) not in member.corrupt_replicas
+        }
+
+    def find_incomplete_parts(self) -> list[str]:
+        return [part for part in self.parts if len(self.get_holders(part)) < REPLICA_COUNT]
+
+    def request_copies(self, servers: list[Member]) -> None:
+        """Start a copy to a store of `servers` for each replica that is missing."""
+        self._memory_holders = {
+            part: member
+            for part, member in self._memory_holders.items()
+            if not self.get_holders(part)
+        }
+        for part, copies in self._copies.items():
+            self._copies[part] = {
+                store_id: members
+                for store_id, members in copies.items()
+                if all(member.is_responsive for member in members)
+            }
+        parts = [
+            part
+            for part in self.find_incomplete_parts()
+            if len(self._get_planned_stores(part)) < REPLICA_COUNT
+        ]
+        if not parts:
+            return
+        listed = list_replicas(self._membership.get_members("server"), self.checkpoint_id)
+        loads = Counter(key for part in self.parts for key in self._get_planned_stores(part))
+        # A server's own parts are created at different times, so only copies count as its load.
+        loads.subtract(next(iter(stores)) for stores in self._verified.values())
+        candidates = {
+            store_id: member
+            for store_id, member in get_active_stores(servers).items()
+            if store_id not in self._failure_times
+            or self._clock.has_elapsed(self._failure_times[store_id])
+        }
+        for part in parts:
+            self._copy_part(part, listed.get(part, {}), candidates, loads)
+
+    def _get_planned_stores(self, part: str) -> Stores:
+        copies = self._copies.get(part, {})
+        return self.get_holders(part) | {key: members[0] for key, members in copies.items()}
+
+    def _copy_part(self, part: str, listed: Stores, candidates: Stores, loads: Counter) -> None:
+        planned = self._get_planned_stores(part)
+        sources = self.get_holders(part) | listed
+
+        def get_cost(store_id: str) -> tuple[bool, bool, int, int]:
+            member = candidates[store_id]
+            proximity = max((_get_proximity(member, peer) for peer in planned.values()), default=0)
+            return (
+                store_id in self._failure_times,
+                store_id not in listed,
+                proximity,
+                loads[store_id],
+            )
+
+        holder = self._memory_holders.get(part)
+        while len(planned) < REPLICA_COUNT and (sources or (holder and holder.is_responsive)):
+            unused = (store_id for store_id in candidates if store_id not in planned)
+            store_id = min(unused, key=get_cost, default=None)
+            if store_id is None:
+                return
+            member = planned[store_id] = candidates[store_id]
+            loads[store_id] += 1
+            others = {key: source for key, source in sources.items() if key != store_id}
+            replicas = sort_replicas(others, member)
+            if holder:
+                replicas.append(Replica(holder.peer, None))
+            source = self._membership.members.get(replicas[0].peer.peer_id) if replicas else None
+            self._copies.setdefault(part, {})[store_id] = [member, source or member]
+            location = PartLocation(self.checkpoint_id, part, self.parts[part], replicas)
+            self._membership.send(member, messages.CopyPart(location, store_id))
+
+
+def _get_proximity(first: Member, second: Member) -> int:
+    """Return a rank of the failure domains that two processes share: site, host and process."""
+    is_same_host = first.slot.host_id == second.slot.host_id
+    return (first.peer.site == second.peer.site) + 2 * is_same_host + (first is second)

@@ -1,0 +1,34 @@
+"""Ends a job: workers and launchers first, and servers once nobody reads from them."""
+
+from ltps.control import messages
+from ltps.coordinator.cluster import Cluster
+from ltps.coordinator.membership import Member
+from ltps.protocol.assignment import Outcome
+from ltps.protocol.interfaces import PeerId
+
+
+class Shutdown:
+    def __init__(self, cluster: Cluster) -> None:
+        self.acknowledged: set[PeerId] = set()
+        self._cluster = cluster
+        self._sent: dict[Member, bool] = {}
+        """`may_exit` of the last message to each member."""
+
+    def advance(self, outcome: Outcome) -> bool:
+        """Announce `outcome`, and return whether the coordinator may exit."""
+        membership, saved = self._cluster.membership, self._cluster.catalog.saved
+        saved_step = saved.checkpoint_id.step if saved else None
+        remaining = [
+            member
+            for member in membership.members.values()
+            if member.is_responsive and member.peer.peer_id not in self.acknowledged
+        ]
+        may_servers_exit = all(member.peer.role == "server" for member in remaining)
+        for member in membership.members.values():
+            may_exit = member.peer.role != "server" or (
+                may_servers_exit and not self._cluster.catalog.has_pending_update(member)
+            )
+            if member not in self._sent or may_exit > self._sent[member]:
+                self._sent[member] = may_exit
+                membership.send(member, messages.EndJob(outcome, saved_step, may_exit))
+        return not remaining

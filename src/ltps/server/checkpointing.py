@@ -1,0 +1,128 @@
+"""Creates a server's parts of the announced checkpoints of one generation."""
+
+from collections.abc import Callable, Iterable
+
+from ltps.checkpoint.file_system import Buffer
+from ltps.checkpoint.format import WORKERS_PART, CheckpointId, get_shard_part_name
+from ltps.checkpoint.parts import encode_shard_part, encode_workers_part
+from ltps.control import messages
+from ltps.control.clock import ActiveClock
+from ltps.protocol.assignment import WorkerState
+from ltps.protocol.interfaces import Message, Peer
+from ltps.server.data_plane import ServerDataPlane
+from ltps.server.store_service import StoreService
+from ltps.tensors.shard_state import ShardState
+
+_MAX_STATE_DELAY_STEPS = 40
+"""A Trainer withholds its state for up to 20 steps while it suspects divergence."""
+
+
+class WorkerStateTable:
+    """Each worker's newest states. The server of shard 0 keeps it."""
+
+    def __init__(self, restored: dict[int, WorkerState]) -> None:
+        self._states = {index: [state] for index, state in restored.items()}
+        self._finished: set[int] = set()
+
+    def add_state(self, submission: messages.WorkerStateSubmitted) -> None:
+        states = [*self._states.get(submission.index, []), submission.state]
+        self._states[submission.index] = sorted(states, key=lambda state: state.step)[-3:]
+        if submission.is_final:
+            self._finished.add(submission.index)
+
+    def get_restored_states(self, index: int) -> dict[int, WorkerState]:
+        """Return the newest states of worker `index` and of the lowest index."""
+        indexes = [min(self._states, default=index), index]
+        return {key: self._states[key][-1] for key in indexes if key in self._states}
+
+    def has_reached(self, index: int, step: int) -> bool:
+        states = self._states.get(index)
+        return index in self._finished or bool(states and states[-1].step >= step)
+
+    def select_states(self, step: int) -> dict[int, WorkerState]:
+        """Return each worker's newest state up to `step`; a later one would skip data."""
+        return {
+            index: state
+            for index, states in sorted(self._states.items())
+            for state in states
+            if state.step <= step
+        }
+
+
+class PartCreator:
+    def __init__(
+        self,
+        data_plane: ServerDataPlane,
+        stores: StoreService,
+        worker_states: WorkerStateTable,
+        clock: ActiveClock,
+        send_to_leader: Callable[[Message], None],
+    ) -> None:
+        self.worker_states = worker_states
+        self._data_plane = data_plane
+        self._stores = stores
+        self._clock = clock
+        self._send_to_leader = send_to_leader
+        self._announcement: messages.CheckpointAnnounced | None = None
+        self._parts: dict[tuple[CheckpointId, str], messages.PartCreated | None] = {}
+        """A repeated announcement reuses these, so a part never changes under its checksum."""
+        self._state_wait_start: float | None = None
+
+    def handle_announcement(self, announcement: messages.CheckpointAnnounced) -> None:
+        checkpoint_id = announcement.checkpoint_id
+        self._announcement, self._state_wait_start = announcement, None
+        step = min(self._data_plane.get_steps().values())
+        self._parts = {key: value for key, value in self._parts.items() if key[0].step >= step}
+
+        def create_shard_part(shard: int, state: ShardState) -> None:
+            if self._announcement is not announcement:
+                return
+            snapshot = state.take_snapshot()
+            part = get_shard_part_name(shard)
+            self._create_part(checkpoint_id, part, lambda: encode_shard_part(snapshot))
+            if shard == 0:
+                self._state_wait_start = self._clock.now
+
+        if not self._data_plane.request_snapshot(checkpoint_id.step, create_shard_part):
+            self._report_miss(checkpoint_id)
+        elif announcement.is_final:
+            self._data_plane.advance_to(checkpoint_id.step)
+
+    def create_workers_part(self, workers: Iterable[Peer]) -> None:
+        """Write the workers' part, if it is due and the states of `workers` have arrived."""
+        if self._announcement is None or self._state_wait_start is None:
+            return
+        checkpoint_id = self._announcement.checkpoint_id
+        step = checkpoint_id.step
+        is_overdue = (
+            self._clock.has_elapsed(self._state_wait_start, 2)
+            and self._data_plane.get_steps()[0] > step + _MAX_STATE_DELAY_STEPS
+        )
+        if is_overdue or all(self.worker_states.has_reached(peer.index, step) for peer in workers):
+            self._state_wait_start = None
+            states = self.worker_states.select_states(step)
+            if self._announcement.is_final or any(state.step == step for state in states.values()):
+                self._create_part(
+                    checkpoint_id, WORKERS_PART, lambda: [encode_workers_part(states)]
+                )
+            else:
+                self._report_miss(checkpoint_id)
+
+    def _create_part(
+        self, checkpoint_id: CheckpointId, part: str, encode: Callable[[], Iterable[Buffer]]
+    ) -> None:
+        key = (checkpoint_id, part)
+
+        def report_part(created: messages.PartCreated) -> None:
+            self._parts[key] = created
+            self._send_to_leader(created)
+
+        if key not in self._parts:
+            self._parts[key] = None
+            self._stores.create_part(checkpoint_id, part, encode, report_part)
+        elif created := self._parts[key]:
+            report_part(created)
+
+    def _report_miss(self, checkpoint_id: CheckpointId) -> None:
+        step = max(self._data_plane.get_steps().values())
+        self._send_to_leader(messages.CheckpointMissed(checkpoint_id, step))

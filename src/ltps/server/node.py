@@ -1,0 +1,205 @@
+"""The Node of a server process: it connects the control plane to one data plane at a time."""
+
+import gc
+import math
+from collections.abc import Sequence
+
+from ltps.checkpoint.store import CheckpointStore
+from ltps.control import messages
+from ltps.control.peer_list import AssignmentDecoder
+from ltps.control.session import SessionNode
+from ltps.protocol.assignment import Assignment, ExitCode, Outcome
+from ltps.protocol.interfaces import ChunkBatch, DataPlaneMessage, Message, NodeContext, PeerId
+from ltps.server.checkpointing import PartCreator, WorkerStateTable
+from ltps.server.data_plane import ServerDataPlane
+from ltps.server.restore import ShardRestore
+from ltps.server.store_service import StoreService
+
+_DOWNLOAD_TIMEOUT_COUNT = 5
+_GARBAGE_COLLECTION_THRESHOLD_BYTES = 64 << 20
+
+
+class ServerNode(SessionNode):
+    def __init__(
+        self,
+        context: NodeContext,
+        store: CheckpointStore,
+        extra_stores: Sequence[CheckpointStore] = (),
+    ) -> None:
+        """`extra_stores` are restore sources, and hold second replicas if no other server runs."""
+        super().__init__(context, "server")
+        self.data_plane: ServerDataPlane | None = None
+        self._stores = StoreService(context, [store, *extra_stores], self._send_to_leader)
+        self._assignments = AssignmentDecoder()
+        self._restore: ShardRestore | None = None
+        self._part_creator: PartCreator | None = None
+        self._fencing_generation = 0
+        """The newest generation that any coordinator has named. Older ones never run again."""
+        self._early_messages: list[tuple[PeerId, DataPlaneMessage]] = []
+        self._parameter_bytes = 0
+
+    def handle_message(self, source: PeerId, message: Message, now: float) -> None:
+        if not isinstance(message, DataPlaneMessage):
+            super().handle_message(source, message, now)
+            if isinstance(message, messages.AssignmentChanged):
+                early_messages, self._early_messages = self._early_messages, []
+                for early_source, early_message in early_messages:
+                    self.handle_message(early_source, early_message, now)
+        elif self.data_plane and message.generation == self._generation:
+            self.data_plane.handle_message(source, message, now)
+        elif message.generation >= max(self._generation + 1, self._fencing_generation):
+            self._early_messages.append((source, message))
+
+    def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
+        if self.data_plane:
+            self.data_plane.handle_chunks(source, chunks, now)
+
+    def poll(self, now: float) -> float:
+        session_timer, data_timer = super().poll(now), math.inf
+        if self.data_plane and self._part_creator:
+            data_timer = self.data_plane.poll(now)
+            self._part_creator.create_workers_part(self._assignments.workers.values())
+            if self.data_plane.failure and messages.StopRequested not in self._persistent_messages:
+                self.request_stop(ExitCode.FAILED, self.data_plane.failure, save=False)
+        return min(session_timer, data_timer)
+
+    def _get_steps(self) -> tuple[int, int] | None:
+        if self.data_plane is None:
+            return None
+        steps = self.data_plane.get_steps().values()
+        return min(steps), max(steps)
+
+    def _handle_tick(self) -> None:
+        timeout_s = _DOWNLOAD_TIMEOUT_COUNT * self._clock.failure_timeout_s
+        self._stores.exchange.expire_downloads(self._clock.tick_interval_s, timeout_s)
+
+    def _set_outcome(self, outcome: Outcome) -> None:
+        super()._set_outcome(outcome)
+        if self.data_plane:
+            self.data_plane.close("shutdown")
+        self.data_plane = self._part_creator = None
+
+    def _begin_registration(self) -> None:
+        session_number = self._session_number
+
+        def send_status(reports: list[messages.StoreReport]) -> None:
+            status = messages.ServerStatus(
+                stores=reports,
+                placement=self._assignments.placement if self.data_plane else None,
+                workers=list(self._assignments.workers.values()),
+                founding_workers=self._assignments.founding_workers,
+                fenced=list(self._fenced),
+            )
+            if session_number == self._session_number:
+                self._send_registration(status)
+
+        self._stores.read_reports(send_status)
+
+    def _handle_leader_message(self, message: Message) -> None:
+        match message:
+            case messages.UpdateStores():
+                self._update_stores(message)
+            case messages.RestoreShards():
+                self._start_restore(message)
+            case messages.AssignmentChanged():
+                self._change_assignment(message)
+            case messages.CheckpointAnnounced():
+                if self._part_creator and message.checkpoint_id.generation == self._generation:
+                    self._part_creator.handle_announcement(message)
+            case messages.CopyPart():
+                self._stores.copy_part(message)
+            case messages.EndJob(may_exit=True):
+                self._send_persistent(messages.EndAcknowledged())
+                self._set_outcome(message.outcome)
+
+    def _handle_peer_message(self, source: PeerId, message: Message) -> None:
+        if not isinstance(message, messages.WorkerStatesRequest | messages.WorkerStateSubmitted):
+            self._stores.exchange.handle_message(source, message)
+        elif self._part_creator and message.generation == self._generation:
+            table = self._part_creator.worker_states
+            if isinstance(message, messages.WorkerStateSubmitted):
+                table.add_state(message)
+            else:
+                states = table.get_restored_states(message.index)
+                reply = messages.WorkerStatesReply(self._generation, states)
+                self._network.send_message(source, reply)
+
+    def _update_stores(self, update: messages.UpdateStores) -> None:
+        session_number = self._session_number
+
+        def send_reports(reports: list[messages.StoreReport]) -> None:
+            if session_number == self._session_number:
+                self._send_to_leader(messages.StoresUpdated(update.number, reports))
+
+        self._fence_generations_before(update.record.generation)
+        self._stores.update_stores(update, send_reports)
+
+    def _fence_generations_before(self, generation: int) -> None:
+        if generation <= self._fencing_generation:
+            return
+        self._fencing_generation = generation
+        self._early_messages = []
+        if self._restore:
+            self._restore.cancel()
+        if self.data_plane:
+            self.data_plane.close("rollback")
+        self.data_plane = self._part_creator = self._restore = None
+        # Callbacks form reference cycles, which would keep the old shards beside the restored ones.
+        if self._parameter_bytes > _GARBAGE_COLLECTION_THRESHOLD_BYTES:
+            gc.collect()
+
+    def _start_restore(self, request: messages.RestoreShards) -> None:
+        def report_result(error: str | None) -> None:
+            self._send_to_leader(messages.RestoreEnded(request.generation, error))
+
+        def stop_job(reason: str) -> None:
+            self.request_stop(ExitCode.INVALID_INPUT, reason, save=False)
+
+        self._fence_generations_before(request.generation)
+        if request.generation < self._fencing_generation or self._restore or self.data_plane:
+            report_result(f"generation {self._fencing_generation} is already in use")
+            return
+        self._restore = ShardRestore(
+            self._context, self._stores.exchange, request, report_result, stop_job
+        )
+        self._restore.load_next_part()
+
+    def _change_assignment(self, change: messages.AssignmentChanged) -> None:
+        previous_workers = self._assignments.workers
+        assignment = self._assignments.apply_change(change)
+        if self._restore and self._restore.request.generation == assignment.generation:
+            self._fence_peers(change.workers.removed)
+            self._start_data_plane(assignment, self._restore)
+        elif self.data_plane and assignment.generation == self._generation:
+            self.data_plane.update_workers(assignment.workers)
+            self._fenced.extend(
+                peer_id for peer_id in previous_workers if peer_id not in self._assignments.workers
+            )
+        else:
+            return
+        self._send_to_leader(messages.AssignmentApplied(assignment.generation, change.number))
+
+    def _start_data_plane(self, assignment: Assignment, restore: ShardRestore) -> None:
+        if self.identity is None:
+            raise RuntimeError("an assignment arrived before the server's identity")
+        restore.cancel()
+        self._restore = None
+        self._generation = assignment.generation
+        states = dict(sorted(restore.states.items()))
+        self._parameter_bytes = sum(
+            array.nbytes for state in states.values() for array in state.parameters
+        )
+        self.data_plane = ServerDataPlane(
+            self._context, self.identity, assignment, restore.layout, states
+        )
+        worker_count = self._context.config.cluster.worker_count
+        worker_states = {
+            index: state for index, state in restore.worker_states.items() if index < worker_count
+        }
+        self._part_creator = PartCreator(
+            self.data_plane,
+            self._stores,
+            WorkerStateTable(worker_states or restore.worker_states),
+            self._clock,
+            self._send_to_leader,
+        )

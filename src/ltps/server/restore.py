@@ -1,0 +1,126 @@
+"""Builds a server's shard states from a checkpoint or from initial values."""
+
+from collections import deque
+from collections.abc import Callable
+from concurrent.futures import Future
+
+from ltps.checkpoint.format import (
+    WORKERS_PART,
+    CheckpointError,
+    compute_checksum,
+    get_shard_part_name,
+)
+from ltps.checkpoint.parts import (
+    decode_workers_part,
+    encode_shard_part,
+    get_source_shards,
+    load_shard_part,
+)
+from ltps.checkpoint.replication import Download, MemorySink, PartExchange
+from ltps.control.messages import RestoreShards
+from ltps.events.control import ShardRestored
+from ltps.protocol.assignment import WorkerState
+from ltps.protocol.interfaces import NodeContext
+from ltps.tensors.initializers import InitialStateError, create_initial_state
+from ltps.tensors.layout import Layout
+from ltps.tensors.shard_state import ShardState
+
+
+class ShardRestore:
+    """Downloads, verifies and loads one part at a time, so it needs memory for only one."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        exchange: PartExchange,
+        request: RestoreShards,
+        on_done: Callable[[str | None], None],
+        on_invalid: Callable[[str], None],
+    ) -> None:
+        """`on_done` receives None or a transient error; `on_invalid`, one that no retry fixes."""
+        self.request = request
+        self.layout = Layout(request.model, context.config.cluster.shard_count)
+        self.states: dict[int, ShardState] = {}
+        self.worker_states: dict[int, WorkerState] = {}
+        self._context = context
+        self._exchange = exchange
+        self._on_done = on_done
+        self._on_invalid = on_invalid
+        self._is_cancelled = False
+        self._download: Download | None = None
+        self._targets: dict[int, list[int]] = {}
+        """The hosted shards that take rows from each source shard."""
+        source_count = request.source_shard_count or self.layout.shard_count
+        for shard in request.shards:
+            for source in get_source_shards(source_count, self.layout.shard_count, shard):
+                self._targets.setdefault(source, []).append(shard)
+        self._sources: deque[int | None] = deque(self._targets)
+        # When every server reads every part, different starting points spread the load.
+        self._sources.rotate(-request.shards[0])
+        if 0 in request.shards:
+            self._sources.append(None)
+
+    def load_next_part(self) -> None:
+        if not self._sources:
+            self._run(self._log_checksums, lambda: self._on_done(None))
+            return
+        source = self._sources.popleft()
+        sink = MemorySink()
+
+        def load_part(error: str | None) -> None:
+            if error:
+                self._on_done(error)
+            else:
+                self._run(lambda: self._decode_part(source, sink), self.load_next_part)
+
+        part = WORKERS_PART if source is None else get_shard_part_name(source)
+        self._download = Download(self.request.locations[part], sink, load_part)
+        self._exchange.start_download(self._download)
+
+    def cancel(self) -> None:
+        self._is_cancelled = True
+        if self._download:
+            self._exchange.cancel_download(self._download)
+        # The download's callback refers to this object, which would keep the states alive.
+        self._download = None
+
+    def _run(self, function: Callable[[], None], on_success: Callable[[], None]) -> None:
+        def handle_result(future: Future[None], now: float) -> None:
+            if self._is_cancelled:
+                return
+            try:
+                future.result()
+            except (InitialStateError, CheckpointError) as error:
+                self._on_invalid(str(error))
+            else:
+                on_success()
+
+        self._context.executor.submit(function, handle_result)
+
+    def _decode_part(self, source: int | None, sink: MemorySink) -> None:
+        if source is None:
+            self.worker_states = decode_workers_part(b"".join(sink.pieces))
+        elif self.request.source_shard_count is None:
+            job = self._context.config.job
+            self.states[source] = create_initial_state(
+                self.layout, source, job.seed, b"".join(sink.pieces), job.initial_state
+            )
+        else:
+            for shard in self._targets[source]:
+                if shard not in self.states:
+                    self.states[shard] = ShardState(self.layout, shard)
+            states = [self.states[shard] for shard in self._targets[source]]
+            load_shard_part(states, source, self.request.source_shard_count, sink.pieces)
+        sink.discard()
+
+    def _log_checksums(self) -> None:
+        request = self.request
+        for shard, state in self.states.items():
+            checksum = None
+            if request.source_shard_count is not None:
+                checksum = compute_checksum(encode_shard_part(state.take_snapshot()))
+            self._context.events.emit(
+                ShardRestored(
+                    request.generation, shard, self.layout.shard_count, request.step, checksum
+                )
+            )

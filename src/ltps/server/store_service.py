@@ -1,0 +1,200 @@
+"""A server's checkpoint stores: grants, manifests, retention and replicas."""
+
+import contextlib
+from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import Future
+
+import msgspec
+
+from ltps.checkpoint.file_system import Buffer
+from ltps.checkpoint.format import CheckpointError, CheckpointId, PartInfo, compute_checksum
+from ltps.checkpoint.replication import (
+    RANGE_SIZE,
+    STORAGE_ERRORS,
+    Download,
+    PartExchange,
+    PartLocation,
+    PartRangeRequest,
+    StoreSink,
+    slice_range,
+)
+from ltps.checkpoint.store import CheckpointStore, StaleGenerationError
+from ltps.control import messages
+from ltps.events.control import PartStored, StoreFailed
+from ltps.protocol.interfaces import Message, NodeContext
+
+_MAX_REPORTED_MANIFEST_COUNT = 4
+
+
+class StoreService:
+    """All store access runs on the executor, and therefore in submission order."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        stores: Sequence[CheckpointStore],
+        send_to_leader: Callable[[Message], None],
+    ) -> None:
+        self.exchange = PartExchange(
+            context.network, context.executor, self._read_range, self._report_corrupt_replica
+        )
+        self._executor = context.executor
+        self._events = context.events
+        self._primary = stores[0]
+        self._stores = {store.store_id: store for store in stores}
+        self._send_to_leader = send_to_leader
+        self._unwritten_parts: dict[str, tuple[CheckpointId, bytearray]] = {}
+        """Parts that the local disk refused. Other servers copy them from memory."""
+        self._copies: dict[tuple[CheckpointId, str, str], Download] = {}
+
+    def read_reports(self, on_done: Callable[[list[messages.StoreReport]], None]) -> None:
+        self._executor.submit(
+            lambda: [_read_report(store) for store in self._stores.values()],
+            lambda future, now: on_done(future.result()),
+        )
+
+    def update_stores(
+        self, update: messages.UpdateStores, on_done: Callable[[list[messages.StoreReport]], None]
+    ) -> None:
+        def apply_update() -> list[messages.StoreReport]:
+            self._unwritten_parts = {
+                part: (checkpoint_id, data)
+                for part, (checkpoint_id, data) in self._unwritten_parts.items()
+                if checkpoint_id.generation >= update.record.generation
+                and (update.manifest is None or checkpoint_id > update.manifest.checkpoint_id)
+            }
+            return [self._update_store(store, update) for store in self._stores.values()]
+
+        self._executor.submit(apply_update, lambda future, now: on_done(future.result()))
+
+    def create_part(
+        self,
+        checkpoint_id: CheckpointId,
+        part: str,
+        encode: Callable[[], Iterable[Buffer]],
+        on_done: Callable[[messages.PartCreated], None],
+    ) -> None:
+        def write_part() -> messages.PartCreated:
+            store_id = self._primary.store_id
+            self._unwritten_parts.pop(part, None)
+            try:
+                info = self._primary.write_part(checkpoint_id, part, encode())
+            except OSError as error:
+                self._events.emit(StoreFailed(store_id, f"cannot write {part}: {error}"))
+                data = bytearray()
+                for piece in encode():
+                    data += piece
+                self._unwritten_parts[part] = (checkpoint_id, data)
+                info = PartInfo(len(data), compute_checksum([memoryview(data)]))
+                return messages.PartCreated(checkpoint_id, part, info, None)
+            self._log_part(checkpoint_id, part, info, store_id)
+            return messages.PartCreated(checkpoint_id, part, info, store_id)
+
+        self._executor.submit(write_part, lambda future, now: on_done(future.result()))
+
+    def copy_part(self, request: messages.CopyPart) -> None:
+        location, store = request.location, self._stores[request.store_id]
+        checkpoint_id, part, info = location.checkpoint_id, location.part, location.info
+        if info is None:
+            raise ValueError(f"CopyPart for {part} has no checksum")
+        key = (checkpoint_id, part, store.store_id)
+
+        def report_result(error: str | None) -> None:
+            del self._copies[key]
+            self._send_to_leader(messages.CopyEnded(*key, error))
+
+        def finish_download(error: str | None) -> None:
+            if error:
+                self._events.emit(StoreFailed(store.store_id, error))
+            else:
+                self._log_part(checkpoint_id, part, info, store.store_id)
+            report_result(error)
+
+        def finish_verification(is_intact: Future[bool], now: float) -> None:
+            if self._copies.get(key) is not download:
+                return
+            if is_intact.result():
+                report_result(None)
+            else:
+                self.exchange.start_download(download)
+
+        if key in self._copies:
+            self.exchange.cancel_download(self._copies[key])
+        download = Download(location, StoreSink(store, location), finish_download)
+        self._copies[key] = download
+        self._executor.submit(
+            lambda: store.verify_part(checkpoint_id, part, info), finish_verification
+        )
+
+    def _log_part(
+        self, checkpoint_id: CheckpointId, part: str, info: PartInfo, store_id: str
+    ) -> None:
+        self._events.emit(
+            PartStored(checkpoint_id.generation, checkpoint_id.step, part, info.checksum, store_id)
+        )
+
+    def _update_store(
+        self, store: CheckpointStore, update: messages.UpdateStores
+    ) -> messages.StoreReport:
+        known_id = update.manifest.checkpoint_id if update.manifest else None
+        try:
+            _apply_update(store, update)
+        except STORAGE_ERRORS as error:
+            self._events.emit(StoreFailed(store.store_id, str(error)))
+            return msgspec.structs.replace(_read_report(store, known_id), error=str(error))
+        return _read_report(store, known_id)
+
+    def _read_range(self, request: PartRangeRequest) -> tuple[int, bytes]:
+        checkpoint_id, part = request.checkpoint_id, request.part
+        if store := self._stores.get(request.store_id or ""):
+            data = store.read_part_range(checkpoint_id, part, request.offset, RANGE_SIZE)
+            return store.get_part_size(checkpoint_id, part), data
+        unwritten = self._unwritten_parts.get(part)
+        if unwritten is None or unwritten[0] != checkpoint_id:
+            raise CheckpointError(f"{part} of {checkpoint_id} is not in memory")
+        return slice_range(unwritten[1], request.offset)
+
+    def _report_corrupt_replica(self, location: PartLocation, store_id: str, error: str) -> None:
+        self._send_to_leader(
+            messages.ReplicaCorrupt(location.checkpoint_id, location.part, store_id, error)
+        )
+
+
+def _apply_update(store: CheckpointStore, update: messages.UpdateStores) -> None:
+    generation = update.record.generation
+    if generation < store.granted_generation + update.is_grant:
+        raise StaleGenerationError(
+            f"generation {generation} is refused: {store.granted_generation} is already granted"
+        )
+    # Pruning comes first, so that a full disk regains the space for the writes below.
+    if update.retention:
+        with contextlib.suppress(OSError):
+            store.prune_checkpoints(update.retention.keep, update.retention.older_than)
+    # The manifest precedes the grant: an empty store must catch up before it becomes a voter.
+    if update.manifest and not store.read_manifests().get(update.manifest.checkpoint_id):
+        store.write_manifest(update.manifest, generation)
+    data = msgspec.json.encode(update.record)
+    if data != store.grant_data:
+        store.grant_generation(generation, data)
+
+
+def _read_report(
+    store: CheckpointStore, known_id: CheckpointId | None = None
+) -> messages.StoreReport:
+    try:
+        manifests, parts = store.read_manifests(), store.list_parts()
+    except STORAGE_ERRORS as error:
+        return messages.StoreReport(store.store_id, None, [], [], [], [], str(error))
+    record = None
+    if store.grant_data:
+        record = msgspec.json.decode(store.grant_data, type=messages.GenerationRecord)
+    intact = [manifest for manifest in manifests.values() if manifest]
+    unknown = [item for item in intact if known_id is None or item.checkpoint_id > known_id]
+    return messages.StoreReport(
+        store_id=store.store_id,
+        record=record,
+        manifest_ids=[manifest.checkpoint_id for manifest in intact],
+        corrupt_manifest_ids=[key for key, manifest in manifests.items() if manifest is None],
+        manifests=unknown[-_MAX_REPORTED_MANIFEST_COUNT:],
+        parts=list(parts.items()),
+    )

@@ -1,0 +1,173 @@
+"""The control plane of a worker process."""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from ltps.checkpoint.format import WORKERS_PART, CheckpointError, get_part_names
+from ltps.checkpoint.parts import encode_workers_part
+from ltps.checkpoint.replication import RANGE_SIZE, PartExchange, PartRangeRequest, slice_range
+from ltps.config import DataScope
+from ltps.control import messages
+from ltps.control.peer_list import AssignmentDecoder
+from ltps.control.session import SessionNode
+from ltps.protocol.assignment import Assignment, ExitCode, Outcome, WorkerState
+from ltps.protocol.interfaces import Message, NodeContext, PeerId, Priority
+from ltps.tensors.initializers import encode_initial_rows
+from ltps.tensors.layout import Layout
+from ltps.tensors.model import ModelSpec
+
+_MAX_CONTROL_STATE_SIZE = 4096
+"""A larger state is sent as bulk data, so that it does not delay step boundaries."""
+
+
+class InitialValueSource:
+    """Serves initial values as the parts of a checkpoint. `read_range` runs on the executor."""
+
+    def __init__(
+        self, layout: Layout, values: dict[str, np.ndarray], state: WorkerState | None
+    ) -> None:
+        self._layout = layout
+        self._values = {name: np.array(array) for name, array in values.items()}
+        self._states = {0: state} if state else {}
+        self._open_parts: dict[str, bytes] = {}
+
+    def read_range(self, request: PartRangeRequest) -> tuple[int, bytes]:
+        data = self._open_parts.pop(request.part, None) or self._encode_part(request.part)
+        if request.offset + RANGE_SIZE < len(data):
+            self._open_parts[request.part] = data
+        return slice_range(data, request.offset)
+
+    def _encode_part(self, part: str) -> bytes:
+        if part == WORKERS_PART:
+            return encode_workers_part(self._states)
+        shard = get_part_names(self._layout.shard_count).index(part)
+        return encode_initial_rows(self._layout, shard, self._values)
+
+
+class WorkerControl(SessionNode):
+    def __init__(self, context: NodeContext) -> None:
+        super().__init__(context, "worker")
+        self.assignment: Assignment | None = None
+        self.restored_states: dict[int, WorkerState] = {}
+        self.checkpoint_step: int | None = None
+        """The announced step for which this worker has not yet submitted a state."""
+        self.step: int | None = None
+        """Set by the owner: the step that the script is computing."""
+        self.has_final_parameters: Callable[[int], bool] = lambda step: True
+        """Set by the owner: whether the worker holds the dense parameters of a version."""
+        self._assignments = AssignmentDecoder()
+        self._next_assignment: Assignment | None = None
+        """Becomes `assignment` when its restored states arrive."""
+        self._announced_step: int | None = None
+        self._exchange = PartExchange(context.network, context.executor, self._read_initial_range)
+        self._initial_values: InitialValueSource | None = None
+        self._has_finished = False
+        self._deferred_outcome: tuple[Outcome, float] | None = None
+        """An outcome, and the time at which it takes effect at the latest."""
+
+    def declare_model(
+        self,
+        model: ModelSpec,
+        initial_values: dict[str, np.ndarray],
+        data_scope: DataScope,
+        initial_state: WorkerState | None = None,
+    ) -> None:
+        """Until a checkpoint is saved, a copy of `initial_values` is kept for rollbacks."""
+        if self.saved_step is None:
+            layout = Layout(model, self._context.config.cluster.shard_count)
+            self._initial_values = InitialValueSource(layout, initial_values, initial_state)
+        self._send_persistent(messages.ModelDeclared(model, data_scope))
+
+    def submit_state(self, state: WorkerState) -> None:
+        if self.checkpoint_step is not None and state.step >= self.checkpoint_step:
+            self.checkpoint_step = None
+        self._send_state(state, is_final=False)
+
+    def report_finished(self, state: WorkerState) -> None:
+        if self.assignment:
+            self._has_finished = True
+            self._send_state(state, is_final=True)
+            self._send_persistent(messages.WorkerFinished(self.assignment.generation, state.step))
+
+    def report_failure(self, exit_code: ExitCode, reason: str) -> None:
+        should_save = exit_code in (ExitCode.STOP_TIME, ExitCode.TERMINATED)
+        self.request_stop(exit_code, reason, should_save)
+        if not should_save:
+            self._defer_outcome(Outcome(ExitCode(exit_code), reason))
+
+    def poll(self, now: float) -> float:
+        timer = super().poll(now)
+        if self._deferred_outcome and self.outcome is None:
+            outcome, deadline = self._deferred_outcome
+            if self._clock.now > deadline or (self.job_outcome and not self._needs_parameters()):
+                self._send_persistent(messages.EndAcknowledged())
+                self._set_outcome(outcome)
+        return timer
+
+    def _needs_parameters(self) -> bool:
+        return (
+            self._has_finished
+            and self.job_outcome is not None
+            and self.job_outcome.exit_code == ExitCode.FINISHED
+            and not self.has_final_parameters(self.saved_step or 0)
+        )
+
+    def _defer_outcome(self, outcome: Outcome) -> None:
+        self._deferred_outcome = (outcome, self._clock.now + 2 * self._clock.failure_timeout_s)
+
+    def _get_steps(self) -> tuple[int, int] | None:
+        return None if self.step is None else (self.step, self.step)
+
+    def _handle_tick(self) -> None:
+        if self.saved_step is not None:
+            self._initial_values = None
+
+    def _handle_leader_message(self, message: Message) -> None:
+        match message:
+            case messages.AssignmentChanged():
+                self._change_assignment(self._assignments.apply_change(message))
+            case messages.CheckpointAnnounced() if self._next_assignment:
+                self._announced_step = message.checkpoint_id.step
+            case messages.CheckpointAnnounced():
+                self.checkpoint_step = message.checkpoint_id.step
+            case messages.EndJob():
+                self._defer_outcome(message.outcome)
+
+    def _handle_peer_message(self, source: PeerId, message: Message) -> None:
+        if not isinstance(message, messages.WorkerStatesReply):
+            self._exchange.handle_message(source, message)
+        elif self._next_assignment and self._next_assignment.generation == message.generation:
+            self.restored_states = message.states
+            self.assignment, self._next_assignment = self._next_assignment, None
+            self.checkpoint_step, self.step = self._announced_step, None
+            self._generation = message.generation
+            self._has_finished = False
+
+    def _change_assignment(self, assignment: Assignment) -> None:
+        if assignment.generation == self._generation:
+            if assignment != self.assignment:
+                self.assignment = assignment
+        elif assignment.generation > self._generation and self.identity:
+            previous, self._next_assignment = self._next_assignment, assignment
+            if previous is None or previous.generation != assignment.generation:
+                self._announced_step = None
+                server = assignment.shard_servers[0]
+                request = messages.WorkerStatesRequest(assignment.generation, self.identity.index)
+                self._network.add_peer(server)
+                self._network.send_message(server.peer_id, request)
+
+    def _send_state(self, state: WorkerState, is_final: bool) -> None:
+        if self.assignment is None or self.identity is None:
+            raise RuntimeError("a worker state was submitted before the first assignment")
+        is_large = len(state.buffers) + len(state.trainer_state) > _MAX_CONTROL_STATE_SIZE
+        self._network.send_message(
+            self.assignment.shard_servers[0].peer_id,
+            messages.WorkerStateSubmitted(self._generation, self.identity.index, state, is_final),
+            Priority.BULK if is_large else Priority.CONTROL,
+        )
+
+    def _read_initial_range(self, request: PartRangeRequest) -> tuple[int, bytes]:
+        if (source := self._initial_values) is None:
+            raise CheckpointError(f"initial values were released after step {self.saved_step}")
+        return source.read_range(request)
