@@ -1,0 +1,65 @@
+groups:
+  - name: ltps
+    rules:
+      - alert: LtpsTrainingStalled
+        expr: increase(ltps_steps_total[1m]) == 0 and ltps_running == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No step has completed for 2 minutes.
+      - alert: LtpsJobDisappeared
+        # A finished job also closes its endpoint, but not long before its projected finish.
+        expr: >-
+          up == 0
+          and last_over_time(ltps_running[1h]) == 1
+          and last_over_time(ltps_projected_finish_timestamp_seconds[1h]) > time()
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The job stopped answering before its projected finish.
+      - alert: LtpsCheckpointOverdue
+        expr: >-
+          ltps_checkpoint_age_seconds > 3 * ltps_checkpoint_interval_seconds + 60
+          and ltps_running == 1
+        labels: {severity: critical}
+        annotations:
+          summary: No checkpoint was saved for {{ $value | humanizeDuration }}.
+      - alert: LtpsNonFiniteGradients
+        expr: increase(ltps_discarded_blocks_total{reason="non_finite"}[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Workers computed non-finite gradients.
+      - alert: LtpsLinkDegraded
+        expr: ltps_link_degraded == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The link from {{ $labels.source }} to {{ $labels.destination }} exceeds the loss limit.
+      - alert: LtpsSilentBias
+        # The series exists only after the monitor has seen the bias persist.
+        expr: ltps_bias_applied_ratio
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            The applied share of {{ $labels.subject }} is {{ $value | humanizePercentage }}
+            ({{ $labels.cause }}).
+      - alert: LtpsDeadlineMisses
+        expr: rate(ltps_deadline_misses_total[5m]) / rate(ltps_steps_total[5m]) > 0.01
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the steps miss the deadline."
+      - alert: LtpsGradientsExpired
+        expr: >-
+          rate(ltps_discarded_blocks_total{reason="expired"}[5m])
+          / ignoring (reason) rate(ltps_computed_blocks_total[5m]) > 0.01
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the gradient expires before it is applied."
+      - alert: LtpsNodesLost
+        expr: ltps_nodes{state="lost"} > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} {{ $labels.role }} nodes have been lost for 2 minutes."

@@ -1,0 +1,1 @@
+"""Everything that reads the event logs: monitoring, reports and verification."""

@@ -1,0 +1,215 @@
+"""Detection of silent bias: links, sites and workers whose applied share stays below their peers'.
+
+A row is an outlier in a window of step buckets if its failed fraction exceeds that of the best
+third of the rows by MIN_EXCESS, by MIN_Z_SCORE standard errors, and in most of the buckets.
+Uniform loss and uniform bursts raise the reference too, so they produce no outlier.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+from typing import Literal
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from ltps.analysis.delivery import DeliverySeries, parse_link
+from ltps.analysis.series import StepSeries, divide_or_zero
+
+MIN_EXCESS = 0.04
+"""Above the 1-3% by which ordinary inter-site links differ from links within a site."""
+MIN_Z_SCORE = 7.0
+"""High because a night evaluates millions of windows; see journal/silent-bias.md."""
+MIN_PERSISTENCE = 0.75
+MIN_WINDOW_BUCKET_COUNT = 8
+
+BiasCause = Literal["network_loss", "socket_overflow", "slow_worker"]
+
+
+class BiasFinding(msgspec.Struct):
+    subject: str
+    """A link ("site:c -> server:2"), a source site, a destination server or a worker."""
+    cause: BiasCause
+    applied_share: float
+    """The share that arrived on first transmission, or the share of steps that was computed."""
+    peer_share: float
+    first_step: int
+    last_step: int
+
+    def format_message(self) -> str:
+        share, peer_share = f"{self.applied_share:.1%}", f"{self.peer_share:.1%}"
+        if self.cause == "slow_worker":
+            effect = f"computed only {share} of its steps"
+        else:
+            verb = "received" if self.subject.startswith("server:") else "delivered"
+            effect = f"{verb} only {share} of its gradient chunks"
+        return (
+            f"{self.subject} {effect} (peers: {peer_share}) in steps "
+            f"{self.first_step}-{self.last_step}: {self.cause.replace('_', ' ')}"
+        )
+
+
+@dataclass
+class _Outlier:
+    name: str
+    failed_count: float
+    total_count: float
+    peer_fraction: float
+    steps: range
+
+    @property
+    def excess_count(self) -> float:
+        return self.failed_count - self.peer_fraction * self.total_count
+
+
+def detect_bias(
+    series: DeliverySeries, worker_sites: Mapping[str, str], step_count: int
+) -> list[BiasFinding]:
+    """Return the findings, worst first. Each names the narrowest subject that explains the loss."""
+    slow_workers = _find_outliers(series.worker_steps)
+    slow_names = {worker.name for worker in slow_workers}
+    lossy_workers = [w for w in _find_outliers(series.worker_chunks) if w.name not in slow_names]
+    links = _find_outliers(series.links)
+    groups: dict[tuple[str, BiasCause], list[_Outlier]] = defaultdict(list)
+
+    site_sizes = Counter(worker_sites.values())
+    for worker in slow_workers:
+        site = worker_sites[worker.name]
+        slow_count = sum(worker_sites[name] == site for name in slow_names)
+        is_site_wide = slow_count == site_sizes[site] > 1
+        groups[f"site:{site}" if is_site_wide else worker.name, "slow_worker"].append(worker)
+
+    # A lossy worker raises the loss of its site's links, and a lossy link that of its workers.
+    for site, site_size in site_sizes.items():
+        workers = [worker for worker in lossy_workers if worker_sites[worker.name] == site]
+        site_links = [link for link in links if parse_link(link.name)[0] == f"site:{site}"]
+        if site_links and len(workers) > site_size / 2:
+            continue
+        worker_excess = sum(worker.excess_count / len(worker.steps) for worker in workers)
+        link_excess = sum(link.excess_count / len(link.steps) for link in site_links)
+        if worker_excess >= 0.75 * link_excess:
+            links = [link for link in links if link not in site_links]
+        else:
+            threshold = 2 * link_excess / site_size
+            workers = [w for w in workers if w.excess_count / len(w.steps) > threshold]
+        for worker in workers:
+            groups[worker.name, "network_loss"].append(worker)
+
+    endpoint_sizes = Counter(end for name in series.links.get_totals() for end in parse_link(name))
+    outlier_counts = Counter(end for link in links for end in parse_link(link.name))
+    for link in links:
+        source, destination = parse_link(link.name)
+        if _is_socket_overflow(series.sockets, destination, link):
+            groups[destination, "socket_overflow"].append(link)
+            continue
+        end = max(source, destination, key=lambda end: outlier_counts[end] / endpoint_sizes[end])
+        is_shared = outlier_counts[end] > max(1, endpoint_sizes[end] / 2)
+        groups[end if is_shared else link.name, "network_loss"].append(link)
+
+    findings = [_merge_outliers(*key, outliers, step_count) for key, outliers in groups.items()]
+    return sorted(findings, key=lambda finding: finding.applied_share)
+
+
+def _is_socket_overflow(sockets: StepSeries, server: str, link: _Outlier) -> bool:
+    """Return whether overflow at `server` accounts for at least half of the link's excess loss."""
+    overflow_count = total_count = 0.0
+    for index, bucket in sockets.buckets.items():
+        first_step = index * sockets.bucket_width
+        if link.steps.start - sockets.bucket_width < first_step <= link.steps.stop:
+            overflow, total = bucket.get(server, (0, 0))
+            overflow_count, total_count = overflow_count + overflow, total_count + total
+    # Counters are logged every few seconds, so they may cover only a part of the steps.
+    estimate = divide_or_zero(overflow_count, total_count) * link.total_count
+    return max(overflow_count, estimate) >= link.excess_count / 2
+
+
+def _merge_outliers(
+    subject: str, cause: BiasCause, outliers: list[_Outlier], step_count: int
+) -> BiasFinding:
+    total_count = sum(outlier.total_count for outlier in outliers)
+    failed_count = sum(outlier.failed_count for outlier in outliers)
+    excess_count = sum(outlier.excess_count for outlier in outliers)
+    first_step = min(outlier.steps.start for outlier in outliers)
+    stop_step = max(outlier.steps.stop for outlier in outliers)
+    return BiasFinding(
+        subject,
+        cause,
+        applied_share=1 - failed_count / total_count,
+        peer_share=min(1.0, 1 - (failed_count - excess_count) / total_count),
+        first_step=first_step,
+        last_step=(min(stop_step, step_count) if step_count > first_step else stop_step) - 1,
+    )
+
+
+def _find_outliers(series: StepSeries) -> list[_Outlier]:
+    names, array = series.to_array()
+    if len(names) < 2:
+        return []
+    failed, total = array[..., 0], array[..., 1]
+    is_flagged = np.zeros(failed.shape, bool)
+    peer_failed = np.zeros(failed.shape)
+    for window in _iterate_windows(failed.shape[1]):
+        is_outlier, peer_fractions = _test_window(failed[:, window], total[:, window])
+        is_flagged[:, window] |= is_outlier
+        np.copyto(peer_failed[:, window], peer_fractions * total[:, window], where=is_outlier)
+
+    first_steps = np.array(series.get_first_steps())
+    outliers = []
+    for row in np.flatnonzero(is_flagged.any(axis=1)):
+        mask = is_flagged[row]
+        steps, total_count = first_steps[mask], float(total[row, mask].sum())
+        outliers.append(
+            _Outlier(
+                names[row],
+                float(failed[row, mask].sum()),
+                total_count,
+                float(peer_failed[row, mask].sum()) / total_count,
+                range(steps[0], steps[-1] + series.bucket_width),
+            )
+        )
+    return outliers
+
+
+def _iterate_windows(bucket_count: int) -> Iterator[slice]:
+    """Yield overlapping windows of doubling size, the last of which covers all buckets."""
+    if bucket_count < MIN_WINDOW_BUCKET_COUNT:
+        return
+    size = MIN_WINDOW_BUCKET_COUNT
+    while size < bucket_count:
+        for stop in range(bucket_count, size - 1, -size // 4):
+            yield slice(stop - size, stop)
+        size *= 2
+    yield slice(0, bucket_count)
+
+
+def _test_window(
+    failed: NDArray[np.float64], total: NDArray[np.float64]
+) -> tuple[NDArray[np.bool_], NDArray[np.float64]]:
+    """Return the outliers' affected buckets, and the reference fraction of each bucket."""
+    bucket_count = failed.shape[1]
+    row_totals = np.maximum(total.sum(axis=1), 1)
+    fractions = failed.sum(axis=1) / row_totals
+    active_rows = np.flatnonzero((total > 0).mean(axis=1) >= MIN_PERSISTENCE)
+    peers = active_rows[np.argsort(fractions[active_rows])][: -(-len(active_rows) // 3)]
+    peer_totals = np.maximum(total[peers].sum(axis=0), 1)
+    peer_fractions = failed[peers].sum(axis=0) / peer_totals
+
+    excess_counts = failed - peer_fractions * total
+    excess = excess_counts.sum(axis=1) / row_totals
+    pooled = np.clip(fractions - excess / 2, 0, 1)
+    binomial_variance = pooled * (1 - pooled) * (1 / row_totals + 1 / peer_totals.sum())
+    # Burst loss is correlated, so the variance between buckets can exceed the binomial one.
+    residuals = excess_counts - excess[:, None] * total
+    batch_variance = (residuals**2).sum(axis=1) / row_totals**2 * bucket_count / (bucket_count - 1)
+    typical_variance = np.median(batch_variance[active_rows]) if len(active_rows) else 0.0
+    variance = np.maximum(np.maximum(binomial_variance, batch_variance), typical_variance)
+
+    is_elevated = excess_counts > np.maximum(MIN_EXCESS / 2, excess[:, None] / 3) * total
+    is_elevated &= total > 0
+    is_outlier = (excess >= np.maximum(MIN_EXCESS, MIN_Z_SCORE * np.sqrt(variance))) & (
+        is_elevated.mean(axis=1) >= MIN_PERSISTENCE
+    )
+    is_after_first = np.logical_or.accumulate(is_elevated, axis=1)
+    is_before_last = np.logical_or.accumulate(is_elevated[:, ::-1], axis=1)[:, ::-1]
+    return is_outlier[:, None] & is_after_first & is_before_last, peer_fractions

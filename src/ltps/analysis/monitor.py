@@ -1,0 +1,189 @@
+"""Follows a running job's logs and publishes its progress, warnings and metrics."""
+
+import math
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from importlib.util import find_spec
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import msgspec
+from rich.console import Console
+from rich.live import Live
+from rich.text import Text
+
+from ltps.analysis import terminal
+from ltps.analysis.bias import BiasFinding
+from ltps.analysis.prometheus import MetricsServer
+from ltps.analysis.report import build_report
+from ltps.analysis.status import STATUS_FILE_NAME, JobStatus, build_status, find_current_bias
+from ltps.analysis.summary_file import read_saved_summary, replace_file, save_summary
+from ltps.config import JobConfig
+from ltps.event_log import EventFollower
+
+if TYPE_CHECKING:
+    from ltps.analysis.tensorboard import ScalarWriter
+
+MAX_READ_DURATION_S = 0.25
+"""Limits one poll, so that a backlog of events does not delay the launcher's supervision."""
+MAX_TASK_CPU_SHARE = 0.02
+"""A periodic task runs less often when it would take more than this share of the time."""
+
+
+class JobMonitor:
+    """Create it before the job's processes start, call `poll` periodically, then `close`.
+
+    An output that fails, such as a full disk or a port in use, causes a warning and no exception.
+    """
+
+    def __init__(self, config: JobConfig, output_directory: Path, console: Console) -> None:
+        self._output_directory = output_directory
+        self._console = console
+        self._start_time = time.monotonic()
+        self._due_times: dict[str, float] = {}
+        self._failed_outputs: set[str] = set()
+        self._findings: list[BiasFinding] = []
+        self._reported_findings: set[tuple[str, str]] = set()
+        self._reported_links: set[str] = set()
+        self._live: Live | None = None
+
+        self._summary = read_saved_summary(output_directory)
+        self._follower = EventFollower(output_directory, after=self._summary.get_positions())
+        self._read_events(math.inf)
+        self._summary.begin_run()
+        self._summary.config = config.model_dump(mode="json")
+        self._first_generation = self._summary.generation + 1
+        self._reported_incident_count = self._summary.incident_count
+        self._reported_saved_step = self._summary.saved_step
+        self._reported_metric_counts = {s: len(v) for s, v in self._summary.evaluations.items()}
+
+        self._metrics_server: MetricsServer | None = None
+        host, port = config.metrics.host, config.metrics.port
+        with self._warn_on_error(f"serve metrics on metrics.host = {host}, metrics.port = {port}"):
+            self._metrics_server = MetricsServer(host, port)
+        self._scalar_writer: ScalarWriter | None = None
+        if find_spec("tensorboardX"):
+            from ltps.analysis import tensorboard
+
+            with self._warn_on_error("write TensorBoard scalars"):
+                self._scalar_writer = tensorboard.ScalarWriter(output_directory / "tensorboard")
+        self._publish_status()
+
+    def poll(self) -> None:
+        self._read_events(MAX_READ_DURATION_S)
+        for name, interval_s, task in (
+            ("bias", 1.0, self._update_findings),
+            ("summary", 10.0, self._save_summary),
+        ):
+            if (start_time := time.monotonic()) >= self._due_times.get(name, 0):
+                task()
+                duration_s = time.monotonic() - start_time
+                self._due_times[name] = start_time + max(
+                    interval_s, duration_s / MAX_TASK_CPU_SHARE
+                )
+        self._report_changes()
+        self._show_progress(self._publish_status())
+
+    def close(self) -> None:
+        """Read the remaining events and print the final summary."""
+        self._read_events(math.inf)
+        if self._live:
+            self._live.stop()
+        self._report_changes()
+        self._save_summary()
+        self._findings = find_current_bias(self._summary)
+        self._publish_status()
+        # All processes have exited, so a job without a logged outcome was interrupted.
+        report = build_report(self._summary, now=math.inf)
+        if report.executed_step_count:
+            self._console.print()
+            self._console.print(terminal.render_summary(report))
+            self._print_warnings(report.verdict.problems)
+        if self._metrics_server:
+            self._metrics_server.close()
+        if self._scalar_writer:
+            with self._warn_on_error("write TensorBoard scalars"):
+                self._scalar_writer.close()
+
+    def _read_events(self, max_duration_s: float) -> None:
+        deadline = time.monotonic() + max_duration_s
+        while time.monotonic() < deadline and (records := self._follower.poll()):
+            for record in records:
+                self._summary.observe(record)
+
+    @contextmanager
+    def _warn_on_error(self, action: str) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            if action not in self._failed_outputs:
+                self._failed_outputs.add(action)
+                self._print_warnings([f"cannot {action}: {error}"])
+
+    def _print_line(self, line: str) -> None:
+        self._console.print(Text(line), soft_wrap=True)
+
+    def _print_warnings(self, messages: list[str]) -> None:
+        for message in terminal.truncate_items(messages):
+            self._console.print(terminal.render_warning(message), soft_wrap=True)
+
+    def _save_summary(self) -> None:
+        with self._warn_on_error("save the summary"):
+            save_summary(self._summary, self._output_directory)
+
+    def _update_findings(self) -> None:
+        self._findings = find_current_bias(self._summary)
+        findings = {(finding.subject, finding.cause): finding for finding in self._findings}
+        new_keys = [key for key in findings if key not in self._reported_findings]
+        self._reported_findings.update(new_keys)
+        self._print_warnings([findings[key].format_message() for key in new_keys])
+
+    def _report_changes(self) -> None:
+        summary = self._summary
+        if new_count := summary.incident_count - self._reported_incident_count:
+            self._reported_incident_count = summary.incident_count
+            descriptions = [incident.description for incident in summary.incidents[-new_count:]]
+            for description in terminal.truncate_items(descriptions):
+                self._print_line(description)
+        new_links = {
+            name: link.format_message()
+            for name, link in summary.degraded_links.items()
+            if name not in self._reported_links and link.generation >= self._first_generation
+        }
+        self._reported_links.update(new_links)
+        self._print_warnings(list(new_links.values()))
+        if summary.saved_step != self._reported_saved_step:
+            self._reported_saved_step = summary.saved_step
+            self._print_line(f"checkpoint saved at step {summary.saved_step}")
+        for step, values in summary.evaluations.items():
+            if len(values) != self._reported_metric_counts.get(step):
+                self._print_line(f"held-out at step {step}: {terminal.format_metrics(values)}")
+                if self._scalar_writer:
+                    with self._warn_on_error("write TensorBoard scalars"):
+                        self._scalar_writer.write_scalars(step, "evaluation", values)
+        self._reported_metric_counts = {s: len(v) for s, v in summary.evaluations.items()}
+
+    def _publish_status(self) -> JobStatus:
+        status = build_status(self._summary, self._findings, time.time())
+        if self._metrics_server:
+            self._metrics_server.update(self._summary, status, self._findings)
+            status.metrics_url = self._metrics_server.url
+        if self._scalar_writer and status.state != "starting":
+            with self._warn_on_error("write TensorBoard scalars"):
+                self._scalar_writer.write_status(status)
+        with self._warn_on_error(f"write {STATUS_FILE_NAME}"):
+            replace_file(self._output_directory / STATUS_FILE_NAME, msgspec.json.encode(status))
+        return status
+
+    def _show_progress(self, status: JobStatus) -> None:
+        now = time.monotonic()
+        if self._console.is_interactive:
+            if self._live is None:
+                self._live = Live(console=self._console, auto_refresh=False, transient=True)
+                self._live.start()
+            self._live.update(terminal.render_progress(status), refresh=True)
+        elif status.state == "running" and now >= self._due_times.get("progress", 0):
+            # The interval grows from 2 s to 60 s, so that a night's output stays short.
+            self._due_times["progress"] = now + min(60, max(2, (now - self._start_time) / 20))
+            self._print_line(terminal.format_progress(status))

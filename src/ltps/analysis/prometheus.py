@@ -1,0 +1,139 @@
+"""The Prometheus endpoint of a whole job."""
+
+from collections import Counter
+from collections.abc import Iterator, Mapping, Sequence
+
+from prometheus_client import CollectorRegistry, Metric, start_http_server
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
+from prometheus_client.registry import Collector
+
+from ltps.analysis.bias import BiasFinding
+from ltps.analysis.status import JobStatus, get_active_degraded_links, rank_links
+from ltps.analysis.summary import JobSummary
+
+
+class MetricsServer(Collector):
+    """Serves the metrics of the last `update` over HTTP, from a background thread."""
+
+    def __init__(self, host: str, port: int) -> None:
+        self._metrics: list[Metric] = []
+        registry = CollectorRegistry()
+        registry.register(self)
+        self._server, _ = start_http_server(port, host, registry)
+        url_host = f"[{host}]" if ":" in host else host
+        self.url = f"http://{url_host}:{self._server.server_port}/metrics"
+
+    def collect(self) -> list[Metric]:
+        return self._metrics
+
+    def update(self, summary: JobSummary, status: JobStatus, findings: list[BiasFinding]) -> None:
+        self._metrics = [
+            *_build_job_metrics(summary, status),
+            *_build_labelled_metrics(summary, status, findings),
+        ]
+
+    def close(self) -> None:
+        self._server.shutdown()
+        self._server.server_close()
+
+
+def _build_metric(
+    name: str, description: str, labels: Sequence[str], samples: Mapping[tuple, float | None]
+) -> Metric:
+    """Build a counter if `name` ends in "_total", else a gauge. None samples are omitted."""
+    family_type = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
+    family = family_type(f"ltps_{name}", description, labels=labels)
+    for label_values, value in samples.items():
+        if value is not None:
+            family.add_metric([str(label_value) for label_value in label_values], value)
+    return family
+
+
+def _build_job_metrics(summary: JobSummary, status: JobStatus) -> Iterator[Metric]:
+    deadline_ms = summary.get_setting("sync", "step_deadline_ms")
+    interval_s = summary.get_setting("checkpoint", "interval_s")
+    step_time_s = status.step_time_ms and status.step_time_ms / 1000
+    for name, description, value in (
+        ("running", "1 while the job is starting or training.", status.is_active),
+        ("step", "Steps that every shard has applied.", status.step),
+        ("target_steps", "job.step_count.", status.target_step_count),
+        ("generation", "Increases with every restore.", status.generation),
+        ("saved_step", "Step of the newest saved checkpoint.", status.saved_step),
+        ("checkpoint_age_seconds", "Age of the newest checkpoint.", status.checkpoint_age_s),
+        ("checkpoint_interval_seconds", "checkpoint.interval_s.", interval_s),
+        ("step_time_seconds", "Mean step time of the last 60 steps.", step_time_s),
+        ("step_deadline_seconds", "The step deadline.", deadline_ms and deadline_ms / 1000),
+        ("projected_finish_timestamp_seconds", "Unix time.", status.projected_finish_time),
+        ("steps_total", "Executed steps, repeated ones included.", summary.closed_steps.count),
+        ("deadline_misses_total", "Steps that missed the deadline.", status.deadline_miss_count),
+        ("delayed_steps_total", "Steps delayed by the loss limit.", status.delayed_step_count),
+        ("skipped_batches_total", "Batches that workers skipped.", summary.skipped_batch_count),
+        ("sent_chunks_total", "Gradient chunks sent.", summary.sent_chunk_count),
+        ("retransmitted_chunks_total", "Chunks sent again.", summary.retransmitted_chunk_count),
+        ("computed_blocks_total", "Gradient blocks computed.", summary.computed_block_count),
+    ):
+        yield _build_metric(name, description, (), {(): value})
+
+
+def _build_labelled_metrics(
+    summary: JobSummary, status: JobStatus, findings: list[BiasFinding]
+) -> Iterator[Metric]:
+    yield _build_metric(
+        "shard_expected_chunks_total",
+        "Gradient chunks that the shard expected.",
+        ["shard"],
+        {(index,): shard.expected_chunk_count for index, shard in summary.shards.items()},
+    )
+    yield _build_metric(
+        "shard_missing_chunks_total",
+        "Gradient chunks that the shard missed before retransmission.",
+        ["shard"],
+        {(index,): shard.missing_chunk_count for index, shard in summary.shards.items()},
+    )
+    # increase() sees a counter's first increment only if the series started at zero.
+    discarded_counts = {"expired": 0, "non_finite": 0} | summary.discarded_block_counts
+    yield _build_metric(
+        "discarded_blocks_total",
+        "Gradient blocks that were never applied.",
+        ["reason"],
+        {(reason,): count for reason, count in discarded_counts.items()},
+    )
+    links = rank_links(summary.recent_delivery)
+    yield _build_metric(
+        "link_loss_ratio",
+        "Gradient chunks lost on first transmission in the last 60 steps.",
+        ["source", "destination"],
+        {(link.source, link.destination): link.loss_fraction for link in links},
+    )
+    yield _build_metric(
+        "link_degraded",
+        "1 while the link's loss exceeds sync.loss_limit.",
+        ["source", "destination"],
+        {(link.source, link.destination): 1 for link in get_active_degraded_links(summary)},
+    )
+    yield _build_metric(
+        "bias_applied_ratio",
+        "Applied share of a link, site or node, while it stays below that of its peers.",
+        ["subject", "cause"],
+        {(finding.subject, finding.cause): finding.applied_share for finding in findings},
+    )
+    yield _build_metric(
+        "nodes",
+        "Nodes by role and state.",
+        ["role", "state"],
+        Counter((node.role, node.state) for node in status.nodes),
+    )
+    overflow_counts: Counter[tuple] = Counter()
+    for process in summary.processes.values():
+        if process.counters:
+            overflow_counts[(process.header.node,)] += process.counters.socket_overflow_count
+    yield _build_metric(
+        "socket_overflows_total", "Datagrams dropped by a full socket.", ["node"], overflow_counts
+    )
+    yield _build_metric(
+        "model_metric",
+        "The latest values from log_metrics.",
+        ["source", "name"],
+        {("evaluation", name): value for name, value in status.evaluation_metrics.items()}
+        | {("training", name): value for name, value in status.training_metrics.items()},
+    )

@@ -1,0 +1,52 @@
+"""Typed log records."""
+
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from ltps.config_loading import ConfigError
+from ltps.event_log import list_logs
+from ltps.events import control, data_plane, training, transport
+from ltps.events.base import Event
+
+_EVENT_TYPES: dict[object, type[Event]] = {
+    value.__struct_config__.tag: value
+    for module in (control, data_plane, training, transport)
+    for value in vars(module).values()
+    if isinstance(value, type) and issubclass(value, Event)
+}
+
+
+class Header(msgspec.Struct):
+    """The fields that the log writer adds to every event."""
+
+    event: str
+    node: str
+    site: str
+    incarnation: str
+    sequence: int
+    time: float
+    monotonic: float
+
+    @property
+    def is_end_of_log(self) -> bool:
+        return self.event == "log_closed"
+
+
+def parse_record(record: Mapping[str, Any]) -> tuple[Header, Event | None]:
+    """Return the header and the event, which is None if its type is unknown.
+
+    Raises msgspec.ValidationError if a field is missing or has the wrong type.
+    """
+    header = msgspec.convert(record, Header)
+    event_type = _EVENT_TYPES.get(header.event)
+    return header, msgspec.convert(record, event_type) if event_type else None
+
+
+def require_logs(output_directory: Path) -> None:
+    if not output_directory.is_dir():
+        raise ConfigError(f"{output_directory} is not a directory")
+    if not list_logs(output_directory):
+        raise ConfigError(f"{output_directory} contains no event logs")

@@ -1,0 +1,114 @@
+"""Serializable accumulators of small size. Their results do not depend on insertion order."""
+
+import math
+from collections.abc import Sequence
+from operator import add
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+_LOG_BUCKET_RATIO = math.log(1.005)
+
+
+def divide_or_zero(numerator: float, denominator: float) -> float:
+    return float(numerator / denominator) if denominator else 0.0
+
+
+class Quantiles(msgspec.Struct):
+    p50: float | None = None
+    p99: float | None = None
+    max: float | None = None
+    mean: float | None = None
+
+
+class DurationHistogram(msgspec.Struct):
+    """Quantiles are at most 0.5% too high; the maximum and the mean are exact."""
+
+    counts: dict[int, int] = {}
+    total: float = 0.0
+    maximum: float = 0.0
+
+    def add(self, duration: float) -> None:
+        bucket = math.ceil(math.log(max(duration, 1e-3)) / _LOG_BUCKET_RATIO)
+        self.counts[bucket] = self.counts.get(bucket, 0) + 1
+        self.total += duration
+        self.maximum = max(self.maximum, duration)
+
+    def get_quantiles(self) -> Quantiles:
+        if not self.counts:
+            return Quantiles()
+        buckets, counts = list(self.counts), list(self.counts.values())
+        p50, p99 = (
+            min(math.exp(bucket * _LOG_BUCKET_RATIO), self.maximum)
+            for bucket in np.quantile(buckets, [0.5, 0.99], weights=counts, method="inverted_cdf")
+        )
+        return Quantiles(p50, p99, self.maximum, self.total / sum(counts))
+
+
+class StepSet(msgspec.Struct):
+    """A set of (generation, step) pairs, as a sparse bitmap."""
+
+    words: dict[int, int] = {}
+    count: int = 0
+
+    def add(self, generation: int, step: int) -> None:
+        key, bit = generation << 32 | step >> 6, 1 << (step & 63)
+        word = self.words.get(key, 0)
+        if not word & bit:
+            self.words[key] = word | bit
+            self.count += 1
+
+
+class StepSeries(msgspec.Struct):
+    """Sums of vectors by row name and step bucket, in at most `max_bucket_count` buckets.
+
+    When it is full, a sliding series drops its oldest bucket and any other doubles `bucket_width`.
+    """
+
+    bucket_width: int
+    max_bucket_count: int
+    is_sliding: bool = False
+    keeps_maximum: bool = False
+    """Combine values by maximum instead of by sum."""
+    buckets: dict[int, dict[str, list[float]]] = {}
+
+    def add(self, step: int, name: str, values: Sequence[float]) -> None:
+        self._combine_row(step // self.bucket_width, name, values)
+        while len(self.buckets) > self.max_bucket_count:
+            if self.is_sliding:
+                del self.buckets[min(self.buckets)]
+            else:
+                self._double_width()
+
+    def _combine_row(self, index: int, name: str, values: Sequence[float]) -> None:
+        bucket = self.buckets.setdefault(index, {})
+        if (row := bucket.get(name)) is None:
+            bucket[name] = list(values)
+        else:
+            bucket[name] = list(map(max if self.keeps_maximum else add, row, values))
+
+    def _double_width(self) -> None:
+        buckets, self.buckets = self.buckets, {}
+        self.bucket_width *= 2
+        for index, bucket in buckets.items():
+            for name, values in bucket.items():
+                self._combine_row(index // 2, name, values)
+
+    def get_first_steps(self) -> list[int]:
+        return [index * self.bucket_width for index in sorted(self.buckets)]
+
+    def to_array(self) -> tuple[list[str], NDArray[np.float64]]:
+        """Return the row names and an array indexed by row, bucket and vector element."""
+        rows = {name: row for bucket in self.buckets.values() for name, row in bucket.items()}
+        names = sorted(rows, key=lambda name: (len(name), name))
+        width = len(rows[names[0]]) if names else 0
+        array = np.zeros((len(names), len(self.buckets), width))
+        zeros = [0.0] * width
+        for position, index in enumerate(sorted(self.buckets)):
+            array[:, position] = [self.buckets[index].get(name, zeros) for name in names]
+        return names, array
+
+    def get_totals(self) -> dict[str, list[float]]:
+        names, array = self.to_array()
+        return dict(zip(names, array.sum(axis=1).tolist(), strict=True))

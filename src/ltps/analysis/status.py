@@ -1,0 +1,177 @@
+"""The current state of a job, as `ltps status` shows it."""
+
+import time
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from ltps.analysis.bias import BiasFinding, detect_bias
+from ltps.analysis.delivery import DeliverySeries, parse_link
+from ltps.analysis.series import divide_or_zero
+from ltps.analysis.summary import DegradedLink, JobSummary
+from ltps.analysis.summary_file import load_summary
+from ltps.protocol.assignment import ExitCode
+
+STATUS_FILE_NAME = "status.json"
+MAX_STATUS_AGE_S = 3.0
+"""An older status file is ignored, and the status is derived from the logs."""
+MAX_LOG_SILENCE_S = 30.0
+WORST_LINK_COUNT = 5
+
+JobState = Literal["starting", "running", "finished", "stopped", "failed", "interrupted"]
+
+
+class NodeStatus(msgspec.Struct):
+    role: str
+    index: int
+    site: str
+    pid: int
+    data_directory: str
+    host: str
+    state: Literal["running", "lost", "exited"]
+
+
+class LinkStatus(msgspec.Struct):
+    source: str
+    destination: str
+    loss_fraction: float
+    chunk_count: int
+
+
+class JobStatus(msgspec.Struct):
+    state: JobState
+    reason: str | None
+    step: int
+    target_step_count: int | None
+    generation: int | None
+    step_time_ms: float | None
+    """The mean over the last 60 steps."""
+    projected_finish_time: float | None
+    saved_step: int | None
+    checkpoint_age_s: float | None
+    deadline_miss_count: int
+    delayed_step_count: int
+    recent_loss_fraction: float
+    worst_links: list[LinkStatus]
+    warnings: list[str]
+    training_metrics: dict[str, float]
+    evaluation_step: int | None
+    evaluation_metrics: dict[str, float | None]
+    nodes: list[NodeStatus]
+    time: float
+    metrics_url: str | None = None
+
+    @property
+    def is_active(self) -> bool:
+        return self.state in ("starting", "running")
+
+
+def get_job_state(summary: JobSummary, now: float) -> JobState:
+    if summary.ended:
+        if summary.ended.exit_code == ExitCode.FINISHED:
+            return "finished"
+        is_stopped = summary.ended.exit_code in (ExitCode.STOP_TIME, ExitCode.TERMINATED)
+        return "stopped" if is_stopped else "failed"
+    headers = [p.header for p in summary.processes.values() if not p.is_from_earlier_run]
+    if headers and all(h.is_end_of_log or now - h.time > MAX_LOG_SILENCE_S for h in headers):
+        return "interrupted"
+    return "running" if headers and summary.closed_steps.count else "starting"
+
+
+def find_bias(summary: JobSummary, series: DeliverySeries) -> list[BiasFinding]:
+    headers = [process.header for process in summary.processes.values()]
+    worker_sites = {h.node: h.site for h in headers if h.node.startswith("worker:")}
+    return detect_bias(series, worker_sites, summary.get_step())
+
+
+def find_current_bias(summary: JobSummary) -> list[BiasFinding]:
+    """Return the findings of the last 60 steps, and longer ones that extend to the newest steps."""
+    min_last_step = summary.get_step() - 3 * summary.delivery.links.bucket_width
+    findings = find_bias(summary, summary.recent_delivery) + find_bias(summary, summary.delivery)
+    return list({f.subject: f for f in findings if f.last_step >= min_last_step}.values())
+
+
+def get_active_degraded_links(summary: JobSummary) -> list[DegradedLink]:
+    links = summary.degraded_links.values()
+    return [link for link in links if link.active_shards and link.generation == summary.generation]
+
+
+def rank_links(series: DeliverySeries) -> list[LinkStatus]:
+    """Return all links, in descending order of loss."""
+    links = [
+        LinkStatus(*parse_link(name), divide_or_zero(lost_count, chunk_count), int(chunk_count))
+        for name, (lost_count, chunk_count) in series.links.get_totals().items()
+    ]
+    return sorted(links, key=lambda link: -link.loss_fraction)
+
+
+def _list_nodes(summary: JobSummary, is_active: bool) -> list[NodeStatus]:
+    nodes: dict[tuple[str, int], NodeStatus] = {}
+    for process in sorted(summary.processes.values(), key=lambda process: process.start_time):
+        header, started = process.header, process.started
+        role, _, suffix = header.node.partition(":")
+        if started is None or process.is_from_earlier_run:
+            continue
+        index = int(suffix) if suffix.isdecimal() else 0
+        nodes[role, index] = node = NodeStatus(
+            role, index, header.site, started.pid, started.data_directory, started.host, "running"
+        )
+        if header.node in summary.lost_nodes:
+            node.state = "lost"
+        elif header.is_end_of_log or not is_active:
+            node.state = "exited"
+    return [nodes[key] for key in sorted(nodes)]
+
+
+def build_status(summary: JobSummary, findings: list[BiasFinding], now: float) -> JobStatus:
+    state, step = get_job_state(summary, now), summary.get_step()
+    target_step_count = summary.get_setting("job", "step_count")
+    totals = summary.recent_step_times.get_totals().get("shard")
+    step_time_ms = totals[0] / totals[1] if totals else None
+    projected_finish_time = None
+    if state == "running" and target_step_count and step_time_ms:
+        projected_finish_time = now + max(0, target_step_count - step) * step_time_ms / 1000
+    links = rank_links(summary.recent_delivery)
+    evaluation_step = max(summary.evaluations, default=None)
+    warnings = [link.format_message() for link in get_active_degraded_links(summary)]
+    return JobStatus(
+        state=state,
+        reason=summary.ended.reason if summary.ended else None,
+        step=step,
+        target_step_count=target_step_count,
+        generation=summary.generation if summary.generation >= 0 else None,
+        step_time_ms=step_time_ms,
+        projected_finish_time=projected_finish_time,
+        saved_step=summary.saved_step,
+        checkpoint_age_s=None if summary.saved_time is None else max(0, now - summary.saved_time),
+        deadline_miss_count=summary.deadline_misses.count,
+        delayed_step_count=summary.delayed_steps.count,
+        recent_loss_fraction=divide_or_zero(
+            sum(link.loss_fraction * link.chunk_count for link in links),
+            sum(link.chunk_count for link in links),
+        ),
+        worst_links=links[:WORST_LINK_COUNT],
+        warnings=warnings + [finding.format_message() for finding in findings],
+        training_metrics={
+            name: total / count
+            for name, (_, total, count) in summary.latest_training_metrics.items()
+        },
+        evaluation_step=evaluation_step,
+        evaluation_metrics={} if evaluation_step is None else summary.evaluations[evaluation_step],
+        nodes=_list_nodes(summary, state in ("starting", "running")),
+        time=now,
+    )
+
+
+def read_status(output_directory: Path) -> JobStatus:
+    """Return the running monitor's status if it is fresh; otherwise derive it from the logs."""
+    try:
+        content = (output_directory / STATUS_FILE_NAME).read_bytes()
+        status = msgspec.json.decode(content, type=JobStatus)
+        if abs(time.time() - status.time) <= MAX_STATUS_AGE_S:
+            return status
+    except (OSError, msgspec.DecodeError):
+        pass
+    summary = load_summary(output_directory)
+    return build_status(summary, find_current_bias(summary), time.time())

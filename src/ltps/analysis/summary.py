@@ -1,0 +1,398 @@
+"""The running summary of a job's events, from which the status and all reports are derived.
+
+Events must be in order within an incarnation, and `job_started` must precede the steps that it
+configures. The summary is serializable, so it outlives the log segments that rotation removes.
+"""
+
+from collections.abc import Mapping
+from typing import Any
+
+import msgspec
+from msgspec import field
+
+from ltps.analysis.delivery import (
+    DeliverySeries,
+    create_delivery_history,
+    create_recent_delivery,
+    format_link,
+)
+from ltps.analysis.records import Header, parse_record
+from ltps.analysis.series import DurationHistogram, StepSeries, StepSet
+from ltps.events import control, data_plane
+from ltps.events.data_plane import GradientAccount
+from ltps.events.training import MetricsLogged
+from ltps.events.transport import ProcessStalled, TransportCounters
+
+MAX_METRIC_NAME_COUNT = 256
+MAX_EVALUATION_COUNT = 1000
+MAX_INCIDENT_COUNT = 1000
+
+
+class ProcessSummary(msgspec.Struct):
+    """The latest state of one incarnation."""
+
+    header: Header
+    start_time: float
+    started: control.ProcessStarted | None = None
+    is_from_earlier_run: bool = False
+    generation: int = -1
+    step: int = 0
+    stalled_ms: float = 0.0
+    """The time for which a worker process did not run since its last step."""
+    accounts: dict[int, tuple[int, GradientAccount]] = {}
+    """(generation, account) by aggregated shard; a worker's key is -1."""
+    counters: TransportCounters | None = None
+
+
+class ShardSummary(msgspec.Struct):
+    version: tuple[int, int] = (-1, 0)
+    server: str = ""
+    closed_step_count: int = 0
+    expected_chunk_count: int = 0
+    missing_chunk_count: int = 0
+    """Before retransmission."""
+    end_to_end_missing_sum: float = 0.0
+    delayed_steps: StepSet = field(default_factory=StepSet)
+
+
+class DegradedLink(msgspec.Struct):
+    source: str
+    destination: str
+    first_step: int
+    loss_fraction: float = 0.0
+    """The highest fraction that a warning reported."""
+    shards: set[int] = set()
+    active_shards: set[int] = set()
+    """The shards whose warning still holds in `generation`."""
+    generation: int = -1
+
+    def format_message(self) -> str:
+        shards = ", ".join(map(str, sorted(self.shards)))
+        return (
+            f"link {format_link(self.source, self.destination)} (shard {shards}) exceeded the "
+            f"loss limit at step {self.first_step}: {self.loss_fraction:.1%} loss"
+        )
+
+
+class Incident(msgspec.Struct):
+    """A failure, a recovery or a resumed run."""
+
+    time: float
+    description: str
+
+
+def _create_timeline() -> StepSeries:
+    return StepSeries(1, 400)
+
+
+class JobSummary(msgspec.Struct):
+    config: dict[str, Any] = {}
+    ended: control.JobEnded | None = None
+    generation: int = -1
+    generation_count: int = 0
+    first_step: int = 0
+    saved_step: int | None = None
+    saved_time: float | None = None
+    checkpoint_count: int = 0
+    restore_steps: list[int] = []
+    processes: dict[str, ProcessSummary] = {}
+    lost_nodes: set[str] = set()
+    incidents: list[Incident] = []
+    incident_count: int = 0
+    shards: dict[int, ShardSummary] = {}
+    degraded_links: dict[str, DegradedLink] = {}
+
+    closed_steps: StepSet = field(default_factory=StepSet)
+    delayed_steps: StepSet = field(default_factory=StepSet)
+    deadline_misses: StepSet = field(default_factory=StepSet)
+    unhealthy_worker_step_count: int = 0
+    """Steps omitted from `step_times`: the worker computed or was paused beyond the deadline."""
+    step_times: dict[str, DurationHistogram] = field(
+        default_factory=lambda: {kind: DurationHistogram() for kind in ("shard", "worker", "all")}
+    )
+    step_time_sums: StepSeries = field(default_factory=_create_timeline)
+    step_time_maxima: StepSeries = field(
+        default_factory=lambda: StepSeries(1, 400, keeps_maximum=True)
+    )
+    recent_step_times: StepSeries = field(
+        default_factory=lambda: StepSeries(5, 12, is_sliding=True)
+    )
+    shard_timeline: StepSeries = field(default_factory=_create_timeline)
+    """(missing, expected) chunk counts by shard."""
+    dense_staleness_counts: dict[int, int] = {}
+    row_staleness_counts: dict[int, int] = {}
+    delivery: DeliverySeries = field(default_factory=create_delivery_history)
+    recent_delivery: DeliverySeries = field(default_factory=create_recent_delivery)
+
+    sent_chunk_count: int = 0
+    retransmitted_chunk_count: int = 0
+    duplicate_chunk_count: int = 0
+    refused_chunk_count: int = 0
+    computed_block_count: int = 0
+    discarded_block_counts: dict[str, int] = {}
+    skipped_batch_count: int = 0
+    malformed_event_count: int = 0
+
+    training_metric_names: set[str] = set()
+    training_timeline: StepSeries = field(default_factory=_create_timeline)
+    """(sum, count) by metric name."""
+    latest_training_metrics: dict[str, tuple[int, float, int]] = {}
+    """(step, sum over workers, worker count) by metric name."""
+    evaluations: dict[int, dict[str, float | None]] = {}
+
+    def get_setting(self, section: str, key: str) -> Any:
+        return self.config.get(section, {}).get(key)
+
+    def get_step(self) -> int:
+        """Return the number of steps that every shard has applied in the newest generation."""
+        versions = [shard.version for shard in self.shards.values()]
+        steps = [step for generation, step in versions if generation == self.generation]
+        step = min(steps, default=self.first_step)
+        return max(step, self.saved_step or 0)
+
+    def get_positions(self) -> dict[str, int]:
+        """Return the sequence number of the last observed event of each incarnation."""
+        return {key: process.header.sequence for key, process in self.processes.items()}
+
+    def begin_run(self) -> None:
+        """Forget the previous run's outcome, and its processes until they log again."""
+        self.ended = None
+        for process in self.processes.values():
+            process.is_from_earlier_run = True
+
+    def observe(self, record: Mapping[str, Any]) -> None:
+        """Add one log record. A record that was already observed is ignored."""
+        try:
+            header, event = parse_record(record)
+        except msgspec.ValidationError:
+            self.malformed_event_count += 1
+            return
+        process = self.processes.get(header.incarnation)
+        if process is None:
+            process = self.processes[header.incarnation] = ProcessSummary(header, header.time)
+        elif header.sequence <= process.header.sequence:
+            return
+        process.header = header
+        process.is_from_earlier_run = False
+
+        match event:
+            case data_plane.WorkerStep():
+                self._add_worker_step(process, event)
+            case data_plane.StepClosed():
+                self._add_closed_step(process, event)
+            case MetricsLogged():
+                self._add_metrics(event)
+            case data_plane.GradientForwarded() | data_plane.AccountClosed():
+                self._add_account(process, event.generation, event.shard, event.account)
+            case data_plane.StepDelayed():
+                self.delayed_steps.add(event.generation, event.step)
+                self._get_shard(event.shard).delayed_steps.add(event.generation, event.step)
+            case TransportCounters():
+                self._add_counters(process, event)
+            case data_plane.GradientDiscarded():
+                _increment_count(self.discarded_block_counts, event.reason, event.block_count)
+            case data_plane.StepsSkipped():
+                self._add_skipped_steps(header.node, event)
+            case data_plane.LinkEvent():
+                self._add_link_event(process, event)
+            case ProcessStalled():
+                process.stalled_ms += event.duration_ms
+            case control.ProcessStarted():
+                process.started = event
+            case _:
+                self._add_control_event(header, event)
+
+    def _add_control_event(self, header: Header, event: object) -> None:
+        match event:
+            case control.JobStarted():
+                self.config, self.ended = event.config, None
+            case control.JobEnded():
+                self.ended = event
+                if event.saved_step is not None:
+                    self.saved_step = max(self.saved_step or 0, event.saved_step)
+            case control.CheckpointSaved():
+                self.checkpoint_count += 1
+                if event.step >= (self.saved_step or 0):
+                    self.saved_step, self.saved_time = event.step, header.time
+            case control.GenerationStarted():
+                self._add_generation(header, event)
+            case control.NodeLost():
+                self.lost_nodes.add(event.name)
+                self._add_incident(header, f"{event.name} was lost: {event.reason}")
+            case control.NodeJoined() if event.name in self.lost_nodes:
+                self.lost_nodes.remove(event.name)
+                self._add_incident(header, f"{event.name} rejoined")
+            case control.RecoveryBlocked():
+                self._add_incident(header, f"cannot start training yet: {event.reason}")
+            case control.CheckpointDelayed():
+                self._add_incident(header, f"checkpoint {event.step} is delayed: {event.reason}")
+            case control.StoreFailed():
+                self._add_incident(header, f"the store of {header.node} failed: {event.reason}")
+
+    def _add_generation(self, header: Header, event: control.GenerationStarted) -> None:
+        self._advance_generation(event.generation)
+        if event.generation == self.generation:
+            self.first_step = event.first_step
+        if event.restored_generation is not None:
+            self.saved_step = max(self.saved_step or 0, event.first_step)
+        self.generation_count += 1
+        if event.restored_generation is not None or self.generation_count > 1:
+            self.restore_steps.append(event.first_step)
+            self._add_incident(
+                header,
+                f"generation {event.generation} resumed from step {event.first_step}: "
+                f"{event.reason}",
+            )
+
+    def _advance_generation(self, generation: int) -> None:
+        if generation > self.generation:
+            self.generation = generation
+            self.recent_delivery = create_recent_delivery()
+            self.recent_step_times.buckets.clear()
+            self.latest_training_metrics.clear()
+
+    def _add_incident(self, header: Header, description: str) -> None:
+        self.incident_count += 1
+        self.incidents.append(Incident(header.time, description))
+        del self.incidents[:-MAX_INCIDENT_COUNT]
+
+    def _get_shard(self, index: int) -> ShardSummary:
+        return self.shards.get(index) or self.shards.setdefault(index, ShardSummary())
+
+    def _add_closed_step(self, process: ProcessSummary, event: data_plane.StepClosed) -> None:
+        self._advance_generation(event.generation)
+        process.generation, process.step = event.generation, event.step
+        self.duplicate_chunk_count += event.duplicate_chunk_count
+        self.refused_chunk_count += event.refused_chunk_count
+        expected_count = missing_count = 0
+        for site in event.sites:
+            expected_count += site.expected
+            missing_count += site.lost + site.absent
+            link = format_link(f"site:{site.site}", process.header.node)
+            for series in self._get_delivery_series(process):
+                series.links.add(event.step, link, (site.lost, site.expected - site.absent))
+        if event.hop != "shard":
+            return
+        shard = self._get_shard(event.shard)
+        if (version := (event.generation, event.step + 1)) > shard.version:
+            shard.version, shard.server = version, process.header.node
+        shard.closed_step_count += 1
+        shard.expected_chunk_count += expected_count
+        shard.missing_chunk_count += missing_count
+        shard.end_to_end_missing_sum += event.end_to_end_missing_fraction
+        self.shard_timeline.add(event.step, str(event.shard), (missing_count, expected_count))
+        self.closed_steps.add(event.generation, event.step)
+        if event.interval_ms is not None:
+            self._add_step_time("shard", event.generation, event.step, event.interval_ms)
+            if event.generation == self.generation:
+                self.recent_step_times.add(event.step, "shard", (event.interval_ms, 1))
+
+    def _get_delivery_series(self, process: ProcessSummary) -> tuple[DeliverySeries, ...]:
+        if process.generation == self.generation:
+            return self.delivery, self.recent_delivery
+        return (self.delivery,)
+
+    def _add_worker_step(self, process: ProcessSummary, event: data_plane.WorkerStep) -> None:
+        self._advance_generation(event.generation)
+        process.generation, process.step = event.generation, event.step
+        self._add_account(process, event.generation, None, event.account)
+        for series in self._get_delivery_series(process):
+            series.worker_steps.add(event.step, process.header.node, (0, 1))
+        _increment_count(self.dense_staleness_counts, max(0, event.step - event.dense_version))
+        if event.row_version is not None:
+            _increment_count(self.row_staleness_counts, max(0, event.step - event.row_version))
+        stalled_ms, process.stalled_ms = process.stalled_ms, 0.0
+        if event.interval_ms is None:
+            return
+        deadline_ms = self.get_setting("sync", "step_deadline_ms")
+        if deadline_ms and max(event.interval_ms - event.wait_ms, stalled_ms) > deadline_ms:
+            self.unhealthy_worker_step_count += 1
+        else:
+            self._add_step_time("worker", event.generation, event.step, event.interval_ms)
+
+    def _add_step_time(self, kind: str, generation: int, step: int, interval_ms: float) -> None:
+        for key in (kind, "all"):
+            self.step_times[key].add(interval_ms)
+        self.step_time_sums.add(step, kind, (interval_ms, 1))
+        self.step_time_maxima.add(step, kind, (interval_ms,))
+        deadline_ms = self.get_setting("sync", "step_deadline_ms")
+        if deadline_ms and interval_ms > deadline_ms:
+            self.deadline_misses.add(generation, step)
+
+    def _add_account(
+        self, process: ProcessSummary, generation: int, shard: int | None, account: GradientAccount
+    ) -> None:
+        key = -1 if shard is None else shard
+        entry = process.accounts.get(key)
+        previous = entry[1] if entry and entry[0] == generation else GradientAccount()
+        process.accounts[key] = (generation, account)
+        sent_count = account.sent_chunk_count - previous.sent_chunk_count
+        accepted_count = account.accepted_chunk_count - previous.accepted_chunk_count
+        retransmitted_count = account.retransmitted_chunk_count - previous.retransmitted_chunk_count
+        self.sent_chunk_count += sent_count
+        self.retransmitted_chunk_count += retransmitted_count
+        self.computed_block_count += account.computed - previous.computed
+        if shard is None:
+            total_count = sent_count + retransmitted_count
+            for series in self._get_delivery_series(process):
+                series.worker_chunks.add(
+                    process.step, process.header.node, (total_count - accepted_count, total_count)
+                )
+
+    def _add_skipped_steps(self, worker: str, event: data_plane.StepsSkipped) -> None:
+        self.skipped_batch_count += event.step_count
+        for step in range(event.first_step, event.first_step + event.step_count):
+            self.delivery.worker_steps.add(step, worker, (1, 1))
+            if event.generation == self.generation:
+                self.recent_delivery.worker_steps.add(step, worker, (1, 1))
+
+    def _add_counters(self, process: ProcessSummary, event: TransportCounters) -> None:
+        overflow_count, received_count = event.socket_overflow_count, event.received_datagram_count
+        if process.counters:
+            overflow_count -= process.counters.socket_overflow_count
+            received_count -= process.counters.received_datagram_count
+        process.counters = event
+        if process.header.node.startswith("server:"):
+            counts = (overflow_count, overflow_count + received_count)
+            for series in self._get_delivery_series(process):
+                series.sockets.add(process.step, process.header.node, counts)
+
+    def _add_link_event(self, process: ProcessSummary, event: data_plane.LinkEvent) -> None:
+        link = self.degraded_links.setdefault(
+            format_link(event.source, event.destination),
+            DegradedLink(event.source, event.destination, event.step),
+        )
+        if process.generation > link.generation:
+            link.generation, link.active_shards = process.generation, set()
+        link.shards.add(event.shard)
+        link.first_step = min(link.first_step, event.step)
+        link.loss_fraction = max(link.loss_fraction, event.loss_fraction)
+        if process.generation != link.generation:
+            return
+        if isinstance(event, data_plane.LinkDegraded):
+            link.active_shards.add(event.shard)
+        else:
+            link.active_shards.discard(event.shard)
+
+    def _add_metrics(self, event: MetricsLogged) -> None:
+        if event.source == "evaluation":
+            self.evaluations.setdefault(event.step, {}).update(event.values)
+            if len(self.evaluations) > MAX_EVALUATION_COUNT:
+                for step in sorted(self.evaluations)[1:-1:2]:
+                    del self.evaluations[step]
+            return
+        for name, value in event.values.items():
+            if len(self.training_metric_names) < MAX_METRIC_NAME_COUNT:
+                self.training_metric_names.add(name)
+            if value is None or name not in self.training_metric_names:
+                continue
+            self.training_timeline.add(event.step, name, (value, 1))
+            step, total, count = self.latest_training_metrics.get(name, (-1, 0.0, 0))
+            if event.step > step:
+                self.latest_training_metrics[name] = (event.step, value, 1)
+            elif event.step == step:
+                self.latest_training_metrics[name] = (step, total + value, count + 1)
+
+
+def _increment_count(counts: dict[Any, int], key: object, amount: int = 1) -> None:
+    counts[key] = counts.get(key, 0) + amount

@@ -1,0 +1,40 @@
+"""Saving and loading the summary in the output directory."""
+
+from pathlib import Path
+
+import msgspec
+
+from ltps.analysis.records import require_logs
+from ltps.analysis.summary import JobSummary
+from ltps.event_log import read_events
+
+SUMMARY_FILE_NAME = "summary.msgpack"
+
+
+def replace_file(path: Path, content: bytes) -> None:
+    """Replace `path` atomically for concurrent readers, without fsync."""
+    temporary_path = path.with_name(f".{path.name}.tmp")
+    temporary_path.write_bytes(content)
+    temporary_path.replace(path)
+
+
+def save_summary(summary: JobSummary, output_directory: Path) -> None:
+    replace_file(output_directory / SUMMARY_FILE_NAME, msgspec.msgpack.encode(summary))
+
+
+def read_saved_summary(output_directory: Path) -> JobSummary:
+    """Return the saved summary, or an empty one if the file is absent or unreadable."""
+    try:
+        content = (output_directory / SUMMARY_FILE_NAME).read_bytes()
+        return msgspec.msgpack.decode(content, type=JobSummary)
+    except (OSError, msgspec.DecodeError, UnicodeDecodeError):
+        return JobSummary()
+
+
+def load_summary(output_directory: Path) -> JobSummary:
+    """Return the saved summary, updated with all later events."""
+    require_logs(output_directory)
+    summary = read_saved_summary(output_directory)
+    for record in read_events(output_directory, after=summary.get_positions()):
+        summary.observe(record)
+    return summary

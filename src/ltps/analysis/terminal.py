@@ -1,0 +1,142 @@
+"""Terminal rendering of the status and the final summary.
+
+Logged text is always wrapped in `Text`, so that Rich does not parse it as markup.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Mapping
+from datetime import datetime, timedelta
+
+from rich.columns import Columns
+from rich.console import Group, RenderableType
+from rich.progress_bar import ProgressBar
+from rich.table import Table
+from rich.text import Text
+
+from ltps.analysis.delivery import format_link
+from ltps.analysis.report import JobReport
+from ltps.analysis.status import JobStatus
+
+MAX_LISTED_ITEM_COUNT = 12
+_LEVEL_STYLES = {"good": "bold green", "warning": "bold yellow", "failed": "bold red"}
+
+
+def format_duration(duration_s: float) -> str:
+    return str(timedelta(seconds=round(duration_s)))
+
+
+def format_time(unix_time: float) -> str:
+    return f"{datetime.fromtimestamp(unix_time).astimezone():%Y-%m-%d %H:%M:%S %Z}"
+
+
+def format_value(value: float | None) -> str:
+    return "non-finite" if value is None else f"{value:.4g}"
+
+
+def format_metrics(values: Mapping[str, float | None], max_count: int = 4) -> str:
+    """Format at most `max_count` metrics, omitting slices unless there is nothing else."""
+    names = [name for name in values if "/" not in name] or list(values)
+    return ", ".join(f"{name} {format_value(values[name])}" for name in names[:max_count])
+
+
+def truncate_items(items: list[str]) -> list[str]:
+    omitted_count = len(items) - MAX_LISTED_ITEM_COUNT
+    if omitted_count <= 0:
+        return items
+    return [*items[:MAX_LISTED_ITEM_COUNT], f"and {omitted_count} more (see `ltps report`)"]
+
+
+def format_progress(status: JobStatus) -> str:
+    target = f"/{status.target_step_count}" if status.target_step_count else ""
+    parts = [f"step {status.step}{target}"]
+    if status.step_time_ms is not None:
+        parts.append(f"{status.step_time_ms:.0f} ms/step")
+        parts.append(f"packet loss {status.recent_loss_fraction:.1%}")
+    if status.training_metrics:
+        parts.append(format_metrics(status.training_metrics, 2))
+    if status.projected_finish_time is not None:
+        parts.append(f"{format_duration(status.projected_finish_time - status.time)} left")
+    return " | ".join(parts)
+
+
+def render_progress(status: JobStatus) -> RenderableType:
+    grid = Table.grid(padding=(0, 1))
+    bar = ProgressBar(total=status.target_step_count, completed=status.step, width=20)
+    grid.add_row(bar, Text(format_progress(status)))
+    return grid
+
+
+def _render_fields(fields: Iterable[tuple[str, RenderableType]]) -> Table:
+    """Render one labelled row per field, omitting empty strings."""
+    grid = Table.grid(padding=(0, 2))
+    grid.add_column(style="bold", no_wrap=True)
+    grid.add_column(overflow="fold")
+    for label, value in fields:
+        if value:
+            grid.add_row(label, Text(value) if isinstance(value, str) else value)
+    return grid
+
+
+def render_warning(message: str) -> Text:
+    return Text(f"warning: {message}", style="yellow")
+
+
+def render_status(status: JobStatus) -> RenderableType:
+    checkpoint = "none yet" if status.saved_step is None else f"step {status.saved_step}"
+    if status.checkpoint_age_s is not None:
+        checkpoint += f", saved {format_duration(status.checkpoint_age_s)} ago"
+    evaluation = format_metrics(status.evaluation_metrics)
+    node_counts = Counter(node.role for node in status.nodes)
+    running_counts = Counter(node.role for node in status.nodes if node.state == "running")
+    nodes = [f"{running_counts[role]}/{count} {role}s" for role, count in node_counts.items()]
+    lost_nodes = [f"{node.role}:{node.index}" for node in status.nodes if node.state == "lost"]
+    links = [
+        f"{link.loss_fraction:5.1%}  {format_link(link.source, link.destination)}"
+        for link in status.worst_links
+        if link.loss_fraction
+    ]
+    finish_time = status.projected_finish_time
+    fields: list[tuple[str, RenderableType]] = [
+        ("State", f"{status.state}: {status.reason}" if status.reason else status.state),
+        ("Progress", render_progress(status)),
+        ("Projected finish", format_time(finish_time) if finish_time else ""),
+        ("Checkpoint", checkpoint),
+        ("Held-out", evaluation and f"{evaluation} (step {status.evaluation_step})"),
+        ("Deadline misses", str(status.deadline_miss_count)),
+        ("Delayed steps", str(status.delayed_step_count)),
+        ("Running nodes", ", ".join(nodes)),
+        ("Lost nodes", ", ".join(truncate_items(lost_nodes))),
+        ("Worst links", "\n".join(links) or "no loss in the last 60 steps"),
+    ]
+    return Group(_render_fields(fields), *map(render_warning, truncate_items(status.warnings)))
+
+
+def render_summary(report: JobReport) -> RenderableType:
+    fields: list[tuple[str, RenderableType]] = []
+    if report.evaluations:
+        first, last = report.evaluations[0], report.evaluations[-1]
+        text = f"{format_metrics(last.values)} at step {last.step}"
+        if first is not last:
+            text += f" ({format_metrics(first.values, 1)} at step {first.step})"
+        slices = [f"{name} {format_value(v)}" for name, v in last.values.items() if "/" in name]
+        fields.append(("Held-out", text))
+        if slices:
+            fields.append(("Slices", Columns(map(Text, truncate_items(slices)), padding=(0, 3))))
+    times = report.step_time_ms
+    if times.max is not None:
+        text = f"p50 {times.p50:.1f} ms, p99 {times.p99:.1f} ms, max {times.max:.1f} ms"
+        deadline = "not configured"
+        if report.step_deadline_ms:
+            deadline = f"{report.step_deadline_ms:g} ms, {report.deadline_miss_count} misses"
+        fields += [("Step time", text), ("Deadline", deadline)]
+    if report.shards:
+        shards = [Text(f"shard {s.index}: {s.missing_fraction:.1%}") for s in report.shards]
+        gradients = (
+            f"{report.gradient_retransmit_fraction:.2%} retransmitted, "
+            f"{report.gradient_discarded_fraction:.2%} discarded, "
+            f"{report.delayed_step_count} steps delayed"
+        )
+        fields += [("Missing fraction", Columns(shards, padding=(0, 3))), ("Gradients", gradients)]
+    fields.append(("Saved step", "none" if report.saved_step is None else str(report.saved_step)))
+    headline = Text(report.verdict.headline, style=_LEVEL_STYLES[report.verdict.level])
+    return Group(headline, _render_fields(fields))

@@ -1,0 +1,9 @@
+"""Checks event logs against the five promises.
+
+This package imports the event schemas and no protocol code: every rule is restated here.
+"""
+
+from ltps.analysis.verification.check import PromiseResult
+from ltps.analysis.verification.verifier import VerificationResult, Verifier, verify_records
+
+__all__ = ["PromiseResult", "VerificationResult", "Verifier", "verify_records"]

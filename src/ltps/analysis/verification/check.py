@@ -1,0 +1,73 @@
+"""The base class and the result of one promise's check."""
+
+from abc import ABC, abstractmethod
+from typing import ClassVar, Literal
+
+import msgspec
+
+from ltps.analysis.verification.history import History, ProcessLog
+from ltps.events.base import Event
+from ltps.events.data_plane import StepClosed
+
+MAX_LISTED_VIOLATION_COUNT = 20
+
+PromiseStatus = Literal["passed", "violated", "not configured", "not checkable"]
+
+
+class PromiseResult(msgspec.Struct):
+    number: int
+    title: str
+    status: PromiseStatus
+    checked_event_count: int
+    violation_count: int
+    violations: list[str]
+    """The first MAX_LISTED_VIOLATION_COUNT."""
+    notes: list[str]
+    """What was not checkable, and deadline misses outside the promise's assumptions."""
+
+
+class PromiseCheck(ABC):
+    number: ClassVar[int]
+    title: ClassVar[str]
+
+    def __init__(self, history: History) -> None:
+        self.history = history
+        self.checked_event_count = 0
+        self.notes: list[str] = []
+        self._violations: list[str] = []
+        self._violation_count = 0
+
+    @abstractmethod
+    def check_event(self, log: ProcessLog, event: Event) -> None:
+        """Check `event` against the earlier events of the same log."""
+
+    def check_across_logs(self) -> None:  # noqa: B027
+        """Run the checks that need all logs, if the promise has any."""
+
+    def add_violation(self, description: str) -> None:
+        self._violation_count += 1
+        if len(self._violations) < MAX_LISTED_VIOLATION_COUNT:
+            self._violations.append(description)
+
+    def get_status(self) -> PromiseStatus:
+        """Return the status that applies if there is no violation."""
+        return "passed" if self.checked_event_count else "not checkable"
+
+    def get_result(self) -> PromiseResult:
+        return PromiseResult(
+            self.number,
+            self.title,
+            "violated" if self._violation_count else self.get_status(),
+            self.checked_event_count,
+            self._violation_count,
+            self._violations,
+            self.notes,
+        )
+
+
+def describe_step(log: ProcessLog, event: StepClosed) -> str:
+    prefix = "aggregator of " if event.hop == "aggregator" else ""
+    return (
+        f"{prefix}shard {event.shard} on {log.node}, "
+        f"generation {event.generation}, step {event.step}"
+    )

@@ -1,0 +1,154 @@
+"""Promise 4: a saved checkpoint has two durable replicas, and no saved step is lost."""
+
+from collections import defaultdict
+from typing import NamedTuple
+
+from ltps.analysis.verification.check import PromiseCheck
+from ltps.analysis.verification.history import History, ProcessLog
+from ltps.events.base import Event
+from ltps.events.control import CheckpointSaved, JobEnded, PartStored, ShardRestored
+
+REPLICA_COUNT = 2
+CLOCK_TOLERANCE_S = 0.001
+
+
+class _Timestamp(NamedTuple):
+    log: ProcessLog
+    time: float
+    monotonic: float
+
+    def is_after(self, other: "_Timestamp") -> bool:
+        """Return True only if both read the same clock: same host, same wall-clock offset."""
+        offset_difference = (self.time - self.monotonic) - (other.time - other.monotonic)
+        return (
+            self.log.host is not None
+            and self.log.host == other.log.host
+            and abs(offset_difference) < CLOCK_TOLERANCE_S
+            and self.monotonic > other.monotonic + CLOCK_TOLERANCE_S
+        )
+
+
+class CheckpointCheck(PromiseCheck):
+    number = 4
+    title = "Checkpoints"
+
+    def __init__(self, history: History) -> None:
+        super().__init__(history)
+        self._saved: list[tuple[CheckpointSaved, _Timestamp]] = []
+        self._parts: dict[tuple[int, int, str], dict[str, tuple[str, _Timestamp]]] = defaultdict(
+            dict
+        )
+        """The checksum and the first write, by (generation, step, part) and store id."""
+        self._store_nodes: dict[str, str] = {}
+        self._restored: list[ShardRestored] = []
+        self._saved_steps: dict[ProcessLog, int] = {}
+
+    def check_event(self, log: ProcessLog, event: Event) -> None:
+        if isinstance(event, PartStored):
+            self._store_nodes[event.store_id] = log.node
+            stores = self._parts[event.generation, event.step, event.part]
+            timestamp = _Timestamp(log, log.header.time, log.header.monotonic)
+            if event.store_id not in stores or stores[event.store_id][1].time > timestamp.time:
+                stores[event.store_id] = (event.checksum, timestamp)
+        elif isinstance(event, CheckpointSaved):
+            self._saved.append((event, _Timestamp(log, log.header.time, log.header.monotonic)))
+            self._saved_steps[log] = event.step
+        elif isinstance(event, ShardRestored):
+            self._restored.append(event)
+        elif isinstance(event, JobEnded):
+            self._check_outcome(event, self._saved_steps.get(log))
+
+    def _check_outcome(self, ended: JobEnded, saved_step: int | None) -> None:
+        if ended.exit_code == 0 and ended.saved_step is None:
+            self.add_violation("the job ended with exit code 0 without a saved checkpoint")
+        elif saved_step and (ended.saved_step or 0) < saved_step:
+            self.add_violation(
+                f"the job ended with saved step {ended.saved_step} after saving step {saved_step}"
+            )
+
+    def check_across_logs(self) -> None:
+        self._check_replicas()
+        self._check_resumed_steps()
+        self._check_restored_shards()
+
+    def _check_replicas(self) -> None:
+        server_logs = self.history.list_logs("server")
+        incomplete_nodes = {log.node for log in server_logs if not log.is_complete}
+        incomplete_nodes |= {
+            f"server:{index}"
+            for started in self.history.generations.values()
+            for index in started.shard_servers
+        } - {log.node for log in server_logs}
+        unconfirmed_count = 0
+        for saved, timestamp in self._saved:
+            self.checked_event_count += 1
+            shard_count = self.history.get_settings(saved.generation).cluster.shard_count
+            for part in [*(f"shard-{index}" for index in range(shard_count)), "workers"]:
+                subject = f"generation {saved.generation}, saved step {saved.step}, part {part}"
+                store_ids = sorted(set(saved.replicas.get(part, [])))
+                if len(store_ids) < REPLICA_COUNT:
+                    self.add_violation(f"{subject}: acknowledged with {len(store_ids)} replicas")
+                writes = self._parts[saved.generation, saved.step, part]
+                if len({writes[store][0] for store in store_ids if store in writes}) > 1:
+                    self.add_violation(f"{subject}: the replicas have different checksums")
+                for store in store_ids:
+                    if store in writes and not writes[store][1].is_after(timestamp):
+                        continue
+                    node = self._store_nodes.get(store)
+                    if node in incomplete_nodes or (node is None and incomplete_nodes):
+                        unconfirmed_count += 1
+                    else:
+                        self.add_violation(f"{subject}: acknowledged before store {store} held it")
+        if unconfirmed_count:
+            self.notes.append(
+                f"{unconfirmed_count} acknowledged replicas could not be confirmed: "
+                "the logs of their stores are incomplete"
+            )
+
+    def _check_resumed_steps(self) -> None:
+        for generation, started in sorted(self.history.generations.items()):
+            # An earlier generation's first step was saved, even if that event is missing.
+            saved_steps = [saved.step for saved, _ in self._saved if saved.generation < generation]
+            saved_steps += [
+                earlier.first_step
+                for earlier in self.history.generations.values()
+                if earlier.generation < generation
+            ]
+            if started.first_step < max(saved_steps, default=0):
+                self.add_violation(
+                    f"generation {generation} resumed from step {started.first_step}, although "
+                    f"step {max(saved_steps)} was saved"
+                )
+
+    def _check_restored_shards(self) -> None:
+        uncompared_count = 0
+        for restored in self._restored:
+            started = self.history.generations.get(restored.generation)
+            if started is None:
+                continue  # The recovery was abandoned before the generation ran a step.
+            subject = f"generation {restored.generation}, shard {restored.shard}"
+            if restored.step != started.first_step:
+                self.add_violation(
+                    f"{subject}: restored step {restored.step} instead of {started.first_step}"
+                )
+            source = started.restored_generation
+            if source is None:
+                continue
+            self.checked_event_count += 1
+            writes = self._parts[source, restored.step, f"shard-{restored.shard}"]
+            if not (
+                writes
+                and self.history.has_settings(source)
+                and self.history.get_settings(source).cluster.shard_count == restored.shard_count
+            ):
+                uncompared_count += 1
+            elif restored.checksum not in {checksum for checksum, _ in writes.values()}:
+                self.add_violation(
+                    f"{subject}: the restored state differs from the one saved at step "
+                    f"{restored.step}"
+                )
+        if uncompared_count:
+            self.notes.append(
+                f"{uncompared_count} restored shards have no saved checksum to compare with: "
+                "the shard count changed or the stores' logs are missing"
+            )

@@ -1,0 +1,148 @@
+"""Promise 3: every step meets the deadline, and what is missing is logged and compensated."""
+
+from collections import Counter, defaultdict
+
+from ltps.analysis.verification.assumptions import AssumptionEvidence
+from ltps.analysis.verification.check import PromiseCheck, PromiseStatus, describe_step
+from ltps.analysis.verification.history import History, ProcessLog, format_names
+from ltps.events.base import Event
+from ltps.events.data_plane import (
+    AccountClosed,
+    GradientAccount,
+    GradientDiscarded,
+    GradientForwarded,
+    StepClosed,
+    WorkerStep,
+)
+
+FRACTION_TOLERANCE = 1e-4
+MAX_LISTED_MISS_COUNT = 5
+"""For each kind of cause."""
+
+
+class DeadlineCheck(PromiseCheck):
+    number = 3
+    title = "Deadline"
+
+    def __init__(self, history: History) -> None:
+        super().__init__(history)
+        self._evidence = AssumptionEvidence(history)
+        self._has_deadline = False
+        self._misses: dict[tuple[int, int], tuple[float, float, str]] = {}
+        """The longest step time, the deadline and the node, by generation and step."""
+        self._unhealthy_miss_counts: Counter[str] = Counter()
+        self._last_steps: dict[tuple[ProcessLog, int, int], tuple[int, int]] = {}
+        """The last closed step and the log's missing event count, by log, generation and shard."""
+        self._logged_discard_counts: Counter[tuple[ProcessLog, int, int | None]] = Counter()
+
+    def check_event(self, log: ProcessLog, event: Event) -> None:
+        if isinstance(event, WorkerStep):
+            self._check_step_time(log, event)
+            self._check_account(log, event.generation, None, event.account)
+            return
+        if isinstance(event, StepClosed):
+            self._check_step_time(log, event)
+            self._check_missing_fraction(log, event)
+            return
+        self._evidence.add_other_event(log, event)
+        if isinstance(event, GradientForwarded | AccountClosed):
+            self._check_account(log, event.generation, event.shard, event.account)
+            if isinstance(event, AccountClosed) and event.account.pending:
+                self.add_violation(
+                    f"{log.node}, generation {event.generation}: {event.account.pending} blocks "
+                    "were neither applied nor logged as discarded"
+                )
+        elif isinstance(event, GradientDiscarded) and event.is_in_account:
+            shard = None if log.node.startswith("worker") else event.shard
+            self._logged_discard_counts[log, event.generation, shard] += event.block_count
+            compensation = self.history.get_settings(event.generation).sync.compensation
+            if event.reason == "uncompensated" and compensation == "none":
+                self.add_violation(
+                    f"{log.node}, generation {event.generation}, step {event.origin_step}: "
+                    f'{event.block_count} blocks were lost with sync.compensation = "none"'
+                )
+
+    def _check_step_time(self, log: ProcessLog, event: WorkerStep | StepClosed) -> None:
+        self.checked_event_count += 1
+        deadline_ms = self.history.get_settings(event.generation).sync.step_deadline_ms
+        if deadline_ms is None:
+            return
+        self._has_deadline = True
+        is_healthy = True
+        if isinstance(event, WorkerStep):
+            is_healthy = self._evidence.add_worker_step(log, event, deadline_ms)
+        else:
+            self._evidence.add_closed_step(log, event)
+            if event.hop != "shard":
+                return
+        if event.interval_ms is None or event.interval_ms <= deadline_ms:
+            return
+        if is_healthy:
+            key, miss = (event.generation, event.step), (event.interval_ms, deadline_ms, log.node)
+            self._misses[key] = max(self._misses.get(key, miss), miss)
+        else:
+            self._unhealthy_miss_counts[log.node] += 1
+
+    def _check_missing_fraction(self, log: ProcessLog, event: StepClosed) -> None:
+        expected_count = sum(site.expected for site in event.sites)
+        fraction = sum(site.lost + site.absent for site in event.sites) / max(1, expected_count)
+        if abs(fraction - event.missing_fraction) > FRACTION_TOLERANCE:
+            self.add_violation(
+                f"{describe_step(log, event)}: logged a missing fraction of "
+                f"{event.missing_fraction:.2%}, but its counts give {fraction:.2%}"
+            )
+        key = (log, event.generation, event.shard)
+        initial = (self.history.generations[event.generation].first_step - 1, 0)
+        last_step, missing_event_count = self._last_steps.get(key, initial)
+        self._last_steps[key] = (event.step, log.missing_event_count)
+        if event.step > last_step + 1 and missing_event_count == log.missing_event_count:
+            self.add_violation(
+                f"{describe_step(log, event)}: no missing fraction was logged for step "
+                f"{last_step + 1}"
+            )
+
+    def _check_account(
+        self, log: ProcessLog, generation: int, shard: int | None, account: GradientAccount
+    ) -> None:
+        total = account.applied + account.rescaled + account.pending + account.discarded
+        if total != account.computed:
+            self.add_violation(
+                f"{log.node}, generation {generation}: computed {account.computed} blocks, "
+                f"but accounts for {total}"
+            )
+        logged_count = self._logged_discard_counts[log, generation, shard]
+        if account.discarded != logged_count and not log.missing_event_count:
+            self._logged_discard_counts[log, generation, shard] = account.discarded
+            self.add_violation(
+                f"{log.node}, generation {generation}: discarded {account.discarded} blocks, "
+                f"but logged a reason for {logged_count}"
+            )
+
+    def check_across_logs(self) -> None:
+        miss_counts: Counter[str] = Counter()
+        examples = defaultdict(list)
+        for (generation, step), (interval_ms, deadline_ms, node) in sorted(self._misses.items()):
+            miss = f"generation {generation}, step {step} took {interval_ms:.0f} ms on {node}"
+            cause = self._evidence.find_cause(generation, step, interval_ms - deadline_ms)
+            if cause is None:
+                self.add_violation(
+                    f"{miss} (step_deadline_ms = {deadline_ms:g}), and the logs show no loss "
+                    "above 10%, slow path, paused server or slow workers"
+                )
+                continue
+            kind, _, details = cause.partition(": ")
+            miss_counts[kind] += 1
+            if miss_counts[kind] <= MAX_LISTED_MISS_COUNT:
+                examples[kind].append(f"  {miss}: {details}")
+        for kind, count in miss_counts.most_common():
+            self.notes += [f"{count} deadline misses with the cause '{kind}'", *examples[kind]]
+        if self._unhealthy_miss_counts:
+            self.notes.append(
+                f"{self._unhealthy_miss_counts.total()} steps exceeded the deadline on workers "
+                f"that were slow or paused: {format_names(list(self._unhealthy_miss_counts))}"
+            )
+
+    def get_status(self) -> PromiseStatus:
+        if self.checked_event_count and not self._has_deadline:
+            return "not configured"
+        return super().get_status()

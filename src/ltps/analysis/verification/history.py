@@ -1,0 +1,129 @@
+"""What all checks share: which parts of the logs exist, and each generation's settings."""
+
+from dataclasses import dataclass, field
+
+import msgspec
+
+from ltps.analysis.records import Header
+from ltps.events.base import Event
+from ltps.events.control import GenerationStarted, JobStarted, ProcessStarted
+from ltps.events.data_plane import StepClosed, WorkerStep
+
+
+class SyncSettings(msgspec.Struct):
+    staleness_bound: int
+    loss_limit: float
+    step_deadline_ms: float | None = None
+    compensation: str | None = None
+
+
+class ClusterSettings(msgspec.Struct):
+    worker_count: int
+    shard_count: int
+
+
+class JobSettings(msgspec.Struct):
+    step_count: int | None = None
+
+
+class Settings(msgspec.Struct):
+    job: JobSettings
+    sync: SyncSettings
+    cluster: ClusterSettings
+
+
+@dataclass(eq=False)
+class ProcessLog:
+    """One incarnation's log, as far as it has been read."""
+
+    header: Header
+    missing_event_count: int
+    """Events that precede `header` and were rotated away, dropped or corrupted."""
+    host: str | None = None
+    version: tuple[int, int] | None = None
+    """The generation and step that the process last pushed or closed."""
+    generations: set[int] = field(default_factory=set)
+
+    @property
+    def node(self) -> str:
+        return self.header.node
+
+    @property
+    def is_complete(self) -> bool:
+        return not self.missing_event_count and self.header.is_end_of_log
+
+    def has_end_of(self, generation: int) -> bool:
+        """Return whether the process kept logging until it left `generation`."""
+        return self.header.is_end_of_log or max(self.generations, default=-1) > generation
+
+
+class History:
+    def __init__(self) -> None:
+        self.logs: dict[str, ProcessLog] = {}
+        self.generations: dict[int, GenerationStarted] = {}
+        self._coordinator_settings: dict[ProcessLog, Settings] = {}
+        self._generation_settings: dict[int, Settings] = {}
+
+    def add_header(self, header: Header) -> ProcessLog | None:
+        """Return the log that `header` continues, or None for a record that was already read."""
+        log = self.logs.get(header.incarnation)
+        if log is None:
+            log = self.logs[header.incarnation] = ProcessLog(header, header.sequence)
+            return log
+        if header.sequence <= log.header.sequence:
+            return None
+        log.missing_event_count += header.sequence - log.header.sequence - 1
+        log.header = header
+        return log
+
+    def add_event(self, log: ProcessLog, event: Event) -> None:
+        if isinstance(event, WorkerStep | StepClosed):
+            log.version = (event.generation, event.step)
+            log.generations.add(event.generation)
+        elif isinstance(event, ProcessStarted):
+            log.host = event.host
+        elif isinstance(event, JobStarted):
+            self._coordinator_settings[log] = msgspec.convert(event.config, Settings)
+        elif isinstance(event, GenerationStarted):
+            self.generations.setdefault(event.generation, event)
+            if settings := self._coordinator_settings.get(log):
+                self._generation_settings.setdefault(event.generation, settings)
+
+    def has_settings(self, generation: int) -> bool:
+        return generation in self._generation_settings
+
+    def get_settings(self, generation: int) -> Settings:
+        """Return the settings of the run that started `generation`; a rerun may change them."""
+        return self._generation_settings[generation]
+
+    def list_logs(self, role: str, generation: int | None = None) -> list[ProcessLog]:
+        return [
+            log
+            for log in self.logs.values()
+            if log.node.startswith(role) and (generation is None or generation in log.generations)
+        ]
+
+    def describe_gaps(self) -> list[str]:
+        logs = self.list_logs("coordinator") + self.list_logs("server") + self.list_logs("worker")
+        gaps = []
+        if open_logs := [log.node for log in logs if not log.header.is_end_of_log]:
+            gaps.append(
+                f"the last events of {format_names(open_logs)} may be missing: "
+                "the processes were killed or are still running"
+            )
+        if missing_count := sum(log.missing_event_count for log in logs):
+            names = format_names([log.node for log in logs if log.missing_event_count])
+            gaps.append(f"{missing_count} events of {names} were rotated away or lost")
+        expected_nodes = set()
+        for generation, settings in self._generation_settings.items():
+            expected_nodes |= {f"worker:{index}" for index in range(settings.cluster.worker_count)}
+            expected_nodes |= {f"server:{i}" for i in self.generations[generation].shard_servers}
+        if absent_nodes := expected_nodes - {log.node for log in logs}:
+            gaps.append(f"there is no log of {format_names(list(absent_nodes))}")
+        return gaps
+
+
+def format_names(names: list[str], max_count: int = 4) -> str:
+    unique_names = sorted(set(names), key=lambda name: (len(name), name))
+    suffix = f" and {len(unique_names) - max_count} more" if len(unique_names) > max_count else ""
+    return ", ".join(unique_names[:max_count]) + suffix
