@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import re
 import threading
 import time
 from collections.abc import Iterator, Mapping
@@ -15,6 +16,7 @@ from ltps.config import LogsSection
 from ltps.events.base import Event
 from ltps.log_segments import SegmentReader, SegmentWriter, is_per_step
 
+LOG_NAME_PATTERN = re.compile(r"[a-z]+-[^/]+")
 FLUSH_INTERVAL_S = 0.2
 MAX_BATCH_RECORD_COUNT = 50_000
 _MAX_PENDING_LINE_COUNT = 100_000
@@ -34,7 +36,7 @@ def get_log_root(directory: Path) -> Path:
 def list_logs(directory: Path) -> list[str]:
     """Return the "ROLE-INCARNATION" name of each log below `directory`."""
     try:
-        return sorted(os.listdir(get_log_root(directory)))
+        return sorted(filter(LOG_NAME_PATTERN.fullmatch, os.listdir(get_log_root(directory))))
     except (FileNotFoundError, NotADirectoryError):
         return []
 

@@ -1,0 +1,3 @@
+from ltps.cli.main import main
+
+main()

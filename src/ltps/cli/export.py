@@ -1,0 +1,33 @@
+"""`ltps export`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from ltps.config_loading import ConfigError
+from ltps.launcher.launch_record import find_running_job
+
+
+def export_model(
+    directory: Annotated[
+        Path,
+        typer.Argument(metavar="DIR", help="An output directory, or any that contains stores."),
+    ],
+    output_path: Annotated[Path, typer.Argument(metavar="FILE.safetensors")],
+) -> None:
+    """Write the newest saved checkpoint as a plain state_dict, also while the job runs."""
+    if not directory.is_dir():
+        raise ConfigError(f"{directory}: no such directory")
+    if output_path.is_dir():
+        raise ConfigError(f"{output_path}: is a directory, expected a file name")
+
+    from ltps.launcher.connection import Connection
+    from ltps.launcher.model_export import export_from_servers, export_from_stores
+
+    record = find_running_job(directory)
+    if record and record.secret_file:
+        step = export_from_servers(Connection(record), output_path)
+    else:
+        step = export_from_stores([directory], output_path)
+    typer.echo(f"exported step {step} to {output_path}")

@@ -1,0 +1,45 @@
+"""`ltps faults`."""
+
+import json
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from ltps.cli.options import load_faults, validate_selectors
+from ltps.config_loading import ConfigError, parse_assignment, validate_document
+from ltps.launcher.fault_state import read_active_faults, write_active_faults
+from ltps.launcher.launch_record import find_running_job
+from ltps.transport.faults_file import FaultFile, FaultRule
+
+
+def change_faults(
+    directory: Annotated[
+        Path, typer.Argument(metavar="DIR", help="The output directory on a coordinator's host.")
+    ],
+    path: Annotated[
+        Path | None,
+        typer.Argument(metavar="[FILE]", help="Replace all rules with this fault file's."),
+    ] = None,
+    assignments: Annotated[
+        list[str] | None,
+        typer.Option("--set", metavar="KEY=VALUE", help="Add one rule with these keys."),
+    ] = None,
+    clear: Annotated[bool, typer.Option("--clear", help="Remove all rules first.")] = False,
+) -> None:
+    """Show or change a running job's fault rules. Rule times count from the job's first step."""
+    if (record := find_running_job(directory)) is None:
+        raise ConfigError(f"{directory}: no job is running in this directory")
+    active_faults = FaultFile.model_validate_json(read_active_faults(directory) or "{}")
+    faults = load_faults(path, record.config) or (FaultFile() if clear else active_faults)
+    if assignments:
+        rule = validate_document(FaultRule, dict(map(parse_assignment, assignments)), "--set")
+        faults = validate_selectors(FaultFile(rule=[*faults.rule, rule]), record.config, "--set")
+    if faults is not active_faults:
+        write_active_faults(directory, faults)
+    for rule in faults.rule:
+        typer.echo("[[rule]]")
+        for key, value in rule.model_dump(exclude_defaults=True).items():
+            typer.echo(f"{key} = {json.dumps(value, ensure_ascii=False)}")
+    if not faults.rule:
+        typer.echo("# no fault rules")

@@ -1,0 +1,249 @@
+"""`ltps run` and `ltps node`."""
+
+import errno
+import time
+from importlib.util import find_spec
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from ltps.cli.options import SECRET_FILE_OPTION, FaultsPath, Job, Overrides, PortRange, load_faults
+from ltps.config import JobConfig
+from ltps.config_loading import ConfigError, load_config
+from ltps.launcher import addresses, directories
+from ltps.launcher.fault_state import FaultState, write_active_faults
+from ltps.launcher.launch_record import LaunchRecord, read_secret, write_launch_record
+from ltps.launcher.output import print_error
+from ltps.protocol.assignment import ExitCode
+from ltps.protocol.interfaces import Address
+from ltps.transport.faults_file import FaultFile
+
+AUXILIARY_PORT_COUNT = 5
+"""The launcher, the coordinator, the log collector, the evaluation and `ltps export`."""
+
+
+def run_job(
+    job: Job,
+    output_directory: Annotated[
+        Path | None,
+        typer.Option(
+            metavar="DIR",
+            envvar="LTPS_OUTPUT_DIRECTORY",
+            help="For logs, checkpoints and the final model.",
+            show_default="runs/JOB",
+        ),
+    ] = None,
+    overrides: Overrides = None,
+    faults_path: FaultsPath = None,
+    port_range: PortRange = None,
+) -> None:
+    """Run a whole cluster on this machine. Running the same command again resumes the job."""
+    config = load_config(job, overrides or ())
+    faults = load_faults(faults_path, config)
+    host = addresses.LOOPBACK_HOST
+    ports = addresses.parse_port_range(port_range) if port_range else addresses.STABLE_PORTS
+    coordinator_address = host, addresses.find_free_port(host, ports)
+    record = LaunchRecord(
+        config=config,
+        coordinator_addresses=[coordinator_address],
+        host=host,
+        site=config.cluster.sites[0],
+        port_range=port_range,
+        secret_file=None,
+    )
+    _launch_host(
+        record,
+        faults,
+        output_directory or Path("runs", Path(job).stem),
+        data_directory=None,
+        worker_count=config.cluster.worker_count,
+        server_count=config.cluster.shard_count,
+        coordinator_address=coordinator_address,
+    )
+
+
+def run_node(
+    job: Job,
+    coordinators: Annotated[
+        list[str],
+        typer.Option(
+            "--coordinator",
+            metavar="HOST:PORT",
+            envvar="LTPS_COORDINATOR",
+            help="The coordinator. With standbys, list all: repeated or separated by commas.",
+        ),
+    ],
+    site: Annotated[
+        str, typer.Option(metavar="NAME", envvar="LTPS_SITE", help="This host's site.")
+    ],
+    secret_file: Annotated[Path, SECRET_FILE_OPTION],
+    output_directory: Annotated[
+        Path,
+        typer.Option(
+            metavar="DIR",
+            envvar="LTPS_OUTPUT_DIRECTORY",
+            help="On a coordinator's host, it receives all logs and the final model.",
+        ),
+    ],
+    worker_count: Annotated[
+        int, typer.Option("--workers", min=0, envvar="LTPS_WORKERS", help="Workers on this host.")
+    ] = 0,
+    server_count: Annotated[
+        int, typer.Option("--servers", min=0, envvar="LTPS_SERVERS", help="Servers on this host.")
+    ] = 0,
+    run_coordinator: Annotated[
+        bool,
+        typer.Option("--run-coordinator", envvar="LTPS_RUN_COORDINATOR", help="Run a coordinator."),
+    ] = False,
+    data_directory: Annotated[
+        Path | None,
+        typer.Option(
+            metavar="DIR",
+            envvar="LTPS_DATA_DIRECTORY",
+            help="For this host's checkpoint stores.",
+            show_default="the output directory",
+        ),
+    ] = None,
+    advertise_address: Annotated[
+        str | None,
+        typer.Option(
+            metavar="IP",
+            envvar="LTPS_ADVERTISE_ADDRESS",
+            help="The local address that peers send to.",
+            show_default="the one that routes to the coordinator",
+        ),
+    ] = None,
+    overrides: Overrides = None,
+    faults_path: FaultsPath = None,
+    port_range: PortRange = None,
+) -> None:
+    """Run and supervise this host's part of a cluster. Hosts may start in any order."""
+    path_readers = {
+        "script": worker_count,
+        "initial_state": worker_count or server_count,
+        "evaluation_script": run_coordinator,
+    }
+    config = load_config(
+        job, overrides or (), [key for key, count in path_readers.items() if count]
+    )
+    faults = load_faults(faults_path, config)
+    read_secret(secret_file)
+    names = [
+        addresses.parse_address(text, "--coordinator") for text in ",".join(coordinators).split(",")
+    ]
+    cluster = config.cluster
+    if site not in cluster.sites:
+        raise ConfigError(f"--site {site}: not in cluster.sites = {cluster.sites}")
+    if not (worker_count or server_count or run_coordinator):
+        raise ConfigError("nothing to run: pass --workers, --servers or --run-coordinator")
+    if worker_count > cluster.worker_count:
+        raise ConfigError(
+            f"--workers {worker_count}: exceeds cluster.worker_count = {cluster.worker_count}"
+        )
+    if len(names) > 1 and not config.metadata.etcd_endpoints:
+        raise ConfigError("--coordinator: standby coordinators require metadata.etcd_endpoints")
+    if advertise_address and (error := addresses.get_bind_error((advertise_address, 0))):
+        raise ConfigError(f"--advertise-address {advertise_address}: {error.strerror}")
+    coordinator_addresses, host = _resolve_coordinators(names, advertise_address, config)
+    local_address = _select_local_coordinator(coordinator_addresses) if run_coordinator else None
+    record = LaunchRecord(
+        config=config,
+        coordinator_addresses=coordinator_addresses,
+        host=host,
+        site=site,
+        port_range=port_range,
+        secret_file=secret_file.absolute(),
+    )
+    _launch_host(
+        record, faults, output_directory, data_directory, worker_count, server_count, local_address
+    )
+
+
+def _resolve_coordinators(
+    names: list[Address], advertised_host: str | None, config: JobConfig
+) -> tuple[list[Address], str]:
+    """Return the coordinators' addresses and this host's, waiting for DNS records and routes."""
+    deadline = time.monotonic() + config.cluster.stall_timeout_s
+    resolved: list[Address] = []
+    reported_problem = None
+    while len(resolved) < len(names):
+        name = names[len(resolved)]
+        try:
+            address = addresses.resolve_address(name, advertised_host)
+            advertised_host = advertised_host or addresses.find_source_host(address)
+            resolved.append(address)
+        except OSError as error:
+            problem = f"--coordinator {name[0]}:{name[1]}: {error.strerror}"
+            if time.monotonic() > deadline:
+                raise ConfigError(problem) from None
+            if problem != reported_problem:
+                print_error(f"{problem}; retrying for cluster.stall_timeout_s")
+            reported_problem = problem
+            time.sleep(1)
+    return resolved, advertised_host or addresses.LOOPBACK_HOST
+
+
+def _select_local_coordinator(candidates: list[Address]) -> Address:
+    problems = []
+    for address in candidates:
+        if (error := addresses.get_bind_error(address)) is None:
+            return address
+        is_remote = error.errno == errno.EADDRNOTAVAIL
+        cause = "not an address of this host" if is_remote else error.strerror
+        problems.append(f"{address[0]}:{address[1]}: {cause}")
+    raise ConfigError(f"--run-coordinator: cannot bind {'; '.join(problems)}")
+
+
+def _launch_host(
+    record: LaunchRecord,
+    faults: FaultFile | None,
+    output_directory: Path,
+    data_directory: Path | None,
+    worker_count: int,
+    server_count: int,
+    coordinator_address: Address | None,
+) -> None:
+    port_count = worker_count + server_count + AUXILIARY_PORT_COUNT
+    if record.port_range and len(addresses.parse_port_range(record.port_range)) < port_count:
+        raise ConfigError(f"--port-range {record.port_range}: this host needs {port_count} ports")
+    if coordinator_address and record.config.metadata.etcd_endpoints and not find_spec("etcd3gw"):
+        raise ConfigError("metadata.etcd_endpoints: requires ltps to be installed with [etcd]")
+    is_whole_cluster = record.secret_file is None
+    output_directory = output_directory.absolute()
+    data_directory = (data_directory or output_directory).absolute()
+    if coordinator_address:
+        directories.lock_output_directory(output_directory)
+        write_active_faults(output_directory, faults)
+        write_launch_record(output_directory, record)
+    host_directory = directories.claim_host_directory(
+        data_directory,
+        record.site,
+        has_servers=server_count > 0,
+        adoption_delay_s=0 if is_whole_cluster else directories.ADOPTION_DELAY_S,
+    )
+
+    # These imports load or compile every Numba kernel, so they follow the validation.
+    from ltps.launcher.connection import Connection
+    from ltps.launcher.host import HostLauncher
+    from ltps.launcher.launch import Launch
+
+    launch = Launch(
+        Connection(record),
+        output_directory,
+        data_directory,
+        host_directory,
+        worker_count,
+        server_count,
+        coordinator_address,
+        is_whole_cluster,
+        FaultState(faults),
+    )
+    outcome = HostLauncher(launch).run()
+    if outcome.exit_code in (ExitCode.STOP_TIME, ExitCode.TERMINATED):
+        print_error(f"stopped: {outcome.reason}; run the same command to resume")
+    elif outcome.exit_code:
+        print_error(f"error: {outcome.reason}")
+    elif coordinator_address:
+        typer.echo(f"model: {output_directory / directories.MODEL_FILE_NAME}")
+    raise typer.Exit(int(outcome.exit_code))

@@ -1,0 +1,40 @@
+"""The `ltps` command."""
+
+import sys
+
+import typer
+
+from ltps.launcher.runtime import configure_environment
+
+
+def create_app() -> typer.Typer:
+    from ltps.cli import export, faults, launch, report, status, verify
+
+    app = typer.Typer(
+        help="A loss-tolerant parameter server for PyTorch.",
+        no_args_is_help=True,
+        add_completion=False,
+        pretty_exceptions_enable=False,
+        rich_markup_mode=None,
+    )
+    app.command("run")(launch.run_job)
+    app.command("node")(launch.run_node)
+    app.command("status")(status.show_status)
+    app.command("report")(report.write_report)
+    app.command("verify")(verify.verify_logs)
+    app.command("export")(export.export_model)
+    app.command("faults")(faults.change_faults)
+    return app
+
+
+def main() -> None:
+    configure_environment()  # Must precede the first import of NumPy.
+    from ltps.checkpoint.format import CheckpointError
+    from ltps.config_loading import ConfigError
+    from ltps.protocol.assignment import ExitCode
+
+    try:
+        create_app()(prog_name="ltps")
+    except (ConfigError, CheckpointError, OSError) as error:
+        typer.echo(f"error: {error}", err=True)
+        sys.exit(ExitCode.INVALID_INPUT if isinstance(error, ConfigError) else ExitCode.FAILED)

@@ -1,0 +1,45 @@
+"""Arguments and options that several commands share."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from ltps.config import JobConfig
+from ltps.config_loading import ConfigError
+from ltps.transport.faults_file import FaultFile, load_fault_file
+
+Job = Annotated[
+    str,
+    typer.Argument(metavar="JOB", envvar="LTPS_JOB", help="A TOML file or a bundled job's name."),
+]
+Overrides = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--set",
+        metavar="KEY=VALUE",
+        envvar="LTPS_SET",
+        help="Override a key, as in job.step_count=50.",
+    ),
+]
+FaultsPath = Annotated[
+    Path | None,
+    typer.Option("--faults", metavar="FILE", envvar="LTPS_FAULTS", help="Inject network faults."),
+]
+PortRange = Annotated[
+    str | None,
+    typer.Option(metavar="FIRST-LAST", envvar="LTPS_PORT_RANGE", help="Bind only these UDP ports."),
+]
+SECRET_FILE_OPTION = typer.Option(
+    metavar="FILE", envvar="LTPS_SECRET_FILE", help="The job secret, identical on all hosts."
+)
+
+
+def validate_selectors(faults: FaultFile, config: JobConfig, source: object) -> FaultFile:
+    if problem := faults.find_unknown_selector(config.cluster):
+        raise ConfigError(f"{source}: {problem}")
+    return faults
+
+
+def load_faults(path: Path | None, config: JobConfig) -> FaultFile | None:
+    return validate_selectors(load_fault_file(path), config, path) if path else None

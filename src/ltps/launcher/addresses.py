@@ -1,0 +1,84 @@
+"""Parses, resolves and selects the UDP addresses of a host's processes."""
+
+import ipaddress
+import random
+import socket
+from pathlib import Path
+
+import psutil
+
+from ltps.config_loading import ConfigError
+from ltps.protocol.interfaces import Address
+
+LOOPBACK_HOST = "127.0.0.1"
+STABLE_PORTS = range(2000, 16384)
+"""Below the ephemeral ports, so that no socket takes a restarting coordinator's port."""
+
+
+def _is_port(text: str) -> bool:
+    return text.isascii() and text.isdigit() and 1 <= int(text) <= 65535
+
+
+def parse_address(text: str, option: str) -> Address:
+    host, _, port = text.strip().partition(":")
+    if not host or not _is_port(port):
+        raise ConfigError(f"{option}: expected HOST:PORT (a name or IPv4 address), got {text!r}")
+    return host, int(port)
+
+
+def parse_port_range(text: str) -> range:
+    first, _, last = text.partition("-")
+    if not (_is_port(first) and _is_port(last) and int(first) <= int(last)):
+        raise ConfigError(f"--port-range: expected FIRST-LAST, as in 7000-7099, got {text!r}")
+    return range(int(first), int(last) + 1)
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def resolve_address(address: Address, advertised_host: str | None = None) -> Address:
+    """Return `address` with the IPv4 address that other hosts use for it. Raises OSError."""
+    name, port = address
+    host = socket.gethostbyname(name)
+    if _is_loopback(host) and not _is_loopback(name):
+        # Many distributions map the machine's own name to 127.0.1.1.
+        host = advertised_host or _find_external_host() or host
+    return host, port
+
+
+def _find_external_host() -> str | None:
+    """Return the address of the default route's interface, or else of any other interface."""
+    routes = [line.split() for line in Path("/proc/net/route").read_text().splitlines()[1:]]
+    addresses = psutil.net_if_addrs()
+    for interface, *_ in sorted(routes, key=lambda route: route[1] != "00000000"):
+        for address in addresses.get(interface, []):
+            if address.family == socket.AF_INET and not _is_loopback(address.address):
+                return address.address
+    return None
+
+
+def find_source_host(destination: Address) -> str:
+    """Return the local address that routes to `destination`. Sends nothing; raises OSError."""
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
+        probe.connect(destination)
+        return probe.getsockname()[0]
+
+
+def get_bind_error(address: Address) -> OSError | None:
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
+        try:
+            probe.bind(address)
+        except OSError as error:
+            return error
+    return None
+
+
+def find_free_port(host: str = LOOPBACK_HOST, ports: range = STABLE_PORTS) -> int:
+    for port in random.SystemRandom().sample(ports, len(ports)):
+        if get_bind_error((host, port)) is None:
+            return port
+    raise ConfigError(f"no free UDP port on {host} from {ports[0]} to {ports[-1]}")

@@ -1,0 +1,120 @@
+"""How a process on this host joins the job's network, and how it runs its nodes."""
+
+import contextlib
+import errno
+import math
+import os
+import random
+import threading
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future
+
+from ltps.events.base import Event, EventSink
+from ltps.launcher.addresses import parse_port_range
+from ltps.launcher.launch_record import LaunchRecord, read_secret
+from ltps.protocol.interfaces import Address, ChunkBatch, Message, Node, NodeContext, PeerId
+from ltps.transport.event_loop import EventLoop
+from ltps.transport.faults import FaultInjector
+
+
+class NullSink:
+    """The EventSink of an endpoint that is no part of the training cluster."""
+
+    def emit(self, event: Event) -> None:
+        pass
+
+    def set_node_name(self, name: str) -> None:
+        pass
+
+
+NULL_SINK = NullSink()
+
+
+class Connection:
+    def __init__(self, record: LaunchRecord) -> None:
+        self.config = record.config
+        self.secret = read_secret(record.secret_file) if record.secret_file else os.urandom(32)
+        self.coordinator_addresses = record.coordinator_addresses
+        self.host = record.host
+        """The address that this host's processes bind, and that their peers therefore see."""
+        self.site = record.site
+        self.ports = parse_port_range(record.port_range) if record.port_range else range(1)
+
+    def open_loop(
+        self,
+        events: EventSink = NULL_SINK,
+        faults: FaultInjector | None = None,
+        address: Address | None = None,
+    ) -> EventLoop:
+        """Bind `address`, or else a free port of `ports`."""
+        if address:
+            return EventLoop(self.config, self.secret, address, events, faults)
+        for port in random.SystemRandom().sample(self.ports, len(self.ports)):
+            if (self.host, port) not in self.coordinator_addresses:
+                try:
+                    return self.open_loop(events, faults, (self.host, port))
+                except OSError as error:
+                    if error.errno != errno.EADDRINUSE:
+                        raise
+        raise OSError(errno.EADDRINUSE, "every port of --port-range is in use")
+
+    def create_context(
+        self, loop: EventLoop, host_id: str, events: EventSink = NULL_SINK
+    ) -> NodeContext:
+        return NodeContext(
+            self.config,
+            loop.network,
+            loop.executor,
+            events,
+            self.coordinator_addresses,
+            self.site,
+            host_id,
+            local_index=0,
+        )
+
+
+class IdleNode:
+    """A Node that ignores all input; subclasses override what they need."""
+
+    def handle_message(self, source: PeerId, message: Message, now: float) -> None:
+        pass
+
+    def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
+        pass
+
+    def poll(self, now: float) -> float:
+        return math.inf
+
+
+class NodeGroup(IdleNode):
+    """Runs several nodes that exchange only messages on one event loop."""
+
+    def __init__(self, nodes: Sequence[Node]) -> None:
+        self._nodes = nodes
+
+    def handle_message(self, source: PeerId, message: Message, now: float) -> None:
+        for node in self._nodes:
+            node.handle_message(source, message, now)
+
+    def poll(self, now: float) -> float:
+        return min(node.poll(now) for node in self._nodes)
+
+
+@contextlib.contextmanager
+def run_in_background(loop: EventLoop, node: Node) -> Iterator[Callable[[], None]]:
+    """Run `node` on a thread. Yields a function that raises the thread's exception, if any."""
+    result: Future[None] = Future()
+
+    def run_loop() -> None:
+        try:
+            loop.run(node)
+        except Exception as error:
+            result.set_exception(error)
+
+    thread = threading.Thread(target=run_loop, name="event-loop", daemon=True)
+    thread.start()
+    try:
+        yield lambda: result.result() if result.done() else None
+    finally:
+        loop.stop()
+        thread.join()

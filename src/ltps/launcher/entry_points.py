@@ -1,0 +1,166 @@
+"""The main functions of forked processes."""
+
+import os
+import shutil
+import socket
+import sys
+import threading
+import time
+import traceback
+from concurrent.futures import Future
+from pathlib import Path
+
+from ltps.checkpoint.file_system import LocalFileSystem
+from ltps.checkpoint.format import CheckpointError
+from ltps.checkpoint.store import CheckpointStore
+from ltps.config import MetadataSection
+from ltps.coordinator.metadata import MetadataStore
+from ltps.coordinator.metadata_sqlite import SqliteMetadataStore
+from ltps.coordinator.node import Coordinator
+from ltps.evaluation import Checkpoint, set_current_checkpoint
+from ltps.launcher import runtime
+from ltps.launcher.directories import MODEL_FILE_NAME
+from ltps.launcher.launch import Launch
+from ltps.launcher.model_export import export_from_servers, export_from_stores
+from ltps.launcher.node_process import NodeProcess, ProcessEvents
+from ltps.launcher.process_messages import (
+    MAX_MESSAGE_BYTES,
+    ExceptionRaised,
+    OutcomeReached,
+    ProcessSpec,
+)
+from ltps.launcher.scripts import describe_exception, finalize_script, run_script
+from ltps.protocol.assignment import ExitCode, Outcome
+from ltps.server.node import ServerNode
+from ltps.worker.client import JobEndedError, WorkerClient, set_current_client
+from ltps.worker.node import WorkerNode
+
+GIL_SWITCH_INTERVAL_S = 0.0005
+"""Bounds how long Python code on another thread delays the event loop; the default is 5 ms."""
+SCRIPT_EXIT_TIMEOUT_S = 3.0
+"""How long a script may keep running after an eviction or an unfinished job's end."""
+FAILURE_REPORT_TIMEOUT_S = 60.0
+
+
+class ProcessMain:
+    def __init__(self, launch: Launch, spec: ProcessSpec) -> None:
+        self._launch = launch
+        self._spec = spec
+        self._config = launch.connection.config
+        self._directory = Path(spec.data_directory)
+        self._events = ProcessEvents(launch, spec)
+
+    def run(self) -> int:
+        """Run the process and return its exit code."""
+        runtime.configure_allocator()
+        sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
+        run_role = {
+            "coordinator": self._run_coordinator,
+            "server": self._run_server,
+            "worker": self._run_worker,
+            "evaluation": self._run_evaluation,
+        }[self._spec.role]
+        try:
+            return self._report_outcome(run_role())
+        except Exception as error:
+            return self._report_crash(error)
+
+    def _report_outcome(self, outcome: Outcome) -> int:
+        self._events.close()
+        self._launch.reports.send_report(OutcomeReached(self._spec.name, outcome))
+        return outcome.exit_code
+
+    def _report_crash(self, error: Exception) -> int:
+        self._events.flush()
+        self._report_exception(error)
+        return ExitCode.FAILED
+
+    def _report_exception(self, error: BaseException) -> None:
+        data = "".join(traceback.format_exception(error)).encode(errors="replace")
+        text = data[-MAX_MESSAGE_BYTES // 2 :].decode(errors="ignore")
+        self._launch.reports.send_report(ExceptionRaised(self._spec.name, text))
+
+    def _run_coordinator(self) -> Outcome:
+        process = NodeProcess(self._launch, self._spec, self._events)
+        node = Coordinator(process.context, _open_metadata(self._config.metadata, self._directory))
+        return process.run_node(node, lambda: node.outcome)
+
+    def _run_server(self) -> Outcome:
+        process = NodeProcess(self._launch, self._spec, self._events)
+        store, *extra_stores = (
+            CheckpointStore(LocalFileSystem(), Path(directory))
+            for directory in (self._spec.data_directory, *self._spec.extra_store_directories)
+        )
+        node = ServerNode(process.context, store, extra_stores)
+        return process.run_node(node, lambda: node.outcome)
+
+    def _run_worker(self) -> Outcome:
+        process = NodeProcess(self._launch, self._spec, self._events)
+        node = WorkerNode(process.context)
+        client = WorkerClient(node, process.loop)
+        set_current_client(client)
+        node_outcome: Future[Outcome] = Future()
+
+        def run_loop() -> None:
+            try:
+                outcome = process.run_node(node, lambda: node.outcome if node.is_closed else None)
+            except Exception as error:
+                os._exit(self._report_crash(error))
+            node_outcome.set_result(outcome)
+            if outcome.exit_code != ExitCode.FINISHED:
+                time.sleep(SCRIPT_EXIT_TIMEOUT_S)
+                os._exit(self._report_outcome(outcome))
+
+        threading.Thread(target=run_loop, name="event-loop", daemon=True).start()
+        error = run_script(self._config.job.script, self._config.job.arguments)
+        if isinstance(error, JobEndedError) or (error is None and node.outcome):
+            outcome = node_outcome.result()
+        elif isinstance(error, SystemExit) and error.code == ExitCode.EVICTED:
+            outcome = Outcome(ExitCode.EVICTED, "a rollback requires a restart of the script")
+        else:
+            identity = node.control.identity
+            name = f"{identity.name if identity else 'a worker'} on {socket.gethostname()}"
+            outcome = self._describe_script_failure(name, error)
+            client.fail(outcome.exit_code, outcome.reason)
+            deadline = time.monotonic() + FAILURE_REPORT_TIMEOUT_S
+            while not node_outcome.done() and time.monotonic() < deadline:
+                time.sleep(0.01)
+        finalize_script()
+        return outcome
+
+    def _describe_script_failure(self, name: str, error: BaseException | None) -> Outcome:
+        if error is None:
+            return Outcome(ExitCode.FAILED, f"the script of {name} exited before training finished")
+        self._report_exception(error)
+        return Outcome(ExitCode.FAILED, f"{name} raised {describe_exception(error)}")
+
+    def _run_evaluation(self) -> Outcome:
+        launch, job = self._launch, self._config.job
+        if job.evaluation_script is None:
+            raise ValueError("job.evaluation_script is not set")
+        step, path = self._spec.exported_step, launch.output_directory / MODEL_FILE_NAME
+        if step is None:
+            os.nice(19)
+            shutil.rmtree(self._directory, ignore_errors=True)
+            path = self._directory / MODEL_FILE_NAME
+            try:
+                if launch.is_whole_cluster:
+                    step = export_from_stores([launch.store_root], path)
+                else:
+                    step = export_from_servers(launch.connection, path)
+            except (CheckpointError, OSError) as export_error:
+                return Outcome(ExitCode.FAILED, f"cannot export for evaluation: {export_error}")
+        set_current_checkpoint(Checkpoint(step, path, self._config, self._events))
+        error = run_script(job.evaluation_script, job.arguments)
+        finalize_script()
+        if error:
+            return self._describe_script_failure("job.evaluation_script", error)
+        return Outcome(ExitCode.FINISHED, f"evaluated step {step}")
+
+
+def _open_metadata(config: MetadataSection, directory: Path) -> MetadataStore:
+    if config.etcd_endpoints:
+        from ltps.coordinator.metadata_etcd import EtcdMetadataStore
+
+        return EtcdMetadataStore(config.etcd_endpoints, config.etcd_prefix)
+    return SqliteMetadataStore(directory / "metadata.sqlite")

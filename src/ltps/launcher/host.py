@@ -1,0 +1,284 @@
+"""The launcher's main sequence: start the processes, supervise the job, collect its results."""
+
+import contextlib
+import datetime
+import math
+import shutil
+import signal
+import time
+from collections.abc import Callable
+from importlib.util import find_spec
+
+from ltps.checkpoint.export import NoCheckpointError
+from ltps.checkpoint.format import CheckpointError
+from ltps.config import parse_stop_time
+from ltps.coordinator.client import CoordinatorClient
+from ltps.launcher.connection import NodeGroup, run_in_background
+from ltps.launcher.directories import MODEL_FILE_NAME
+from ltps.launcher.entry_points import ProcessMain
+from ltps.launcher.fork_server import ForkServer
+from ltps.launcher.launch import Launch
+from ltps.launcher.log_shipping import LogCollector, LogShipper
+from ltps.launcher.model_export import export_from_stores, start_download
+from ltps.launcher.output import print_error, run_monitor
+from ltps.launcher.process_messages import ProcessRole, ProcessSpec
+from ltps.launcher.supervisor import Process, Supervisor
+from ltps.protocol.assignment import ExitCode, Outcome
+from ltps.protocol.interfaces import Peer
+
+POLL_INTERVAL_S = 0.02
+PROCESS_EXIT_TIMEOUT_S = 20.0
+OUTCOME_TIMEOUT_S = 3.0
+"""After a local process has ended the job, how long to wait for the coordinator's outcome."""
+LOG_DRAIN_TIMEOUT_S = 120.0
+_EXPORTING_EXIT_CODES = (ExitCode.FINISHED, ExitCode.STOP_TIME)
+_TORCH_MODULES = ("torch", "torch._dynamo", "ltps.torch")
+"""Every torch.optim constructor imports torch._dynamo, which takes as long as torch itself."""
+
+
+class HostLauncher:
+    def __init__(self, launch: Launch) -> None:
+        self._launch = launch
+        self._config = launch.connection.config
+        self._has_coordinator = launch.coordinator_address is not None
+        self._evaluation_directory = launch.host_directory.path / "evaluation"
+        self._loop_checks: list[Callable[[], None]] = []
+        self._collector: LogCollector | None = None
+        self._shippers: list[LogShipper] = []
+        self._signals: list[signal.Signals] = []
+        self._stop_time = math.inf
+        if self._has_coordinator and (stop_time := self._config.job.stop_time):
+            self._stop_time = parse_stop_time(stop_time, datetime.datetime.now()).timestamp()
+        self._local_outcome: Outcome | None = None
+        """This host's outcome, unless the job's arrives before `_local_outcome_time`."""
+        self._local_outcome_time = math.inf
+        self._departure_step: int | None = None
+        """This host leaves the running job once a later step is saved."""
+        self._evaluated_step: int | None = None
+        self._script_failure: Outcome | None = None
+        self._has_ended = False
+
+    def run(self) -> Outcome:
+        for number in signal.SIGTERM, signal.SIGINT, signal.SIGHUP:
+            if number != signal.SIGHUP or signal.getsignal(number) != signal.SIG_IGN:  # nohup
+                signal.signal(number, lambda value, _: self._signals.append(signal.Signals(value)))
+        with contextlib.ExitStack() as monitor_stack, contextlib.ExitStack() as stack:
+            self._start_fork_servers(stack)
+            if self._has_coordinator:
+                monitor_stack.enter_context(
+                    run_monitor(self._config, self._launch.output_directory)
+                )
+            collector = self._start_collector(stack)
+            self._start_client(stack)
+            for spec in self._launch.plan_processes(collector):
+                self._supervisor.start_process(spec)
+            try:
+                return self._finish_job(self._supervise_job())
+            except KeyboardInterrupt:
+                return Outcome(ExitCode.TERMINATED, "interrupted twice; nothing more was saved")
+            except ChildProcessError as error:
+                return Outcome(ExitCode.FAILED, str(error))
+
+    def _start_fork_servers(self, stack: contextlib.ExitStack) -> None:
+        launch = self._launch
+
+        def start_fork_server(*modules: str) -> ForkServer:
+            server = ForkServer(
+                lambda spec: ProcessMain(launch, spec).run(), launch.reports, modules
+            )
+            stack.callback(server.close)
+            return server
+
+        servers: dict[ProcessRole, ForkServer] = {}
+        servers["coordinator"] = servers["server"] = start_fork_server()
+        if launch.worker_count or (self._has_coordinator and self._config.job.evaluation_script):
+            modules = _TORCH_MODULES if find_spec("torch") else ()
+            servers["worker"] = servers["evaluation"] = start_fork_server(*modules)
+        launch.reports.start_receiver()
+        self._supervisor = Supervisor(launch, servers)
+
+    def _start_collector(self, stack: contextlib.ExitStack) -> Peer | None:
+        launch = self._launch
+        if launch.is_whole_cluster or not self._has_coordinator:
+            return None
+        loop = launch.connection.open_loop()
+        identity = Peer(loop.network.peer_id, loop.address, "launcher", 0, launch.connection.site)
+        loop.network.set_identity(identity)
+        context = launch.connection.create_context(loop, launch.host_directory.host_id)
+        self._collector = LogCollector(context, launch.output_directory, launch.faults)
+        self._loop_checks.append(stack.enter_context(run_in_background(loop, self._collector)))
+        return identity
+
+    def _start_client(self, stack: contextlib.ExitStack) -> None:
+        launch = self._launch
+        self._loop = launch.connection.open_loop()
+        context = launch.connection.create_context(self._loop, launch.host_directory.host_id)
+        self._client = CoordinatorClient(context, is_collector=self._collector is not None)
+        if not launch.is_whole_cluster:
+            self._shippers = [
+                LogShipper(context, launch.log_directory, address, launch.faults)
+                for address in context.coordinator_addresses
+            ]
+        nodes = NodeGroup([self._client, *self._shippers])
+        self._loop_checks.append(stack.enter_context(run_in_background(self._loop, nodes)))
+
+    def _supervise_job(self) -> Outcome:
+        while True:
+            self._poll_processes()
+            if self._client.outcome:
+                return self._client.outcome
+            if self._local_outcome:
+                if time.monotonic() >= self._local_outcome_time or self._can_depart():
+                    return self._local_outcome
+            elif self._signals:
+                self._request_stop(
+                    Outcome(ExitCode.TERMINATED, f"received {self._signals[0].name}")
+                )
+            elif time.time() >= self._stop_time:
+                reason = f"reached job.stop_time = {self._config.job.stop_time}"
+                self._request_stop(Outcome(ExitCode.STOP_TIME, reason))
+            elif self._has_coordinator:
+                self._evaluate_new_checkpoint()
+            if self._has_coordinator:
+                self._launch.faults.follow_file(self._launch.output_directory)
+
+    def _request_stop(self, outcome: Outcome) -> None:
+        """Save, then end the job if this host runs a coordinator, or else leave the job."""
+        print_error(f"{outcome.reason}: saving a checkpoint before exiting")
+        self._set_local_outcome(outcome, self._config.cluster.stall_timeout_s)
+        if self._has_coordinator:
+            self._loop.call_soon(
+                lambda _: self._client.request_stop(outcome.exit_code, outcome.reason)
+            )
+        else:
+            self._departure_step = self._client.saved_step or 0
+            self._loop.call_soon(lambda _: self._client.request_checkpoint())
+        if self._launch.faults.time_origin is None:  # No step has run, so nothing is unsaved.
+            self._set_local_outcome(outcome, OUTCOME_TIMEOUT_S)
+
+    def _can_depart(self) -> bool:
+        if self._departure_step is None or self._client.is_stopping:
+            return False
+        return (self._client.saved_step or 0) > self._departure_step
+
+    def _set_local_outcome(self, outcome: Outcome, delay_s: float) -> None:
+        self._local_outcome = self._local_outcome or outcome
+        self._local_outcome_time = min(self._local_outcome_time, time.monotonic() + delay_s)
+
+    def _poll_processes(self) -> None:
+        if self._signals.count(signal.SIGINT) > 1:
+            raise KeyboardInterrupt
+        for check_loop in self._loop_checks:
+            check_loop()
+        for process in self._supervisor.wait_for_exits(POLL_INTERVAL_S):
+            self._handle_exit(process)
+
+    def _handle_exit(self, process: Process) -> None:
+        spec, role, reason = process.spec, process.spec.role, process.describe_exit()
+        outcome = process.outcome or Outcome(ExitCode.FAILED, f"{spec.name} {reason}")
+        if role == "evaluation":
+            if outcome.exit_code and spec.exported_step is not None:
+                self._script_failure = outcome
+            elif outcome.exit_code and not self._has_ended:
+                print_error(f"warning: {outcome.reason}")
+        elif not process.needs_restart:
+            if role == "worker" and outcome.exit_code == ExitCode.FAILED:
+                self._script_failure = self._script_failure or outcome
+            self._set_local_outcome(outcome, OUTCOME_TIMEOUT_S)
+        elif not self._has_ended:
+            self._loop.call_soon(
+                lambda _: self._client.report_process_exit(
+                    role, spec.local_index, process.peer_id, reason
+                )
+            )
+            if not self._supervisor.restart_process(process):
+                failure = Outcome(ExitCode.FAILED, f"{spec.name} keeps crashing: {reason}")
+                self._set_local_outcome(failure, OUTCOME_TIMEOUT_S)
+                if self._has_coordinator:
+                    self._loop.call_soon(
+                        lambda _: self._client.request_stop(
+                            failure.exit_code, failure.reason, save=False
+                        )
+                    )
+
+    def _wait_until(self, condition: Callable[[], bool], timeout_s: float = math.inf) -> None:
+        deadline = time.monotonic() + timeout_s
+        while not condition() and time.monotonic() < deadline:
+            self._poll_processes()
+
+    def _stop_processes(self, *roles: ProcessRole, timeout_s: float) -> None:
+        """Wait for the processes of `roles`, and kill them at the timeout or at a new signal."""
+        signal_count = len(self._signals)
+        self._wait_until(
+            lambda: not self._supervisor.has_processes(*roles) or len(self._signals) > signal_count,
+            timeout_s,
+        )
+        self._supervisor.kill_processes(*roles)
+        self._wait_until(lambda: not self._supervisor.has_processes(*roles))
+
+    def _evaluate_new_checkpoint(self) -> None:
+        if self._launch.faults.time_origin is None:
+            self._evaluated_step = self._client.saved_step  # Saved by an earlier launch.
+        elif self._client.saved_step not in (None, self._evaluated_step):
+            self._start_evaluation(exported_step=None)
+
+    def _start_evaluation(self, exported_step: int | None) -> None:
+        if self._config.job.evaluation_script and not self._supervisor.has_processes("evaluation"):
+            self._evaluated_step = self._client.saved_step
+            site, directory = self._launch.connection.site, str(self._evaluation_directory)
+            spec = ProcessSpec("evaluation", 0, site, directory, exported_step=exported_step)
+            self._supervisor.start_process(spec)
+
+    def _finish_job(self, outcome: Outcome) -> Outcome:
+        self._has_ended = True
+        self._supervisor.cancel_restarts()
+        self._stop_processes("evaluation", timeout_s=0)
+        shutil.rmtree(self._evaluation_directory, ignore_errors=True)
+        has_model = self._has_coordinator and outcome.exit_code in _EXPORTING_EXIT_CODES
+        failure = None
+        try:
+            self._download_checkpoint()
+            if has_model:
+                self._export_model()
+        except (CheckpointError, OSError) as error:
+            reason = f"cannot collect the final model: {error}"
+            if has_model and not (isinstance(error, NoCheckpointError) and outcome.exit_code):
+                failure = Outcome(ExitCode.FAILED, reason)
+            else:
+                print_error(f"warning: {reason}")
+        exit_timeout_s = PROCESS_EXIT_TIMEOUT_S if self._client.outcome else 0
+        self._stop_processes("coordinator", "server", timeout_s=exit_timeout_s)
+        # After a finished job, scripts run to their end.
+        self._stop_processes("worker", timeout_s=exit_timeout_s if outcome.exit_code else math.inf)
+        self._drain_logs()
+        self._stop_processes("evaluation", timeout_s=math.inf)
+        return failure or (outcome if outcome.exit_code else self._script_failure or outcome)
+
+    def _download_checkpoint(self) -> None:
+        try:
+            if self._collector and self._client.outcome and self._client.saved_step is not None:
+                download = start_download(self._loop, self._client, self._launch.store_root)
+                self._wait_until(download.done)
+                download.result()
+        finally:
+            self._loop.call_soon(lambda _: self._client.release())
+
+    def _export_model(self) -> None:
+        path = self._launch.output_directory / MODEL_FILE_NAME
+        self._start_evaluation(export_from_stores([self._launch.store_root], path))
+
+    def _drain_logs(self) -> None:
+        for shipper in self._shippers:
+            self._loop.call_soon(shipper.finish_shipping)
+
+        def is_drained() -> bool:
+            now = time.monotonic()
+            if (
+                self._collector
+                and self._client.outcome
+                and self._collector.has_active_shippers(now)
+            ):
+                return False
+            return not any(shipper.is_active(now) for shipper in self._shippers)
+
+        self._wait_until(is_drained, LOG_DRAIN_TIMEOUT_S)

@@ -1,0 +1,69 @@
+"""What a launcher runs on its host."""
+
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from ltps.launcher.connection import Connection
+from ltps.launcher.directories import HostDirectory
+from ltps.launcher.fault_state import FaultState
+from ltps.launcher.process_messages import ProcessSpec, ReportChannel
+from ltps.protocol.interfaces import Address, Peer
+
+
+@dataclass(frozen=True)
+class Launch:
+    """Every process of the host inherits this object from the launcher."""
+
+    connection: Connection
+    output_directory: Path
+    data_directory: Path
+    host_directory: HostDirectory
+    worker_count: int
+    server_count: int
+    coordinator_address: Address | None
+    """The address that this host's coordinator binds, if it runs one."""
+    is_whole_cluster: bool
+    """True for `ltps run`: all stores and logs are local, and the launcher assigns indices."""
+    faults: FaultState
+    reports: ReportChannel = field(default_factory=ReportChannel)
+
+    @property
+    def log_directory(self) -> Path:
+        return self.output_directory if self.is_whole_cluster else self.host_directory.path
+
+    @property
+    def store_root(self) -> Path:
+        """The directory that holds all parts of the last checkpoint when the job has ended."""
+        if self.is_whole_cluster:
+            return self.host_directory.path.parent
+        return self.output_directory / "collected-checkpoint"
+
+    def plan_processes(self, collector: Peer | None) -> list[ProcessSpec]:
+        specs = []
+        if self.coordinator_address:
+            directory = str(self.data_directory / "coordinator")
+            site = self.connection.site
+            index = self.connection.coordinator_addresses.index(self.coordinator_address)
+            specs.append(ProcessSpec("coordinator", 0, site, directory, index, collector=collector))
+        shard_count = self.connection.config.cluster.shard_count
+        stores = self.host_directory.assign_stores(self.server_count, shard_count)
+        for index, paths in enumerate(stores):
+            site, requested_index = self._place_process(index, self.server_count)
+            directory, *extra_directories = map(str, paths)
+            specs.append(
+                ProcessSpec(
+                    "server", index, site, directory, requested_index, tuple(extra_directories)
+                )
+            )
+        for index in range(self.worker_count):
+            site, requested_index = self._place_process(index, self.worker_count)
+            directory = str(self.host_directory.path / f"worker-{index}")
+            specs.append(ProcessSpec("worker", index, site, directory, requested_index))
+        return specs
+
+    def _place_process(self, local_index: int, process_count: int) -> tuple[str, int | None]:
+        """Return the site and the cluster-wide index, or None if the coordinator assigns it."""
+        if not self.is_whole_cluster:
+            return self.connection.site, None
+        sites = self.connection.config.cluster.sites
+        return sites[local_index * len(sites) // process_count], local_index

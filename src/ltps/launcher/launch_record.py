@@ -1,0 +1,50 @@
+"""The record in an output directory that lets other commands reach the running job."""
+
+import contextlib
+from pathlib import Path
+
+from pydantic import BaseModel
+
+from ltps.analysis.summary_file import replace_file
+from ltps.config import JobConfig
+from ltps.config_loading import ConfigError
+from ltps.launcher.directories import is_job_running
+from ltps.protocol.interfaces import Address
+
+MIN_SECRET_BYTES = 16
+_FILE_NAME = "launch.json"
+
+
+class LaunchRecord(BaseModel):
+    config: JobConfig
+    coordinator_addresses: list[Address]
+    host: str
+    site: str
+    port_range: str | None
+    secret_file: Path | None
+    """None for `ltps run`, whose secret exists only in memory."""
+
+
+def read_secret(path: Path) -> bytes:
+    try:
+        secret = path.read_bytes().strip()
+    except OSError as error:
+        raise ConfigError(f"--secret-file {path}: {error.strerror}") from None
+    if len(secret) < MIN_SECRET_BYTES:
+        raise ConfigError(
+            f"--secret-file {path}: has {len(secret)} bytes, expected at least {MIN_SECRET_BYTES}; "
+            "create it with `openssl rand -hex 32`"
+        )
+    return secret
+
+
+def write_launch_record(output_directory: Path, record: LaunchRecord) -> None:
+    with contextlib.suppress(OSError):  # Training does not depend on the record.
+        replace_file(output_directory / _FILE_NAME, record.model_dump_json(indent=2).encode())
+
+
+def find_running_job(output_directory: Path) -> LaunchRecord | None:
+    path = output_directory / _FILE_NAME
+    if is_job_running(output_directory) and path.exists():
+        return LaunchRecord.model_validate_json(path.read_bytes())
+    return None

@@ -1,0 +1,62 @@
+"""Exports the newest saved checkpoint from local stores or from a running job's servers."""
+
+import os
+import tempfile
+import time
+from collections.abc import Sequence
+from concurrent.futures import Future
+from pathlib import Path
+
+from ltps.checkpoint.export import export_checkpoint, find_newest_checkpoint
+from ltps.checkpoint.file_system import LocalFileSystem
+from ltps.checkpoint.format import CheckpointError, Manifest
+from ltps.checkpoint.store import CheckpointStore
+from ltps.coordinator.client import CoordinatorClient
+from ltps.launcher.connection import Connection, run_in_background
+from ltps.transport.event_loop import EventLoop
+
+
+def export_from_stores(directories: Sequence[Path], output_path: Path) -> int:
+    """Export from the stores below `directories` and return the checkpoint's step."""
+    checkpoint = find_newest_checkpoint(directories)
+    while True:
+        checkpoint_id = checkpoint.manifest.checkpoint_id
+        try:
+            export_checkpoint(checkpoint, output_path)
+        except (CheckpointError, FileNotFoundError):
+            # A running job removes a checkpoint once it has saved newer ones.
+            checkpoint = find_newest_checkpoint(directories)
+            if checkpoint.manifest.checkpoint_id <= checkpoint_id:
+                raise
+        else:
+            return checkpoint_id.step
+
+
+def start_download(loop: EventLoop, client: CoordinatorClient, directory: Path) -> Future[Manifest]:
+    """Copy the newest saved checkpoint into a store in `directory`; may fail with CheckpointError."""
+    store = CheckpointStore(LocalFileSystem(), directory)
+    result: Future[Manifest] = Future()
+
+    def set_result(manifest: Manifest | None, error: object) -> None:
+        if manifest:
+            result.set_result(manifest)
+        else:
+            result.set_exception(CheckpointError(str(error or "no checkpoint is saved yet")))
+
+    loop.call_soon(lambda _: client.download_checkpoint(store, set_result))
+    return result
+
+
+def export_from_servers(connection: Connection, output_path: Path) -> int:
+    """Export from the servers of a running job and return the checkpoint's step."""
+    output_path.parent.mkdir(parents=True, exist_ok=True)
+    loop = connection.open_loop()
+    client = CoordinatorClient(connection.create_context(loop, f"export-{os.urandom(4).hex()}"))
+    with tempfile.TemporaryDirectory(prefix="download-", dir=output_path.parent) as directory:
+        with run_in_background(loop, client) as check_loop:
+            download = start_download(loop, client, Path(directory))
+            while not download.done():
+                check_loop()
+                time.sleep(0.05)
+        download.result()
+        return export_from_stores([Path(directory)], output_path)

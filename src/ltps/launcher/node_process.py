@@ -1,0 +1,91 @@
+"""Hosts one coordinator, server or worker node in a real process."""
+
+import dataclasses
+import os
+import socket
+import time
+from collections.abc import Callable
+
+from ltps.event_log import EventWriter
+from ltps.events.base import Event
+from ltps.events.control import ProcessStarted
+from ltps.events.data_plane import StepClosed, WorkerStep
+from ltps.launcher.launch import Launch
+from ltps.launcher.log_shipping import CollectorLocation, CollectorQuery
+from ltps.launcher.process_messages import FirstStepReached, LoopStarted, ProcessSpec
+from ltps.protocol.assignment import Outcome
+from ltps.protocol.interfaces import ChunkBatch, Message, Node, PeerId
+
+FAULT_POLL_INTERVAL_S = 0.02
+
+
+class ProcessEvents(EventWriter):
+    """Also logs ProcessStarted, and reports the process's first step to the launcher."""
+
+    def __init__(self, launch: Launch, spec: ProcessSpec) -> None:
+        directory = launch.output_directory if spec.role == "evaluation" else launch.log_directory
+        max_bytes = launch.connection.config.logs.get_max_bytes()
+        super().__init__(directory, spec.role, spec.site, max_bytes=max_bytes)
+        self._reports = launch.reports
+        self._data_directory = spec.data_directory
+        self._has_stepped = False
+
+    def set_node_name(self, name: str) -> None:
+        if name != self._node_name:
+            super().set_node_name(name)
+            self.emit(ProcessStarted(os.getpid(), socket.gethostname(), self._data_directory))
+
+    def emit(self, event: Event) -> None:
+        super().emit(event)
+        if not self._has_stepped and isinstance(event, WorkerStep | StepClosed):
+            self._has_stepped = True
+            self._reports.send_report(FirstStepReached(time.monotonic()))
+
+
+class NodeProcess:
+    """Wraps a node: stops the event loop at its outcome and keeps the fault rules current."""
+
+    def __init__(self, launch: Launch, spec: ProcessSpec, events: ProcessEvents) -> None:
+        host_id = launch.host_directory.host_id
+        self._faults = launch.faults
+        self._collector = spec.collector
+        self._injector = launch.faults.create_injector(
+            spec.name if launch.is_whole_cluster else f"{host_id}/{spec.name}"
+        )
+        self._fault_poll_time = 0.0
+        address = launch.coordinator_address if spec.role == "coordinator" else None
+        self.loop = launch.connection.open_loop(events, self._injector, address)
+        self.context = dataclasses.replace(
+            launch.connection.create_context(self.loop, host_id, events),
+            site=spec.site,
+            local_index=spec.local_index,
+            requested_index=spec.requested_index,
+        )
+        launch.reports.send_report(LoopStarted(spec.name, self.loop.network.peer_id))
+
+    def run_node(self, node: Node, get_outcome: Callable[[], Outcome | None]) -> Outcome:
+        self._node, self._get_outcome = node, get_outcome
+        self.loop.run(self)
+        if (outcome := get_outcome()) is None:
+            raise RuntimeError("the event loop stopped before the node had an outcome")
+        return outcome
+
+    def handle_message(self, source: PeerId, message: Message, now: float) -> None:
+        if self._collector and isinstance(message, CollectorQuery):
+            location = CollectorLocation(message.coordinator_address, self._collector)
+            self.loop.network.send_unreliable(source, location)
+        else:
+            self._node.handle_message(source, message, now)
+
+    def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
+        self._node.handle_chunks(source, chunks, now)
+
+    def poll(self, now: float) -> float:
+        # Faults apply only to sent datagrams, so an idle process needs no timer for this.
+        if now >= self._fault_poll_time:
+            self._fault_poll_time = now + FAULT_POLL_INTERVAL_S
+            self._faults.update_injector(self._injector)
+        timer = self._node.poll(now)
+        if self._get_outcome():
+            self.loop.stop()
+        return timer

@@ -1,0 +1,89 @@
+"""Messages between a launcher and the processes of its host, over Unix sockets."""
+
+import queue
+import socket
+import threading
+from typing import Literal
+
+import msgspec
+
+from ltps.protocol.assignment import Outcome
+from ltps.protocol.interfaces import Peer, PeerId
+
+MAX_MESSAGE_BYTES = 2**17
+ProcessRole = Literal["coordinator", "server", "worker", "evaluation"]
+
+
+class ProcessSpec(msgspec.Struct, frozen=True):
+    role: ProcessRole
+    local_index: int
+    site: str
+    data_directory: str
+    requested_index: int | None = None
+    extra_store_directories: tuple[str, ...] = ()
+    collector: Peer | None = None
+    """For a coordinator: the log collector of its host."""
+    exported_step: int | None = None
+    """For an evaluation: the step of the final model, or None for the newest saved checkpoint."""
+
+    @property
+    def name(self) -> str:
+        """Unique within a host; not the cluster-wide node name."""
+        return f"{self.role} process {self.local_index}"
+
+
+class LoopStarted(msgspec.Struct, tag=True):
+    name: str
+    peer_id: PeerId
+
+
+class FirstStepReached(msgspec.Struct, tag=True):
+    time: float
+
+
+class ExceptionRaised(msgspec.Struct, tag=True):
+    name: str
+    traceback: str
+
+
+class OutcomeReached(msgspec.Struct, tag=True):
+    """Precedes every deliberate exit."""
+
+    name: str
+    outcome: Outcome
+
+
+class ProcessExited(msgspec.Struct, tag=True):
+    name: str
+    return_code: int
+    """Negative for a signal."""
+
+
+Report = LoopStarted | FirstStepReached | ExceptionRaised | OutcomeReached | ProcessExited
+
+
+class ReportChannel:
+    """Carries reports, in order, from all descendants to the launcher."""
+
+    def __init__(self) -> None:
+        self._receiver, self._sender = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        self._reports: queue.SimpleQueue[Report] = queue.SimpleQueue()
+
+    def send_report(self, report: Report) -> None:
+        self._sender.send(msgspec.msgpack.encode(report))
+
+    def start_receiver(self) -> None:
+        """Drain the socket on a thread, so that a sender never waits for a busy launcher."""
+        threading.Thread(target=self._receive_reports, name="reports", daemon=True).start()
+
+    def _receive_reports(self) -> None:
+        decoder = msgspec.msgpack.Decoder(Report)
+        while data := self._receiver.recv(MAX_MESSAGE_BYTES):
+            self._reports.put(decoder.decode(data))
+
+    def wait_for_reports(self, timeout_s: float) -> list[Report]:
+        try:
+            first_report = self._reports.get(timeout=timeout_s)
+        except queue.Empty:
+            return []
+        return [first_report, *(self._reports.get() for _ in range(self._reports.qsize()))]

@@ -1,0 +1,49 @@
+"""Process-wide settings. Imports no numerical library, since some settings must precede them."""
+
+import ctypes
+import os
+import signal
+
+_PR_SET_PDEATHSIG = 1
+_PR_SET_NAME = 15
+_PR_SET_CHILD_SUBREAPER = 36
+_M_TRIM_THRESHOLD = -1
+_M_TOP_PAD = -2
+_M_MMAP_THRESHOLD = -3
+
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def configure_environment() -> None:
+    """Default to one compute thread per process; PyTorch, MKL and OpenBLAS all read this."""
+    os.environ.setdefault("OMP_NUM_THREADS", "1")
+
+
+def configure_allocator() -> None:
+    """Make glibc reuse freed buffers of up to 32 MiB, instead of faulting them in every step."""
+    if hasattr(_libc, "mallopt"):
+        _libc.mallopt(_M_MMAP_THRESHOLD, 32 << 20)
+        _libc.mallopt(_M_TRIM_THRESHOLD, 256 << 20)
+        # A thread's arena unmaps an empty 64 MiB heap unless the padding is at least as large.
+        _libc.mallopt(_M_TOP_PAD, 64 << 20)
+
+
+def _call_prctl(option: int, argument: ctypes.c_ulong | bytes) -> None:
+    if _libc.prctl(option, argument, 0, 0, 0):
+        raise OSError(ctypes.get_errno(), f"prctl option {option} failed")
+
+
+def exit_with_parent(parent_pid: int) -> None:
+    """Have the kernel kill this process when `parent_pid` exits."""
+    _call_prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+    if os.getppid() != parent_pid:
+        os._exit(1)
+
+
+def become_subreaper() -> None:
+    """Become the parent of every orphaned descendant."""
+    _call_prctl(_PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
+
+
+def set_process_name(name: str) -> None:
+    _call_prctl(_PR_SET_NAME, name.encode())

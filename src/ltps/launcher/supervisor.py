@@ -1,0 +1,120 @@
+"""Starts a host's processes, follows their reports and restarts the ones that die."""
+
+import signal
+import time
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from ltps.launcher.fork_server import ForkServer
+from ltps.launcher.launch import Launch
+from ltps.launcher.output import print_error
+from ltps.launcher.process_messages import (
+    ExceptionRaised,
+    FirstStepReached,
+    LoopStarted,
+    OutcomeReached,
+    ProcessRole,
+    ProcessSpec,
+)
+from ltps.protocol.assignment import ExitCode, Outcome
+from ltps.protocol.interfaces import PeerId
+
+STABLE_UPTIME_S = 10.0
+"""A process that ran for this long restarts without backoff."""
+MAX_RESTART_DELAY_S = 2.0
+MAX_CRASH_COUNT = 5
+"""Consecutive early crashes after which a process is not restarted. SIGKILL is not a crash."""
+MAX_TRACEBACK_COUNT = 20
+
+
+@dataclass
+class Process:
+    spec: ProcessSpec
+    start_time: float
+    early_exit_count: int = 0
+    crash_count: int = 0
+    peer_id: PeerId | None = None
+    outcome: Outcome | None = None
+    """None unless the process exited deliberately."""
+    return_code: int = 0
+
+    @property
+    def needs_restart(self) -> bool:
+        return self.outcome is None or self.outcome.exit_code == ExitCode.EVICTED
+
+    def describe_exit(self) -> str:
+        if self.outcome:
+            return self.outcome.reason
+        if self.return_code >= 0:
+            return f"exited with code {self.return_code}"
+        return f"ended by signal {-self.return_code} ({signal.strsignal(-self.return_code)})"
+
+
+class Supervisor:
+    def __init__(self, launch: Launch, fork_servers: Mapping[ProcessRole, ForkServer]) -> None:
+        self._launch = launch
+        self._fork_servers = fork_servers
+        self._scheduled: list[Process] = []
+        self._printed_stacks: set[tuple[str, ...]] = set()
+        self.running: dict[str, Process] = {}
+
+    def start_process(self, spec: ProcessSpec) -> None:
+        self._fork_process(Process(spec, time.monotonic()))
+
+    def _fork_process(self, process: Process) -> None:
+        self.running[process.spec.name] = process
+        self._fork_servers[process.spec.role].start_process(process.spec)
+
+    def restart_process(self, process: Process) -> bool:
+        """Schedule a restart with backoff. Return False if the process keeps crashing."""
+        now = time.monotonic()
+        successor = Process(process.spec, now)
+        if now - process.start_time < STABLE_UPTIME_S:
+            is_crash = process.outcome is None and process.return_code != -signal.SIGKILL
+            successor.early_exit_count = process.early_exit_count + 1
+            successor.crash_count = process.crash_count + 1 if is_crash else 0
+            successor.start_time += min(MAX_RESTART_DELAY_S, 0.1 * process.early_exit_count**2)
+        if successor.crash_count >= MAX_CRASH_COUNT:
+            return False
+        self._scheduled.append(successor)
+        return True
+
+    def cancel_restarts(self) -> None:
+        self._scheduled.clear()
+
+    def has_processes(self, *roles: ProcessRole) -> bool:
+        return any(process.spec.role in roles for process in self.running.values())
+
+    def kill_processes(self, *roles: ProcessRole) -> None:
+        for name, process in self.running.items():
+            if process.spec.role in roles:
+                self._fork_servers[process.spec.role].kill_process(name)
+
+    def wait_for_exits(self, timeout_s: float) -> list[Process]:
+        """Start due restarts, wait up to `timeout_s` for reports, and return exited processes."""
+        if not all(fork_server.is_alive() for fork_server in self._fork_servers.values()):
+            raise ChildProcessError("a fork server exited, which ended its processes")
+        self._scheduled.sort(key=lambda process: process.start_time)
+        while self._scheduled and self._scheduled[0].start_time <= time.monotonic():
+            self._fork_process(self._scheduled.pop(0))
+        exited = []
+        for report in self._launch.reports.wait_for_reports(timeout_s):
+            if isinstance(report, FirstStepReached):
+                self._launch.faults.observe_first_step(report.time)
+            elif isinstance(report, ExceptionRaised):
+                self._print_traceback(report)
+            elif isinstance(report, LoopStarted):
+                self.running[report.name].peer_id = report.peer_id
+            elif isinstance(report, OutcomeReached):
+                self.running[report.name].outcome = report.outcome
+            else:
+                exited.append(self.running.pop(report.name))
+                exited[-1].return_code = report.return_code
+        return exited
+
+    def _print_traceback(self, report: ExceptionRaised) -> None:
+        """Print each distinct stack once, since hundreds of workers may raise the same error."""
+        stack = tuple(line for line in report.traceback.splitlines() if line.startswith("  File"))
+        if stack not in self._printed_stacks and len(self._printed_stacks) < MAX_TRACEBACK_COUNT:
+            self._printed_stacks.add(stack)
+            print_error(f"exception in {report.name}:\n{report.traceback.rstrip()}")
