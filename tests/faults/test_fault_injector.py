@@ -32,14 +32,15 @@ def read_indices(batch):
 def send_datagrams(injector, count, now=0.0, source=WORKER, destination=SERVER, batch_size=37):
     """Return the (index, delay in seconds) of each delivered datagram."""
     datagrams = create_datagrams(count)
-    return [
-        (index, delay)
-        for start in range(0, count, batch_size)
-        for delay, batch in injector.schedule_batch(
-            source, destination, datagrams[start : start + batch_size], now
-        )
-        for index in read_indices(batch)
-    ]
+    deliveries = []
+    for start in range(0, count, batch_size):
+        batch = datagrams[start : start + batch_size]
+        if batch := injector.filter_batch(source, destination, SERVER.address, batch, now):
+            deliveries += [(index, 0) for index in read_indices(batch)]
+    while (release_time := injector.get_next_release_time()) < np.inf:
+        for _, batch in injector.release_batches(release_time):
+            deliveries += [(index, release_time - now) for index in read_indices(batch)]
+    return deliveries
 
 
 @pytest.mark.parametrize(("burst_length", "expected_run_length"), [(1, 1.25), (8, 8)])
@@ -111,7 +112,7 @@ def test_delays_of_several_rules_add_up():
 def test_corruption_flips_one_bit_of_a_copy():
     injector = create_injector({"corrupt": 0.5})
     datagrams = create_datagrams(1000)
-    [(_, delivered)] = injector.schedule_batch(WORKER, SERVER, datagrams, 0)
+    delivered = injector.filter_batch(WORKER, SERVER, SERVER.address, datagrams, 0)
     flip_counts = np.unpackbits(delivered.payloads ^ datagrams.payloads, axis=1).sum(axis=1)
     assert set(flip_counts) == {0, 1}
     assert flip_counts.sum() == injector.counts["corrupted"] == pytest.approx(500, rel=0.15)

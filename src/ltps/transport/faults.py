@@ -4,18 +4,23 @@ import heapq
 import itertools
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from typing import Protocol
+from typing import Any, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
 from ltps.protocol.interfaces import Address, ChunkBatch
+from ltps.protocol.link.burst import IP_UDP_HEADER_SIZE
 from ltps.transport.faults_file import FaultFile, FaultRule
 
-IP_UDP_HEADER_SIZE = 28
-DELAY_RESOLUTION_S = 250e-6
-"""Delays are rounded up to a multiple of this value, so that delayed datagrams stay batched."""
+DELAY_TICKS_PER_S = 4000
+"""Delays are rounded up to whole ticks, so that delayed datagrams stay batched."""
+DELIVERY_TYPE = np.dtype([("index", np.intp), ("delay_s", float), ("is_corrupt", bool)], align=True)
 PREDRAWN_OUTCOME_COUNT = 2048
+
+Deliveries = NDArray[Any]
+"""One DELIVERY_TYPE record per delivered copy of a datagram."""
+Sizes = Sequence[int] | NDArray[np.int32]
 
 
 class NodeLabel(Protocol):
@@ -124,12 +129,16 @@ class FaultInjector:
         self._paths: dict[tuple[LabelKey, LabelKey], list[tuple[RuleState, OutcomeSequence]]] = {}
         self._delayed: list[tuple[float, int, Address, ChunkBatch]] = []
         self._sequence_numbers = itertools.count()
+        self._unaffected: Deliveries = np.zeros(0, DELIVERY_TYPE)
         self.set_rules(fault_file.rule)
 
     def set_rules(self, rules: Sequence[FaultRule]) -> None:
         """Replace all rules. Datagrams that are already delayed keep their release time."""
         self._states = [RuleState(rule, self._rng) for rule in rules]
         self._paths = {}
+
+    def has_rules(self) -> bool:
+        return bool(self._states)
 
     def filter_batch(
         self,
@@ -139,9 +148,16 @@ class FaultInjector:
         datagrams: ChunkBatch,
         now: float,
     ) -> ChunkBatch | None:
-        """Return the datagrams to send now, if any, and keep copies of the delayed ones."""
+        """Return the datagrams to send now, if any, and keep copies of the delayed ones.
+
+        `datagrams` is not modified, and is itself the result if no fault occurs.
+        """
+        groups = self.plan_deliveries(source, destination, datagrams.lengths, now)
+        if groups is None:
+            return datagrams
         immediate = None
-        for delay, batch in self.schedule_batch(source, destination, datagrams, now):
+        for delay, deliveries in groups:
+            batch = self._copy_datagrams(datagrams, deliveries)
             if delay:
                 entry = (now + delay, next(self._sequence_numbers), address, batch)
                 heapq.heappush(self._delayed, entry)
@@ -157,26 +173,25 @@ class FaultInjector:
         while self.get_next_release_time() <= now:
             yield heapq.heappop(self._delayed)[2:]
 
-    def schedule_batch(
-        self,
-        source: NodeLabel | None,
-        destination: NodeLabel | None,
-        datagrams: ChunkBatch,
-        now: float,
-    ) -> list[tuple[float, ChunkBatch]]:
-        """Return the surviving datagrams, grouped by delay in seconds, in ascending order.
+    def plan_deliveries(
+        self, source: NodeLabel | None, destination: NodeLabel | None, sizes: Sizes, now: float
+    ) -> list[tuple[float, Deliveries]] | None:
+        """Decide the faults of datagrams with UDP payloads of `sizes` bytes.
 
-        `datagrams` is not modified, and only a group without delay may share its memory.
+        Return the deliveries, grouped by ascending delay in seconds, or None if no fault occurred.
         """
         if not self._states:
-            return [(0.0, datagrams)]
-        self.counts["offered"] += len(datagrams)
-        delays: float | NDArray[np.float64] = 0.0
+            return None
+        self.counts["offered"] += len(sizes)
+        if len(self._unaffected) < len(sizes):
+            self._unaffected = np.zeros(2 * len(sizes), DELIVERY_TYPE)
+            self._unaffected["index"] = np.arange(2 * len(sizes))
+        deliveries = unaffected = self._unaffected[: len(sizes)]
         elapsed_s = None if self.time_origin is None else now - self.time_origin
         for state, drops in self._get_path_rules(source, destination):
             if state.rule.is_active(elapsed_s):
-                datagrams, delays = self._apply_rule(state, drops, datagrams, delays, now)
-        return _group_by_delay(datagrams, delays)
+                deliveries = self._apply_rule(state, drops, deliveries, sizes, now)
+        return None if deliveries is unaffected else _group_by_delay(deliveries)
 
     def _get_path_rules(
         self, source: NodeLabel | None, destination: NodeLabel | None
@@ -200,71 +215,59 @@ class FaultInjector:
         self,
         state: RuleState,
         drops: OutcomeSequence,
-        datagrams: ChunkBatch,
-        delays: float | NDArray[np.float64],
+        deliveries: Deliveries,
+        sizes: Sizes,
         now: float,
-    ) -> tuple[ChunkBatch, float | NDArray[np.float64]]:
+    ) -> Deliveries:
+        """Return `deliveries` itself if no fault occurs, else a modified copy."""
         rule = state.rule
         if rule.rate_mbit is not None:
-            queue_delays = state.enqueue_datagrams(datagrams.lengths, rule.rate_mbit, now)
-            if overflow_count := len(datagrams) - len(queue_delays):
-                self.counts["overflowed"] += overflow_count
-                datagrams, delays = _select_rows(datagrams, delays, slice(len(queue_delays)))
-            delays = delays + queue_delays
-        if (mask := self._draw_counted_mask(drops, datagrams, "dropped")) is not None:
-            datagrams, delays = _select_rows(datagrams, delays, ~mask)
-        if (mask := self._draw_counted_mask(state.duplicates, datagrams, "duplicated")) is not None:
-            indices = np.concatenate([np.arange(len(mask)), np.flatnonzero(mask)])
-            datagrams, delays = _select_rows(datagrams, delays, indices)
-            is_copy = np.arange(len(indices)) >= len(mask)
-            delays = delays + is_copy * (rule.duplicate_delay_ms / 1000)
-        if (mask := self._draw_counted_mask(state.corruptions, datagrams, "corrupted")) is not None:
-            datagrams = self._flip_bits(datagrams, np.flatnonzero(mask))
-        if (mask := self._draw_counted_mask(state.reorderings, datagrams, "reordered")) is not None:
-            delays = delays + mask * (rule.reorder_delay_ms / 1000)
+            delays = state.enqueue_datagrams(np.take(sizes, deliveries["index"]), rule.rate_mbit, now)
+            self.counts["overflowed"] += len(deliveries) - len(delays)
+            deliveries = _add_delays(deliveries[: len(delays)], delays)
+        if (mask := self._draw_mask(drops, deliveries, "dropped")) is not None:
+            deliveries = deliveries.compress(~mask)
+        if (mask := self._draw_mask(state.duplicates, deliveries, "duplicated")) is not None:
+            deliveries = deliveries.take(np.concatenate([np.arange(len(mask)), mask.nonzero()[0]]))
+            deliveries["delay_s"][len(mask) :] += rule.duplicate_delay_ms / 1000
+        if (mask := self._draw_mask(state.corruptions, deliveries, "corrupted")) is not None:
+            deliveries = deliveries.copy()
+            deliveries["is_corrupt"] |= mask
+        if (mask := self._draw_mask(state.reorderings, deliveries, "reordered")) is not None:
+            deliveries = _add_delays(deliveries, mask * (rule.reorder_delay_ms / 1000))
         if rule.delay_ms or rule.jitter_ms:
-            self.counts["delayed"] += len(datagrams)
-            delays = delays + rule.delay_ms / 1000
-        if rule.jitter_ms:
-            delays = delays + self._rng.random(len(datagrams)) * (rule.jitter_ms / 1000)
-        return datagrams, delays
+            self.counts["delayed"] += len(deliveries)
+            jitter_ms = rule.jitter_ms and self._rng.random(len(deliveries)) * rule.jitter_ms
+            deliveries = _add_delays(deliveries, (rule.delay_ms + jitter_ms) / 1000)
+        return deliveries
 
-    def _draw_counted_mask(
-        self, sequence: OutcomeSequence, datagrams: ChunkBatch, counter_name: str
+    def _draw_mask(
+        self, sequence: OutcomeSequence, deliveries: Deliveries, counter_name: str
     ) -> NDArray[np.bool_] | None:
-        mask = sequence.draw_mask(len(datagrams.lengths))
+        mask = sequence.draw_mask(len(deliveries))
         if mask is not None:
             self.counts[counter_name] += int(np.count_nonzero(mask))
         return mask
 
-    def _flip_bits(self, datagrams: ChunkBatch, rows: NDArray[np.intp]) -> ChunkBatch:
-        payloads = datagrams.payloads.copy()
-        bit_indices = self._rng.integers(datagrams.lengths[rows] * 8)
-        payloads[rows, bit_indices // 8] ^= (1 << bit_indices % 8).astype(np.uint8)
-        return ChunkBatch(payloads, datagrams.lengths)
+    def _copy_datagrams(self, datagrams: ChunkBatch, deliveries: Deliveries) -> ChunkBatch:
+        indices = deliveries["index"]
+        batch = ChunkBatch(datagrams.payloads.take(indices, axis=0), datagrams.lengths.take(indices))
+        if len(rows := deliveries["is_corrupt"].nonzero()[0]):
+            bit_indices = self._rng.integers(batch.lengths[rows] * 8)
+            batch.payloads[rows, bit_indices // 8] ^= (1 << bit_indices % 8).astype(np.uint8)
+        return batch
 
 
 def _get_label_key(label: NodeLabel | None) -> LabelKey:
     return None if label is None else (label.role, label.index, label.site)
 
 
-def _select_rows(
-    datagrams: ChunkBatch, delays: float | NDArray[np.float64], selection: slice | np.ndarray
-) -> tuple[ChunkBatch, float | NDArray[np.float64]]:
-    return datagrams[selection], delays[selection] if isinstance(delays, np.ndarray) else delays
+def _add_delays(deliveries: Deliveries, delays_s: float | NDArray[np.float64]) -> Deliveries:
+    deliveries = deliveries.copy()
+    deliveries["delay_s"] += delays_s
+    return deliveries
 
 
-def _group_by_delay(
-    datagrams: ChunkBatch, delays: float | NDArray[np.float64]
-) -> list[tuple[float, ChunkBatch]]:
-    if not len(datagrams):
-        return []
-    if not isinstance(delays, np.ndarray):
-        if delays:
-            datagrams = ChunkBatch(datagrams.payloads.copy(), datagrams.lengths.copy())
-        return [(delays, datagrams)]
-    ticks = np.ceil(delays / DELAY_RESOLUTION_S)
-    return [
-        (tick * DELAY_RESOLUTION_S, datagrams[ticks == tick])
-        for tick in sorted(set(ticks.tolist()))
-    ]
+def _group_by_delay(deliveries: Deliveries) -> list[tuple[float, Deliveries]]:
+    delays = np.ceil(deliveries["delay_s"] * DELAY_TICKS_PER_S) / DELAY_TICKS_PER_S
+    return [(delay, deliveries.compress(delays == delay)) for delay in sorted(set(delays.tolist()))]

@@ -29,8 +29,6 @@ DelayMs = Annotated[float, Field(ge=0, le=60_000)]
 class FaultRule(Section):
     """Faults of the datagrams that `source` sends to `destination`."""
 
-    model_config = ConfigDict(allow_inf_nan=False)
-
     source: Selector = "*"
     destination: Selector = "*"
     start_s: float | None = Field(default=None, ge=0)
@@ -80,7 +78,7 @@ class FaultFile(Section):
         for rule_index, rule in enumerate(self.rule):
             for key, selector in (("source", rule.source), ("destination", rule.destination)):
                 kind, _, value = selector.partition(":")
-                prefix = f'rule.{rule_index}.{key}: "{selector}" matches no node'
+                prefix = f'rule[{rule_index}].{key}: "{selector}" matches no node'
                 if kind == "site" and value not in cluster.sites:
                     return f"{prefix}: cluster.sites is {cluster.sites}"
                 if kind in node_counts and value and int(value) >= node_counts[kind]:
