@@ -20,7 +20,7 @@ class Checkpoint:
 
     def log_metrics(self, values: Mapping[str, SupportsFloat]) -> None:
         """Record held-out metrics. A slice is named "metric/slice", as in "ndcg/site:a"."""
-        floats = {name: float(value) for name, value in values.items()}
+        floats: dict[str, float | None] = {name: float(value) for name, value in values.items()}
         self._events.emit(MetricsLogged(self.step, "evaluation", floats))
 
 

@@ -24,6 +24,7 @@ _PER_STEP_PREFIXES = tuple(
         b"gradient_forwarded",
         b"gradient_discarded",
         b"transport_counters",
+        b"process_stalled",
         b"metrics",
     )
 )

@@ -219,7 +219,7 @@ class JobRunner:
         command_prefix: Sequence[str] = (),
         subcommand: str = "run",
     ) -> Job:
-        """Start `ltps run`. The same `output_name` resumes; `command_prefix` may be `ip netns exec`."""
+        """Start `ltps run`. A second launch with the same `output_name` resumes."""
         output_directory = self.directory / output_name
         command = [*command_prefix, *LTPS_COMMAND, subcommand, job_file, *arguments]
         command += ["--output-directory", output_directory]

@@ -2,17 +2,16 @@
 
 import contextlib
 import errno
-import math
 import os
 import random
 import threading
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 
 from ltps.events.base import Event, EventSink
 from ltps.launcher.addresses import parse_port_range
 from ltps.launcher.launch_record import LaunchRecord, read_secret
-from ltps.protocol.interfaces import Address, ChunkBatch, Message, Node, NodeContext, PeerId
+from ltps.protocol.interfaces import Address, Node, NodeContext
 from ltps.transport.event_loop import EventLoop
 from ltps.transport.faults import FaultInjector
 
@@ -73,33 +72,6 @@ class Connection:
         )
 
 
-class IdleNode:
-    """A Node that ignores all input; subclasses override what they need."""
-
-    def handle_message(self, source: PeerId, message: Message, now: float) -> None:
-        pass
-
-    def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
-        pass
-
-    def poll(self, now: float) -> float:
-        return math.inf
-
-
-class NodeGroup(IdleNode):
-    """Runs several nodes that exchange only messages on one event loop."""
-
-    def __init__(self, nodes: Sequence[Node]) -> None:
-        self._nodes = nodes
-
-    def handle_message(self, source: PeerId, message: Message, now: float) -> None:
-        for node in self._nodes:
-            node.handle_message(source, message, now)
-
-    def poll(self, now: float) -> float:
-        return min(node.poll(now) for node in self._nodes)
-
-
 @contextlib.contextmanager
 def run_in_background(loop: EventLoop, node: Node) -> Iterator[Callable[[], None]]:
     """Run `node` on a thread. Yields a function that raises the thread's exception, if any."""
@@ -118,3 +90,4 @@ def run_in_background(loop: EventLoop, node: Node) -> Iterator[Callable[[], None
     finally:
         loop.stop()
         thread.join()
+        loop.close()

@@ -68,15 +68,15 @@ class HostDirectory:
     def host_id(self) -> str:
         return self.path.name
 
-    def assign_stores(self, server_count: int, shard_count: int) -> list[list[Path]]:
+    def assign_stores(self, server_count: int) -> list[list[Path]]:
         """Return each server's own store directory, followed by those that it serves as well."""
         own_stores = [self.path / f"server-{index}" for index in range(server_count)]
         stores = [
             store for path in (self.path, *self.adopted_paths) for store in _list_stores(path)
         ]
         stores = list(dict.fromkeys(own_stores + stores))
-        if shard_count == 1 and len(stores) == 1:
-            stores.append(self.path / "server-1")  # The second replica.
+        if len(stores) == 1:
+            stores.append(self.path / "server-1")  # For replicas, if the job has one server.
         return [stores[index::server_count] for index in range(server_count)]
 
 

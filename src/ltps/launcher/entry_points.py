@@ -1,9 +1,9 @@
 """The main functions of forked processes."""
 
+import hmac
 import os
 import shutil
 import socket
-import sys
 import threading
 import time
 import traceback
@@ -13,12 +13,12 @@ from pathlib import Path
 from ltps.checkpoint.file_system import LocalFileSystem
 from ltps.checkpoint.format import CheckpointError
 from ltps.checkpoint.store import CheckpointStore
-from ltps.config import MetadataSection
 from ltps.coordinator.metadata import MetadataStore
 from ltps.coordinator.metadata_sqlite import SqliteMetadataStore
 from ltps.coordinator.node import Coordinator
 from ltps.evaluation import Checkpoint, set_current_checkpoint
 from ltps.launcher import runtime
+from ltps.launcher.connection import Connection
 from ltps.launcher.directories import MODEL_FILE_NAME
 from ltps.launcher.launch import Launch
 from ltps.launcher.model_export import export_from_servers, export_from_stores
@@ -35,8 +35,6 @@ from ltps.server.node import ServerNode
 from ltps.worker.client import JobEndedError, WorkerClient, set_current_client
 from ltps.worker.node import WorkerNode
 
-GIL_SWITCH_INTERVAL_S = 0.0005
-"""Bounds how long Python code on another thread delays the event loop; the default is 5 ms."""
 SCRIPT_EXIT_TIMEOUT_S = 3.0
 """How long a script may keep running after an eviction or an unfinished job's end."""
 FAILURE_REPORT_TIMEOUT_S = 60.0
@@ -53,7 +51,6 @@ class ProcessMain:
     def run(self) -> int:
         """Run the process and return its exit code."""
         runtime.configure_allocator()
-        sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
         run_role = {
             "coordinator": self._run_coordinator,
             "server": self._run_server,
@@ -82,7 +79,9 @@ class ProcessMain:
 
     def _run_coordinator(self) -> Outcome:
         process = NodeProcess(self._launch, self._spec, self._events)
-        node = Coordinator(process.context, _open_metadata(self._config.metadata, self._directory))
+        node = Coordinator(
+            process.context, _open_metadata(self._launch.connection, self._directory)
+        )
         return process.run_node(node, lambda: node.outcome)
 
     def _run_server(self) -> Outcome:
@@ -158,9 +157,11 @@ class ProcessMain:
         return Outcome(ExitCode.FINISHED, f"evaluated step {step}")
 
 
-def _open_metadata(config: MetadataSection, directory: Path) -> MetadataStore:
-    if config.etcd_endpoints:
-        from ltps.coordinator.metadata_etcd import EtcdMetadataStore
+def _open_metadata(connection: Connection, directory: Path) -> MetadataStore:
+    config = connection.config.metadata
+    if not config.etcd_endpoints:
+        return SqliteMetadataStore(directory / "metadata.sqlite")
+    from ltps.coordinator.metadata_etcd import EtcdMetadataStore
 
-        return EtcdMetadataStore(config.etcd_endpoints, config.etcd_prefix)
-    return SqliteMetadataStore(directory / "metadata.sqlite")
+    job_id = hmac.digest(connection.secret, b"etcd prefix", "sha256")[:8].hex()
+    return EtcdMetadataStore(config.etcd_endpoints, f"{config.etcd_prefix}/{job_id}")

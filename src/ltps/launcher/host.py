@@ -12,19 +12,17 @@ from importlib.util import find_spec
 from ltps.checkpoint.export import NoCheckpointError
 from ltps.checkpoint.format import CheckpointError
 from ltps.config import parse_stop_time
-from ltps.coordinator.client import CoordinatorClient
-from ltps.launcher.connection import NodeGroup, run_in_background
+from ltps.launcher.connection import run_in_background
 from ltps.launcher.directories import MODEL_FILE_NAME
 from ltps.launcher.entry_points import ProcessMain
 from ltps.launcher.fork_server import ForkServer
 from ltps.launcher.launch import Launch
-from ltps.launcher.log_shipping import LogCollector, LogShipper
+from ltps.launcher.launcher_node import LauncherNode
 from ltps.launcher.model_export import export_from_stores, start_download
 from ltps.launcher.output import print_error, run_monitor
 from ltps.launcher.process_messages import ProcessRole, ProcessSpec
 from ltps.launcher.supervisor import Process, Supervisor
 from ltps.protocol.assignment import ExitCode, Outcome
-from ltps.protocol.interfaces import Peer
 
 POLL_INTERVAL_S = 0.02
 PROCESS_EXIT_TIMEOUT_S = 20.0
@@ -42,9 +40,6 @@ class HostLauncher:
         self._config = launch.connection.config
         self._has_coordinator = launch.coordinator_address is not None
         self._evaluation_directory = launch.host_directory.path / "evaluation"
-        self._loop_checks: list[Callable[[], None]] = []
-        self._collector: LogCollector | None = None
-        self._shippers: list[LogShipper] = []
         self._signals: list[signal.Signals] = []
         self._stop_time = math.inf
         if self._has_coordinator and (stop_time := self._config.job.stop_time):
@@ -68,9 +63,8 @@ class HostLauncher:
                 monitor_stack.enter_context(
                     run_monitor(self._config, self._launch.output_directory)
                 )
-            collector = self._start_collector(stack)
             self._start_client(stack)
-            for spec in self._launch.plan_processes(collector):
+            for spec in self._launch.plan_processes():
                 self._supervisor.start_process(spec)
             try:
                 return self._finish_job(self._supervise_job())
@@ -97,30 +91,12 @@ class HostLauncher:
         launch.reports.start_receiver()
         self._supervisor = Supervisor(launch, servers)
 
-    def _start_collector(self, stack: contextlib.ExitStack) -> Peer | None:
-        launch = self._launch
-        if launch.is_whole_cluster or not self._has_coordinator:
-            return None
-        loop = launch.connection.open_loop()
-        identity = Peer(loop.network.peer_id, loop.address, "launcher", 0, launch.connection.site)
-        loop.network.set_identity(identity)
-        context = launch.connection.create_context(loop, launch.host_directory.host_id)
-        self._collector = LogCollector(context, launch.output_directory, launch.faults)
-        self._loop_checks.append(stack.enter_context(run_in_background(loop, self._collector)))
-        return identity
-
     def _start_client(self, stack: contextlib.ExitStack) -> None:
         launch = self._launch
         self._loop = launch.connection.open_loop()
         context = launch.connection.create_context(self._loop, launch.host_directory.host_id)
-        self._client = CoordinatorClient(context, is_collector=self._collector is not None)
-        if not launch.is_whole_cluster:
-            self._shippers = [
-                LogShipper(context, launch.log_directory, address, launch.faults)
-                for address in context.coordinator_addresses
-            ]
-        nodes = NodeGroup([self._client, *self._shippers])
-        self._loop_checks.append(stack.enter_context(run_in_background(self._loop, nodes)))
+        self._client = LauncherNode(context, launch)
+        self._check_loop = stack.enter_context(run_in_background(self._loop, self._client))
 
     def _supervise_job(self) -> Outcome:
         while True:
@@ -168,8 +144,7 @@ class HostLauncher:
     def _poll_processes(self) -> None:
         if self._signals.count(signal.SIGINT) > 1:
             raise KeyboardInterrupt
-        for check_loop in self._loop_checks:
-            check_loop()
+        self._check_loop()
         for process in self._supervisor.wait_for_exits(POLL_INTERVAL_S):
             self._handle_exit(process)
 
@@ -246,17 +221,22 @@ class HostLauncher:
                 failure = Outcome(ExitCode.FAILED, reason)
             else:
                 print_error(f"warning: {reason}")
-        exit_timeout_s = PROCESS_EXIT_TIMEOUT_S if self._client.outcome else 0
+        exit_timeout_s = PROCESS_EXIT_TIMEOUT_S if self._client.job_outcome else 0
         self._stop_processes("coordinator", "server", timeout_s=exit_timeout_s)
         # After a finished job, scripts run to their end.
         self._stop_processes("worker", timeout_s=exit_timeout_s if outcome.exit_code else math.inf)
-        self._drain_logs()
+        self._loop.call_soon(self._client.drain_logs)
+        self._wait_until(lambda: self._client.are_logs_drained, LOG_DRAIN_TIMEOUT_S)
         self._stop_processes("evaluation", timeout_s=math.inf)
         return failure or (outcome if outcome.exit_code else self._script_failure or outcome)
 
     def _download_checkpoint(self) -> None:
         try:
-            if self._collector and self._client.outcome and self._client.saved_step is not None:
+            if (
+                self._launch.is_collector
+                and self._client.job_outcome
+                and self._client.saved_step is not None
+            ):
                 download = start_download(self._loop, self._client, self._launch.store_root)
                 self._wait_until(download.done)
                 download.result()
@@ -266,19 +246,3 @@ class HostLauncher:
     def _export_model(self) -> None:
         path = self._launch.output_directory / MODEL_FILE_NAME
         self._start_evaluation(export_from_stores([self._launch.store_root], path))
-
-    def _drain_logs(self) -> None:
-        for shipper in self._shippers:
-            self._loop.call_soon(shipper.finish_shipping)
-
-        def is_drained() -> bool:
-            now = time.monotonic()
-            if (
-                self._collector
-                and self._client.outcome
-                and self._collector.has_active_shippers(now)
-            ):
-                return False
-            return not any(shipper.is_active(now) for shipper in self._shippers)
-
-        self._wait_until(is_drained, LOG_DRAIN_TIMEOUT_S)

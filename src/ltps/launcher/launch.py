@@ -7,7 +7,7 @@ from ltps.launcher.connection import Connection
 from ltps.launcher.directories import HostDirectory
 from ltps.launcher.fault_state import FaultState
 from ltps.launcher.process_messages import ProcessSpec, ReportChannel
-from ltps.protocol.interfaces import Address, Peer
+from ltps.protocol.interfaces import Address
 
 
 @dataclass(frozen=True)
@@ -28,6 +28,11 @@ class Launch:
     reports: ReportChannel = field(default_factory=ReportChannel)
 
     @property
+    def is_collector(self) -> bool:
+        """Whether this host receives the other hosts' logs and the last checkpoint."""
+        return self.coordinator_address is not None and not self.is_whole_cluster
+
+    @property
     def log_directory(self) -> Path:
         return self.output_directory if self.is_whole_cluster else self.host_directory.path
 
@@ -38,15 +43,14 @@ class Launch:
             return self.host_directory.path.parent
         return self.output_directory / "collected-checkpoint"
 
-    def plan_processes(self, collector: Peer | None) -> list[ProcessSpec]:
+    def plan_processes(self) -> list[ProcessSpec]:
         specs = []
         if self.coordinator_address:
             directory = str(self.data_directory / "coordinator")
             site = self.connection.site
             index = self.connection.coordinator_addresses.index(self.coordinator_address)
-            specs.append(ProcessSpec("coordinator", 0, site, directory, index, collector=collector))
-        shard_count = self.connection.config.cluster.shard_count
-        stores = self.host_directory.assign_stores(self.server_count, shard_count)
+            specs.append(ProcessSpec("coordinator", 0, site, directory, index))
+        stores = self.host_directory.assign_stores(self.server_count)
         for index, paths in enumerate(stores):
             site, requested_index = self._place_process(index, self.server_count)
             directory, *extra_directories = map(str, paths)

@@ -33,7 +33,7 @@ def export_from_stores(directories: Sequence[Path], output_path: Path) -> int:
 
 
 def start_download(loop: EventLoop, client: CoordinatorClient, directory: Path) -> Future[Manifest]:
-    """Copy the newest saved checkpoint into a store in `directory`; may fail with CheckpointError."""
+    """Copy the newest saved checkpoint into a store in `directory`."""
     store = CheckpointStore(LocalFileSystem(), directory)
     result: Future[Manifest] = Future()
 

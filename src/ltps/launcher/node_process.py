@@ -11,7 +11,6 @@ from ltps.events.base import Event
 from ltps.events.control import ProcessStarted
 from ltps.events.data_plane import StepClosed, WorkerStep
 from ltps.launcher.launch import Launch
-from ltps.launcher.log_shipping import CollectorLocation, CollectorQuery
 from ltps.launcher.process_messages import FirstStepReached, LoopStarted, ProcessSpec
 from ltps.protocol.assignment import Outcome
 from ltps.protocol.interfaces import ChunkBatch, Message, Node, PeerId
@@ -48,7 +47,6 @@ class NodeProcess:
     def __init__(self, launch: Launch, spec: ProcessSpec, events: ProcessEvents) -> None:
         host_id = launch.host_directory.host_id
         self._faults = launch.faults
-        self._collector = spec.collector
         self._injector = launch.faults.create_injector(
             spec.name if launch.is_whole_cluster else f"{host_id}/{spec.name}"
         )
@@ -71,11 +69,7 @@ class NodeProcess:
         return outcome
 
     def handle_message(self, source: PeerId, message: Message, now: float) -> None:
-        if self._collector and isinstance(message, CollectorQuery):
-            location = CollectorLocation(message.coordinator_address, self._collector)
-            self.loop.network.send_unreliable(source, location)
-        else:
-            self._node.handle_message(source, message, now)
+        self._node.handle_message(source, message, now)
 
     def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
         self._node.handle_chunks(source, chunks, now)

@@ -8,7 +8,7 @@ from typing import Literal
 import msgspec
 
 from ltps.protocol.assignment import Outcome
-from ltps.protocol.interfaces import Peer, PeerId
+from ltps.protocol.interfaces import PeerId
 
 MAX_MESSAGE_BYTES = 2**17
 ProcessRole = Literal["coordinator", "server", "worker", "evaluation"]
@@ -21,8 +21,6 @@ class ProcessSpec(msgspec.Struct, frozen=True):
     data_directory: str
     requested_index: int | None = None
     extra_store_directories: tuple[str, ...] = ()
-    collector: Peer | None = None
-    """For a coordinator: the log collector of its host."""
     exported_step: int | None = None
     """For an evaluation: the step of the final model, or None for the newest saved checkpoint."""
 

@@ -1,0 +1,58 @@
+"""The launcher's network endpoint: a coordinator client that also ships and collects logs."""
+
+import functools
+
+from ltps.coordinator.client import CoordinatorClient
+from ltps.launcher.launch import Launch
+from ltps.launcher.log_shipping import LogAcknowledgment, LogBatch, LogCollector, LogShipper
+from ltps.protocol.interfaces import Message, NodeContext, PeerId, Priority
+
+
+class LauncherNode(CoordinatorClient):
+    def __init__(self, context: NodeContext, launch: Launch) -> None:
+        super().__init__(context, launch.is_collector)
+        self._launch = launch
+        self._log_collector = LogCollector(
+            launch.output_directory, context.config.logs.get_max_bytes(), launch.faults
+        )
+        self._log_shippers: dict[PeerId, LogShipper] = {}
+        self._is_draining_logs = False
+        self.are_logs_drained = False
+
+    def drain_logs(self, now: float) -> None:
+        """Ship the remaining lines; all of this host's nodes have exited."""
+        self._is_draining_logs = True
+
+    def handle_message(self, source: PeerId, message: Message, now: float) -> None:
+        if isinstance(message, LogBatch):
+            self._send_log_message(
+                source, self._log_collector.store_batch(source, message, now), now
+            )
+        elif not isinstance(message, LogAcknowledgment):
+            super().handle_message(source, message, now)
+        elif shipper := self._log_shippers.get(source):
+            shipper.handle_acknowledgment(message, now)
+
+    def _send_log_message(self, destination: PeerId, message: Message, now: float) -> None:
+        if destination == self._network.peer_id:
+            self.handle_message(destination, message, now)
+        else:
+            self._network.send_message(destination, message, Priority.BULK)
+
+    def poll(self, now: float) -> float:
+        launch, timer = self._launch, super().poll(now)
+        collector_ids = [peer.peer_id for peer in self.collectors]
+        collector_ids += [self._network.peer_id] if launch.is_collector else []
+        for peer_id in collector_ids:
+            if peer_id not in self._log_shippers:
+                send_batch = functools.partial(self._send_log_message, peer_id)
+                shipper = LogShipper(launch.log_directory, launch.faults, send_batch, now)
+                self._log_shippers[peer_id] = shipper
+        shippers = self._log_shippers.values()
+        for shipper in shippers:
+            timer = min(timer, shipper.poll(now, self._is_draining_logs))
+        self.are_logs_drained = self._is_draining_logs and not (
+            any(shipper.is_active(now) for shipper in shippers)
+            or (self.job_outcome and self._log_collector.is_active(now))
+        )
+        return timer
