@@ -222,7 +222,9 @@ class FaultInjector:
         """Return `deliveries` itself if no fault occurs, else a modified copy."""
         rule = state.rule
         if rule.rate_mbit is not None:
-            delays = state.enqueue_datagrams(np.take(sizes, deliveries["index"]), rule.rate_mbit, now)
+            delays = state.enqueue_datagrams(
+                np.take(sizes, deliveries["index"]), rule.rate_mbit, now
+            )
             self.counts["overflowed"] += len(deliveries) - len(delays)
             deliveries = _add_delays(deliveries[: len(delays)], delays)
         if (mask := self._draw_mask(drops, deliveries, "dropped")) is not None:
@@ -251,7 +253,9 @@ class FaultInjector:
 
     def _copy_datagrams(self, datagrams: ChunkBatch, deliveries: Deliveries) -> ChunkBatch:
         indices = deliveries["index"]
-        batch = ChunkBatch(datagrams.payloads.take(indices, axis=0), datagrams.lengths.take(indices))
+        batch = ChunkBatch(
+            datagrams.payloads.take(indices, axis=0), datagrams.lengths.take(indices)
+        )
         if len(rows := deliveries["is_corrupt"].nonzero()[0]):
             bit_indices = self._rng.integers(batch.lengths[rows] * 8)
             batch.payloads[rows, bit_indices // 8] ^= (1 << bit_indices % 8).astype(np.uint8)
@@ -262,7 +266,7 @@ def _get_label_key(label: NodeLabel | None) -> LabelKey:
     return None if label is None else (label.role, label.index, label.site)
 
 
-def _add_delays(deliveries: Deliveries, delays_s: float | NDArray[np.float64]) -> Deliveries:
+def _add_delays(deliveries: Deliveries, delays_s: float | np.ndarray) -> Deliveries:
     deliveries = deliveries.copy()
     deliveries["delay_s"] += delays_s
     return deliveries

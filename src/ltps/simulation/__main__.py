@@ -1,0 +1,51 @@
+"""`python -m ltps.simulation`: runs a range of seeds and prints those that violate a promise."""
+
+import time
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from typing import Annotated
+
+import typer
+
+from ltps.simulation.generator import generate_scenario
+from ltps.simulation.runner import Simulation
+
+
+def run_seed(seed: int, has_trace: bool = False) -> tuple[list[str], Counter[str]]:
+    """Return the violations of one seed, and its counters."""
+    start_time = time.process_time()
+    scenario = generate_scenario(seed)
+    if has_trace:
+        print(scenario)
+    result = Simulation(scenario, False, print if has_trace else None).run()
+    counts = result.counts + Counter(f"{fault.kind}_faults" for fault in result.injected_faults)
+    counts[f"{result.outcome.exit_code.name.lower() if result.outcome else 'unended'}_jobs"] = 1
+    counts["simulated_ms"] = round(result.duration_s * 1000)
+    counts["cpu_ms"] = round((time.process_time() - start_time) * 1000)
+    return result.violations, counts
+
+
+def run_seeds(
+    first_seed: Annotated[int, typer.Argument(min=0)] = 0,
+    seed_count: Annotated[int, typer.Option(min=1, help="Number of consecutive seeds.")] = 1,
+    process_count: Annotated[int, typer.Option(min=1, help="Seeds that run in parallel.")] = 1,
+    trace: Annotated[bool, typer.Option(help="Print each scenario, fault and event.")] = False,
+) -> None:
+    """Run simulated jobs under random faults. Exits with 1 if any seed violates a promise."""
+    seeds = range(first_seed, first_seed + seed_count)
+    totals: Counter[str] = Counter()
+    failure_count = 0
+    with ProcessPoolExecutor(process_count) as pool:
+        results = (pool.map if process_count > 1 else map)(run_seed, seeds, [trace] * seed_count)
+        for seed, (violations, counts) in zip(seeds, results, strict=True):
+            totals += counts
+            if violations:
+                failure_count += 1
+                print(f"seed {seed}: {violations[0]}", flush=True)
+    print(", ".join(f"{name}={count}" for name, count in sorted(totals.items())))
+    print(f"{failure_count} of {seed_count} seeds failed")
+    raise typer.Exit(1 if failure_count else 0)
+
+
+if __name__ == "__main__":
+    typer.run(run_seeds)

@@ -1,0 +1,179 @@
+"""Hosts and their supervised processes: the simulator's counterpart of the launcher."""
+
+import functools
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from ltps.checkpoint.store import CheckpointStore
+from ltps.coordinator.client import CoordinatorClient
+from ltps.coordinator.node import Coordinator
+from ltps.protocol.assignment import ExitCode
+from ltps.protocol.interfaces import Address, NodeContext, Peer, Role
+from ltps.server.node import ServerNode
+from ltps.simulation.disk import SimulatedDisk
+from ltps.simulation.metadata import MetadataService, SimulatedMetadataStore
+from ltps.simulation.oracle import Oracle
+from ltps.simulation.process import Environment, SimulatedProcess
+from ltps.simulation.scenario import Scenario
+from ltps.simulation.scheduler import HostClock
+from ltps.simulation.training_script import TrainingScript
+from ltps.transport.faults import matches_selector
+from ltps.worker.node import WorkerNode
+
+MAX_START_DELAY_S = 0.1
+MAX_WRITES_PER_TASK = 10
+WALL_CLOCK_ORIGIN_S = 1.8e9
+
+
+@dataclass(eq=False)
+class Host:
+    index: int
+    host_id: str
+    site: str
+    clock: HostClock
+
+    @property
+    def ip_address(self) -> str:
+        return f"127.0.{self.index // 250}.{self.index % 250 + 1}"
+
+
+@dataclass(eq=False)
+class Slot:
+    """What persists across the restarts of one process."""
+
+    host: Host
+    role: Role
+    index: int
+    local_index: int
+    address: Address
+    disk: SimulatedDisk = field(default_factory=SimulatedDisk)
+    process: SimulatedProcess | None = None
+    outage_count: int = 0
+    """The number of faults that prevent a restart."""
+
+
+class Cluster:
+    def __init__(self, scenario: Scenario, environment: Environment, oracle: Oracle) -> None:
+        self._scenario = scenario
+        self._environment = environment
+        self._rng = environment.rng
+        self._oracle = oracle
+        self.metadata = MetadataService(environment.scheduler)
+        self.has_job_ended = False
+        cluster = scenario.config.cluster
+        sites = [site for site in cluster.sites for _ in range(scenario.hosts_per_site)]
+        self.hosts = [self._create_host(index, site) for index, site in enumerate(sites)]
+        self.slots: list[Slot] = []
+        self._add_slots("coordinator", scenario.coordinator_count)
+        self._add_slots("server", cluster.shard_count)
+        self._add_slots("worker", cluster.worker_count)
+        self._add_slots("launcher", len(self.hosts) if scenario.has_launchers else 0)
+
+    def _create_host(self, index: int, site: str) -> Host:
+        clock = HostClock(
+            self._environment.scheduler,
+            rate=1 + self._rng.uniform(-1e-4, 1e-4),
+            monotonic_offset_s=self._rng.uniform(0, 1e6),
+            wall_offset_s=WALL_CLOCK_ORIGIN_S,
+        )
+        return Host(index, f"host-{index}", site, clock)
+
+    def _add_slots(self, role: Role, count: int) -> None:
+        hosts = [self.hosts[index * len(self.hosts) // count] for index in range(count)]
+        for index, host in enumerate(hosts):
+            address = (host.ip_address, 1024 + len(self.slots))
+            self.slots.append(Slot(host, role, index, index - hosts.index(host), address))
+
+    def select_slots(self, selectors: str) -> list[Slot]:
+        return [
+            slot
+            for slot in self.slots
+            if any(
+                selector == f"host:{slot.host.index}"
+                or matches_selector(selector, (slot.role, slot.index, slot.host.site))
+                for selector in selectors.split(",")
+            )
+        ]
+
+    def select_hosts(self, selectors: str) -> list[Host]:
+        return list(dict.fromkeys(slot.host for slot in self.select_slots(selectors)))
+
+    def launch_job(self) -> None:
+        """Kill whatever is left of an earlier launch, and start every process."""
+        self.has_job_ended = False
+        for slot in self.slots:
+            self.kill_process(slot)
+            self.schedule_start(slot)
+
+    def schedule_start(self, slot: Slot) -> None:
+        delay_s = self._rng.uniform(0, MAX_START_DELAY_S)
+        self._environment.scheduler.call_later(delay_s, self._start_process, slot)
+
+    def kill_process(self, slot: Slot) -> None:
+        if slot.process:
+            slot.disk.remaining_write_count = self._rng.randint(0, MAX_WRITES_PER_TASK)
+            slot.process.kill()
+            slot.disk.remaining_write_count = None
+
+    def _start_process(self, slot: Slot) -> None:
+        if slot.process or slot.outage_count or self.has_job_ended:
+            return
+        peer = Peer(self._rng.randbytes(16), slot.address, slot.role, slot.index, slot.host.site)
+        on_exit = functools.partial(self._handle_exit, slot)
+        process = slot.process = SimulatedProcess(self._environment, peer, slot.host.clock, on_exit)
+        has_fixed_index = self._scenario.has_fixed_indices or slot.role == "coordinator"
+        context = NodeContext(
+            self._scenario.config,
+            process.endpoint,
+            process,
+            process,
+            [coordinator.address for coordinator in self.slots[: self._scenario.coordinator_count]],
+            slot.host.site,
+            slot.host.host_id,
+            slot.local_index,
+            slot.index if has_fixed_index and slot.role != "launcher" else None,
+        )
+        if slot.role == "coordinator":
+            is_reachable = functools.partial(self._reaches_metadata, slot.host)
+            metadata = SimulatedMetadataStore(self.metadata, self._rng, is_reachable)
+            process.node = Coordinator(context, metadata)
+        elif slot.role == "server":
+            store, *extra_stores = (
+                CheckpointStore(slot.disk, Path(f"/data/{index}"), self._rng.randbytes(4).hex())
+                for index in range(2 if context.config.cluster.shard_count == 1 else 1)
+            )
+            process.node = ServerNode(context, store, extra_stores)
+        elif slot.role == "worker":
+            process.node = WorkerNode(context)
+            TrainingScript(process.node, self._oracle, process.call_later)
+        else:
+            process.node = CoordinatorClient(context)
+
+    def _reaches_metadata(self, host: Host) -> bool:
+        """Every coordinator's host has a member of the metadata service, which needs a majority."""
+        blocked_paths = self._environment.network.blocked_paths
+        members = [slot.host.ip_address for slot in self.slots[: self._scenario.coordinator_count]]
+        reachable_count = sum(
+            not blocked_paths[host.ip_address, member]
+            and not blocked_paths[member, host.ip_address]
+            for member in members
+        )
+        return 2 * reachable_count > len(members)
+
+    def _handle_exit(self, slot: Slot, process: SimulatedProcess) -> None:
+        slot.process = None
+        self._oracle.record_exit(process)
+        if slot.role == "coordinator" and self._scenario.coordinator_count == 1:
+            self.metadata.set_lease(None, 0)  # The embedded store's lease is a file lock.
+        if process.outcome and process.outcome.exit_code != ExitCode.EVICTED:
+            return
+        self.schedule_start(slot)
+        for launcher in (other.process for other in self.slots if other.host is slot.host):
+            if launcher and isinstance(client := launcher.node, CoordinatorClient):
+                launcher.call_later(0.02, functools.partial(_report_exit, client, slot, process))
+
+
+def _report_exit(
+    client: CoordinatorClient, slot: Slot, process: SimulatedProcess, now: float
+) -> None:
+    client.report_process_exit(slot.role, slot.local_index, process.peer_id, "exited")

@@ -1,0 +1,117 @@
+"""Checks each change of a counter cell against what the workers pushed in one generation."""
+
+import math
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import numpy as np
+
+from ltps.config import SyncSection
+from ltps.events.data_plane import GradientDiscarded, StepClosed
+from ltps.protocol.interfaces import Peer, PeerId
+from ltps.simulation.workload import ROW_COUNTER_SEGMENT, ROW_COUNTERS, Cell, CountingWorkload
+from ltps.tensors.layout import DENSE_SEGMENT
+from ltps.tensors.shard_state import ShardState
+
+INCREMENT_TOLERANCE = 0.05
+
+
+@dataclass(slots=True)
+class _Increment:
+    worker: Peer
+    is_explained: bool
+    """Whether the logs or the configuration allow it to remain unapplied."""
+
+
+class CounterOracle:
+    def __init__(
+        self,
+        workload: CountingWorkload,
+        sync: SyncSection,
+        counts: Counter[str],
+        report_violation: Callable[[str], None],
+    ) -> None:
+        self._layout = workload.layout
+        self._first_dense_row = workload.options.weight_row_count
+        self._bound = sync.staleness_bound
+        self._is_rescaled = sync.get_compensation() == "rescale"
+        self._counts = counts
+        self._report_violation = report_violation
+        self._values: dict[tuple[int, int], np.ndarray] = {}
+        self._pending: dict[tuple[int, int], dict[Cell, _Increment]] = {}
+        """Pushed increments that are neither applied nor finally discarded, by shard and step."""
+
+    def record_push(self, worker: Peer, step: int, cells: list[Cell]) -> None:
+        shards, _ = self._layout.locate_rows(np.array([row for _, row, _ in cells]))
+        for shard, cell in zip(shards.tolist(), cells, strict=True):
+            # Discard events list no dense rows, and rescaling replaces what was lost.
+            is_explained = self._is_rescaled or cell[0] == DENSE_SEGMENT
+            self._pending.setdefault((shard, step), {})[cell] = _Increment(worker, is_explained)
+        self._counts["pushed_cells"] += len(cells)
+
+    def record_discard(self, discard: GradientDiscarded) -> None:
+        increments = self._pending.get((discard.shard or 0, discard.origin_step), {})
+        for row in discard.rows.get(ROW_COUNTERS, ()):
+            cell = (ROW_COUNTER_SEGMENT, row, 0)
+            if discard.reason in ("expired", "uncompensated"):
+                self._counts["discarded_cells"] += 1
+                if not increments.pop(cell, None) and not self._is_rescaled:
+                    self._report_violation(f"{discard} lists row {row}, which is not pending")
+            elif cell in increments:
+                increments[cell].is_explained = True
+        if not increments:
+            self._pending.pop((discard.shard or 0, discard.origin_step), None)
+
+    def observe_state(self, state: ShardState, closed: StepClosed | None) -> None:
+        """Check what the step `closed` changed. With None, `state` is the generation's first."""
+        for segment, column_count in (DENSE_SEGMENT, None), (ROW_COUNTER_SEGMENT, 1):
+            values = state.parameters[segment][:, :column_count].copy()
+            previous = self._values.get((state.shard, segment), values)
+            self._values[state.shard, segment] = values
+            if closed is None:
+                continue
+            amounts = (values - previous) * max(1, closed.worker_count)
+            local_rows, columns = np.nonzero(~(np.abs(amounts) < INCREMENT_TOLERANCE))
+            rows = self._layout.get_global_rows(state.shard, local_rows)
+            for row, column, amount in zip(
+                rows.tolist(), columns.tolist(), amounts[local_rows, columns].tolist(), strict=True
+            ):
+                if segment != DENSE_SEGMENT or row >= self._first_dense_row:
+                    self._check_increment(closed, (segment, row, column), amount)
+        if closed:
+            self._prune_increments(state.shard, closed.step - self._bound)
+
+    def _check_increment(self, closed: StepClosed, cell: Cell, amount: float) -> None:
+        self._counts["counted_cells"] += 1
+        max_amount = math.inf if self._is_rescaled else 1 + INCREMENT_TOLERANCE
+        for step in range(closed.step, closed.step - self._bound - 1, -1):
+            if self._pending.get((closed.shard, step), {}).pop(cell, None):
+                if 1 - INCREMENT_TOLERANCE < amount < max_amount:
+                    return
+                problem = "expected 1"
+                break
+        else:
+            problem = "no worker has an unapplied increment for it within staleness_bound"
+        self._report_violation(
+            f"shard {closed.shard} added {amount:.3g} to cell {cell} in step {closed.step} of "
+            f"generation {closed.generation}: {problem}"
+        )
+
+    def _prune_increments(self, shard: int, expired_step: int) -> None:
+        increments = self._pending.pop((shard, expired_step), {})
+        row_increments = {
+            cell: item for cell, item in increments.items() if cell[0] != DENSE_SEGMENT
+        }
+        if row_increments and not self._is_rescaled:
+            self._pending[shard, expired_step] = row_increments
+
+    def check_unapplied_increments(self, finished_workers: set[PeerId]) -> None:
+        """Check that discard events explain all that is left. A killed worker can log none."""
+        for (shard, step), increments in self._pending.items():
+            for cell, increment in increments.items():
+                if not increment.is_explained and increment.worker.peer_id in finished_workers:
+                    self._report_violation(
+                        f"cell {cell} of {increment.worker.name}, step {step}, was neither applied "
+                        f"by shard {shard} nor logged as discarded"
+                    )

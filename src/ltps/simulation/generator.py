@@ -1,0 +1,165 @@
+"""Derives a scenario from a seed: topology, settings, workload, network and faults."""
+
+import random
+from typing import Any
+
+from ltps.config import JobConfig
+from ltps.simulation.scenario import Fault, FaultKind, Scenario, create_config
+from ltps.simulation.workload import WorkloadOptions
+from ltps.transport.faults_file import FaultRule
+
+FAULT_WEIGHTS: dict[FaultKind, int] = {
+    "kill": 12,
+    "pause": 6,
+    "power_loss": 5,
+    "partition": 3,
+    "outbound_partition": 2,
+    "inbound_partition": 2,
+    "loss_burst": 2,
+    "clock_step": 1,
+    "old_disk": 2,
+    "empty_disk": 2,
+    "corrupt_disk": 1,
+    "truncated_disk": 1,
+    "full_disk": 2,
+    "metadata_outage": 1,
+    "metadata_loss": 1,
+    "terminate": 1,
+    "requeue": 1,
+}
+DATA_LOSS_KINDS = ("old_disk", "empty_disk", "corrupt_disk", "truncated_disk")
+TRIGGER_EVENTS = ("checkpoint_started", "part_stored", "checkpoint_saved")
+RECOVERY_EVENTS = ("node_joined", "shard_restored", "generation_started")
+
+
+def generate_scenario(seed: int) -> Scenario:
+    rng = random.Random(f"scenario {seed}")
+    settings = _draw_settings(rng)
+    worker_count = settings["cluster.worker_count"]
+    step_count = rng.randint(15, 40) if worker_count < 8 else rng.randint(10, 20)
+    stop_steps = None
+    if rng.random() < 0.25:
+        stop_steps = [
+            rng.choice([0, rng.randint(1, step_count), step_count - 1]) for _ in range(worker_count)
+        ]
+        stop_steps[rng.randrange(worker_count)] = step_count
+    has_step_count = stop_steps is None or rng.random() < 0.3
+    config = create_config(settings | {"job.step_count": step_count if has_step_count else None})
+    workload = WorkloadOptions(
+        counter_rows_per_step=rng.choice([1, 8, 24]),
+        counter_width=rng.choice([1, 4, 4, 32]),
+        weight_row_count=rng.choice([1, 12, 40]),
+        embedding_width=rng.choice([8, 16, 70]),
+        compute_s=rng.choice([0.01, 0.1, 0.1, 0.15]),
+        straggler_probability=rng.choice([0, 0, 0.05]),
+        non_finite_probability=rng.choice([0, 0, 0, 0.03]),
+        stop_steps=tuple(stop_steps) if stop_steps else None,
+    )
+    hosts_per_site = rng.choice([1, 1, 2])
+    return Scenario(
+        seed,
+        config,
+        workload,
+        _draw_rules(rng, config),
+        _draw_faults(rng, config, hosts_per_site * len(config.cluster.sites)),
+        has_start_up_faults=rng.random() < 0.1,
+        hosts_per_site=hosts_per_site,
+        coordinator_count=rng.choice([1, 1, 3]),
+        has_launchers=rng.random() < 0.5,
+        has_fixed_indices=rng.random() < 0.5,
+        inter_site_delay_s=rng.choice([0.0002, 0.001, 0.005]),
+        inter_site_mtu=1280 if rng.random() < 0.05 else None,
+        receive_capacity=rng.choice([184, 184, 4096]),
+        task_duration_s=rng.choice([0.001, 0.005, 0.02]),
+    )
+
+
+def _draw_settings(rng: random.Random) -> dict[str, Any]:
+    bound = rng.choice([0, 1, 2, 4, 4, 8])
+    return {
+        "job.seed": rng.randrange(1000),
+        "data.scope": rng.choice(["global", "global", "site", "worker"]),
+        "cluster.worker_count": rng.choice([1, 2, 2, 3, 3, 4, 6, 9]),
+        "cluster.shard_count": rng.choice([1, 2, 2, 3, 3, 3, 4, 5]),
+        "cluster.sites": ["a", "b", "c"][: rng.choice([1, 2, 3, 3])],
+        "sync.staleness_bound": bound,
+        "sync.step_deadline_ms": rng.choice([None, 300, 300, 600]),
+        "sync.loss_limit": rng.choice([0, 0.125, 0.125, 0.125, 0.35, 0.6, 1]),
+        "sync.compensation": rng.choice([None, None, None, "rescale", "none"]),
+        "sync.pipeline_depth": rng.choice([None, None, 0, min(2, bound)]),
+        "sync.prefetch_depth": rng.choice([0, 1, 1, 2, 4]),
+        "sync.extrapolation": rng.random() < 0.7,
+        "sync.aggregation": rng.random() < 0.7,
+        "sync.retransmission": rng.choice(["over_limit", "over_limit", "until_deadline"]),
+        "transport.encoding": rng.choice(["fp32", "bf16", "bf16", "int8"]),
+        "transport.inter_site_encoding": rng.choice([None, None, "fp32", "bf16"]),
+        "transport.mtu": rng.choice([576, 576, 1500, 1500, 9000]),
+        "transport.site_rate_mbit": rng.choice([None, None, None, 50]),
+        "transport.congestion_control": rng.random() < 0.9,
+        "checkpoint.interval_s": rng.choice([0.2, 0.7, 0.7, 60]),
+        "checkpoint.retention_count": rng.choice([1, 2]),
+    }
+
+
+def _draw_rules(rng: random.Random, config: JobConfig) -> list[FaultRule]:
+    rules = [FaultRule(drop=rng.choice([0, 0.02, 0.1, 0.2]), burst_length=rng.choice([1, 1, 1, 2]))]
+    site = f"site:{rng.choice(config.cluster.sites)}"
+    optional_rules = [
+        FaultRule(duplicate=0.1, duplicate_delay_ms=rng.choice([0, 300, 3000])),
+        FaultRule(reorder=0.05, reorder_delay_ms=rng.choice([1, 20, 500])),
+        FaultRule(source=site, delay_ms=1, jitter_ms=1),
+        FaultRule(corrupt=0.02),
+        FaultRule(source=site, destination="server:0", drop=0.15),
+        FaultRule(source=site, rate_mbit=100, buffer_kb=64),
+    ]
+    return rules + [rule for rule in optional_rules if rng.random() < 0.15]
+
+
+def _draw_faults(rng: random.Random, config: JobConfig, host_count: int) -> list[Fault]:
+    """At most one disk loses data, since a checkpoint has two replicas."""
+    faults: list[Fault] = []
+    weights = dict(FAULT_WEIGHTS)
+    for _ in range(rng.choice([0, 1, 2, 2, 3, 4, 6])):
+        [kind] = rng.choices(list(weights), list(weights.values()))
+        if kind in DATA_LOSS_KINDS:
+            weights = {key: value for key, value in weights.items() if key not in DATA_LOSS_KINDS}
+        trigger_event = None
+        if faults and faults[-1].target.startswith("server") and rng.random() < 0.5:
+            trigger_event = rng.choice(RECOVERY_EVENTS)
+        elif rng.random() < 0.3:
+            trigger_event = rng.choice(TRIGGER_EVENTS)
+        max_delay_s = rng.choice([0, 0.005, 0.05] if trigger_event else [0.1, 1, 2])
+        faults.append(
+            Fault(
+                kind,
+                _draw_target(rng, kind, config, host_count),
+                duration_s=round(rng.uniform(0, rng.choice([0.1, 0.5, 1.5, 4])), 3),
+                delay_s=round(rng.uniform(0, max_delay_s), 4),
+                trigger_event=trigger_event,
+                peer=rng.choice(["*", _draw_target(rng, kind, config, host_count)])
+                if kind.endswith("partition")
+                else "*",
+            )
+        )
+    return faults
+
+
+def _draw_target(rng: random.Random, kind: FaultKind, config: JobConfig, host_count: int) -> str:
+    cluster = config.cluster
+    server_index = rng.randrange(cluster.shard_count)
+    server, worker = f"server:{server_index}", f"worker:{rng.randrange(cluster.worker_count)}"
+    host = f"host:{server_index * host_count // cluster.shard_count}"
+    site = f"site:{cluster.sites[server_index * len(cluster.sites) // cluster.shard_count]}"
+    if kind in ("kill", "pause"):
+        return rng.choice(
+            [server, server, worker, worker, "coordinator:0", "coordinator", "worker", host]
+        )
+    if kind == "power_loss":
+        return rng.choice([host, host, site, "*"])
+    if kind == "loss_burst":
+        return rng.choice([site, "*"])
+    if kind.endswith("partition") or kind == "clock_step":
+        return rng.choice([host, site, worker])
+    if kind.endswith("disk"):
+        return server
+    return "coordinator" if kind == "metadata_loss" else "*"

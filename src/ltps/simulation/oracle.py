@@ -1,0 +1,166 @@
+"""Checks the promises on the values that shards hold and workers receive."""
+
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from ltps.config import JobConfig
+from ltps.events.base import Event
+from ltps.events.control import CheckpointSaved, GenerationStarted
+from ltps.events.data_plane import GradientDiscarded, StepClosed
+from ltps.protocol.assignment import ExitCode, WorkerState
+from ltps.protocol.interfaces import Peer, PeerId
+from ltps.server.node import ServerNode
+from ltps.simulation.checkpoint_oracle import CheckpointOracle
+from ltps.simulation.counter_oracle import CounterOracle
+from ltps.simulation.process import SimulatedProcess
+from ltps.simulation.value_history import ValueHistory
+from ltps.simulation.workload import EMBEDDING_SEGMENT, Cell, CountingWorkload
+from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
+from ltps.worker.node import StepStart, WorkerNode
+
+EXACT_TOLERANCE = 1e-5
+QUANTIZED_TOLERANCE = 0.01
+
+
+@dataclass
+class _Generation:
+    counters: CounterOracle
+    histories: dict[int, ValueHistory]
+    versions: dict[int, int] = field(default_factory=dict)
+    closed_steps: dict[int, StepClosed] = field(default_factory=dict)
+    servers: dict[int, PeerId] = field(default_factory=dict)
+
+
+class Oracle:
+    def __init__(
+        self, config: JobConfig, workload: CountingWorkload, report_violation: Callable[[str], None]
+    ) -> None:
+        self.workload = workload
+        self.counts: Counter[str] = Counter()
+        """How much was checked."""
+        self.checkpoints = CheckpointOracle(self.counts, report_violation)
+        self._config = config
+        self._report_violation = report_violation
+        self._generations: dict[int, _Generation] = {}
+        self._finished_workers: dict[PeerId, WorkerNode] = {}
+        encodings = {config.transport.encoding, config.transport.get_inter_site_encoding()}
+        self._tolerance = EXACT_TOLERANCE if encodings == {"fp32"} else QUANTIZED_TOLERANCE
+
+    @staticmethod
+    def create_worker_state(worker_index: int, step: int) -> WorkerState:
+        return WorkerState(step, b"", f"worker {worker_index} at step {step}".encode())
+
+    def _get_generation(self, number: int) -> _Generation:
+        if number not in self._generations:
+            sync, layout, options = self._config.sync, self.workload.layout, self.workload.options
+            age = sync.get_pipeline_depth() if sync.extrapolation else 0
+            self._generations[number] = _Generation(
+                CounterOracle(self.workload, sync, self.counts, self._report_violation),
+                {
+                    DENSE_SEGMENT: ValueHistory(
+                        layout, DENSE_SEGMENT, options.weight_row_count, age
+                    ),
+                    EMBEDDING_SEGMENT: ValueHistory(
+                        layout, EMBEDDING_SEGMENT, options.embedding_row_count, 0
+                    ),
+                },
+            )
+        return self._generations[number]
+
+    def observe_event(self, process: SimulatedProcess, event: Event) -> None:
+        match event:
+            case StepClosed(hop="shard"):
+                # The event precedes the update, and one poll may close several steps.
+                self.observe_shards(process)
+                self._get_generation(event.generation).closed_steps[event.shard] = event
+            case GradientDiscarded():
+                self._get_generation(event.generation).counters.record_discard(event)
+            case GenerationStarted():
+                self.checkpoints.check_generation(event)
+            case CheckpointSaved():
+                self.checkpoints.check_saved_checkpoint(event)
+
+    def observe_shards(self, process: SimulatedProcess) -> None:
+        """Record and check the new version of each shard that `process` hosts."""
+        if not isinstance(process.node, ServerNode) or not (plane := process.node.data_plane):
+            return
+        number = plane.assignment.generation
+        generation = self._get_generation(number)
+        for shard, version in plane.get_steps().items():
+            if generation.servers.setdefault(shard, process.peer_id) != process.peer_id:
+                self._report_violation(f"shard {shard} of generation {number} has two servers")
+            if (previous_version := generation.versions.get(shard)) == version:
+                continue
+            generation.versions[shard], state = version, plane.states[shard]
+            if previous_version is None:
+                self.checkpoints.check_restored_state(number, version, state)
+            elif version != previous_version + 1:
+                self._report_violation(
+                    f"shard {shard} has version {version} after {previous_version}"
+                )
+            self.checkpoints.record_state(number, version, state)
+            generation.counters.observe_state(state, generation.closed_steps.get(shard))
+            for history in generation.histories.values():
+                history.record_version(state, version)
+
+    def record_push(self, worker: Peer, start: StepStart, cells: list[Cell]) -> None:
+        self._get_generation(start.generation).counters.record_push(worker, start.step, cells)
+
+    def check_pull(
+        self, worker: Peer, start: StepStart, segment: int, rows: Ids, values: Values
+    ) -> None:
+        history = self._get_generation(start.generation).histories[segment]
+        minimum_version = start.step - self._config.sync.staleness_bound
+        if history.has_evicted(minimum_version):
+            return
+        self.counts["pulled_rows"] += len(rows)
+        if stale_rows := history.find_unmatched_rows(
+            rows, values, minimum_version, self._tolerance
+        ):
+            self._report_violation(
+                f"{worker.name} computed step {start.step} of generation {start.generation} with "
+                f"rows {stale_rows} of segment {segment}, whose values match no version from "
+                f"{minimum_version} on"
+            )
+
+    def check_restored_states(self, worker: Peer, start: StepStart) -> None:
+        if not start.restored_states:
+            self._report_violation(f"{worker.name} got no worker state for step {start.step}")
+        for index, state in start.restored_states.items():
+            if state != self.create_worker_state(index, state.step) or state.step > start.step:
+                self._report_violation(
+                    f"{worker.name} got {state} as that of worker {index} for step {start.step}"
+                )
+
+    def record_exit(self, process: SimulatedProcess) -> None:
+        outcome, node = process.outcome, process.node
+        if isinstance(node, WorkerNode) and outcome and outcome.exit_code == ExitCode.FINISHED:
+            self._finished_workers[process.peer_id] = node
+
+    def check_finished_job(self, has_all_workers: bool) -> None:
+        """`has_all_workers`: no recent fault can have kept the final parameters from a worker."""
+        saved = self.checkpoints.newest_saved
+        if saved is None:
+            self._report_violation("the job finished without a saved checkpoint")
+            return
+        step_limits = [self._config.job.step_count, max(self.workload.options.stop_steps or [0])]
+        final_step = min(limit for limit in step_limits if limit)
+        generation = self._get_generation(saved.generation)
+        if saved.step < final_step or set(generation.versions.values()) != {saved.step}:
+            self._report_violation(
+                f"the job finished with saved step {saved.step} and shard versions "
+                f"{generation.versions}, expected {final_step}"
+            )
+        if saved.generation != max(self._generations):
+            return
+        generation.counters.check_unapplied_increments(set(self._finished_workers))
+        history = generation.histories[DENSE_SEGMENT]
+        rows = np.arange(self.workload.options.weight_row_count)
+        for node in self._finished_workers.values() if has_all_workers else ():
+            if history.find_unmatched_rows(rows, node.dense[rows], saved.step, EXACT_TOLERANCE):
+                self._report_violation(
+                    f"{node.control.identity} ended without the final parameters"
+                )

@@ -1,0 +1,215 @@
+"""One incarnation: the simulator's counterpart of the event loop, executor and event log."""
+
+import contextlib
+import itertools
+import math
+import random
+from collections import deque
+from collections.abc import Callable
+from concurrent.futures import Future
+from dataclasses import dataclass
+from typing import Any, TypeVar
+
+import msgspec
+
+from ltps.config import JobConfig
+from ltps.coordinator.client import CoordinatorClient
+from ltps.coordinator.node import Coordinator
+from ltps.event_log import LogClosed
+from ltps.events.base import Event
+from ltps.events.transport import ProcessStalled
+from ltps.protocol.assignment import Outcome
+from ltps.protocol.interfaces import ChunkBatch, Message, Peer, PeerId
+from ltps.protocol.link.endpoint import Endpoint
+from ltps.server.node import ServerNode
+from ltps.simulation.disk import ProcessKilled
+from ltps.simulation.network import SimulatedNetwork, Socket
+from ltps.simulation.scheduler import HostClock, Scheduler
+from ltps.worker.node import WorkerNode
+
+T = TypeVar("T")
+
+WAKE_LATENCY_S = 100e-6
+COUNTER_INTERVAL_S = 0.5
+LINGER_S = 0.3
+MAX_BUSY_ITERATION_COUNT = 2000
+
+
+class BusyLoopError(Exception):
+    """A node keeps asking to be polled at once, although it has no input."""
+
+
+@dataclass(frozen=True)
+class Environment:
+    """What all processes of a simulation share."""
+
+    config: JobConfig
+    scheduler: Scheduler
+    network: SimulatedNetwork
+    rng: random.Random
+    receive_capacity: int
+    task_duration_s: float
+    on_event: Callable[["SimulatedProcess", Event, dict[str, Any]], None]
+    on_polled: Callable[["SimulatedProcess"], None]
+
+
+class SimulatedProcess:
+    """Implements `Executor` and `EventSink`. The owner sets `node` before the clock advances."""
+
+    node: Coordinator | ServerNode | WorkerNode | CoordinatorClient
+
+    def __init__(
+        self,
+        environment: Environment,
+        peer: Peer,
+        clock: HostClock,
+        on_exit: Callable[["SimulatedProcess"], None],
+    ) -> None:
+        self.peer_id = peer.peer_id
+        self.name: str = peer.role
+        self.outcome: Outcome | None = None
+        self.is_alive = True
+        capacity = environment.receive_capacity
+        self.endpoint = Endpoint(environment.config, peer.peer_id, self, capacity)
+        self._environment = environment
+        self._scheduler = environment.scheduler
+        self._clock = clock
+        self._on_exit = on_exit
+        self._socket = Socket(peer, clock, capacity, self._request_iteration)
+        environment.network.sockets[peer.address] = self._socket
+        self._callbacks: deque[Callable[[float], None]] = deque()
+        self._tasks: deque[tuple[Callable[[], Any], Callable[[Future, float], None]]] = deque()
+        self._event_sequence = itertools.count()
+        self._iteration_time = self._exit_time = math.inf
+        self._counter_time = self._scheduler.now + COUNTER_INTERVAL_S
+        self._resume_time = 0.0
+        self._busy_iteration_count = 0
+        self._request_iteration()
+
+    def emit(self, event: Event) -> None:
+        record = msgspec.json.decode(msgspec.json.encode(event)) | {
+            "node": self.name,
+            "site": self._socket.owner.site,
+            "incarnation": self.peer_id.hex(),
+            "time": round(self._clock.get_wall_time(), 6),
+            "monotonic": round(self._clock.get_monotonic_time(), 6),
+            "sequence": next(self._event_sequence),
+        }
+        self._environment.on_event(self, event, record)
+
+    def set_node_name(self, name: str) -> None:
+        self.name = name
+        if identity := self.endpoint.identity:
+            self._socket.owner = msgspec.structs.replace(self._socket.owner, index=identity.index)
+
+    def submit(
+        self, function: Callable[[], T], on_done: Callable[[Future[T], float], None]
+    ) -> None:
+        self._tasks.append((function, on_done))
+        if len(self._tasks) == 1:
+            self.call_later(self._draw_task_delay(), self._run_task)
+
+    def _draw_task_delay(self) -> float:
+        return self._environment.rng.expovariate(2 / self._environment.task_duration_s)
+
+    def _run_task(self, now: float) -> None:
+        """The task takes effect at one instant, and its result is delivered later."""
+        function, on_done = self._tasks[0]
+        self._tasks[0] = (lambda: None, on_done)
+        future: Future = Future()
+        try:
+            future.set_result(function())
+        except Exception as error:
+            future.set_exception(error)
+
+        def complete_task(now: float) -> None:
+            self._tasks.popleft()
+            if self._tasks:
+                self.call_later(self._draw_task_delay(), self._run_task)
+            on_done(future, now)
+
+        self.call_later(self._draw_task_delay(), complete_task)
+
+    def call_later(self, delay_s: float, callback: Callable[[float], None]) -> None:
+        """Run `callback(now)` in the first iteration after `delay_s`, unless the node has ended."""
+
+        def enqueue_callback() -> None:
+            self._callbacks.append(callback)
+            self._request_iteration()
+
+        self._scheduler.call_later(delay_s, enqueue_callback)
+
+    def pause(self, duration_s: float) -> None:
+        """Send SIGSTOP now and SIGCONT after `duration_s`."""
+        self._resume_time = max(self._resume_time, self._scheduler.now + duration_s)
+        self.call_later(0, lambda now: self.emit(ProcessStalled(duration_s * 1000)))
+
+    def kill(self) -> None:
+        """Send SIGKILL. A background task that has not yet run is run until its disk stops it."""
+        if self._tasks:
+            with contextlib.suppress(ProcessKilled, Exception):
+                self._tasks[0][0]()
+        self._close()
+
+    def _close(self) -> None:
+        self.is_alive = False
+        del self._environment.network.sockets[self._socket.owner.address]
+        self._on_exit(self)
+
+    def handle_message(self, source: PeerId, message: Message, now: float) -> None:
+        """After its outcome, the node gets no input."""
+
+    def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
+        """After its outcome, the node gets no input."""
+
+    def poll(self, now: float) -> float:
+        """Run the callbacks and the node, and return the node's next timer."""
+        for _ in range(len(self._callbacks)):
+            self._callbacks.popleft()(now)
+        timer = self.node.poll(now)
+        self._environment.on_polled(self)
+        if self.node.outcome:
+            self.outcome, self._exit_time = self.node.outcome, now + LINGER_S
+        return timer
+
+    def _request_iteration(self, delay_s: float = 0.0) -> None:
+        delay_s += WAKE_LATENCY_S
+        if self._scheduler.now + delay_s < self._iteration_time:
+            self._iteration_time = self._scheduler.now + delay_s
+            self._scheduler.call_later(delay_s, self._handle_wake)
+
+    def _handle_wake(self) -> None:
+        if self.is_alive and self._scheduler.now == self._iteration_time:
+            self._iteration_time = math.inf
+            if self._scheduler.now < self._resume_time:
+                self._request_iteration(self._resume_time - self._scheduler.now)
+            else:
+                self._run_iteration(self._clock.get_monotonic_time())
+
+    def _run_iteration(self, now: float) -> None:
+        bursts = self._socket.take_bursts()
+        for burst in bursts:
+            self.endpoint.receive_burst(burst, self if self.outcome else self.node, now)
+        timer = math.inf if self.outcome else self.poll(now)
+        timer = min(timer, self._exit_time, self.endpoint.poll(now))
+        for burst in self.endpoint.take_bursts():
+            self._environment.network.send_burst(self._socket, burst)
+        if self.outcome and (
+            now >= self._exit_time or not self.endpoint.has_undelivered_messages()
+        ):
+            self._emit_counters()
+            self.emit(LogClosed())
+            self._close()
+            return
+        if self._scheduler.now >= self._counter_time:
+            self._emit_counters()
+        self._busy_iteration_count = 0 if bursts or timer > now else self._busy_iteration_count + 1
+        if self._busy_iteration_count > MAX_BUSY_ITERATION_COUNT:
+            raise BusyLoopError(f"{self.name} ran {MAX_BUSY_ITERATION_COUNT} times without waiting")
+        self._request_iteration(max(0.0, timer - now) / self._clock.rate)
+
+    def _emit_counters(self) -> None:
+        self._counter_time = self._scheduler.now + COUNTER_INTERVAL_S
+        counters = self.endpoint.collect_counters()
+        counters.socket_overflow_count = self._socket.overflow_count
+        self.emit(counters)

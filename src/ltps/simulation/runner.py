@@ -1,0 +1,181 @@
+"""Runs one scenario to its end and collects the violations."""
+
+import random
+import traceback
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+from ltps.analysis.verification import VerificationResult, Verifier
+from ltps.events.base import Event
+from ltps.events.control import JobEnded, PartStored
+from ltps.events.data_plane import StepClosed
+from ltps.protocol.assignment import ExitCode, Outcome
+from ltps.simulation.cluster import Cluster
+from ltps.simulation.fault_schedule import FaultSchedule
+from ltps.simulation.network import SimulatedNetwork
+from ltps.simulation.oracle import Oracle
+from ltps.simulation.process import Environment, SimulatedProcess
+from ltps.simulation.scenario import Fault, Scenario
+from ltps.simulation.scheduler import Scheduler
+from ltps.simulation.workload import CountingWorkload
+from ltps.transport.faults import FaultInjector
+from ltps.transport.faults_file import FaultFile
+
+MAX_VIOLATION_COUNT = 20
+PROGRESS_TIMEOUT_COUNT = 25
+"""In failure timeouts: how long a job may go without a new step once the faults have ended."""
+EXIT_TIMEOUT_COUNT = 8
+RECOVERY_TIMEOUT_COUNT = 2
+
+
+@dataclass(frozen=True)
+class SimulationResult:
+    outcome: Outcome | None
+    """The job's outcome, or None if it did not end."""
+    oracle_violations: list[str]
+    verification: VerificationResult
+    """What `ltps verify` concludes from the records."""
+    records: list[dict[str, Any]]
+    injected_faults: list[Fault]
+    counts: Counter[str]
+    """The counters of the oracle and of the fault layer."""
+    duration_s: float
+
+    @property
+    def violations(self) -> list[str]:
+        return self.oracle_violations + self.verification.violations
+
+    def get_records(self, tag: str) -> list[dict[str, Any]]:
+        return [record for record in self.records if record["event"] == tag]
+
+
+class Simulation:
+    """To script a run, alternate `scheduler.run_until` and `faults.inject_fault`, then `run`."""
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        keeps_records: bool = True,
+        write_trace: Callable[[str], None] | None = None,
+    ) -> None:
+        self.scenario = scenario
+        self.scheduler = Scheduler()
+        self.records: list[dict[str, Any]] = []
+        self.outcome: Outcome | None = None
+        self.highest_version = 0
+        self._progress_time = 0.0
+        self._keeps_records = keeps_records
+        self._write_trace = write_trace
+        self._violations: list[str] = []
+        self._verifier = Verifier()
+        workload = CountingWorkload(scenario.config, scenario.workload)
+        self._oracle = Oracle(scenario.config, workload, self._report_violation)
+        injector = FaultInjector(FaultFile(seed=scenario.seed, rule=scenario.rules))
+        self.network = SimulatedNetwork(self.scheduler, injector, scenario.inter_site_delay_s)
+        self.network.inter_site_mtu = scenario.inter_site_mtu or scenario.config.transport.mtu
+        environment = Environment(
+            scenario.config,
+            self.scheduler,
+            self.network,
+            random.Random(scenario.seed),
+            scenario.receive_capacity,
+            scenario.task_duration_s,
+            self._observe_event,
+            self._oracle.observe_shards,
+        )
+        self.cluster = Cluster(scenario, environment, self._oracle)
+        self.faults = FaultSchedule(scenario, environment, self.cluster, self._record_fault_change)
+        self.cluster.launch_job()
+        if scenario.has_start_up_faults:
+            self.faults.schedule_next_fault()
+
+    def run(self) -> SimulationResult:
+        """Run until the job ends. A job that SIGTERM ends is launched again."""
+        try:
+            while (outcome := self._run_launch()) and outcome.exit_code == ExitCode.TERMINATED:
+                self.outcome, self._progress_time = None, self.scheduler.now
+                self.cluster.launch_job()
+        except Exception as error:
+            self._report_violation(f"a node raised {error!r}\n{traceback.format_exc()}")
+        return SimulationResult(
+            self.outcome,
+            self._violations,
+            self._verifier.finish(),
+            self.records,
+            self.faults.injected_faults,
+            self._oracle.counts + self.network.faults.counts,
+            self.scheduler.now,
+        )
+
+    def _run_launch(self) -> Outcome | None:
+        scheduler, slots = self.scheduler, self.cluster.slots
+        failure_timeout_s = self.scenario.config.cluster.failure_timeout_s
+        progress_timeout_s = PROGRESS_TIMEOUT_COUNT * failure_timeout_s
+        while self.outcome is None:
+            if scheduler.now - self._progress_time > progress_timeout_s:
+                self._report_violation(
+                    f"no progress beyond step {self.highest_version} for {progress_timeout_s:g} s"
+                )
+                return None
+            scheduler.run_until(lambda: self.outcome is not None, failure_timeout_s)
+        outcome = self.outcome
+        is_healthy = (
+            scheduler.now > self.faults.end_time + RECOVERY_TIMEOUT_COUNT * failure_timeout_s
+        )
+        has_exited = scheduler.run_until(
+            lambda: not self.network.sockets, EXIT_TIMEOUT_COUNT * failure_timeout_s
+        )
+        if is_healthy and not has_exited:
+            names = [slot.process.name for slot in slots if slot.process]
+            self._report_violation(f"{names} did not exit after the job ended")
+        if outcome.exit_code == ExitCode.FINISHED:
+            self._oracle.check_finished_job(has_all_workers=is_healthy)
+        elif outcome.exit_code != ExitCode.TERMINATED and not (
+            outcome.exit_code == ExitCode.CHECKPOINT_LOST
+            and self._oracle.checkpoints.is_newest_destroyed([slot.disk for slot in slots])
+        ):
+            self._report_violation(f"the job ended with {outcome.exit_code.name}: {outcome.reason}")
+        return outcome
+
+    def _observe_event(
+        self, process: SimulatedProcess, event: Event, record: dict[str, Any]
+    ) -> None:
+        if self._write_trace:
+            self._log_line(f"{process.name} {process.peer_id[:2].hex()} {event}")
+        if self._keeps_records:
+            self.records.append(record)
+        self._verifier.observe(record)
+        self._oracle.observe_event(process, event)
+        self.faults.observe_event(record["event"])
+        match event:
+            case StepClosed(hop="shard") if event.step >= self.highest_version:
+                if not self.highest_version:
+                    self.network.faults.time_origin = self.scheduler.now
+                    if not self.scenario.has_start_up_faults:
+                        self.faults.schedule_next_fault()
+                self.highest_version, self._progress_time = event.step + 1, self.scheduler.now
+            case PartStored():
+                disk = next(slot.disk for slot in self.cluster.slots if slot.process is process)
+                self._oracle.checkpoints.check_stored_part(event, disk)
+            case JobEnded():
+                self.outcome = self.outcome or Outcome(ExitCode(event.exit_code), event.reason)
+                self.cluster.has_job_ended = True
+
+    def _record_fault_change(self, description: str) -> None:
+        self._progress_time = self.scheduler.now
+        self._log_line(description)
+
+    def _report_violation(self, description: str) -> None:
+        if len(self._violations) < MAX_VIOLATION_COUNT and description not in self._violations:
+            self._violations.append(description)
+            self._log_line(f"VIOLATION: {description}")
+
+    def _log_line(self, text: str) -> None:
+        if self._write_trace:
+            self._write_trace(f"{self.scheduler.now:9.4f} {text}")
+
+
+def run_scenario(scenario: Scenario) -> SimulationResult:
+    return Simulation(scenario).run()

@@ -1,0 +1,90 @@
+"""The description of one simulated run."""
+
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, Literal
+
+from ltps.config import JobConfig
+from ltps.protocol.link.endpoint import STOCK_RECEIVE_CAPACITY
+from ltps.simulation.workload import WorkloadOptions
+from ltps.transport.faults_file import FaultRule
+
+FaultKind = Literal[
+    "kill",
+    "pause",
+    "power_loss",
+    "partition",
+    "outbound_partition",
+    "inbound_partition",
+    "loss_burst",
+    "clock_step",
+    "old_disk",
+    "empty_disk",
+    "corrupt_disk",
+    "truncated_disk",
+    "full_disk",
+    "metadata_outage",
+    "metadata_loss",
+    "terminate",
+    "requeue",
+]
+
+DEFAULT_SETTINGS = {
+    "job.script": Path("simulated.py"),
+    "job.step_count": 40,
+    "cluster.worker_count": 3,
+    "cluster.shard_count": 3,
+    "cluster.sites": ["a", "b", "c"],
+    "cluster.failure_timeout_s": 1.0,
+    "cluster.stall_timeout_s": 60.0,
+    "sync.step_deadline_ms": 300,
+    "checkpoint.interval_s": 0.5,
+}
+
+
+def create_config(settings: dict[str, Any] | None = None) -> JobConfig:
+    """Return a small job with `settings`, which have keys such as "sync.staleness_bound"."""
+    document: dict[str, dict[str, Any]] = {}
+    for key, value in (DEFAULT_SETTINGS | (settings or {})).items():
+        section, name = key.split(".")
+        document.setdefault(section, {})[name] = value
+    return JobConfig.model_validate(document)
+
+
+@dataclass(frozen=True)
+class Fault:
+    """Faults start in sequence, counting from the first step, and may overlap."""
+
+    kind: FaultKind
+    target: str = "*"
+    """A selector of the fault file, or "host:INDEX". Several are separated by commas."""
+    duration_s: float = 0.1
+    """The time until the fault ends or its processes restart; may be infinite."""
+    delay_s: float = 0.0
+    """The time from the start of the previous fault, or from `trigger_event`."""
+    trigger_event: str | None = None
+    """The tag of an event, such as "part_stored", to wait for after the previous fault."""
+    peer: str = "*"
+    """The other side of a partition."""
+
+
+@dataclass(frozen=True)
+class Scenario:
+    seed: int = 0
+    config: JobConfig = field(default_factory=create_config)
+    workload: WorkloadOptions = field(default_factory=WorkloadOptions)
+    rules: list[FaultRule] = field(default_factory=list)
+    faults: list[Fault] = field(default_factory=list)
+    has_start_up_faults: bool = False
+    """Whether `faults` count from the launch instead of the first step."""
+    hosts_per_site: int = 1
+    coordinator_count: int = 1
+    has_launchers: bool = True
+    """Without launchers, the coordinator detects dead processes by itself."""
+    has_fixed_indices: bool = True
+    """True as in `ltps run`; with False, the coordinator assigns indices as in `ltps node`."""
+    inter_site_delay_s: float = 0.0005
+    inter_site_mtu: int | None = None
+    receive_capacity: int = STOCK_RECEIVE_CAPACITY
+    task_duration_s: float = 0.002
+    """The mean duration of a background task, such as a disk write."""

@@ -1,0 +1,97 @@
+"""Drives a `WorkerNode` as the Trainer does, and shows the oracle what it pushes and pulls."""
+
+import functools
+from collections.abc import Callable
+
+import numpy as np
+
+from ltps.protocol.assignment import WorkerState
+from ltps.protocol.interfaces import Peer
+from ltps.simulation.oracle import Oracle
+from ltps.simulation.workload import EMBEDDING_SEGMENT, EMBEDDINGS
+from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
+from ltps.worker.node import StepStart, WorkerNode
+
+
+class TrainingScript:
+    """`call_later(delay_s, callback)` calls `callback(now)` in the worker's process."""
+
+    def __init__(
+        self,
+        node: WorkerNode,
+        oracle: Oracle,
+        call_later: Callable[[float, Callable[[float], None]], None],
+    ) -> None:
+        self._node = node
+        self._oracle = oracle
+        self._workload = oracle.workload
+        self._call_later = call_later
+        self._config = node.context.config
+        self._rng = np.random.default_rng(list(node.context.network.peer_id))
+        self._next_step = 0
+        node.await_identity(self._declare_model)
+
+    def _declare_model(self, identity: Peer) -> None:
+        self._identity = identity
+        stop_steps = self._workload.options.stop_steps
+        self._stop_step = stop_steps[identity.index] if stop_steps else 2**31
+        self._node.declare_model(
+            self._workload.model,
+            self._workload.initial_values,
+            self._config.data.scope,
+            self._capture_state(),
+        )
+        self._begin_step()
+
+    def _capture_state(self) -> WorkerState:
+        return Oracle.create_worker_state(self._identity.index, self._next_step)
+
+    def _begin_step(self) -> None:
+        self._node.begin_step(self._pull_rows)
+
+    def _pull_rows(self, start: StepStart | None) -> None:
+        node, workload = self._node, self._workload
+        if start is not None:
+            self._next_step = min(start.step, self._stop_step)
+        if start is None or start.step >= self._stop_step:
+            node.finish(self._capture_state(), self._begin_step)
+            return
+        if start.is_restore:
+            self._oracle.check_restored_states(self._identity, start)
+        rows = np.arange(workload.options.weight_row_count)
+        self._oracle.check_pull(self._identity, start, DENSE_SEGMENT, rows, start.dense[rows])
+        if start.needs_state:
+            node.submit_state(self._capture_state())
+        ids = workload.select_lookup_ids(node.get_partition(start.step), start.step)
+        node.pull_rows(EMBEDDINGS, ids, functools.partial(self._compute_step, start, ids))
+        prefetch_step = start.step + self._config.sync.prefetch_depth
+        if start.step < prefetch_step < (self._config.job.step_count or self._stop_step):
+            prefetch_ids = workload.select_lookup_ids(
+                node.get_partition(prefetch_step), prefetch_step
+            )
+            # Now and then one row is left to be pulled on demand.
+            node.prefetch_rows(prefetch_step, EMBEDDINGS, prefetch_ids[prefetch_step % 4 == 0 :])
+
+    def _compute_step(self, start: StepStart, ids: Ids, values: Values) -> None:
+        assignment = self._node.control.assignment
+        if values.any() or (assignment and assignment.generation == start.generation):
+            self._oracle.check_pull(self._identity, start, EMBEDDING_SEGMENT, ids, values)
+        options = self._workload.options
+        max_factor = 10 if self._rng.random() < options.straggler_probability else 1.1
+        self._call_later(
+            options.compute_s * self._rng.uniform(0.9, max_factor),
+            functools.partial(self._push_gradient, start, ids),
+        )
+
+    def _push_gradient(self, start: StepStart, ids: Ids, now: float) -> None:
+        workload = self._workload
+        cells = workload.list_cells(self._identity.index, start.step)
+        gradient = workload.compute_gradient(cells, ids, self._rng)
+        if self._rng.random() < workload.options.non_finite_probability:
+            gradient.dense_values[0, 0] = np.nan
+        else:
+            self._oracle.record_push(self._identity, start, cells)
+        self._next_step = start.step + 1
+        is_last = self._next_step >= self._stop_step
+        self._node.push_gradient(gradient, workload.hyperparameters, is_last, now)
+        self._begin_step()

@@ -1,0 +1,54 @@
+"""The recent versions of a parameter, to identify the version of pulled rows by their values."""
+
+import numpy as np
+
+from ltps.tensors.layout import Ids, Layout, Values
+from ltps.tensors.shard_state import ShardState
+
+VERSION_CAPACITY = 256
+
+
+class ValueHistory:
+    def __init__(
+        self, layout: Layout, segment: int, row_count: int, extrapolation_age: int
+    ) -> None:
+        """Track the first `row_count` rows of `segment`."""
+        self._segment = segment
+        self._extrapolation_age = extrapolation_age
+        local_rows = np.arange(layout.segments[segment].local_row_count)
+        shard_rows = (layout.get_global_rows(i, local_rows) for i in range(layout.shard_count))
+        self._shard_rows = [rows[rows < row_count] for rows in shard_rows]
+        row_width = layout.segments[segment].row_width
+        self._values = np.zeros((VERSION_CAPACITY, row_count, row_width), np.float32)
+        self._versions = np.full((VERSION_CAPACITY, row_count), -1)
+        self._newest_version = 0
+
+    def record_version(self, state: ShardState, version: int) -> None:
+        rows = self._shard_rows[state.shard]
+        self._values[version % VERSION_CAPACITY, rows] = state.parameters[self._segment][
+            : len(rows)
+        ]
+        self._versions[version % VERSION_CAPACITY, rows] = version
+        self._newest_version = max(self._newest_version, version)
+
+    def has_evicted(self, version: int) -> bool:
+        return version <= self._newest_version - VERSION_CAPACITY + 1
+
+    def find_unmatched_rows(
+        self, rows: Ids, values: Values, minimum_version: int, tolerance: float
+    ) -> list[int]:
+        """Return those of `rows` whose `values` equal no version from `minimum_version` on.
+
+        `tolerance` is relative to the largest magnitude in the row.
+        """
+        versions = np.arange(max(0, minimum_version), self._newest_version + 1)[:, None]
+        candidates = self._values[versions % VERSION_CAPACITY, rows]
+        differences = values - candidates
+        errors = np.abs(differences).max(axis=2)
+        if self._extrapolation_age:
+            updates = candidates - self._values[(versions - 1) % VERSION_CAPACITY, rows]
+            differences -= self._extrapolation_age * updates
+            errors = np.minimum(errors, np.abs(differences).max(axis=2))
+        is_match = errors <= tolerance * np.abs(values).max(axis=1)
+        is_match &= self._versions[versions % VERSION_CAPACITY, rows] == versions
+        return rows[~is_match.any(axis=0)].tolist()

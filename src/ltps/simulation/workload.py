@@ -1,0 +1,104 @@
+"""A model whose values reveal every applied gradient and the version of every pulled row.
+
+A *cell* is one value of a counter parameter. Each worker and step adds 1 to cells of its own,
+which it reuses every CELL_REUSE_PERIOD steps. `row_counters` has a row per cell, so a discard
+event identifies it. In `dense_counters`, steps and workers share rows, so residuals and
+aggregators must merge them. `weights` and `embeddings` get random gradients, so that each
+version and its optimizer state are distinct.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from ltps.config import JobConfig
+from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout
+from ltps.tensors.model import GroupSpec, Initializer, ModelSpec, ParameterSpec
+from ltps.worker.gradient import Gradient
+
+CELL_REUSE_PERIOD = DENSE_WIDTH // 2
+ROW_COUNTERS, ROW_COUNTER_SEGMENT = "row_counters", 1
+EMBEDDINGS, EMBEDDING_SEGMENT = "embeddings", 2
+
+Cell = tuple[int, int, int]
+"""Segment, row and column."""
+
+
+@dataclass(frozen=True)
+class WorkloadOptions:
+    counter_rows_per_step: int = 8
+    counter_width: int = 64
+    weight_row_count: int = 24
+    embedding_row_count: int = 24
+    embedding_width: int = 16
+    lookup_count: int = 8
+    compute_s: float = 0.05
+    straggler_probability: float = 0.0
+    """Of a step that takes up to 10 times `compute_s`."""
+    non_finite_probability: float = 0.0
+    stop_steps: tuple[int, ...] | None = None
+    """For finite data: the step at which each worker's data ends."""
+
+
+class CountingWorkload:
+    def __init__(self, config: JobConfig, options: WorkloadOptions) -> None:
+        self.options = options
+        slot_count = config.cluster.worker_count * CELL_REUSE_PERIOD
+        counter_shape = (slot_count * options.counter_rows_per_step, options.counter_width)
+        embedding_shape = (options.embedding_row_count, options.embedding_width)
+        zeros = Initializer("constant", (0.0,))
+        adam_options = {"lr": 1.0, "betas": (0.5, 0.9), "eps": 1e-8}
+        self.model = ModelSpec(
+            (
+                ParameterSpec("weights", (options.weight_row_count, DENSE_WIDTH), 1),
+                ParameterSpec("dense_counters", (slot_count,), 0, initializer=zeros),
+                ParameterSpec(ROW_COUNTERS, counter_shape, 0, True, zeros),
+                ParameterSpec(EMBEDDINGS, embedding_shape, 2, True, Initializer("normal", (0, 1))),
+            ),
+            (
+                GroupSpec("sgd", {"lr": 1.0}),
+                GroupSpec("adam", adam_options),
+                GroupSpec("sparse_adam", adam_options),
+            ),
+        )
+        self.layout = Layout(self.model, config.cluster.shard_count)
+        self.hyperparameters = [group.options for group in self.model.groups]
+        weights = _draw_rows(np.random.default_rng(0), options.weight_row_count, DENSE_WIDTH)
+        self.initial_values = {"weights": weights}
+
+    def list_cells(self, worker_index: int, step: int) -> list[Cell]:
+        """Return the dense cell, followed by the cells of `row_counters`."""
+        slot = worker_index * CELL_REUSE_PERIOD + step % CELL_REUSE_PERIOD
+        dense_row, column = divmod(slot, DENSE_WIDTH)
+        row_count = self.options.counter_rows_per_step
+        return [
+            (DENSE_SEGMENT, self.options.weight_row_count + dense_row, column),
+            *((ROW_COUNTER_SEGMENT, slot * row_count + offset, 0) for offset in range(row_count)),
+        ]
+
+    def select_lookup_ids(self, partition: int, step: int) -> Ids:
+        options = self.options
+        indices = range(options.lookup_count)
+        ids = {hash((partition, step, index)) % options.embedding_row_count for index in indices}
+        return np.array(sorted(ids), np.int64)
+
+    def compute_gradient(self, cells: list[Cell], ids: Ids, rng: np.random.Generator) -> Gradient:
+        options = self.options
+        (_, dense_row, column), *row_cells = cells
+        dense_values = _draw_rows(rng, options.weight_row_count + 1, DENSE_WIDTH)
+        dense_values[-1] = 0
+        dense_values[-1, column] = -1
+        counter_rows = np.array([row for _, row, _ in row_cells], np.int64)
+        counter_values = np.full((len(row_cells), options.counter_width), -1, np.float32)
+        return Gradient(
+            np.array([*range(options.weight_row_count), dense_row], np.int64),
+            dense_values,
+            {
+                ROW_COUNTERS: (counter_rows, counter_values),
+                EMBEDDINGS: (ids, _draw_rows(rng, len(ids), options.embedding_width)),
+            },
+        )
+
+
+def _draw_rows(rng: np.random.Generator, row_count: int, width: int) -> np.ndarray:
+    return rng.random((row_count, width), np.float32) - np.float32(0.5)
