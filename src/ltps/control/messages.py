@@ -111,6 +111,7 @@ class HeartbeatReply(Message, frozen=True):
     eviction_reason: str | None
     step: int | None
     saved_step: int | None
+    is_stopping: bool
 
 
 class Register(Message, frozen=True):
@@ -221,6 +222,12 @@ class WorkerStatesReply(Message, frozen=True):
 
 
 # Checkpoints.
+
+
+class CheckpointRequested(Message, frozen=True):
+    """Asks for a checkpoint without waiting for the interval."""
+
+    min_step: int
 
 
 class CheckpointAnnounced(Message, frozen=True):

@@ -39,7 +39,7 @@ class SessionNode:
         self._fenced: deque[PeerId] = deque(maxlen=MAX_FENCED_COUNT)
         self._generation = 0
         self._leader: PeerId | None = None
-        self._reply = messages.HeartbeatReply(0, 0, 0.0, None, None, None)
+        self._reply = messages.HeartbeatReply(0, 0, 0.0, None, None, None, False)
         self._reply_time = 0.0
         self._sequence = 0
         self._session_number = 0

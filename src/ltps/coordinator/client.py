@@ -52,6 +52,15 @@ class CoordinatorClient(SessionNode):
     def collectors(self) -> list[Peer]:
         return list(self._peers.values())
 
+    @property
+    def is_stopping(self) -> bool:
+        """Whether the leader is about to end the job."""
+        return self._reply.is_stopping
+
+    def request_checkpoint(self) -> None:
+        """Ask for a checkpoint that is newer than `saved_step`."""
+        self._send_persistent(messages.CheckpointRequested((self.saved_step or 0) + 1))
+
     def report_process_exit(
         self, role: Role, local_index: int, peer_id: PeerId | None, reason: str
     ) -> None:

@@ -74,13 +74,13 @@ class RunningGeneration:
         usable = set(connectivity.usable_servers)
         if any(member.is_responsive and member not in usable for member in self.servers):
             return connectivity.describe_failed_paths()
-        for member in self.servers + self.get_worker_members():
-            if member.chunk_size < self.placement.chunk_size:
-                return f"a path of {member.peer.name} limits chunks to {member.chunk_size} bytes"
         return None
 
-    def find_imbalance(self) -> str | None:
-        """Return a reason to move shards if one server has several and another has none."""
+    def find_inefficiency(self) -> str | None:
+        """Return a reason to replace this generation although it makes progress."""
+        for member in self.servers + self.get_worker_members():
+            if member.is_responsive and member.chunk_size < self.placement.chunk_size:
+                return f"a path of {member.peer.name} limits chunks to {member.chunk_size} bytes"
         if len(self._server_ids) < len(self.placement.shard_servers):
             for member in self._cluster.connectivity.usable_servers:
                 if member.peer.peer_id not in self._server_ids and self._cluster.clock.has_elapsed(

@@ -53,12 +53,17 @@ class JobController:
         self._progress_time = self._activity_time = clock.now
         self._stop: tuple[Outcome, int] | None = None
         """A requested outcome, and the lowest step that must be saved before it."""
+        self._requested_step = 0
         self._has_logged_start = False
 
     @property
     def saved_step(self) -> int | None:
         saved = self._catalog.saved
         return saved.checkpoint_id.step if saved else None
+
+    @property
+    def is_stopping(self) -> bool:
+        return bool(self._stop or self.job_outcome)
 
     def request_stop(self, outcome: Outcome, should_save: bool) -> None:
         if not should_save:
@@ -105,6 +110,8 @@ class JobController:
                 self._generation.handle_acknowledgment(member, message)
             case messages.WorkerFinished():
                 member.finish = message
+            case messages.CheckpointRequested():
+                self._requested_step = max(self._requested_step, message.min_step)
             case messages.CheckpointMissed() if self._checkpoints:
                 self._checkpoints.handle_miss(message)
             case messages.PartCreated() if self._checkpoints:
@@ -200,11 +207,12 @@ class JobController:
             self.step = step
         if self._catalog.generation != generation.number:
             return
-        is_saved = checkpoints.update(is_urgent=self._stop is not None)
-        if is_saved and self._stop is None and generation.get_final_step() is None:
-            # Directly after a checkpoint, moving shards loses the fewest steps.
-            if imbalance := generation.find_imbalance():
-                self._recover(imbalance)
+        inefficiency = generation.find_inefficiency()
+        is_requested = self._requested_step > (self.saved_step or 0)
+        is_saved = checkpoints.update(is_urgent=bool(self._stop or inefficiency or is_requested))
+        # Directly after a checkpoint, a new generation repeats the fewest steps.
+        if is_saved and inefficiency and not self._stop and generation.get_final_step() is None:
+            self._recover(inefficiency)
 
     def _recover(self, failure: str | None) -> None:
         """Replace the running generation, which continues until its successor can be granted."""

@@ -71,6 +71,7 @@ class Coordinator:
                 eviction_reason=reason and reason[:_MAX_EVICTION_REASON_LENGTH],
                 step=job.step,
                 saved_step=job.saved_step,
+                is_stopping=job.is_stopping,
             )
             self._context.network.send_unreliable(source, reply)
 

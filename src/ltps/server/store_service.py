@@ -8,6 +8,7 @@ import msgspec
 
 from ltps.checkpoint.file_system import Buffer
 from ltps.checkpoint.format import CheckpointError, CheckpointId, PartInfo, compute_checksum
+from ltps.checkpoint.parts import NonFiniteStateError
 from ltps.checkpoint.replication import (
     RANGE_SIZE,
     STORAGE_ERRORS,
@@ -21,6 +22,7 @@ from ltps.checkpoint.replication import (
 from ltps.checkpoint.store import CheckpointStore, StaleGenerationError
 from ltps.control import messages
 from ltps.events.control import PartStored, StoreFailed
+from ltps.protocol.assignment import ExitCode, Outcome
 from ltps.protocol.interfaces import Message, NodeContext
 
 _MAX_REPORTED_MANIFEST_COUNT = 4
@@ -90,7 +92,14 @@ class StoreService:
             self._log_part(checkpoint_id, part, info, store_id)
             return messages.PartCreated(checkpoint_id, part, info, store_id)
 
-        self._executor.submit(write_part, lambda future, now: on_done(future.result()))
+        def handle_result(future: Future[messages.PartCreated], now: float) -> None:
+            try:
+                on_done(future.result())
+            except NonFiniteStateError as error:
+                outcome = Outcome(ExitCode.DIVERGED, f"{checkpoint_id} is not saved: {error}")
+                self._send_to_leader(messages.StopRequested(outcome, should_save=False))
+
+        self._executor.submit(write_part, handle_result)
 
     def copy_part(self, request: messages.CopyPart) -> None:
         location, store = request.location, self._stores[request.store_id]
