@@ -2,11 +2,11 @@ groups:
   - name: ltps
     rules:
       - alert: LtpsTrainingStalled
-        expr: increase(ltps_steps_total[1m]) == 0 and ltps_running == 1
-        for: 1m
+        expr: increase(ltps_steps_total[2m]) == 0 and ltps_running == 1
+        for: 2m
         labels: {severity: critical}
         annotations:
-          summary: No step has completed for 2 minutes.
+          summary: No step has completed for several minutes.
       - alert: LtpsJobDisappeared
         # A finished job also closes its endpoint, but not long before its projected finish.
         expr: >-

@@ -86,13 +86,13 @@ def detect_bias(
         site_links = [link for link in links if parse_link(link.name)[0] == f"site:{site}"]
         if site_links and len(workers) > site_size / 2:
             continue
-        worker_excess = sum(worker.excess_count / len(worker.steps) for worker in workers)
-        link_excess = sum(link.excess_count / len(link.steps) for link in site_links)
-        if worker_excess >= 0.75 * link_excess:
-            links = [link for link in links if link not in site_links]
-        else:
-            threshold = 2 * link_excess / site_size
-            workers = [w for w in workers if w.excess_count / len(w.steps) > threshold]
+        site_excess = sum(link.excess_count / len(link.steps) for link in site_links)
+        threshold = 1.5 * site_excess / site_size
+        workers = [w for w in workers if w.excess_count / len(w.steps) > threshold]
+        explained = sum(w.excess_count / w.total_count for w in workers) / site_size
+        for link in site_links if workers else ():
+            if link.excess_count / link.total_count < explained + max(MIN_EXCESS, explained / 2):
+                links.remove(link)
         for worker in workers:
             groups[worker.name, "network_loss"].append(worker)
 

@@ -118,7 +118,7 @@ def _plot_heat_map(
         y=[_escape_label(name) for name in names],
         z=[[value and round(value, 4) for value in ratios[name]] for name in names],
         zmin=0,
-        zmax=float(np.clip(2 * (summary.get_setting("sync", "loss_limit") or 0), 0.05, 1)),
+        zmax=float(np.clip(2 * (summary.get_setting("sync", "loss_limit") or 0), 0.05, 0.3)),
         colorscale="YlOrRd",
         colorbar={"tickformat": ".0%", "thickness": 14},
         hovertemplate="%{y}, step %{x}: %{z:.1%}<extra></extra>",

@@ -93,9 +93,8 @@ class JobMonitor:
         self._report_changes()
         self._save_summary()
         self._findings = find_current_bias(self._summary)
-        self._publish_status()
-        # All processes have exited, so a job without a logged outcome was interrupted.
-        report = build_report(self._summary, now=math.inf)
+        self._publish_status(is_alive=False)
+        report = build_report(self._summary, is_alive=False)
         if report.executed_step_count:
             self._console.print()
             self._console.print(terminal.render_summary(report))
@@ -164,8 +163,8 @@ class JobMonitor:
                         self._scalar_writer.write_scalars(step, "evaluation", values)
         self._reported_metric_counts = {s: len(v) for s, v in summary.evaluations.items()}
 
-    def _publish_status(self) -> JobStatus:
-        status = build_status(self._summary, self._findings, time.time())
+    def _publish_status(self, is_alive: bool = True) -> JobStatus:
+        status = build_status(self._summary, self._findings, is_alive)
         if self._metrics_server:
             self._metrics_server.update(self._summary, status, self._findings)
             status.metrics_url = self._metrics_server.url

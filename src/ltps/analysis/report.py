@@ -79,9 +79,9 @@ class JobReport(msgspec.Struct):
 
 
 def build_report(
-    summary: JobSummary, now: float, verification: VerificationResult | None = None
+    summary: JobSummary, is_alive: bool, verification: VerificationResult | None = None
 ) -> JobReport:
-    state = get_job_state(summary, now)
+    state = get_job_state(summary, is_alive)
     findings = find_bias(summary, summary.delivery)
     inter_site_bytes = overflow_count = rejected_count = 0
     fault_counts: dict[str, int] = {}

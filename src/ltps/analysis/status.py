@@ -16,7 +16,7 @@ from ltps.protocol.assignment import ExitCode
 STATUS_FILE_NAME = "status.json"
 MAX_STATUS_AGE_S = 3.0
 """An older status file is ignored, and the status is derived from the logs."""
-MAX_LOG_SILENCE_S = 30.0
+MAX_LOG_SILENCE_S = 15.0
 WORST_LINK_COUNT = 5
 
 JobState = Literal["starting", "running", "finished", "stopped", "failed", "interrupted"]
@@ -67,16 +67,23 @@ class JobStatus(msgspec.Struct):
         return self.state in ("starting", "running")
 
 
-def get_job_state(summary: JobSummary, now: float) -> JobState:
+def has_live_process(summary: JobSummary) -> bool:
+    """Estimate liveness from outside the launcher: a live process logs every few seconds."""
+    min_time = time.time() - MAX_LOG_SILENCE_S
+    headers = [process.header for process in summary.processes.values()]
+    return any(not header.is_end_of_log and header.time > min_time for header in headers)
+
+
+def get_job_state(summary: JobSummary, is_alive: bool) -> JobState:
     if summary.ended:
         if summary.ended.exit_code == ExitCode.FINISHED:
             return "finished"
         is_stopped = summary.ended.exit_code in (ExitCode.STOP_TIME, ExitCode.TERMINATED)
         return "stopped" if is_stopped else "failed"
-    headers = [p.header for p in summary.processes.values() if not p.is_from_earlier_run]
-    if headers and all(h.is_end_of_log or now - h.time > MAX_LOG_SILENCE_S for h in headers):
+    if not is_alive:
         return "interrupted"
-    return "running" if headers and summary.closed_steps.count else "starting"
+    processes = [p for p in summary.processes.values() if not p.is_from_earlier_run]
+    return "running" if any(process.generation >= 0 for process in processes) else "starting"
 
 
 def find_bias(summary: JobSummary, series: DeliverySeries) -> list[BiasFinding]:
@@ -124,8 +131,8 @@ def _list_nodes(summary: JobSummary, is_active: bool) -> list[NodeStatus]:
     return [nodes[key] for key in sorted(nodes)]
 
 
-def build_status(summary: JobSummary, findings: list[BiasFinding], now: float) -> JobStatus:
-    state, step = get_job_state(summary, now), summary.get_step()
+def build_status(summary: JobSummary, findings: list[BiasFinding], is_alive: bool) -> JobStatus:
+    state, step, now = get_job_state(summary, is_alive), summary.get_step(), time.time()
     target_step_count = summary.get_setting("job", "step_count")
     totals = summary.recent_step_times.get_totals().get("shard")
     step_time_ms = totals[0] / totals[1] if totals else None
@@ -174,4 +181,4 @@ def read_status(output_directory: Path) -> JobStatus:
     except (OSError, msgspec.DecodeError):
         pass
     summary = load_summary(output_directory)
-    return build_status(summary, find_current_bias(summary), time.time())
+    return build_status(summary, find_current_bias(summary), has_live_process(summary))

@@ -1,12 +1,12 @@
 """`ltps report`."""
 
-import time
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from ltps.analysis.report import build_report
+from ltps.analysis.status import has_live_process
 from ltps.analysis.summary_file import load_summary
 from ltps.analysis.verification import verify_records
 from ltps.cli.log_commands import JsonOption, OutputDirectoryArgument, print_json
@@ -25,7 +25,7 @@ def write_report(
     """Write a self-contained HTML report with a verdict, or print its figures as JSON."""
     summary = load_summary(output_directory)
     if as_json:
-        print_json(build_report(summary, time.time()))
+        print_json(build_report(summary, has_live_process(summary)))
         return
     try:
         from ltps.analysis.html_report import render_html
@@ -33,7 +33,7 @@ def write_report(
         raise ConfigError(f"the HTML report needs {error.name}: install ltps[report]") from None
     output_file = output_file or output_directory / "report.html"
     verification = verify_records(read_events(output_directory)) if verify else None
-    report = build_report(summary, time.time(), verification)
+    report = build_report(summary, has_live_process(summary), verification)
     page = render_html(output_directory.resolve().name, summary, report, verification)
     output_file.write_text(page, encoding="utf-8")
     typer.echo(f"{report.verdict.level}: {report.verdict.headline}\nwrote {output_file}")

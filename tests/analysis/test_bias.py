@@ -1,0 +1,88 @@
+import numpy as np
+import pytest
+
+from ltps.analysis.status import find_bias, find_current_bias
+from ltps.analysis.summary import JobSummary
+from tests.analysis.synthetic_job import SyntheticJob, create_loss_matrix, summarize_records
+
+SITE_C_WORKERS = slice(8, 12)
+
+
+def find_subjects(job: SyntheticJob) -> list[tuple[str, str]]:
+    summary = summarize_records(job.generate_records())
+    return sorted((f.subject, f.cause) for f in find_bias(summary, summary.delivery))
+
+
+@pytest.mark.parametrize(
+    ("loss", "expected_subject"),
+    [
+        (create_loss_matrix(0.02, 0.08, SITE_C_WORKERS, 2), "site:c -> server:2"),
+        (create_loss_matrix(0.10, 0.15, shards=2), "server:2"),
+        (create_loss_matrix(0.02, 0.09, SITE_C_WORKERS), "site:c"),
+        (create_loss_matrix(0.02, 0.09, SITE_C_WORKERS, slice(0, 4)), "site:c"),
+        (create_loss_matrix(0.02, 0.10, workers=5), "worker:5"),
+        (create_loss_matrix(0.02, 0.40, workers=5), "worker:5"),
+    ],
+)
+def test_network_loss_is_attributed_to_the_narrowest_subject(loss, expected_subject):
+    job = SyntheticJob(get_loss=lambda step: loss)
+    assert find_subjects(job) == [(expected_subject, "network_loss")]
+
+
+def test_lossy_worker_does_not_hide_a_lossy_link_of_its_site():
+    loss = create_loss_matrix(0.02, 0.10, SITE_C_WORKERS, 2)
+    loss[9] += 0.35
+    subjects = find_subjects(SyntheticJob(get_loss=lambda step: loss))
+    assert subjects == [("site:c -> server:2", "network_loss"), ("worker:9", "network_loss")]
+
+
+def test_socket_overflow_is_distinguished_from_network_loss():
+    loss = create_loss_matrix(0.01, 0.09, shards=[1, 4])
+    subjects = find_subjects(SyntheticJob(get_loss=lambda step: loss, overflowing_server=4))
+    assert subjects == [("server:1", "network_loss"), ("server:4", "socket_overflow")]
+
+
+@pytest.mark.parametrize(("workers", "subject"), [({7}, "worker:7"), ({0, 1, 2, 3}, "site:a")])
+def test_slow_workers_are_distinguished_from_network_loss(workers, subject):
+    job = SyntheticJob(is_skipped=lambda worker, step: worker in workers and step % 3 == 0)
+    assert find_subjects(job) == [(subject, "slow_worker")]
+
+
+def test_past_episode_is_in_the_final_findings_but_not_in_the_current_ones():
+    loss = create_loss_matrix(0.02, 0.10, SITE_C_WORKERS, 2)
+    job = SyntheticJob(step_count=600, get_loss=lambda step: loss if 100 <= step < 200 else 0.02)
+    summary = summarize_records(job.generate_records())
+    (finding,) = find_bias(summary, summary.delivery)
+    assert finding.first_step == pytest.approx(100, abs=15)
+    assert finding.last_step == pytest.approx(199, abs=15)
+    assert finding.applied_share == pytest.approx(0.90, abs=0.015)
+    assert finding.peer_share == pytest.approx(0.98, abs=0.005)
+    assert find_current_bias(summary) == []
+
+
+def create_inter_site_loss(loss: float) -> np.ndarray:
+    return loss * (np.arange(12)[:, None] // 4 != np.arange(6) // 2)
+
+
+UNBIASED_JOBS = {
+    "lossless": {"get_loss": lambda step: 0.0},
+    "uniform": {"get_loss": lambda step: 0.10},
+    "uniform_small_messages": {"get_loss": lambda step: 0.20, "chunk_count": 1},
+    "correlated": {"get_loss": lambda step: 0.10, "burst_length": 50},
+    "shared_bursts": {"get_loss": lambda step: 0.2 if step % 100 < 30 else 0.02},
+    "ordinary_inter_site_loss": {"get_loss": lambda step: create_inter_site_loss(0.03)},
+    "short_burst_on_one_link": {
+        "get_loss": lambda step: create_loss_matrix(0.02, 0.2 if 90 < step < 99 else 0.02, shards=2)
+    },
+}
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("name", UNBIASED_JOBS)
+def test_unbiased_job_has_no_finding_at_any_time(name, seed):
+    summary, findings = JobSummary(), []
+    for record in SyntheticJob(step_count=300, seed=seed, **UNBIASED_JOBS[name]).generate_records():
+        summary.observe(record)
+        if record["event"] == "checkpoint_saved":
+            findings += find_current_bias(summary)
+    assert findings + find_bias(summary, summary.delivery) == []

@@ -1,0 +1,184 @@
+"""`ltps status`, `report --json` and `verify`, and the monitor, on synthetic logs."""
+
+import io
+import json
+import shutil
+import socket
+
+import msgspec
+import numpy as np
+import pytest
+from rich.console import Console
+
+from ltps.analysis.monitor import JobMonitor
+from ltps.analysis.report import build_report
+from ltps.analysis.series import DurationHistogram
+from ltps.analysis.status import read_status
+from ltps.analysis.summary import JobSummary
+from ltps.analysis.summary_file import SUMMARY_FILE_NAME, load_summary
+from ltps.config import MetricsSection
+from tests.analysis.synthetic_job import (
+    SyntheticJob,
+    create_loss_matrix,
+    summarize_records,
+    write_logs,
+)
+from tests.support.jobs import run_ltps
+
+BIASED_LOSS = create_loss_matrix(0.02, 0.11, slice(8, 12), 2)
+
+
+def create_console(**options) -> Console:
+    return Console(file=io.StringIO(), width=200, **options)
+
+
+def test_report_json_has_the_documented_fields(tmp_path):
+    records = list(SyntheticJob(get_loss=lambda step: BIASED_LOSS).generate_records())
+    for record in records:
+        if record["event"] == "step_closed" and record["step"] == 50:
+            record["interval_ms"] = 250.0
+    write_logs(tmp_path, records)
+    report = json.loads(run_ltps("report", tmp_path, "--json").stdout)
+    assert (report["step_count"], report["saved_step"]) == (200, 200)
+    assert report["step_time_ms"]["p50"] == pytest.approx(100, rel=0.005)
+    assert report["step_time_ms"]["max"] == 250
+    assert (report["deadline_miss_count"], report["delayed_step_count"]) == (1, 0)
+    assert report["gradient_retransmit_fraction"] == 0
+    assert report["inter_site_bytes_per_step"] == 6 * 2 * 1000
+    assert report["degraded_links"] == []
+    fractions = [shard["missing_fraction"] for shard in report["shards"]]
+    assert fractions == pytest.approx([0.02, 0.02, 0.05, 0.02, 0.02, 0.02], abs=0.003)
+    assert report["verdict"]["level"] == "warning"
+
+
+def test_status_lists_the_nodes(tmp_path):
+    write_logs(tmp_path, SyntheticJob(step_count=40).generate_records())
+    status = json.loads(run_ltps("status", tmp_path, "--json").stdout)
+    assert (status["state"], status["step"], status["saved_step"]) == ("finished", 40, 40)
+    assert len(status["nodes"]) == 19
+    expected = {"role": "server", "index": 5, "site": "c", "pid": 1006}
+    assert status["nodes"][6].items() >= (expected | {"data_directory": "/data/server:5"}).items()
+    assert "step 40/40" in run_ltps("status", tmp_path).stdout
+
+
+@pytest.mark.parametrize("command", ["status", "report", "verify"])
+def test_directory_without_logs_is_a_one_line_error(tmp_path, command):
+    result = run_ltps(command, tmp_path, expected_exit_code=2)
+    assert result.stderr == f"error: {tmp_path} contains no event logs\n"
+
+
+def test_verify_exit_codes(tmp_path):
+    records = list(SyntheticJob(step_count=20).generate_records())
+    write_logs(tmp_path / "correct", records)
+    run_ltps("verify", tmp_path / "correct", expected_exit_code=0)
+    write_logs(tmp_path / "no_steps", [r for r in records if r["node"] == "coordinator:0"])
+    run_ltps("verify", tmp_path / "no_steps", expected_exit_code=2)
+    next(r for r in records if r["event"] == "step_closed")["summed_chunk_count"] += 1
+    write_logs(tmp_path / "violated", records)
+    result = run_ltps("verify", tmp_path / "violated", expected_exit_code=1)
+    assert "1. At most once: violated" in result.stdout
+
+
+@pytest.mark.parametrize("is_terminal", [False, True])
+def test_monitor_reports_progress_warnings_and_the_final_summary(tmp_path, is_terminal):
+    job = SyntheticJob(get_loss=lambda step: BIASED_LOSS, metric_name="[red]ndcg")
+    records = list(job.generate_records())
+    console = create_console(force_terminal=is_terminal, _environ={"TERM": "xterm"})
+    monitor = JobMonitor(job.get_config(), tmp_path, console)
+    assert read_status(tmp_path).state == "starting"
+
+    write_logs(tmp_path, [record for record in records if record["monotonic"] < 11.05])
+    monitor.poll()
+    status = json.loads((tmp_path / "status.json").read_text())
+    assert (status["state"], status["step"], status["saved_step"]) == ("running", 110, 100)
+    assert status["projected_finish_time"] - status["time"] == pytest.approx(9.0)
+    assert status["worst_links"][0]["destination"] == "server:2"
+    live_output = console.file.getvalue()
+    assert "step 110/200" in live_output
+    assert "warning: site:c -> server:2 delivered only" in live_output
+
+    write_logs(tmp_path, records)
+    monitor.close()
+    final_output = console.file.getvalue().removeprefix(live_output)
+    for text in ("Finished 200 steps", "[red]ndcg 0.8", "p99 100.0 ms", "shard 2: 5.", "site:c ->"):
+        assert text in final_output
+
+
+def test_monitor_of_a_rerun_does_not_show_the_previous_processes(tmp_path):
+    job = SyntheticJob(step_count=20)
+    write_logs(tmp_path, job.generate_records())
+    monitor = JobMonitor(job.get_config(), tmp_path, create_console())
+    status = json.loads((tmp_path / "status.json").read_text())
+    monitor.close()
+    assert (status["state"], status["saved_step"], status["nodes"]) == ("starting", 20, [])
+
+
+def test_monitor_warns_and_continues_when_its_outputs_fail(tmp_path):
+    job, console = SyntheticJob(step_count=20), create_console()
+    (tmp_path / "status.json").mkdir()
+    (tmp_path / "tensorboard").touch()
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        metrics = MetricsSection(port=listener.getsockname()[1])
+        config = job.get_config().model_copy(update={"metrics": metrics})
+        monitor = JobMonitor(config, tmp_path, console)
+    write_logs(tmp_path, job.generate_records())
+    monitor.poll()
+    monitor.close()
+    output = console.file.getvalue()
+    for action in ("write status.json", "write TensorBoard scalars", "serve metrics"):
+        assert output.count(f"cannot {action}") == 1
+    assert "Finished 20 steps" in output
+
+
+def test_report_covers_history_that_rotation_removed(tmp_path):
+    job = SyntheticJob(get_loss=lambda step: BIASED_LOSS if step < 100 else 0.02)
+    records = list(job.generate_records())
+    monitor = JobMonitor(job.get_config(), tmp_path, create_console())
+    write_logs(tmp_path, records[: len(records) * 3 // 4])
+    monitor.close()
+    shutil.rmtree(tmp_path / "logs")
+    write_logs(tmp_path, records[len(records) // 2 :])
+    report = build_report(load_summary(tmp_path), is_alive=False)
+    assert report == build_report(summarize_records(records), is_alive=False)
+    assert [finding.subject for finding in report.bias_findings] == ["site:c -> server:2"]
+
+
+def test_corrupt_summary_file_is_rebuilt_from_the_logs(tmp_path):
+    write_logs(tmp_path, SyntheticJob(step_count=20).generate_records())
+    (tmp_path / SUMMARY_FILE_NAME).write_bytes(b"\x85\xa3")
+    assert load_summary(tmp_path).get_step() == 20
+
+
+def test_report_does_not_depend_on_the_order_of_logs():
+    records = list(SyntheticJob(step_count=700, worker_count=3).generate_records())
+    reordered = sorted(records, key=lambda record: record["incarnation"])
+    reports = [
+        build_report(summarize_records(order), is_alive=False) for order in (records, reordered)
+    ]
+    assert reports[0] == reports[1]
+
+
+def test_killed_job_is_reported_as_interrupted(tmp_path):
+    write_logs(tmp_path, [r for r in SyntheticJob().generate_records() if r["monotonic"] < 5])
+    report = json.loads(run_ltps("report", tmp_path, "--json").stdout)
+    assert (report["state"], report["verdict"]["level"]) == ("interrupted", "failed")
+
+
+def test_summary_size_is_bounded_over_72000_steps():
+    summary, sizes = JobSummary(), {}
+    job = SyntheticJob(worker_count=1, shard_count=2, step_count=72_000)
+    for record in job.generate_records():
+        summary.observe(record)
+        if record["event"] == "checkpoint_saved" and record["step"] in (18_000, 72_000):
+            sizes[record["step"]] = len(msgspec.msgpack.encode(summary))
+    assert sizes[72_000] < 1.25 * sizes[18_000] < 300_000
+
+
+def test_histogram_quantiles_are_within_half_a_percent():
+    durations = np.random.default_rng(0).lognormal(5, 1, 10_000)
+    histogram = DurationHistogram()
+    for duration in durations.tolist():
+        histogram.add(duration)
+    quantiles = histogram.get_quantiles()
+    expected = np.quantile(durations, [0.5, 0.99, 1], method="inverted_cdf")
+    assert [quantiles.p50, quantiles.p99, quantiles.max] == pytest.approx(expected, rel=0.005)

@@ -1,0 +1,271 @@
+"""Each rule of the checker, on a correct synthetic log with one edit."""
+
+import subprocess
+import sys
+
+import msgspec
+import pytest
+
+from ltps.analysis.verification import VerificationResult, verify_records
+from ltps.events.base import Event
+from ltps.events.control import GenerationStarted, JobStarted, ShardRestored
+from ltps.events.transport import PeerUnresponsive, ProcessStalled
+from tests.analysis.synthetic_job import SyntheticJob
+
+
+class EditableLog:
+    def __init__(self, **options) -> None:
+        job = SyntheticJob(**{"step_count": 45, "loss_limit": 0.125} | options)
+        self.records = list(job.generate_records())
+
+    def find_record(self, event: str, **fields) -> dict:
+        return next(r for r in self.records if r.items() >= (fields | {"event": event}).items())
+
+    def find_closed_step(self, step: int = 30) -> dict:
+        return self.find_record("step_closed", node="server:2", step=step)
+
+    def find_worker_step(self, step: int = 30) -> dict:
+        return self.find_record("worker_step", node="worker:3", step=step)
+
+    def insert_event(self, successor: dict, event: Event) -> None:
+        """Insert `event` into the log of `successor`, just before it."""
+        position = self.records.index(successor)
+        self.records.insert(position, successor | msgspec.to_builtins(event))
+        self._shift_sequences(successor["node"], position + 1, 1)
+
+    def omit_event(self, record: dict) -> None:
+        """Remove `record` without a gap, as if it had never been emitted."""
+        position = self.records.index(record)
+        del self.records[position]
+        self._shift_sequences(record["node"], position, -1)
+
+    def _shift_sequences(self, node: str, position: int, offset: int) -> None:
+        for record in self.records[position:]:
+            record["sequence"] += offset * (record["node"] == node)
+
+    def add_process(self, node: str, *events: Event | dict) -> None:
+        header = {"node": node, "site": "a", "incarnation": f"new{node}", "time": 0, "monotonic": 0}
+        for sequence, event in enumerate(events):
+            self.records.append(msgspec.to_builtins(event) | header | {"sequence": sequence})
+
+    def add_rerun(self, generation: int, first_step: int, **sync) -> None:
+        config = self.find_record("job_started")["config"]
+        self.add_process(
+            "coordinator:0",
+            JobStarted(config | {"sync": config["sync"] | sync}),
+            GenerationStarted(generation, first_step, 1, "rerun", list(range(6))),
+        )
+
+    def verify_promises(self) -> VerificationResult:
+        return verify_records(self.records)
+
+
+def repeat_message(log: EditableLog) -> None:
+    group, record = log.find_closed_step(29)["messages"][0], log.find_closed_step(30)
+    record["messages"] = [*record["messages"], group]
+    record["summed_chunk_count"] += group["accepted_chunk_count"]
+
+
+def lose_chunks(log: EditableLog) -> None:
+    """A site loses 27%, which is within the limit for the shard as a whole."""
+    group = log.find_closed_step()["messages"][0]
+    group["sent_chunk_count"] = round(group["accepted_chunk_count"] / 0.73)
+
+
+def store_part_late(log: EditableLog) -> None:
+    record = log.find_record("part_stored")
+    record.update(time=record["time"] + 0.05, monotonic=record["monotonic"] + 0.05)
+
+
+def restore_other_state(log: EditableLog) -> None:
+    log.add_rerun(2, 45)
+    log.add_process("server:0", ShardRestored(2, 0, 6, 45, "shard-0@40"))
+
+
+def undercount_accepted_chunks(log: EditableLog) -> None:
+    log.find_record("account_closed")["account"]["accepted_chunk_count"] -= 1
+
+
+def discard_silently(log: EditableLog) -> None:
+    account = log.find_record("account_closed")["account"]
+    account.update(discarded=account["rescaled"], rescaled=0)
+
+
+VIOLATIONS = {
+    "a second time": (1, repeat_message),
+    "distinct chunks": (1, lambda log: log.find_closed_step().update(summed_chunk_count=601)),
+    "gradient of step 25": (1, lambda log: log.find_closed_step().update(oldest_origin_step=25)),
+    "receivers accepted": (1, undercount_accepted_chunks),
+    "another receiver": (
+        1,
+        lambda log: log.add_process("server:0", log.find_closed_step(0) | {"hop": "aggregator"}),
+    ),
+    "dense chunk of version 25": (2, lambda log: log.find_worker_step().update(dense_version=25)),
+    "row of version 25": (2, lambda log: log.find_worker_step().update(row_version=25)),
+    "no shard reached": (2, lambda log: log.find_worker_step().update(row_version=90)),
+    "went from (1, 30) to (1, 0)": (
+        2,
+        lambda log: log.insert_event(log.find_closed_step(), ShardRestored(1, 2, 6, 0, None)),
+    ),
+    "two processes": (2, lambda log: log.add_process("server:2", ShardRestored(1, 2, 6, 0, None))),
+    "generation 1 again": (2, lambda log: log.add_rerun(1, 45)),
+    "201 ms on server:2": (3, lambda log: log.find_closed_step().update(interval_ms=201)),
+    "250 ms on worker:3": (
+        3,
+        lambda log: log.find_worker_step().update(interval_ms=250, wait_ms=170),
+    ),
+    "its counts give": (3, lambda log: log.find_closed_step().update(missing_fraction=0)),
+    "logged a reason for 0": (3, discard_silently),
+    "accounts for": (3, lambda log: log.find_worker_step()["account"].update(rescaled=0)),
+    "with 1 replicas": (
+        4,
+        lambda log: log.find_record("checkpoint_saved")["replicas"].update(workers=["store0"] * 2),
+    ),
+    "before store store0": (4, lambda log: log.omit_event(log.find_record("part_stored"))),
+    "store0 held it": (4, store_part_late),
+    "different checksums": (4, lambda log: log.find_record("part_stored").update(checksum="x")),
+    "although step 45 was saved": (4, lambda log: log.add_rerun(2, 40)),
+    "restored state differs": (4, restore_other_state),
+    "from site a missing": (5, lose_chunks),
+    "without a step_delayed": (5, lambda log: log.find_closed_step().update(delay_cause="loss")),
+}
+
+
+@pytest.mark.parametrize("expected_text", VIOLATIONS)
+def test_edit_violates_exactly_one_promise(expected_text):
+    number, edit_log = VIOLATIONS[expected_text]
+    log = EditableLog()
+    edit_log(log)
+    result = log.verify_promises()
+    assert not result.is_passed
+    assert [p.number for p in result.promises if p.status == "violated"] == [number]
+    assert expected_text in result.violations[0]
+
+
+def test_correct_log_passes_in_any_order_with_duplicates_and_clock_steps():
+    log = EditableLog()
+    for record in log.records:
+        if record["node"].startswith("server") and record["monotonic"] > 1:
+            record["time"] += 3600 if record["node"] < "server:3" else -3600
+            record["monotonic"] += 500
+    records = sorted(log.records, key=lambda record: record["incarnation"])
+    result = verify_records(records + records)
+    assert result.is_passed
+    assert [(p.status, p.notes) for p in result.promises] == [("passed", [])] * 5
+    assert result.gaps == []
+
+
+def test_step_without_a_logged_missing_fraction_is_a_violation():
+    log = EditableLog()
+    log.omit_event(log.find_closed_step())
+    assert "no missing fraction was logged for step 30" in str(log.verify_promises().violations)
+
+
+@pytest.mark.parametrize("omitted_role", ["", "coordinator", "server", "worker"])
+def test_insufficient_logs_do_not_pass(omitted_role):
+    records = [r for r in EditableLog().records if not r["node"].startswith(omitted_role)]
+    result = verify_records(records)
+    assert (result.is_passed, result.violations) == (False, [])
+
+
+def test_malformed_record_does_not_pass():
+    log = EditableLog()
+    log.find_closed_step()["step"] = "thirty"
+    result = log.verify_promises()
+    assert (result.is_passed, result.violations) == (False, [])
+    assert "1 events were not checked: they are malformed" in result.gaps
+
+
+@pytest.mark.parametrize("node", ["server:2", "worker:3"])
+@pytest.mark.parametrize(
+    ("missing_times", "expected_gap"),
+    [
+        ((3.95, 9), "may be missing"),
+        ((0, 2.5), "rotated away"),
+        ((1.5, 2.5), "rotated away"),
+        ((0, 9), "there is no log"),
+    ],
+)
+def test_missing_history_is_reported_and_is_no_violation(node, missing_times, expected_gap):
+    result = verify_records(
+        record
+        for record in EditableLog().records
+        if record["node"] != node or not missing_times[0] <= record["monotonic"] < missing_times[1]
+    )
+    assert result.is_passed, result.violations
+    (gap,) = result.gaps
+    assert node in gap and expected_gap in gap
+
+
+def test_rerun_with_other_settings_does_not_change_the_check_of_earlier_steps():
+    log = EditableLog()
+    log.add_rerun(2, 45, staleness_bound=0, step_deadline_ms=1, loss_limit=0)
+    log.records.sort(key=lambda record: record["node"])
+    assert log.verify_promises().is_passed
+
+
+def test_absent_deadline_is_not_configured():
+    log = EditableLog()
+    log.find_record("job_started")["config"]["sync"]["step_deadline_ms"] = None
+    log.find_closed_step()["interval_ms"] = 9000
+    result = log.verify_promises()
+    assert (result.is_passed, result.promises[2].status) == (True, "not configured")
+
+
+def update_counters(log: EditableLog, step: int, **fields) -> None:
+    """Change the first counter event that follows `step`."""
+    monotonic = log.find_closed_step(step // 10 * 10 + 9)["monotonic"]
+    log.find_record("transport_counters", monotonic=monotonic).update(fields)
+
+
+FAILED_ASSUMPTIONS = {
+    "paused server": lambda log, step: log.insert_event(
+        log.find_closed_step(step), ProcessStalled(200)
+    ),
+    "outage": lambda log, step: log.insert_event(
+        log.find_worker_step(step), PeerUnresponsive("server:2", 150)
+    ),
+    "slow, starting or absent workers": lambda log, step: log.find_worker_step(step).update(
+        interval_ms=300
+    ),
+    "loss above 10%": lambda log, step: update_counters(
+        log, step, lost_datagrams_by_site={"a": 200}, acknowledged_datagrams_by_site={"a": 800}
+    ),
+    "slow path": lambda log, step: update_counters(log, step, max_rtt_ms=80),
+    "insufficient bandwidth": lambda log, step: update_counters(log, step, rate_limited_s=0.95),
+}
+
+
+@pytest.mark.parametrize("cause", FAILED_ASSUMPTIONS)
+def test_failed_assumption_explains_only_a_nearby_deadline_miss(cause):
+    log = EditableLog()
+    for step in (15, 35):
+        log.find_closed_step(step)["interval_ms"] = 300
+    FAILED_ASSUMPTIONS[cause](log, 15)
+    promise = log.verify_promises().promises[2]
+    assert promise.notes[0] == f"1 deadline misses with the cause '{cause}'"
+    assert "step 15" in promise.notes[1]
+    assert ["step 35" in violation for violation in promise.violations] == [True]
+
+
+@pytest.mark.parametrize(("loss", "is_passed"), [(0.1, False), (0.2, True)])
+def test_deadline_miss_is_a_violation_up_to_ten_percent_loss(loss, is_passed):
+    log = EditableLog(get_loss=lambda step: loss, loss_limit=1.0)
+    log.find_closed_step()["interval_ms"] = 300
+    assert log.verify_promises().is_passed == is_passed
+
+
+def test_slow_worker_within_the_loss_limit_does_not_explain_a_deadline_miss():
+    log = EditableLog(worker_count=48)
+    log.find_worker_step()["interval_ms"] = 300
+    assert log.verify_promises().is_passed
+    log.find_closed_step()["interval_ms"] = 300
+    assert log.verify_promises().promises[2].status == "violated"
+
+
+def test_checker_imports_no_code_that_it_checks():
+    code = "import sys, ltps.analysis.verification; print(*sys.modules)"
+    modules = subprocess.check_output([sys.executable, "-c", code], text=True).split()
+    packages = {name.split(".")[1] for name in modules if name.startswith("ltps.")}
+    checked = {"protocol", "server", "worker", "coordinator", "checkpoint", "transport", "tensors"}
+    assert "analysis" in packages and not packages & checked
