@@ -7,7 +7,7 @@ import socket
 import threading
 import time
 import traceback
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 from pathlib import Path
 
 from ltps.checkpoint.file_system import LocalFileSystem
@@ -37,7 +37,7 @@ from ltps.worker.node import WorkerNode
 
 SCRIPT_EXIT_TIMEOUT_S = 3.0
 """How long a script may keep running after an eviction or an unfinished job's end."""
-FAILURE_REPORT_TIMEOUT_S = 60.0
+FAILURE_REPORT_TIMEOUT_S = 30.0
 
 
 class ProcessMain:
@@ -121,16 +121,15 @@ class ProcessMain:
             name = f"{identity.name if identity else 'a worker'} on {socket.gethostname()}"
             outcome = self._describe_script_failure(name, error)
             client.fail(outcome.exit_code, outcome.reason)
-            deadline = time.monotonic() + FAILURE_REPORT_TIMEOUT_S
-            while not node_outcome.done() and time.monotonic() < deadline:
-                time.sleep(0.01)
+            wait([node_outcome], FAILURE_REPORT_TIMEOUT_S)
         finalize_script()
         return outcome
 
     def _describe_script_failure(self, name: str, error: BaseException | None) -> Outcome:
         if error is None:
             return Outcome(ExitCode.FAILED, f"the script of {name} exited before training finished")
-        self._report_exception(error)
+        if not isinstance(error, SystemExit):
+            self._report_exception(error)
         return Outcome(ExitCode.FAILED, f"{name} raised {describe_exception(error)}")
 
     def _run_evaluation(self) -> Outcome:

@@ -17,7 +17,7 @@ class LauncherNode(CoordinatorClient):
         )
         self._log_shippers: dict[PeerId, LogShipper] = {}
         self._is_draining_logs = False
-        self.are_logs_drained = False
+        self.are_logs_drained = launch.is_whole_cluster
 
     def drain_logs(self, now: float) -> None:
         """Ship the remaining lines; all of this host's nodes have exited."""
@@ -41,6 +41,8 @@ class LauncherNode(CoordinatorClient):
 
     def poll(self, now: float) -> float:
         launch, timer = self._launch, super().poll(now)
+        if launch.is_whole_cluster:
+            return timer
         collector_ids = [peer.peer_id for peer in self.collectors]
         collector_ids += [self._network.peer_id] if launch.is_collector else []
         for peer_id in collector_ids:
