@@ -1,5 +1,7 @@
 """Events of the datagram layer."""
 
+import msgspec
+
 from ltps.events.base import Event
 
 
@@ -16,3 +18,32 @@ class TransportCounters(Event, tag="transport_counters"):
     fault_counts: dict[str, int]
     cpu_s: float
     max_rss_bytes: int
+    duplicate_datagram_count: int = 0
+    """Authentic but duplicated or replayed."""
+    acknowledged_datagrams_by_site: dict[str, int] = msgspec.field(default_factory=dict)
+    lost_datagrams_by_site: dict[str, int] = msgspec.field(default_factory=dict)
+    """By destination site, from acknowledgments. A late arrival decrements the count."""
+    max_rtt_ms: float = 0.0
+    """The largest smoothed network RTT since the previous event."""
+    rate_limited_s: float = 0.0
+    """Time that step traffic waited for the pacer, to the site for which it is longest."""
+
+
+class ProcessStalled(Event, tag="process_stalled"):
+    """The event loop was runnable but did not run: the process was paused or starved of CPU."""
+
+    duration_ms: float
+
+
+class PeerUnresponsive(Event, tag="peer_unresponsive"):
+    """At least 6 consecutive probes and 100 ms went unanswered. Written once per outage."""
+
+    peer: str
+    duration_ms: float
+
+
+class PathMtuReduced(Event, tag="path_mtu_reduced"):
+    """The path to `peer` drops large datagrams, so IP packets are now at most `mtu` bytes."""
+
+    peer: str
+    mtu: int

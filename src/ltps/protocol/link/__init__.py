@@ -1,0 +1,1 @@
+"""The datagram protocol without I/O; see docs/wire-protocol.md."""

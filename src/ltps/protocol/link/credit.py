@@ -1,0 +1,119 @@
+"""Receiver credit: keeps the datagrams in flight to a process within its socket buffer and port.
+
+Every sender has a sliding allowance that needs no request. The allowance shrinks to zero as
+the number of peers grows. A sender with a larger backlog gets grants from a shared pool, and
+without allowances the grants are paced by the queueing delay that the receiver measures.
+"""
+
+import math
+from collections.abc import Callable
+
+from ltps.protocol.link.frames import Status
+from ltps.protocol.link.scheduler import Scheduler
+
+_UNLIMITED_ALLOWANCE = 2**30
+_MAX_ALLOWANCE = 512
+_INCAST_PEER_COUNT = 180
+"""With more peers, one unscheduled datagram from each would overflow a 256 KiB port queue."""
+_MIN_GRANT = 16
+_MAX_RESERVATION = 1024
+_RESERVATION_TIMEOUT_S = 0.05
+
+
+class CreditAccount:
+    """One sender's credit. All counts are cumulative, as `Status.sent_count` is."""
+
+    def __init__(self, scheduler: "Scheduler[CreditAccount]", on_grant: Callable[[bool], None]):
+        self.scheduler = scheduler
+        self.on_grant = on_grant
+        """Called with True if the sender is blocked, so that the grant must be acknowledged."""
+        self.consumed_count = 0
+        self.granted_count = 0
+        self.demand_count = 0
+        self.priority = 0
+        self.is_progressing = False
+
+
+class CreditPool:
+    def __init__(self, capacity: int, mtu: int, is_enabled: bool) -> None:
+        self.allowance = 0
+        self._capacity = capacity
+        self._mtu = mtu
+        self._is_enabled = is_enabled
+        self._size = 0
+        self._reservations: dict[CreditAccount, int] = {}
+        self._reserved_count = 0
+        self._expiry_time = -math.inf
+        self.set_peer_count(1)
+
+    def set_peer_count(self, peer_count: int) -> None:
+        peer_count = max(peer_count, 1)
+        allowance = min(
+            self._capacity // (3 * peer_count),
+            _INCAST_PEER_COUNT**2 // peer_count**2,
+            _MAX_ALLOWANCE,
+        )
+        # The remaining 15% of the buffer is for statuses, which need no credit.
+        self._size = max(int(0.85 * self._capacity) - allowance * peer_count, 1)
+        self.allowance = allowance if self._is_enabled else _UNLIMITED_ALLOWANCE
+
+    def get_limit(self, account: CreditAccount) -> int:
+        return max(account.granted_count, account.consumed_count + self.allowance)
+
+    def handle_status(self, account: CreditAccount, status: Status, later_count: int) -> None:
+        """Apply `status`, which `later_count` received packets have overtaken."""
+        account.consumed_count = status.sent_count
+        account.demand_count = status.sent_count + status.backlog_count
+        account.granted_count = min(account.granted_count, account.demand_count)
+        account.priority = status.backlog_priority
+        self.consume_credit(account, later_count)
+
+    def consume_credit(self, account: CreditAccount, count: int) -> None:
+        account.consumed_count += count
+        account.is_progressing = True
+        self._update_account(account)
+
+    def release_account(self, account: CreditAccount) -> None:
+        """Free the reservation, and grant nothing more before the sender's next status."""
+        account.demand_count = 0
+        self._reserved_count -= self._reservations.pop(account, 0)
+
+    def expire_reservations(self, now: float) -> None:
+        """Release the credit of silent senders."""
+        if now >= self._expiry_time:
+            self._expiry_time = now + _RESERVATION_TIMEOUT_S
+            for account in list(self._reservations):
+                if not account.is_progressing:
+                    self.release_account(account)
+                account.is_progressing = False
+
+    def get_timer(self) -> float:
+        return self._expiry_time if self._reservations else math.inf
+
+    def grant_credit(self, account: CreditAccount, _priority: int, max_count: int) -> int | None:
+        """The `serve` function of the grant schedulers."""
+        limit = self.get_limit(account)
+        share = min(max(self._size // (len(self._reservations) + 1), _MIN_GRANT), _MAX_RESERVATION)
+        unused_share = share - self._reservations.get(account, 0)
+        required_count = account.demand_count - limit
+        min_count = min(required_count, _MIN_GRANT, self._size)
+        if required_count <= 0 or unused_share < min_count:
+            return 0
+        free_count = self._size - self._reserved_count
+        if free_count < min_count:
+            return None
+        count = min(required_count, unused_share, free_count, max(max_count, _MIN_GRANT))
+        account.granted_count = limit + count
+        account.is_progressing = True
+        account.on_grant(limit <= account.consumed_count)
+        self._update_account(account)
+        return count * self._mtu
+
+    def _update_account(self, account: CreditAccount) -> None:
+        self._reserved_count -= self._reservations.pop(account, 0)
+        reserved_count = account.granted_count - account.consumed_count - self.allowance
+        if reserved_count > 0:
+            self._reservations[account] = reserved_count
+            self._reserved_count += reserved_count
+        if account.demand_count > self.get_limit(account):
+            account.scheduler.add_item(account, account.priority)

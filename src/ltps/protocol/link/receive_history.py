@@ -1,0 +1,137 @@
+"""What a connection has received: replay protection, one-way delay and acknowledgments."""
+
+import math
+from collections import deque
+from collections.abc import Sequence
+
+from ltps.protocol.link.burst import TIMESTAMP_MODULUS, Burst
+from ltps.protocol.link.frames import MAX_BITMAP_SIZE, Acknowledgment
+
+WINDOW_SIZE = 4096
+_WINDOW_MASK = (1 << WINDOW_SIZE) - 1
+_ACKNOWLEDGMENT_REPEAT_COUNT = 5
+"""Each packet is reported in this many consecutive acknowledgments."""
+_REORDERING_MEMORY_S = 2.0
+_MAX_CLOCK_DRIFT = 50e-6
+_BASE_DELAY_INTERVAL_S = 1.0
+_ROUTE_CHANGE_DELAY_S = 0.002
+
+
+def convert_timestamp_difference(difference_us: int) -> float:
+    """Return the signed value, in seconds, of a difference modulo `TIMESTAMP_MODULUS`."""
+    half = TIMESTAMP_MODULUS // 2
+    return ((difference_us + half) % TIMESTAMP_MODULUS - half) * 1e-6
+
+
+class ReplayWindow:
+    """Accepts each packet number once. Numbers older than `WINDOW_SIZE` count as replayed."""
+
+    __slots__ = ("bits", "largest")
+
+    def __init__(self) -> None:
+        self.largest = 0
+        self.bits = 1
+        """Bit i is set if packet `largest - i` was received."""
+
+    def accept_packets(self, packet_numbers: Sequence[int]) -> Sequence[int]:
+        """Record `packet_numbers` and return the indices of those that are new."""
+        largest = max(packet_numbers)
+        if largest > self.largest:
+            self.bits = (self.bits << min(largest - self.largest, WINDOW_SIZE)) & _WINDOW_MASK
+            self.largest = largest
+        largest = self.largest
+        if largest - min(packet_numbers) < WINDOW_SIZE:
+            mask = 0
+            for number in packet_numbers:
+                mask |= 1 << (largest - number)
+            if not mask & self.bits and mask.bit_count() == len(packet_numbers):
+                self.bits |= mask
+                return range(len(packet_numbers))
+        indices = []
+        for index, number in enumerate(packet_numbers):
+            age = largest - number
+            if age < WINDOW_SIZE and not self.bits & (1 << age):
+                self.bits |= 1 << age
+                indices.append(index)
+        return indices
+
+
+class QueueDelayEstimator:
+    """Subtracts the base delay, which includes the clock offset, from one-way transit times."""
+
+    __slots__ = ("_base", "_interval_minimum", "_interval_start", "_origin_us")
+
+    def __init__(self) -> None:
+        self._origin_us: int | None = None
+        self._base = self._interval_minimum = self._interval_start = 0.0
+
+    def estimate_delay(self, transit_us: int, now: float) -> float:
+        if self._origin_us is None:
+            self._origin_us, self._interval_start = transit_us, now
+        transit = convert_timestamp_difference(transit_us - self._origin_us)
+        if transit < self._interval_minimum:
+            self._interval_minimum = transit
+            self._base = min(self._base, transit)
+        elapsed = now - self._interval_start
+        if elapsed > _BASE_DELAY_INTERVAL_S:
+            # Senders drain their own queue in every interval, so a delay that persists is not
+            # theirs to remove: it is a longer route or another protocol's standing queue.
+            excess = self._interval_minimum - self._base
+            is_route_change = excess > _ROUTE_CHANGE_DELAY_S
+            self._base += excess if is_route_change else min(excess, elapsed * _MAX_CLOCK_DRIFT)
+            self._interval_start, self._interval_minimum = now, transit
+        return max(0.0, transit - self._base)
+
+
+class ReceiveHistory:
+    def __init__(self) -> None:
+        self.window = ReplayWindow()
+        self.received_count = 0
+        self.queue_delay = 0.0
+        self.arrival_time = -math.inf
+        self._delay_estimator = QueueDelayEstimator()
+        self._transit_us = 0
+        self._reordering_time = -math.inf
+        # One entry per recent acknowledgment; the last one collects for the next acknowledgment.
+        self._lowest_numbers = deque([0], _ACKNOWLEDGMENT_REPEAT_COUNT)
+        self._payload_sizes = deque([0], _ACKNOWLEDGMENT_REPEAT_COUNT)
+        self._acknowledged_largest = 0
+
+    def record_burst(self, burst: Burst) -> None:
+        """Record datagrams that `window` has accepted."""
+        self.received_count += len(burst.packet_numbers)
+        lowest = min(burst.packet_numbers)
+        if lowest < self._acknowledged_largest:
+            self._reordering_time = burst.arrival_time
+            self._lowest_numbers[-1] = min(self._lowest_numbers[-1], lowest)
+        self._payload_sizes[-1] = max(self._payload_sizes[-1], *burst.get_payload_sizes())
+        queue_delay = self._delay_estimator.estimate_delay(burst.transit_us, burst.arrival_time)
+        if burst.arrival_time >= self.arrival_time:
+            self.arrival_time = burst.arrival_time
+            self.queue_delay = queue_delay
+            self._transit_us = burst.transit_us % TIMESTAMP_MODULUS
+
+    def count_unacknowledged_packets(self) -> int:
+        return self.window.largest - self._acknowledged_largest
+
+    def get_bitmap_size(self) -> int:
+        return min((self.window.largest - min(self._lowest_numbers)) // 8 + 2, MAX_BITMAP_SIZE)
+
+    def build_acknowledgment(self, now: float) -> Acknowledgment:
+        largest = self.window.largest
+        size = self.get_bitmap_size()
+        acknowledgment = Acknowledgment(
+            largest,
+            (self.window.bits & ((1 << 8 * size) - 1)).to_bytes(size, "little"),
+            self.received_count,
+            max(self._payload_sizes),
+            self._transit_us,
+            int(self.queue_delay * 1e6),
+            int(min(max(now - self.arrival_time, 0.0), 1.0) * 1e6),
+            now - self._reordering_time < _REORDERING_MEMORY_S,
+        )
+        if largest > self._acknowledged_largest:
+            self._acknowledged_largest = largest
+            self._lowest_numbers.append(largest)
+            self._payload_sizes.append(0)
+        return acknowledgment

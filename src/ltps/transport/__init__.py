@@ -1,0 +1,1 @@
+"""Sockets, encryption, the event loop and fault injection."""

@@ -1,0 +1,179 @@
+"""Runs a `Node` on a real socket and the real clock."""
+
+import math
+import os
+import resource
+import sys
+import time
+from collections import deque
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import TypeVar
+
+from ltps.config import JobConfig
+from ltps.events.base import EventSink
+from ltps.events.transport import ProcessStalled, TransportCounters
+from ltps.protocol.interfaces import Address, ChunkBatch, Message, Node, Peer, PeerId
+from ltps.protocol.link.burst import Burst, Kind
+from ltps.protocol.link.endpoint import Endpoint
+from ltps.transport.datagram_socket import DEFAULT_BUFFER_SIZE, DatagramSocket
+from ltps.transport.faults import FaultInjector
+
+T = TypeVar("T")
+
+_COUNTER_INTERVAL_S = 2.0
+_MAX_WAIT_S = 0.25
+"""Bounds the delay of a signal handler when the kernel delivers the signal to another thread."""
+_LINGER_S = 0.3
+_STALL_THRESHOLD_S = 0.02
+_GIL_SWITCH_INTERVAL_S = 0.0005
+"""Python's default of 5 ms would delay every acknowledgment while the script runs bytecode."""
+
+
+class ThreadExecutor:
+    """Implements `Executor` with one background thread."""
+
+    def __init__(self, call_soon: Callable[[Callable[[float], None]], None]) -> None:
+        self._call_soon = call_soon
+        self._pool = ThreadPoolExecutor(1, thread_name_prefix="ltps-executor")
+
+    def submit(
+        self, function: Callable[[], T], on_done: Callable[[Future[T], float], None]
+    ) -> None:
+        self._pool.submit(function).add_done_callback(
+            lambda future: self._call_soon(lambda now: on_done(future, now))
+        )
+
+    def shutdown(self) -> None:
+        self._pool.shutdown(wait=False)
+
+
+class _DiscardingNode:
+    """Replaces the node while a stopped loop delivers its last messages."""
+
+    def handle_message(self, source: PeerId, message: Message, now: float) -> None:
+        pass
+
+    def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
+        pass
+
+    def poll(self, now: float) -> float:
+        return math.inf
+
+
+class EventLoop:
+    """One incarnation: a socket, a random peer id and an endpoint. `now` is `time.monotonic()`."""
+
+    def __init__(
+        self,
+        config: JobConfig,
+        secret: bytes,
+        bind_address: Address,
+        events: EventSink,
+        faults: FaultInjector | None = None,
+        *,
+        buffer_size: int = DEFAULT_BUFFER_SIZE,
+    ) -> None:
+        peer_id = os.urandom(16)
+        mtu = config.transport.mtu
+        self._socket = DatagramSocket(secret, peer_id, bind_address, mtu, buffer_size)
+        self.address = self._socket.address
+        self.network = Endpoint(config, peer_id, events, self._socket.receive_capacity)
+        self.executor = ThreadExecutor(self.call_soon)
+        self.faults = faults
+        self._events = events
+        self._callbacks: deque[Callable[[float], object]] = deque()
+        self._is_stopping = False
+
+    def call_soon(self, callback: Callable[[float], object]) -> None:
+        """Run `callback(now)` on the loop's thread. Safe in other threads and signal handlers."""
+        self._callbacks.append(callback)
+        self._socket.wake()
+
+    def stop(self) -> None:
+        """Make `run` return. Safe in other threads and signal handlers."""
+        self._is_stopping = True
+        self._socket.wake()
+
+    def close(self) -> None:
+        """Release the port and the executor's thread. `run` must have returned."""
+        self.executor.shutdown()
+        self._socket.close()
+
+    def run(self, node: Node) -> None:
+        """Run `node` until `stop`, then try briefly to deliver the queued messages."""
+        sys.setswitchinterval(min(sys.getswitchinterval(), _GIL_SWITCH_INTERVAL_S))
+        timer = time.monotonic()
+        counter_time = timer + _COUNTER_INTERVAL_S
+        try:
+            while not self._is_stopping:
+                timer = self._run_iteration(node, min(timer, counter_time))
+                if (now := time.monotonic()) >= counter_time:
+                    counter_time = now + _COUNTER_INTERVAL_S
+                    self._events.emit(self.collect_counters())
+            self._run_iteration(node if self._callbacks else _DiscardingNode(), 0.0)
+            timer, end_time = 0.0, time.monotonic() + _LINGER_S
+            while self.network.has_undelivered_messages() and time.monotonic() < end_time:
+                timer = self._run_iteration(_DiscardingNode(), min(timer, end_time))
+        finally:
+            self._is_stopping = False
+            self._events.emit(self.collect_counters())
+
+    def collect_counters(self) -> TransportCounters:
+        counters = self.network.collect_counters()
+        counters.rejected_datagram_count += self._socket.receiver.get_rejected_count()
+        counters.socket_overflow_count = self._socket.get_overflow_count()
+        counters.fault_counts = dict(self.faults.counts) if self.faults else {}
+        counters.cpu_s = time.process_time()
+        counters.max_rss_bytes = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024
+        return counters
+
+    def _run_iteration(self, node: Node, timer: float) -> float:
+        """Wait for input until `timer`, process it, and return the next timer."""
+        network = self.network
+        start_time, start_cpu_time = time.monotonic(), time.thread_time()
+        ready_time = max(start_time, min(timer, start_time + _MAX_WAIT_S))
+        bursts = self._socket.receiver.receive_bursts(ready_time - start_time)
+        input_time = time.monotonic()
+        ready_time = min(ready_time, input_time)
+        for burst in bursts:
+            ready_time = min(ready_time, burst.arrival_time)
+            network.receive_burst(burst, node, time.monotonic())
+        # The node may compute for a long time; its peers should not wait for acknowledgments.
+        self._send_output(input_time)
+        for _ in range(len(self._callbacks)):
+            self._callbacks.popleft()(time.monotonic())
+        timer = min(node.poll(time.monotonic()), self._send_output(input_time))
+        elapsed = time.monotonic() - max(ready_time, start_time)
+        if elapsed >= _STALL_THRESHOLD_S:
+            stall = elapsed - (time.thread_time() - start_cpu_time)
+            if stall >= _STALL_THRESHOLD_S:
+                self._events.emit(ProcessStalled(stall * 1e3))
+        return timer
+
+    def _send_output(self, input_time: float) -> float:
+        now = time.monotonic()
+        timer = self.network.poll(now, input_time)
+        sender, faults = self._socket.sender, self.faults
+        for burst in self.network.take_bursts():
+            if faults is not None and faults.has_rules():
+                self._send_with_faults(burst, faults, now)
+            else:
+                sender.add_burst(burst)
+        if faults is not None:
+            for address, datagrams in faults.release_batches(now):
+                sender.add_datagrams(address, datagrams)
+            timer = min(timer, faults.get_next_release_time())
+        sender.flush()
+        return timer
+
+    def _send_with_faults(self, burst: Burst, faults: FaultInjector, now: float) -> None:
+        sender = self._socket.sender
+        destination = self.network.get_peer(burst.peer_id)
+        if burst.kind == Kind.DISCOVERY:
+            destination = Peer(burst.peer_id, burst.address, "coordinator", -1, "")
+        source = self.network.identity
+        if (encrypted := sender.encrypt_burst(burst)) and (
+            datagrams := faults.filter_batch(source, destination, burst.address, encrypted, now)
+        ):
+            sender.add_datagrams(burst.address, datagrams)
