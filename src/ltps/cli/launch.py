@@ -246,4 +246,6 @@ def _launch_host(
         print_error(f"error: {outcome.reason}")
     elif coordinator_address:
         typer.echo(f"model: {output_directory / directories.MODEL_FILE_NAME}")
+    else:
+        typer.echo("the job finished")
     raise typer.Exit(int(outcome.exit_code))

@@ -8,7 +8,7 @@ from ltps.launcher.runtime import configure_environment
 
 
 def create_app() -> typer.Typer:
-    from ltps.cli import export, faults, launch, report, status, verify
+    from ltps.cli import doctor, export, faults, launch, report, status, verify
 
     app = typer.Typer(
         help="A loss-tolerant parameter server for PyTorch.",
@@ -24,6 +24,7 @@ def create_app() -> typer.Typer:
     app.command("verify")(verify.verify_logs)
     app.command("export")(export.export_model)
     app.command("faults")(faults.change_faults)
+    app.command("doctor")(doctor.run_checks)
     return app
 
 

@@ -1,11 +1,16 @@
 """The launcher's network endpoint: a coordinator client that also ships and collects logs."""
 
 import functools
+import math
+import time
 
 from ltps.coordinator.client import CoordinatorClient
 from ltps.launcher.launch import Launch
 from ltps.launcher.log_shipping import LogAcknowledgment, LogBatch, LogCollector, LogShipper
+from ltps.launcher.output import print_error
 from ltps.protocol.interfaces import Message, NodeContext, PeerId, Priority
+
+NOTICE_DELAY_S = 3.0
 
 
 class LauncherNode(CoordinatorClient):
@@ -16,6 +21,7 @@ class LauncherNode(CoordinatorClient):
             launch.output_directory, context.config.logs.get_max_bytes(), launch.faults
         )
         self._log_shippers: dict[PeerId, LogShipper] = {}
+        self._notice_time = time.monotonic() + NOTICE_DELAY_S
         self._is_draining_logs = False
         self.are_logs_drained = launch.is_whole_cluster
 
@@ -43,6 +49,12 @@ class LauncherNode(CoordinatorClient):
         launch, timer = self._launch, super().poll(now)
         if launch.is_whole_cluster:
             return timer
+        if self.identity is None and now >= self._notice_time:
+            self._notice_time = math.inf
+            addresses = ", ".join(
+                f"{host}:{port}" for host, port in self._context.coordinator_addresses
+            )
+            print_error(f"waiting for a coordinator with the same secret at {addresses} (UDP)")
         collector_ids = [peer.peer_id for peer in self.collectors]
         collector_ids += [self._network.peer_id] if launch.is_collector else []
         for peer_id in collector_ids:

@@ -1,0 +1,30 @@
+PYTHON ?= python3
+VENV ?= .venv
+# End-to-end tests start several processes each.
+TEST_PROCESS_COUNT ?= $(shell echo $$(( $$(nproc) / 4 + 1 )))
+PIP_INSTALL = $(VENV)/bin/python -m pip install --constraint constraints.txt --editable
+
+.PHONY: demo test lint
+
+demo: $(VENV)/runtime.stamp
+	rm -rf runs/demo
+	$(VENV)/bin/ltps run demo --faults examples/demo-faults.toml --output-directory runs/demo
+
+test: $(VENV)/development.stamp
+	$(VENV)/bin/pytest -q -n $(TEST_PROCESS_COUNT) --dist worksteal $(PYTEST_ARGUMENTS)
+
+lint: $(VENV)/development.stamp
+	$(VENV)/bin/ruff check .
+	$(VENV)/bin/ruff format --check .
+	$(VENV)/bin/mypy
+
+$(VENV)/bin/pip:
+	$(PYTHON) -m venv $(VENV)
+
+$(VENV)/runtime.stamp: pyproject.toml constraints.txt | $(VENV)/bin/pip
+	$(PIP_INSTALL) '.[torch,report]'
+	touch $@
+
+$(VENV)/development.stamp: pyproject.toml constraints.txt | $(VENV)/bin/pip
+	$(PIP_INSTALL) '.[torch,report,etcd,dev]'
+	touch $@ $(VENV)/runtime.stamp

@@ -1,0 +1,165 @@
+"""Measures the path between two hosts with the transport that training uses."""
+
+import math
+import statistics
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import numpy as np
+
+from ltps.protocol.interfaces import Address, ChunkBatch, Message, Network, Peer, PeerId, Priority
+from ltps.protocol.link.burst import PACKET_OVERHEAD, get_row_size
+
+CONNECT_TIMEOUT_S = 5.0
+LOSS_PROBE_COUNT = 1000
+PROBE_INTERVAL_S = 0.002
+THROUGHPUT_DURATION_S = 2.0
+_BATCH_CHUNK_COUNT = 256
+_QUEUED_BATCH_COUNT = 2
+
+
+class PathProbe(Message, frozen=True):
+    sequence: int
+    send_time: float
+    requests_chunks: bool
+
+
+class PathProbeReply(Message, frozen=True):
+    probe: PathProbe
+    received_probe_count: int
+    received_bytes: int
+
+
+@dataclass(frozen=True)
+class PathMeasurement:
+    """Pairs are (outbound, inbound)."""
+
+    rtt_s: float
+    mtu: int
+    loss_fractions: tuple[float, float]
+    bytes_per_s: tuple[float, float]
+
+
+class _ChunkSource:
+    """Keeps a path to another site busy with chunks until `end_time`."""
+
+    def __init__(self, network: Network, peer_id: PeerId) -> None:
+        network.set_identity(Peer(network.peer_id, ("", 0), "launcher", 0, "local"))
+        network.add_peer(Peer(peer_id, network.get_address(peer_id), "launcher", 1, "remote"))
+        self._network = network
+        self.peer_id = peer_id
+        self.end_time = -math.inf
+        self._queued_count = 0
+
+    def queue_chunks(self, now: float) -> None:
+        while now < self.end_time and self._queued_count < _QUEUED_BATCH_COUNT:
+            size = self._network.get_chunk_size()
+            payloads = np.zeros((_BATCH_CHUNK_COUNT, get_row_size(size)), np.uint8)
+            chunks = ChunkBatch(payloads, np.full(_BATCH_CHUNK_COUNT, size, np.int32))
+            self._queued_count += 1
+            self._network.send_chunks(
+                self.peer_id, chunks, Priority.GRADIENTS, on_sent=self._count_sent
+            )
+
+    def _count_sent(self) -> None:
+        self._queued_count -= 1
+
+
+class ProbeResponder:
+    """The Node of `ltps doctor --listen`. A new prober replaces the previous one."""
+
+    def __init__(self, network: Network) -> None:
+        self._network = network
+        self._source: _ChunkSource | None = None
+        self._probe_count = self._received_bytes = 0
+
+    def handle_message(self, source: PeerId, message: Message, now: float) -> None:
+        if not isinstance(message, PathProbe):
+            return
+        if self._source is None or self._source.peer_id != source:
+            if self._source:
+                self._network.remove_peer(self._source.peer_id)
+            self._source = _ChunkSource(self._network, source)
+            self._probe_count = self._received_bytes = 0
+        self._probe_count += 1
+        if message.requests_chunks:
+            self._source.end_time = now + 0.2
+        reply = PathProbeReply(message, self._probe_count, self._received_bytes)
+        self._network.send_unreliable(source, reply)
+
+    def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
+        self._received_bytes += int(chunks.lengths.sum())
+
+    def poll(self, now: float) -> float:
+        if self._source:
+            self._source.queue_chunks(now)
+        return math.inf
+
+
+class PathProber:
+    """Measures loss and delay on the idle path, then the throughput in each direction."""
+
+    def __init__(self, network: Network, address: Address, on_done: Callable[[], None]) -> None:
+        self._network = network
+        self._address = address
+        self._on_done = on_done
+        self._source: _ChunkSource | None = None
+        self._idle_replies: list[PathProbeReply] = []
+        self._rtts: list[float] = []
+        self._sequence = self._delivered_bytes = self._received_bytes = 0
+        self._probe_time = 0.0
+        self._end_time = self._inbound_start_time = math.inf
+
+    def get_measurement(self) -> PathMeasurement | None:
+        """Return None if the peer is unreachable."""
+        if len(self._idle_replies) < 2:
+            return None
+        first, last = self._idle_replies[0], self._idle_replies[-1]
+        sent_count = max(last.probe.sequence - first.probe.sequence, 1)
+        arrived_count = max(last.received_probe_count - first.received_probe_count, 1)
+        return PathMeasurement(
+            statistics.median(self._rtts),
+            self._network.get_chunk_size() + PACKET_OVERHEAD,
+            (
+                max(0, 1 - arrived_count / sent_count),
+                max(0, 1 - (len(self._idle_replies) - 1) / arrived_count),
+            ),
+            (
+                self._delivered_bytes / THROUGHPUT_DURATION_S,
+                self._received_bytes / THROUGHPUT_DURATION_S,
+            ),
+        )
+
+    def handle_message(self, source: PeerId, message: Message, now: float) -> None:
+        if not isinstance(message, PathProbeReply):
+            return
+        if self._source is None:
+            self._source = _ChunkSource(self._network, source)
+            self._end_time = math.inf
+        self._delivered_bytes = max(self._delivered_bytes, message.received_bytes)
+        if self._inbound_start_time == math.inf:
+            self._idle_replies.append(message)
+            self._rtts.append(now - message.probe.send_time)
+
+    def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
+        self._received_bytes += int(chunks.lengths.sum())
+
+    def poll(self, now: float) -> float:
+        if self._sequence == 0:
+            self._end_time = now + CONNECT_TIMEOUT_S
+        if now >= self._end_time:
+            self._on_done()
+        if self._source:
+            idle_probe_count = self._sequence - self._idle_replies[0].probe.sequence
+            if idle_probe_count >= LOSS_PROBE_COUNT and self._inbound_start_time == math.inf:
+                self._source.end_time = self._inbound_start_time = now + THROUGHPUT_DURATION_S
+                self._end_time = now + 2 * THROUGHPUT_DURATION_S
+            self._source.queue_chunks(now)
+        if now >= self._probe_time:
+            self._probe_time = now + (PROBE_INTERVAL_S if self._source else 0.1)
+            self._sequence += 1
+            probe = PathProbe(self._sequence, now, now >= self._inbound_start_time)
+            self._network.send_unreliable(
+                self._source.peer_id if self._source else self._address, probe
+            )
+        return self._probe_time

@@ -1,0 +1,157 @@
+"""Estimates a job's traffic by running a few steps of its script without a cluster."""
+
+import math
+import statistics
+import time
+from collections import defaultdict
+from dataclasses import dataclass
+
+import numpy as np
+
+from ltps.config import DataScope, Encoding, JobConfig
+from ltps.launcher.connection import NULL_SINK
+from ltps.launcher.scripts import run_script
+from ltps.protocol.assignment import ExitCode, WorkerState
+from ltps.protocol.interfaces import Peer
+from ltps.tensors.codec import ENCODING_CODES, get_record_size
+from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout, Values
+from ltps.tensors.model import Hyperparameters, ModelSpec
+from ltps.worker.client import WorkerClient, set_current_client
+from ltps.worker.gradient import Gradient
+from ltps.worker.node import StepStart
+
+MIN_STEP_COUNT = 4
+MAX_DURATION_S = 10.0
+ROW_ID_BYTES = 3
+
+
+@dataclass(frozen=True)
+class TrafficEstimate:
+    """Byte counts are payloads per step and direction."""
+
+    compute_s: float
+    worker_bytes: float
+    server_bytes: float
+    site_link_bytes: float
+
+
+class _DryRunClient(WorkerClient):
+    """Gives each step another partition of the first site, and counts the rows of its gradient."""
+
+    def __init__(self, config: JobConfig) -> None:
+        self.config = config
+        self.events = NULL_SINK
+        self.site_worker_count = math.ceil(config.cluster.worker_count / len(config.cluster.sites))
+        self.durations: list[float] = []
+        self.worker_bytes: list[int] = []
+        self.union_bytes: list[int] = []
+        """The size of the sum of the first n gradients, in the encoding between sites."""
+        self._union_rows: defaultdict[int, Ids] = defaultdict(lambda: np.empty(0, np.int64))
+
+    def wait_for_identity(self) -> Peer:
+        return Peer(b"", ("", 0), "worker", 0, self.config.cluster.sites[0])
+
+    def declare_model(
+        self,
+        model: ModelSpec,
+        initial_values: dict[str, np.ndarray],
+        data_scope: DataScope,
+        initial_state: WorkerState | None = None,
+    ) -> Layout:
+        self._layout = Layout(model, self.config.cluster.shard_count)
+        self._dense = np.zeros(
+            (self._layout.segments[DENSE_SEGMENT].row_count, DENSE_WIDTH), np.float32
+        )
+        for name, rows in self._layout.dense_rows.items():
+            if (values := initial_values.get(name)) is not None:
+                self._dense[rows.start :].reshape(-1)[: values.size] = values.reshape(-1)
+        return self._layout
+
+    def get_dense(self) -> Values:
+        return self._dense
+
+    def begin_step(self) -> StepStart | None:
+        step = len(self.durations)
+        has_enough_steps = step >= self.site_worker_count or sum(self.durations) > MAX_DURATION_S
+        if (step >= MIN_STEP_COUNT and has_enough_steps) or step == self.config.job.step_count:
+            raise SystemExit
+        self._start_time = time.monotonic()
+        return StepStart(1, step, self._dense, step == 0, {}, needs_state=False)
+
+    def get_partition(self, step: int) -> int:
+        return step % self.site_worker_count if self.config.data.scope == "global" else 0
+
+    def prefetch_rows(self, step: int, table: str, ids: Ids) -> None:
+        pass
+
+    def pull_rows(self, table: str, ids: Ids) -> Values:
+        segment = self._layout.segments[self._layout.table_segments[table]]
+        return np.zeros((len(ids), segment.row_width), np.float32)
+
+    def push_gradient(
+        self, gradient: Gradient, hyperparameters: Hyperparameters, is_last: bool = False
+    ) -> bool:
+        self.durations.append(time.monotonic() - self._start_time)
+        rows = {
+            self._layout.table_segments[name]: ids for name, (ids, _) in gradient.tables.items()
+        }
+        rows[DENSE_SEGMENT] = gradient.dense_rows
+        for segment, ids in rows.items():
+            self._union_rows[segment] = np.union1d(self._union_rows[segment], ids)
+        transport = self.config.transport
+        self.worker_bytes.append(self._count_bytes(rows, transport.encoding))
+        self.union_bytes.append(
+            self._count_bytes(self._union_rows, transport.get_inter_site_encoding())
+        )
+        return True
+
+    def _count_bytes(self, rows: dict[int, Ids], encoding: Encoding) -> int:
+        size = 0
+        for index, ids in rows.items():
+            segment = self._layout.segments[index]
+            record_size = get_record_size(ENCODING_CODES[encoding], segment.block_width)
+            size += len(ids) * segment.blocks_per_row * (record_size + ROW_ID_BYTES)
+        return size
+
+    def submit_state(self, state: WorkerState) -> None:
+        pass
+
+    def finish(self, state: WorkerState) -> bool:
+        raise SystemExit
+
+    def fail(self, exit_code: ExitCode, reason: str) -> None:
+        raise SystemExit
+
+
+def estimate_traffic(config: JobConfig) -> TrafficEstimate | BaseException:
+    """Return the estimate, or the exception that the script raised."""
+    client = _DryRunClient(config)
+    set_current_client(client)
+    if error := run_script(config.job.script, config.job.arguments):
+        return error
+    if not client.durations:
+        return RuntimeError("the script ended without a call of trainer.step()")
+    cluster, site_count = config.cluster, len(config.cluster.sites)
+    worker_bytes = statistics.mean(client.worker_bytes)
+    site_bytes = worker_bytes * client.site_worker_count
+    server_bytes = worker_bytes * cluster.worker_count / cluster.shard_count
+    if config.sync.aggregation:
+        site_bytes = _extrapolate_union(client.union_bytes, client.site_worker_count)
+        server_bytes += 2 * site_bytes * (site_count - 1) / cluster.shard_count
+    # A link carries its source's gradients for the destination's shards, and the parameters of
+    # the source's shards.
+    link_bytes = 2 * site_bytes / site_count if site_count > 1 else 0
+    return TrafficEstimate(
+        statistics.median(client.durations), worker_bytes, server_bytes, link_bytes
+    )
+
+
+def _extrapolate_union(union_bytes: list[int], worker_count: int) -> float:
+    """The number of distinct ids follows a power law of the number of batches (Heaps' law)."""
+    count = len(union_bytes)
+    if worker_count <= count:
+        return union_bytes[worker_count - 1]
+    if count == 1 or not union_bytes[count // 2 - 1]:
+        return union_bytes[-1] * worker_count / count
+    exponent = math.log(union_bytes[-1] / union_bytes[count // 2 - 1], count / (count // 2))
+    return union_bytes[-1] * (worker_count / count) ** exponent

@@ -1,0 +1,130 @@
+"""Writing, rotating, reading and shipping event logs."""
+
+import os
+
+import numpy as np
+import pytest
+
+from ltps import log_segments
+from ltps.event_log import EventFollower, EventWriter, get_log_root, read_events
+from ltps.events.control import NodeLost
+from ltps.events.training import MetricsLogged
+from ltps.launcher.fault_state import FaultState
+from ltps.launcher.log_shipping import LogBatch, LogCollector, LogShipper
+from ltps.log_segments import SegmentWriter
+from ltps.transport.faults_file import FaultFile, FaultRule
+
+LOG_NAME = "worker-0a"
+UNLIMITED_BYTES = 2**40
+
+
+@pytest.fixture(autouse=True)
+def use_small_segments(monkeypatch):
+    monkeypatch.setattr(log_segments, "SEGMENT_BYTES", 20_000)
+
+
+def append_events(directory, sequences, max_bytes=UNLIMITED_BYTES):
+    """Every thousandth event is a rare one."""
+    writer = SegmentWriter(get_log_root(directory) / LOG_NAME, max_bytes)
+    for sequence in sequences:
+        tag, padding = "worker_step" if sequence % 1000 else "node_lost", os.urandom(30).hex()
+        line = f'{{"event":"{tag}","padding":"{padding}","sequence":{sequence}}}'
+        writer.append_lines([line.encode()])
+        writer.rotate_if_full()
+
+
+def read_sequences(directory, after=None):
+    return [record["sequence"] for record in read_events(directory, after)]
+
+
+def test_writer_adds_metadata_and_writes_rare_events_at_once(tmp_path):
+    writer = EventWriter(tmp_path, "worker", "zürich")
+    writer.emit(MetricsLogged(np.int64(3), "training", {"loss": float("nan")}))
+    writer.set_node_name("worker:1")
+    writer.emit(NodeLost("server:0", "line one\nline two"))
+    first, second = read_events(tmp_path)
+    assert (first["step"], first["values"], first["node"]) == (3, {"loss": None}, "worker")
+    assert (second["node"], second["site"], second["sequence"]) == ("worker:1", "zürich", 1)
+    writer.close()
+    assert list(read_events(tmp_path))[-1]["event"] == "log_closed"
+
+
+def test_failed_write_leaves_a_gap_and_raises_nothing(tmp_path):
+    get_log_root(tmp_path).touch()
+    writer = EventWriter(tmp_path, "server", "a")
+    writer.emit(NodeLost("worker:0", "dropped"))
+    get_log_root(tmp_path).unlink()
+    writer.close()
+    assert read_sequences(tmp_path) == [1]
+
+
+def test_follower_returns_each_record_once_across_rotations(tmp_path):
+    follower, sequences = EventFollower(tmp_path), []
+    for start in range(0, 3000, 150):
+        append_events(tmp_path, range(start, start + 150))
+        while records := follower.poll():
+            sequences += [record["sequence"] for record in records]
+    assert sequences == list(range(3000))
+    assert read_sequences(tmp_path, after={"0a": 1234}) == list(range(1235, 3000))
+
+
+def test_size_is_bounded_and_rare_events_outlive_per_step_events(tmp_path):
+    max_bytes = 1_200_000
+    append_events(tmp_path, range(72_000), max_bytes)
+    size = sum(path.stat().st_size for path in tmp_path.rglob("*.jsonl*"))
+    assert size <= 1.25 * max_bytes + log_segments.SEGMENT_BYTES
+    sequences = read_sequences(tmp_path)
+    assert sequences[:3] == [0, 1000, 2000]
+    assert set(sequences) >= {*range(0, 72_000, 1000), *range(60_000, 72_000)}
+
+
+def test_partial_line_is_ignored_and_then_overwritten(tmp_path):
+    append_events(tmp_path, range(3))
+    [path] = tmp_path.rglob("*.jsonl")
+    os.truncate(path, path.stat().st_size - 5)
+    assert read_sequences(tmp_path) == [0, 1]
+    append_events(tmp_path, range(5))
+    assert read_sequences(tmp_path) == list(range(5))
+
+
+def test_corrupt_segment_is_a_gap(tmp_path):
+    append_events(tmp_path, range(1000))
+    os.truncate(min(tmp_path.rglob("*.gz")), 100)
+    sequences = read_sequences(tmp_path)
+    assert sequences[0] > 0
+    assert sequences == list(range(sequences[0], 1000))
+
+
+def ship_logs(source, destination, batch_count, shipper_faults=None, collector_faults=None):
+    """Connect a new shipper to a new collector; return the bytes sent."""
+    collector = LogCollector(destination, UNLIMITED_BYTES, collector_faults or FaultState(None))
+    sizes = []
+
+    def send_batch(batch: LogBatch, now: float):
+        sizes.extend(map(len, batch.logs.values()))
+        shipper.handle_acknowledgment(collector.store_batch(b"host", batch, now), now)
+
+    shipper = LogShipper(source, shipper_faults or FaultState(None), send_batch, 100.0)
+    for index in range(batch_count):
+        shipper.poll(100.0 + index, is_finishing=True)
+    return sum(sizes)
+
+
+def test_shipping_resumes_after_both_sides_restart(tmp_path):
+    source, destination = tmp_path / "source", tmp_path / "destination"
+    append_events(source, range(2000))
+    ship_logs(source, destination, batch_count=4)
+    assert 0 < len(read_sequences(destination)) < 2000
+    ship_logs(source, destination, batch_count=100)
+    assert list(read_events(destination)) == list(read_events(source))
+    assert ship_logs(source, destination, batch_count=100) < 100
+
+
+def test_shipping_distributes_fault_rules_and_their_time_origin(tmp_path):
+    collector_faults = FaultState(FaultFile(rule=[FaultRule(drop=0.5)]))
+    collector_faults.observe_first_step(40.0)
+    shipper_faults = FaultState(None)
+    ship_logs(tmp_path / "source", tmp_path / "destination", 1, shipper_faults, collector_faults)
+    injector = shipper_faults.create_injector("restarted process")
+    assert injector.has_rules()
+    assert injector.time_origin == 40.0

@@ -1,0 +1,162 @@
+"""`ltps node`: several launchers that share nothing but the network."""
+
+import shutil
+import signal
+
+import numpy as np
+import psutil
+from safetensors.numpy import load_file
+
+from ltps.event_log import read_events
+from ltps.launcher.addresses import LOOPBACK_HOST, find_free_port
+from ltps.protocol.assignment import ExitCode
+from tests.launcher.scripts import (
+    ENDLESS_STEP_COUNT,
+    EVALUATION_SCRIPT,
+    EXACT_SETTINGS,
+    create_script,
+)
+from tests.support.etcd import EtcdCluster
+from tests.support.jobs import run_ltps, wait_until
+
+SETTINGS = {**EXACT_SETTINGS, "job.step_count": ENDLESS_STEP_COUNT}
+
+
+def start_hosts(jobs, job_file, names, **options):
+    """Start one worker and one server on each host, and a coordinator on the last."""
+    return [
+        jobs.start_node(
+            job_file,
+            name,
+            worker_count=1,
+            server_count=1,
+            run_coordinator=index == len(names),
+            **options,
+        )
+        for index, name in enumerate(names, 1)
+    ]
+
+
+def wait_for_exits(hosts, expected_exit_code=0):
+    for host in hosts:
+        host.wait_for_exit(expected_exit_code)
+
+
+def test_results_are_collected_without_a_shared_filesystem(jobs, tmp_path):
+    (tmp_path / "evaluate.py").write_text(EVALUATION_SCRIPT)
+    settings = {**SETTINGS, "checkpoint.interval_s": 1, "job.evaluation_script": "evaluate.py"}
+    job_file = jobs.write_job(create_script(), settings)
+    workers = jobs.start_node(job_file, "workers", worker_count=2)
+    servers = jobs.start_node(
+        job_file, "servers", server_count=2, environment={"LTPS_PORT_RANGE": "20000-20099"}
+    )
+    wait_until(lambda: "waiting for a coordinator" in workers.read_output())
+    coordinator = jobs.start_node(job_file, "coordinator", run_coordinator=True)
+
+    evaluation = coordinator.wait_for_event("metrics", source="evaluation")
+    assert evaluation["values"] == {"weight": evaluation["step"]}
+    nodes = coordinator.get_status()["nodes"]
+    assert sorted(node["role"] for node in nodes) == [
+        "coordinator",
+        *["server"] * 2,
+        *["worker"] * 2,
+    ]
+    [connection] = psutil.Process(coordinator.get_process("server:0")["pid"]).net_connections()
+    assert 20000 <= connection.laddr.port <= 20099
+    output = run_ltps("export", coordinator.output_directory, tmp_path / "model").stdout
+    np.testing.assert_array_equal(load_file(tmp_path / "model")["weight"], int(output.split()[2]))
+    run_ltps("faults", coordinator.output_directory, "--set=duplicate=0.2", "--set=start_s=0.5")
+    coordinator.wait_for_event(
+        "transport_counters", lambda record: "duplicated" in record["fault_counts"], node="worker:1"
+    )
+
+    coordinator.process.terminate()
+    wait_for_exits([coordinator, workers, servers], ExitCode.TERMINATED)
+    for host in workers, servers:
+        [host_directory] = (host.output_directory / "hosts").iterdir()
+        written = {
+            (record["incarnation"], record["sequence"]) for record in read_events(host_directory)
+        }
+        collected = {
+            (record["incarnation"], record["sequence"]) for record in coordinator.read_events()
+        }
+        assert written and written <= collected
+        shutil.rmtree(host.output_directory)
+    coordinator.verify_logs()
+    run_ltps("export", coordinator.output_directory, tmp_path / "model")
+    saved_step = coordinator.get_report()["saved_step"]
+    np.testing.assert_array_equal(load_file(tmp_path / "model")["weight"], saved_step)
+
+
+def test_job_resumes_from_stores_that_moved_to_other_hosts(jobs, tmp_path):
+    job_file = jobs.write_job(create_script(), {**SETTINGS, "job.step_count": 10})
+    for _ in range(2):  # The second launch finds a finished job.
+        wait_for_exits(start_hosts(jobs, job_file, ["first", "second"]))
+    for name in "first", "second":
+        shutil.copytree(
+            tmp_path / name / "hosts", tmp_path / "shared" / "hosts", dirs_exist_ok=True
+        )
+        shutil.rmtree(tmp_path / name)
+
+    wait_for_exits(
+        start_hosts(jobs, job_file, ["shared", "shared"], overrides={"job.step_count": 20})
+    )
+    only_host = jobs.start_node(
+        job_file,
+        "shared",
+        worker_count=2,
+        server_count=1,
+        run_coordinator=True,
+        overrides={"job.step_count": 30},
+    )
+    only_host.wait_for_exit()
+    assert {record["first_step"] for record in only_host.read_events("generation_started")} == {
+        10,
+        20,
+    }
+    np.testing.assert_array_equal(only_host.load_model()["weight"], 30)
+
+
+def test_hosts_leave_and_return_while_the_job_continues(jobs):
+    job_file = jobs.write_job(create_script(), {**SETTINGS, "checkpoint.interval_s": 3600})
+    coordinator = jobs.start_node(job_file, "coordinator", run_coordinator=True)
+    remaining = jobs.start_node(job_file, "remaining", worker_count=1, server_count=2)
+    leaving = jobs.start_node(job_file, "leaving", worker_count=1)
+    coordinator.wait_for_step(20)
+    leaving.process.terminate()
+    leaving.wait_for_exit(ExitCode.TERMINATED)
+    saved = coordinator.wait_for_event("checkpoint_saved", lambda record: record["step"] > 20)
+    coordinator.wait_for_step(saved["step"], worker_count=1)
+
+    coordinator.kill_host()
+    coordinator = jobs.start_node(job_file, "coordinator", run_coordinator=True)
+    replacement = jobs.start_node(job_file, "replacement", worker_count=1)
+    alone_step = coordinator.read_events("step_closed", worker_count=1)[-1]["step"]
+    coordinator.wait_for_step(alone_step + 1, worker_count=2)
+    hosts = [remaining, replacement, coordinator]
+    for host in hosts:
+        host.signal_host(signal.SIGTERM)
+    wait_for_exits(hosts, ExitCode.TERMINATED)
+    assert len(coordinator.read_events("generation_started")) == 1
+    steps = [record["step"] for record in coordinator.read_events("step_closed", shard=0)]
+    assert steps == list(range(len(steps)))
+    assert coordinator.get_status()["saved_step"] > alone_step
+
+
+def test_standby_coordinator_collects_the_results(jobs, tmp_path):
+    finish_path = tmp_path / "finish"
+    script = create_script(in_step=f"if os.path.exists({str(finish_path)!r}): break")
+    with EtcdCluster(tmp_path / "etcd") as etcd:
+        job_file = jobs.write_job(script, {**SETTINGS, "metadata.etcd_endpoints": etcd.endpoints})
+        jobs.coordinator += f",{LOOPBACK_HOST}:{find_free_port()}"
+        leader = jobs.start_node(job_file, "leader", run_coordinator=True)
+        cluster = jobs.start_node(job_file, "cluster", worker_count=2, server_count=2)
+        leader.wait_for_step(5)
+        standby = jobs.start_node(job_file, "standby", run_coordinator=True)
+        standby.wait_for_step(5)
+        leader.kill_host()
+        standby.wait_for_event("job_started", node="coordinator:1")
+        finish_path.touch()
+        wait_for_exits([standby, cluster])
+    assert standby.load_model()["weight"].min() > 5
+    assert standby.read_events("step_closed")[0]["step"] == 0
