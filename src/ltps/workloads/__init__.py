@@ -1,0 +1,1 @@
+"""The bundled route-ranking workload: model, synthetic data, scripts and job files."""
