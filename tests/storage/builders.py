@@ -1,0 +1,94 @@
+"""A small model with every kind of parameter, and functions that train and save it."""
+
+import math
+from pathlib import Path
+
+import numpy as np
+
+from ltps.checkpoint.file_system import LocalFileSystem
+from ltps.checkpoint.format import WORKERS_PART, CheckpointId, Manifest, get_shard_part_name
+from ltps.checkpoint.parts import encode_shard_part, encode_workers_part
+from ltps.checkpoint.store import CheckpointStore
+from ltps.protocol.assignment import WorkerState
+from ltps.tensors.initializers import create_initial_state
+from ltps.tensors.layout import Layout
+from ltps.tensors.model import GroupSpec, Initializer, ModelSpec, ParameterSpec
+from ltps.tensors.shard_state import ShardState, get_parameter_rows
+
+NORMAL = Initializer("normal", (0.0, 1.0))
+MODEL = ModelSpec(
+    parameters=(
+        ParameterSpec("scale", (), 0, initializer=NORMAL),
+        ParameterSpec("encoder.weight", (13, 21), 0, False, NORMAL, aliases=("decoder.weight",)),
+        ParameterSpec("items.weight", (41, 3), 1, True, NORMAL),
+        ParameterSpec("frozen", (70,), None, initializer=NORMAL),
+        ParameterSpec("users.weight", (5, 67), 2, True, Initializer("uniform", (-1.0, 1.0), 2)),
+        ParameterSpec("bias", (130,), 3, initializer=Initializer("constant", (0.5,))),
+    ),
+    groups=(
+        GroupSpec("adamw", {"lr": 0.01}),
+        GroupSpec("sparse_adam", {"lr": 0.01}),
+        GroupSpec("rowwise_adagrad", {"lr_decay": 0.1, "initial_accumulator_value": 0.1}),
+        GroupSpec("sgd", {"lr": 0.1, "momentum": 0.9}),
+    ),
+)
+
+
+def create_states(shard_count, model=MODEL, **options) -> list[ShardState]:
+    layout = Layout(model, shard_count)
+    return [create_initial_state(layout, shard, 7, **options) for shard in range(shard_count)]
+
+
+def apply_global_gradient(states, segment, rows, gradient, hyperparameters) -> None:
+    shards, local_rows = states[0].layout.locate_rows(rows)
+    for state in states:
+        mask = shards == state.shard
+        state.apply_gradient(segment, local_rows[mask], gradient[mask], hyperparameters)
+
+
+def train_states(states, steps) -> list[ShardState]:
+    layout = states[0].layout
+    hyperparameters = [group.options for group in layout.model.groups]
+    for step in steps:
+        generator = np.random.default_rng(step)
+        for index, segment in enumerate(layout.segments):
+            rows = np.flatnonzero(generator.random(segment.row_count) < 0.6)
+            gradient = generator.standard_normal((len(rows), segment.row_width), np.float32)
+            apply_global_gradient(states, index, rows, gradient, hyperparameters)
+    return states
+
+
+def gather_parameters(states) -> dict[str, np.ndarray]:
+    layout = states[0].layout
+    parameters = {}
+    for parameter in layout.model.parameters:
+        segment, rows = get_parameter_rows(layout, parameter)
+        stacked = np.stack([state.parameters[segment] for state in states])
+        values = stacked[layout.locate_rows(np.arange(rows.start, rows.stop))].ravel()
+        parameters[parameter.name] = values[: math.prod(parameter.shape)].reshape(parameter.shape)
+    return parameters
+
+
+def encode_state(state) -> bytes:
+    return b"".join(encode_shard_part(state.take_snapshot()))
+
+
+def save_checkpoint(directory: Path, states, step, buffers=b"") -> list[CheckpointStore]:
+    """Write each part to two of `len(states)` stores, and the manifest to all of them."""
+    stores = [
+        CheckpointStore(LocalFileSystem(), directory / f"server-{index}", f"store-{index}")
+        for index in range(len(states))
+    ]
+    contents = {get_shard_part_name(state.shard): encode_state(state) for state in states}
+    contents[WORKERS_PART] = encode_workers_part({0: WorkerState(step, buffers, b"position")})
+    checkpoint_id = CheckpointId(1, step)
+    parts, replicas = {}, {}
+    for index, (part, content) in enumerate(contents.items()):
+        for store in (stores[index - 1], stores[index % len(stores)]):
+            parts[part] = store.write_part(checkpoint_id, part, [content])
+            replicas.setdefault(part, []).append(store.store_id)
+    manifest = Manifest(checkpoint_id, states[0].layout.model, len(states), 1, parts, replicas)
+    for store in stores:
+        store.grant_generation(1)
+        store.write_manifest(manifest, 1)
+    return stores
