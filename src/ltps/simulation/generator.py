@@ -27,7 +27,8 @@ FAULT_WEIGHTS: dict[FaultKind, int] = {
     "terminate": 1,
     "requeue": 1,
 }
-DATA_LOSS_KINDS = ("old_disk", "empty_disk", "corrupt_disk", "truncated_disk")
+DATA_LOSS_KINDS: list[FaultKind] = ["old_disk", "empty_disk", "corrupt_disk", "truncated_disk"]
+METADATA_LOSS_KINDS: list[FaultKind] = ["metadata_loss", "requeue"]
 TRIGGER_EVENTS = ("checkpoint_started", "part_stored", "checkpoint_saved")
 RECOVERY_EVENTS = ("node_joined", "shard_restored", "generation_started")
 
@@ -116,13 +117,16 @@ def _draw_rules(rng: random.Random, config: JobConfig) -> list[FaultRule]:
 
 
 def _draw_faults(rng: random.Random, config: JobConfig, host_count: int) -> list[Fault]:
-    """At most one disk loses data, since a checkpoint has two replicas."""
+    """Draw faults that a job can survive. Checkpoints have two replicas, so one disk may fail."""
     faults: list[Fault] = []
     weights = dict(FAULT_WEIGHTS)
+    if config.cluster.shard_count <= 2:
+        # One of two stores is no majority, so the metadata must identify the failed one.
+        _remove_kinds(weights, rng.choice([DATA_LOSS_KINDS, METADATA_LOSS_KINDS]))
     for _ in range(rng.choice([0, 1, 2, 2, 3, 4, 6])):
         [kind] = rng.choices(list(weights), list(weights.values()))
         if kind in DATA_LOSS_KINDS:
-            weights = {key: value for key, value in weights.items() if key not in DATA_LOSS_KINDS}
+            _remove_kinds(weights, DATA_LOSS_KINDS)
         trigger_event = None
         if faults and faults[-1].target.startswith("server") and rng.random() < 0.5:
             trigger_event = rng.choice(RECOVERY_EVENTS)
@@ -142,6 +146,11 @@ def _draw_faults(rng: random.Random, config: JobConfig, host_count: int) -> list
             )
         )
     return faults
+
+
+def _remove_kinds(weights: dict[FaultKind, int], kinds: list[FaultKind]) -> None:
+    for kind in kinds:
+        del weights[kind]
 
 
 def _draw_target(rng: random.Random, kind: FaultKind, config: JobConfig, host_count: int) -> str:

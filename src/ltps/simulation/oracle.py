@@ -51,7 +51,10 @@ class Oracle:
 
     @staticmethod
     def create_worker_state(worker_index: int, step: int) -> WorkerState:
-        return WorkerState(step, b"", f"worker {worker_index} at step {step}".encode())
+        """States at step 0 are equal, since any worker may provide the initial one."""
+        return WorkerState(
+            step, b"", b"worker %d at step %d" % (worker_index, step) if step else b""
+        )
 
     def _get_generation(self, number: int) -> _Generation:
         if number not in self._generations:

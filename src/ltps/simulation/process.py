@@ -86,6 +86,10 @@ class SimulatedProcess:
         self._busy_iteration_count = 0
         self._request_iteration()
 
+    @property
+    def is_standby(self) -> bool:
+        return isinstance(self.node, Coordinator) and self.node.job is None
+
     def emit(self, event: Event) -> None:
         record = msgspec.json.decode(msgspec.json.encode(event)) | {
             "node": self.name,

@@ -1,5 +1,6 @@
 """Runs one scenario to its end and collects the violations."""
 
+import math
 import random
 import traceback
 from collections import Counter
@@ -10,7 +11,7 @@ from typing import Any
 from ltps.analysis.verification import VerificationResult, Verifier
 from ltps.events.base import Event
 from ltps.events.control import JobEnded, PartStored
-from ltps.events.data_plane import StepClosed
+from ltps.events.data_plane import StepClosed, WorkerStep
 from ltps.protocol.assignment import ExitCode, Outcome
 from ltps.simulation.cluster import Cluster
 from ltps.simulation.fault_schedule import FaultSchedule
@@ -28,12 +29,21 @@ PROGRESS_TIMEOUT_COUNT = 25
 """In failure timeouts: how long a job may go without a new step once the faults have ended."""
 EXIT_TIMEOUT_COUNT = 8
 RECOVERY_TIMEOUT_COUNT = 2
+EXPECTED_FINDINGS = {
+    # The scenario disabled compensation.
+    "uncompensated_runs": 'sync.compensation = "none"',
+    # The verifier infers from logs whether the deadline was promised; `_check_deadline` knows.
+    "unattributed_miss_runs": "step_deadline_ms =",
+}
+STEP_NEUTRAL_FAULT_KINDS = ("clock_step", "full_disk", "metadata_outage", "metadata_loss")
 
 
 @dataclass(frozen=True)
 class SimulationResult:
     outcome: Outcome | None
     """The job's outcome, or None if it did not end."""
+    violations: list[str]
+    """Those of the oracle and of `verification`."""
     oracle_violations: list[str]
     verification: VerificationResult
     """What `ltps verify` concludes from the records."""
@@ -42,10 +52,6 @@ class SimulationResult:
     counts: Counter[str]
     """The counters of the oracle and of the fault layer."""
     duration_s: float
-
-    @property
-    def violations(self) -> list[str]:
-        return self.oracle_violations + self.verification.violations
 
     def get_records(self, tag: str) -> list[dict[str, Any]]:
         return [record for record in self.records if record["event"] == tag]
@@ -99,10 +105,16 @@ class Simulation:
                 self.cluster.launch_job()
         except Exception as error:
             self._report_violation(f"a node raised {error!r}\n{traceback.format_exc()}")
+        verification = self._verifier.finish()
+        log_violations = verification.violations
+        for counter_name, text in EXPECTED_FINDINGS.items():
+            self._oracle.counts[counter_name] = any(text in item for item in log_violations)
+            log_violations = [item for item in log_violations if text not in item]
         return SimulationResult(
             self.outcome,
+            self._violations + log_violations,
             self._violations,
-            self._verifier.finish(),
+            verification,
             self.records,
             self.faults.injected_faults,
             self._oracle.counts + self.network.faults.counts,
@@ -124,11 +136,13 @@ class Simulation:
         is_healthy = (
             scheduler.now > self.faults.end_time + RECOVERY_TIMEOUT_COUNT * failure_timeout_s
         )
-        has_exited = scheduler.run_until(
-            lambda: not self.network.sockets, EXIT_TIMEOUT_COUNT * failure_timeout_s
+        # The launcher ends standby coordinators.
+        running = [slot.process for slot in slots if slot.process and not slot.process.is_standby]
+        scheduler.run_until(
+            lambda: not any(process.is_alive for process in running),
+            EXIT_TIMEOUT_COUNT * failure_timeout_s,
         )
-        if is_healthy and not has_exited:
-            names = [slot.process.name for slot in slots if slot.process]
+        if is_healthy and (names := [process.name for process in running if process.is_alive]):
             self._report_violation(f"{names} did not exit after the job ended")
         if outcome.exit_code == ExitCode.FINISHED:
             self._oracle.check_finished_job(has_all_workers=is_healthy)
@@ -149,6 +163,10 @@ class Simulation:
         self._verifier.observe(record)
         self._oracle.observe_event(process, event)
         self.faults.observe_event(record["event"])
+        if isinstance(event, WorkerStep) or (
+            isinstance(event, StepClosed) and event.hop == "shard"
+        ):
+            self._check_deadline(process, event)
         match event:
             case StepClosed(hop="shard") if event.step >= self.highest_version:
                 if not self.highest_version:
@@ -162,6 +180,16 @@ class Simulation:
             case JobEnded():
                 self.outcome = self.outcome or Outcome(ExitCode(event.exit_code), event.reason)
                 self.cluster.has_job_ended = True
+
+    def _check_deadline(self, process: SimulatedProcess, event: WorkerStep | StepClosed) -> None:
+        if (
+            (event.interval_ms or 0) > (self.scenario.config.sync.step_deadline_ms or math.inf)
+            and self.scenario.meets_deadline_assumptions()
+            and all(fault.kind in STEP_NEUTRAL_FAULT_KINDS for fault in self.faults.injected_faults)
+        ):
+            self._report_violation(
+                f"{process.name} missed the deadline of step {event.step}: {event.interval_ms} ms"
+            )
 
     def _record_fault_change(self, description: str) -> None:
         self._progress_time = self.scheduler.now

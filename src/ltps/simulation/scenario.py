@@ -29,6 +29,7 @@ FaultKind = Literal[
     "requeue",
 ]
 
+PROMISED_LOSS_FRACTION = 0.1
 DEFAULT_SETTINGS = {
     "job.script": Path("simulated.py"),
     "job.step_count": 40,
@@ -88,3 +89,12 @@ class Scenario:
     receive_capacity: int = STOCK_RECEIVE_CAPACITY
     task_duration_s: float = 0.002
     """The mean duration of a background task, such as a disk write."""
+
+    def meets_deadline_assumptions(self) -> bool:
+        """Return whether every step must meet its deadline, as long as no fault is injected."""
+        return (
+            sum(rule.drop + rule.corrupt for rule in self.rules) <= PROMISED_LOSS_FRACTION
+            and not any(rule.reorder and rule.reorder_delay_ms > 5 for rule in self.rules)
+            and not self.workload.straggler_probability
+            and self.inter_site_mtu is None
+        )

@@ -38,7 +38,7 @@ class TrainingScript:
         self._node.declare_model(
             self._workload.model,
             self._workload.initial_values,
-            self._config.data.scope,
+            "worker" if stop_steps else self._config.data.scope,
             self._capture_state(),
         )
         self._begin_step()
