@@ -79,8 +79,14 @@ class MemorySink:
 
 
 class StoreSink:
-    def __init__(self, store: CheckpointStore, location: PartLocation) -> None:
+    def __init__(
+        self,
+        store: CheckpointStore,
+        location: PartLocation,
+        on_commit: Callable[[PartInfo], None] = lambda info: None,
+    ) -> None:
         self._store = store
+        self._on_commit = on_commit
         self._location = location
         self._writer: AtomicWriter | None = None
 
@@ -92,7 +98,7 @@ class StoreSink:
 
     def commit(self) -> None:
         if self._writer:
-            self._writer.commit()
+            self._on_commit(self._writer.commit())
 
     def discard(self) -> None:
         if self._writer:

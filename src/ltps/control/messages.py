@@ -214,6 +214,7 @@ class AssignmentApplied(Message, frozen=True):
 class WorkerStatesRequest(Message, frozen=True):
     generation: int
     index: int
+    is_founding: bool
 
 
 class WorkerStatesReply(Message, frozen=True):

@@ -133,7 +133,9 @@ class RunningGeneration:
             for peer in peers
             if peer.peer_id not in members or not members[peer.peer_id].is_responsive
         ]:
-            return f"no heartbeat from {format_names(names)}"
+            has_majority = self._cluster.catalog.has_majority(self._cluster.servers)
+            suffix = "" if has_majority else ", and no majority of the checkpoint stores remains"
+            return f"no heartbeat from {format_names(names)}{suffix}"
         if paths := self._cluster.connectivity.describe_failed_paths():
             return paths
         if not self.workers:

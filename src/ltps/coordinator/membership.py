@@ -145,6 +145,8 @@ class Membership:
             member.last_echo = max(member.last_echo, heartbeat.leader_time)
 
     def handle_child_exit(self, report: messages.ChildExited) -> None:
+        if report.slot.role == "coordinator":
+            return
         member = self._find_member(report.slot)
         peer_id = report.peer_id
         # A report without an incarnation may have been overtaken by the restarted process.
@@ -166,6 +168,12 @@ class Membership:
                 self._context.events.emit(NodeLost(member.peer.name, reason))
             self._fenced_slots[member.slot] = peer_id
             self._remove_member(member)
+
+    def refuse_waiting(self, outcome: Outcome) -> None:
+        """End the processes that have no index, such as spare workers."""
+        for peer_id in self._waiting:
+            self._network.send_message(peer_id, messages.RegistrationRefused(outcome))
+        self._waiting = {}
 
     def update(self, should_log: bool) -> None:
         """Apply timeouts, admit waiting processes and send the changes of the peer lists."""
@@ -211,6 +219,9 @@ class Membership:
             registration.requested_index,
             self.indexes.find_index(slot),
         ]
+        if slot.role == "launcher":
+            # Its index is only a name, which is not worth an eviction after a conflict.
+            candidates = candidates[-1:]
         index = next((index for index in candidates if index is not None), None)
         if index is None:
             index = self._choose_index(registration)
@@ -248,7 +259,8 @@ class Membership:
     def _choose_index(self, registration: messages.Register) -> int | None:
         role = registration.slot.role
         # Running processes keep their indexes, so they must be given time to register first.
-        if self.has_job_started and not self._clock.has_elapsed(self._start_time):
+        is_early = self.has_job_started and not self._clock.has_elapsed(self._start_time)
+        if is_early and role != "launcher":
             return None
 
         def can_reassign(record: IndexRecord) -> bool:

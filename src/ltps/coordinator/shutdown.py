@@ -18,6 +18,7 @@ class Shutdown:
         """Announce `outcome`, and return whether the coordinator may exit."""
         membership, saved = self._cluster.membership, self._cluster.catalog.saved
         saved_step = saved.checkpoint_id.step if saved else None
+        membership.refuse_waiting(outcome)
         remaining = [
             member
             for member in membership.members.values()

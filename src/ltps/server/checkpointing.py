@@ -21,6 +21,7 @@ class WorkerStateTable:
     """Each worker's newest states. The server of shard 0 keeps it."""
 
     def __init__(self, restored: dict[int, WorkerState]) -> None:
+        self._restored = restored
         self._states = {index: [state] for index, state in restored.items()}
         self._finished: set[int] = set()
 
@@ -30,10 +31,13 @@ class WorkerStateTable:
         if submission.is_final:
             self._finished.add(submission.index)
 
-    def get_restored_states(self, index: int) -> dict[int, WorkerState]:
-        """Return the newest states of worker `index` and of the lowest index."""
-        indexes = [min(self._states, default=index), index]
-        return {key: self._states[key][-1] for key in indexes if key in self._states}
+    def get_restored_states(
+        self, request: messages.WorkerStatesRequest, version: int
+    ) -> dict[int, WorkerState]:
+        """Return the worker's state and the lowest index's, neither later than its first step."""
+        states = self._restored if request.is_founding else self.select_states(version)
+        indexes = [min(states, default=request.index), request.index]
+        return {index: states[index] for index in indexes if index in states}
 
     def has_reached(self, index: int, step: int) -> bool:
         states = self._states.get(index)

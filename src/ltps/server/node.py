@@ -115,12 +115,13 @@ class ServerNode(SessionNode):
     def _handle_peer_message(self, source: PeerId, message: Message) -> None:
         if not isinstance(message, messages.WorkerStatesRequest | messages.WorkerStateSubmitted):
             self._stores.exchange.handle_message(source, message)
-        elif self._part_creator and message.generation == self._generation:
+        elif self.data_plane and self._part_creator and message.generation == self._generation:
             table = self._part_creator.worker_states
             if isinstance(message, messages.WorkerStateSubmitted):
                 table.add_state(message)
-            else:
-                states = table.get_restored_states(message.index)
+            elif source in self._assignments.workers:
+                self._network.add_peer(self._assignments.workers[source])
+                states = table.get_restored_states(message, self.data_plane.get_steps()[0])
                 reply = messages.WorkerStatesReply(self._generation, states)
                 self._network.send_message(source, reply)
 

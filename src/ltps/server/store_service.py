@@ -1,6 +1,7 @@
 """A server's checkpoint stores: grants, manifests, retention and replicas."""
 
 import contextlib
+import functools
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Future
 
@@ -89,7 +90,7 @@ class StoreService:
                 self._unwritten_parts[part] = (checkpoint_id, data)
                 info = PartInfo(len(data), compute_checksum([memoryview(data)]))
                 return messages.PartCreated(checkpoint_id, part, info, None)
-            self._log_part(checkpoint_id, part, info, store_id)
+            self._log_part(checkpoint_id, part, store_id, info)
             return messages.PartCreated(checkpoint_id, part, info, store_id)
 
         def handle_result(future: Future[messages.PartCreated], now: float) -> None:
@@ -115,8 +116,6 @@ class StoreService:
         def finish_download(error: str | None) -> None:
             if error:
                 self._events.emit(StoreFailed(store.store_id, error))
-            else:
-                self._log_part(checkpoint_id, part, info, store.store_id)
             report_result(error)
 
         def finish_verification(is_intact: Future[bool], now: float) -> None:
@@ -129,14 +128,15 @@ class StoreService:
 
         if key in self._copies:
             self.exchange.cancel_download(self._copies[key])
-        download = Download(location, StoreSink(store, location), finish_download)
+        sink = StoreSink(store, location, functools.partial(self._log_part, *key))
+        download = Download(location, sink, finish_download)
         self._copies[key] = download
         self._executor.submit(
             lambda: store.verify_part(checkpoint_id, part, info), finish_verification
         )
 
     def _log_part(
-        self, checkpoint_id: CheckpointId, part: str, info: PartInfo, store_id: str
+        self, checkpoint_id: CheckpointId, part: str, store_id: str, info: PartInfo
     ) -> None:
         self._events.emit(
             PartStored(checkpoint_id.generation, checkpoint_id.step, part, info.checksum, store_id)

@@ -29,18 +29,20 @@ class InitialValueSource:
     ) -> None:
         self._layout = layout
         self._values = {name: np.array(array) for name, array in values.items()}
-        self._states = {0: state} if state else {}
+        self._state = state
         self._open_parts: dict[str, bytes] = {}
 
-    def read_range(self, request: PartRangeRequest) -> tuple[int, bytes]:
-        data = self._open_parts.pop(request.part, None) or self._encode_part(request.part)
+    def read_range(self, request: PartRangeRequest, worker_index: int) -> tuple[int, bytes]:
+        data = self._open_parts.pop(request.part, None) or self._encode_part(
+            request.part, worker_index
+        )
         if request.offset + RANGE_SIZE < len(data):
             self._open_parts[request.part] = data
         return slice_range(data, request.offset)
 
-    def _encode_part(self, part: str) -> bytes:
+    def _encode_part(self, part: str, worker_index: int) -> bytes:
         if part == WORKERS_PART:
-            return encode_workers_part(self._states)
+            return encode_workers_part({worker_index: self._state} if self._state else {})
         shard = get_part_names(self._layout.shard_count).index(part)
         return encode_initial_rows(self._layout, shard, self._values)
 
@@ -153,7 +155,11 @@ class WorkerControl(SessionNode):
             if previous is None or previous.generation != assignment.generation:
                 self._announced_step = None
                 server = assignment.shard_servers[0]
-                request = messages.WorkerStatesRequest(assignment.generation, self.identity.index)
+                request = messages.WorkerStatesRequest(
+                    assignment.generation,
+                    self.identity.index,
+                    self.identity.peer_id in assignment.founding_workers,
+                )
                 self._network.add_peer(server)
                 self._network.send_message(server.peer_id, request)
 
@@ -168,6 +174,6 @@ class WorkerControl(SessionNode):
         )
 
     def _read_initial_range(self, request: PartRangeRequest) -> tuple[int, bytes]:
-        if (source := self._initial_values) is None:
+        if (source := self._initial_values) is None or self.identity is None:
             raise CheckpointError(f"initial values were released after step {self.saved_step}")
-        return source.read_range(request)
+        return source.read_range(request, self.identity.index)

@@ -1,0 +1,81 @@
+"""A command prefix that runs `python -m ltps ...` with crash points in a checkpoint's phases.
+
+To arm one, create the file $CRASH_DIRECTORY/NAME.process or NAME.host. The first process that
+reaches the point removes the file and sends SIGKILL to itself or to its whole process group.
+"""
+
+import functools
+import os
+import pkgutil
+import runpy
+import signal
+import sys
+from pathlib import Path
+
+from ltps.launcher.runtime import configure_environment
+
+_STORE = "ltps.checkpoint.store:CheckpointStore"
+_SCHEDULER = "ltps.coordinator.checkpoints:CheckpointScheduler"
+SERVER_POINTS = {
+    "announcement_received": ("after", "ltps.server.checkpointing:PartCreator.handle_announcement"),
+    "snapshot_taken": ("before", f"{_STORE}.write_part"),
+    "file_not_synced": ("before", "ltps.checkpoint.store:AtomicWriter.commit"),
+    "first_replica_durable": ("after", f"{_STORE}.write_part"),
+    "copy_partly_sent": ("after", f"{_STORE}.read_part_range"),
+    "copy_partly_written": ("after", "ltps.checkpoint.replication:StoreSink.append"),
+    "second_replica_durable": ("after", "ltps.checkpoint.replication:StoreSink.commit"),
+    "manifest_received": ("before", f"{_STORE}.write_manifest"),
+    "manifest_durable": ("after", f"{_STORE}.write_manifest"),
+    "pruning": ("before", "ltps.checkpoint.file_system:LocalFileSystem.remove_directory"),
+}
+COORDINATOR_POINTS = {
+    "part_reported": ("after", f"{_SCHEDULER}.handle_part"),
+    "copy_reported": ("after", f"{_SCHEDULER}.handle_copy_result"),
+    "manifest_reported": ("after", "ltps.coordinator.catalog:Catalog.handle_reply"),
+    "before_acknowledgment": ("before", f"{_SCHEDULER}._acknowledge"),
+    "after_acknowledgment": ("after", f"{_SCHEDULER}._acknowledge"),
+}
+RECOVERY_POINTS = {
+    "generation_granted": ("after", f"{_STORE}.grant_generation"),
+    "shard_loaded": ("after", "ltps.server.restore:ShardRestore._decode_part"),
+    "data_plane_started": ("after", "ltps.server.node:ServerNode._start_data_plane"),
+    "grant_collected": ("before", "ltps.coordinator.recovery:RecoveryAttempt._start_restore"),
+    "assignment_applied": (
+        "after",
+        "ltps.coordinator.generation:RunningGeneration.handle_acknowledgment",
+    ),
+}
+
+
+def crash_if_armed(name: str) -> None:
+    for scope, pid in (("process", os.getpid()), ("host", -os.getpgrp())):
+        try:
+            (Path(os.environ["CRASH_DIRECTORY"]) / f"{name}.{scope}").unlink()
+        except FileNotFoundError:
+            continue
+        os.kill(pid, signal.SIGKILL)
+
+
+def install_crash_point(name: str, position: str, target: str) -> None:
+    class_name, _, method_name = target.rpartition(".")
+    owner = pkgutil.resolve_name(class_name)
+    method = getattr(owner, method_name)
+
+    @functools.wraps(method)
+    def call_method(*arguments: object, **options: object) -> object:
+        if position == "before":
+            crash_if_armed(name)
+        result = method(*arguments, **options)
+        if position == "after":
+            crash_if_armed(name)
+        return result
+
+    setattr(owner, method_name, call_method)
+
+
+if __name__ == "__main__":
+    configure_environment()
+    for name, point in (SERVER_POINTS | COORDINATOR_POINTS | RECOVERY_POINTS).items():
+        install_crash_point(name, *point)
+    sys.argv = sys.argv[sys.argv.index("ltps") :]
+    runpy.run_module("ltps", run_name="__main__")

@@ -1,0 +1,98 @@
+"""Settings and checks that the recovery tests share."""
+
+import signal
+import time
+from pathlib import Path
+
+from ltps.event_log import Record
+from ltps.protocol.assignment import ExitCode
+from tests.recovery import workload
+from tests.support.jobs import Job, JobRunner, Settings, run_ltps
+
+WORKER_COUNT = SHARD_COUNT = 3
+SITES = ["a", "b", "c"]
+SETTINGS = {
+    "cluster.worker_count": WORKER_COUNT,
+    "cluster.shard_count": SHARD_COUNT,
+    "cluster.sites": SITES,
+    "checkpoint.interval_s": 1,
+}
+EXACT = {"sync.staleness_bound": 0, "sync.loss_limit": 0, "transport.encoding": "fp32"}
+
+
+def write_job(jobs: JobRunner, settings: Settings | None = None) -> Path:
+    """Write a job that runs until it is stopped, unless `settings` has a step count."""
+    return jobs.write_job(Path(workload.__file__), {**SETTINGS, **(settings or {})})
+
+
+def wait_for_next_event(job: Job, event: str, since: float | None = None, **fields) -> Record:
+    start = since or time.time()
+    return job.wait_for_event(event, lambda record: record["time"] > start, **fields)
+
+
+def wait_for_next_checkpoint(job: Job) -> Record:
+    """Wait for a checkpoint that is announced after this call, which shows that steps complete."""
+    started = wait_for_next_event(job, "checkpoint_started")
+    return wait_for_next_event(job, "checkpoint_saved", started["time"])
+
+
+def stop_job(job: Job) -> Record:
+    job.process.send_signal(signal.SIGTERM)
+    job.wait_for_exit(ExitCode.TERMINATED)
+    return job.read_events("job_ended")[-1]
+
+
+def get_data_directory(job: Job, node: str) -> Path:
+    return Path(job.get_process(node)["data_directory"])
+
+
+def find_replicas(directory: Path, saved: Record, part: str) -> list[Path]:
+    name = f"generation-{saved['generation']}-step-{saved['step']}"
+    return sorted(directory.rglob(f"server-*/checkpoints/{name}/{part}.safetensors"))
+
+
+def assert_no_saved_step_lost(job: Job) -> None:
+    saved_step = 0
+    for record in job.read_events():
+        if record["event"] == "checkpoint_saved":
+            saved_step = record["step"]
+        elif record["event"] == "generation_started":
+            assert record["first_step"] >= saved_step
+    job.verify_logs()
+
+
+def assert_states_match_reference(job: Job) -> None:
+    """Compare each stored and restored shard of an EXACT job with a single-process run."""
+    actual = [
+        (record["step"], int(record["part"].removeprefix("shard-")), record["checksum"])
+        for record in job.read_events("part_stored")
+        if record["part"] != "workers"
+    ]
+    actual += [
+        (record["step"], record["shard"], record["checksum"])
+        for record in job.read_events("shard_restored")
+        if record["checksum"]
+    ]
+    steps = {step for step, _, _ in actual}
+    expected = workload.compute_reference_checksums(steps, WORKER_COUNT, SHARD_COUNT)
+    assert [entry for entry in actual if entry[2] != expected[entry[:2]]] == []
+    assert_no_saved_step_lost(job)
+
+
+def set_faults(jobs: JobRunner, job: Job, rules: list[Settings]) -> None:
+    run_ltps("faults", job.output_directory, jobs.write_faults(rules))
+
+
+def isolate(selector: str) -> list[Settings]:
+    """Return the fault rules that drop all traffic from and to `selector`."""
+    return [{"source": selector, "drop": 1.0}, {"destination": selector, "drop": 1.0}]
+
+
+def wait_for_generation(job: Job, shard_servers: set[int], since: float) -> Record:
+    """Wait for a generation whose shards are on exactly `shard_servers`, and for its checkpoint."""
+    started = job.wait_for_event(
+        "generation_started",
+        lambda record: record["time"] > since and set(record["shard_servers"]) == shard_servers,
+    )
+    wait_for_next_event(job, "checkpoint_saved", started["time"])
+    return started

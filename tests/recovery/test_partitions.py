@@ -1,0 +1,75 @@
+"""One-way and two-way partitions, injected by the fault layer."""
+
+import time
+
+import pytest
+
+from tests.recovery.support import (
+    EXACT,
+    assert_no_saved_step_lost,
+    assert_states_match_reference,
+    isolate,
+    set_faults,
+    stop_job,
+    wait_for_generation,
+    wait_for_next_checkpoint,
+    wait_for_next_event,
+    write_job,
+)
+
+
+@pytest.mark.parametrize(
+    ("source", "destination"),
+    [("server:2", "*"), ("*", "server:2"), ("coordinator", "server:2"), ("server:0", "server:2")],
+)
+def test_shard_leaves_a_partitioned_server_and_returns(jobs, source, destination):
+    job = jobs.start_job(write_job(jobs, EXACT))
+    start = wait_for_next_checkpoint(job)["time"]
+    set_faults(jobs, job, [{"source": source, "destination": destination, "drop": 1.0}])
+    wait_for_generation(job, {0, 1}, start)
+    set_faults(jobs, job, [])
+    wait_for_generation(job, {0, 1, 2}, start)
+    stop_job(job)
+    assert_states_match_reference(job)
+
+
+def test_worker_without_a_path_to_its_server_stays_out_until_the_path_returns(jobs):
+    job = jobs.start_job(write_job(jobs))
+    wait_for_next_checkpoint(job)
+    set_faults(jobs, job, [{"source": "worker:1", "destination": "server:1", "drop": 1.0}])
+    lost = job.wait_for_event("node_lost")
+    wait_for_next_event(job, "checkpoint_saved", time.time() + 15)
+    set_faults(jobs, job, [])
+    wait_for_next_event(job, "worker_step", node="worker:1")
+    stop_job(job)
+    assert lost["reason"] == "worker:1 cannot reach server:1"
+    assert job.read_events("node_lost") == [lost]
+    assert len(job.read_events("generation_started")) == 1
+    assert_no_saved_step_lost(job)
+
+
+def test_training_continues_without_an_isolated_site(jobs):
+    job = jobs.start_job(write_job(jobs, {"cluster.shard_count": 6}))
+    start = wait_for_next_checkpoint(job)["time"]
+    set_faults(jobs, job, isolate("site:c"))
+    wait_for_generation(job, {0, 1, 2, 3}, start)
+    wait_for_next_event(job, "worker_step", node="worker:0", partition=2)
+    set_faults(jobs, job, [])
+    wait_for_generation(job, set(range(6)), start)
+    wait_for_next_event(job, "worker_step", node="worker:2")
+    stop_job(job)
+    assert_no_saved_step_lost(job)
+
+
+@pytest.mark.parametrize("rule", isolate("coordinator"), ids=["outbound", "inbound"])
+def test_isolated_coordinator_evicts_nobody(jobs, rule):
+    job = jobs.start_job(write_job(jobs, EXACT))
+    wait_for_next_checkpoint(job)
+    set_faults(jobs, job, [rule])
+    wait_for_next_event(job, "step_closed", time.time() + 12)
+    set_faults(jobs, job, [])
+    wait_for_next_checkpoint(job)
+    stop_job(job)
+    assert len(job.read_events("process_started")) == 7
+    assert len(job.read_events("generation_started")) == 1
+    assert_states_match_reference(job)

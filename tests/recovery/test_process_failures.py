@@ -1,0 +1,150 @@
+"""Killed and paused processes of a running job."""
+
+import os
+import signal
+import time
+
+from ltps.protocol.assignment import ExitCode
+from tests.recovery.support import (
+    EXACT,
+    assert_no_saved_step_lost,
+    assert_states_match_reference,
+    stop_job,
+    wait_for_generation,
+    wait_for_next_checkpoint,
+    wait_for_next_event,
+    write_job,
+)
+
+
+def test_finished_job_saves_its_last_step_in_two_sites_and_trains_no_further(jobs):
+    job_file = write_job(jobs, {**EXACT, "job.step_count": 30})
+    job = jobs.run_job(job_file)
+    saved = job.read_events("checkpoint_saved")[-1]
+    sites = {record["store_id"]: record["site"] for record in job.read_events("part_stored")}
+    assert saved["step"] == 30
+    assert all(
+        len({sites[store] for store in stores}) == 2 for stores in saved["replicas"].values()
+    )
+
+    job = jobs.run_job(job_file)
+    assert len(job.read_events("step_closed", hop="shard", shard=0)) == 30
+
+    job = jobs.run_job(job_file, overrides={"job.step_count": 45})
+    assert job.read_events("generation_started")[-1]["first_step"] == 30
+    assert job.read_events("job_ended")[-1]["saved_step"] == 45
+    assert_states_match_reference(job)
+
+
+def test_sigterm_saves_every_step_that_preceded_it(jobs):
+    job = jobs.start_job(write_job(jobs, {"checkpoint.interval_s": 3600}))
+    job.wait_for_step(50)
+    assert stop_job(job)["saved_step"] > 50
+    assert len(job.read_events("checkpoint_saved")) == 1
+
+
+def test_killed_and_paused_workers_rejoin_without_a_rollback(jobs):
+    job = jobs.start_job(write_job(jobs))
+    job.wait_for_step(10)
+    for signal_number in (signal.SIGKILL, signal.SIGSTOP):
+        start, process = time.time(), job.get_process("worker:1")
+        os.kill(process["pid"], signal_number)
+        wait_for_next_event(job, "node_lost", start, name="worker:1")
+        wait_for_next_checkpoint(job)
+        if signal_number == signal.SIGSTOP:
+            wait_for_next_event(job, "worker_step", start, node="worker:0", partition=1)
+            os.kill(process["pid"], signal.SIGCONT)
+        successor = wait_for_next_event(job, "process_started", start, node="worker:1")
+        job.wait_for_event("worker_step", incarnation=successor["incarnation"], partition=1)
+    stop_job(job)
+    assert len(job.read_events("generation_started")) == 1
+    assert_no_saved_step_lost(job)
+
+
+def test_paused_server_is_fenced_and_later_gets_its_shard_back(jobs):
+    job = jobs.start_job(write_job(jobs, EXACT))
+    start = wait_for_next_checkpoint(job)["time"]
+    pid = job.signal_node("server:0", signal.SIGSTOP)
+    started = wait_for_generation(job, {1, 2}, start)
+    for part in ("shard-0", "shard-1", "shard-2", "workers"):
+        replicas = job.read_events("part_stored", step=started["first_step"], part=part)
+        assert {"server:1", "server:2"} <= {replica["node"] for replica in replicas}
+    os.kill(pid, signal.SIGCONT)
+    wait_for_generation(job, {0, 1, 2}, start)
+    stop_job(job)
+    assert_states_match_reference(job)
+
+
+def test_pause_below_the_failure_timeout_changes_nothing(jobs):
+    job = jobs.start_job(write_job(jobs, {**EXACT, "cluster.failure_timeout_s": 10}))
+    job.wait_for_step(10)
+    for node in ("server:1", "worker:1"):
+        pid = job.signal_node(node, signal.SIGSTOP)
+        time.sleep(6)
+        os.kill(pid, signal.SIGCONT)
+        wait_for_next_checkpoint(job)
+    stop_job(job)
+    assert job.read_events("node_lost") == []
+    assert len(job.read_events("generation_started")) == 1
+    assert_states_match_reference(job)
+
+
+def test_paused_coordinator_or_host_declares_nobody_lost(jobs):
+    job = jobs.start_job(write_job(jobs))
+    job.wait_for_step(10)
+    pid = job.signal_node("coordinator:0", signal.SIGSTOP)
+    wait_for_next_event(job, "step_closed", time.time() + 8)
+    os.kill(pid, signal.SIGCONT)
+    wait_for_next_checkpoint(job)
+    job.signal_host(signal.SIGSTOP)
+    time.sleep(8)
+    job.signal_host(signal.SIGCONT)
+    wait_for_next_checkpoint(job)
+    stop_job(job)
+    assert job.read_events("node_lost") == []
+    assert len(job.read_events("generation_started")) == 1
+
+
+def test_simultaneous_loss_of_coordinator_server_and_worker(jobs):
+    job = jobs.start_job(write_job(jobs), faults=[{"drop": 0.1}])
+    start = wait_for_next_checkpoint(job)["time"]
+    for node in ("coordinator:0", "server:0", "worker:0"):
+        job.signal_node(node)
+    wait_for_generation(job, {0, 1, 2}, start)
+    wait_for_next_event(job, "worker_step", node="worker:0")
+    stop_job(job)
+    assert_no_saved_step_lost(job)
+
+
+def test_server_loss_before_the_first_checkpoint_restarts_from_initial_values(jobs):
+    job = jobs.start_job(write_job(jobs, {**EXACT, "checkpoint.interval_s": 3600}))
+    job.wait_for_step(10)
+    job.signal_node("server:2")
+    started = job.wait_for_event("generation_started", lambda record: record["generation"] > 1)
+    job.wait_for_step(10, generation=started["generation"])
+    assert started["first_step"] == 0
+    assert stop_job(job)["saved_step"] > 10
+    assert_states_match_reference(job)
+
+
+def test_unread_partition_stops_the_job_with_its_name(jobs):
+    job = jobs.start_job(write_job(jobs, {"data.scope": "site", "data.max_partition_absence_s": 2}))
+    job.wait_for_step(10)
+    pid = job.signal_node("worker:2", signal.SIGSTOP)
+    ended = job.wait_for_event("job_ended")
+    os.kill(pid, signal.SIGCONT)
+    job.wait_for_exit(ExitCode.STALLED)
+    assert "partition 2 (worker:2)" in ended["reason"]
+    assert ended["saved_step"] > 10
+
+
+def test_loss_of_a_majority_stops_the_job_and_names_the_servers(jobs):
+    job = jobs.start_job(write_job(jobs, {"cluster.stall_timeout_s": 40}))
+    wait_for_next_checkpoint(job)
+    pids = [job.signal_node(node, signal.SIGSTOP) for node in ("server:1", "server:2")]
+    ended = job.wait_for_event("job_ended")
+    for pid in pids:
+        os.kill(pid, signal.SIGKILL)
+    job.wait_for_exit(ExitCode.STALLED)
+    assert all(text in ended["reason"] for text in ("no majority", "server:1", "server:2"))
+    assert len(job.read_events("generation_started")) == 1
