@@ -110,10 +110,8 @@ def test_job_resumes_from_stores_that_moved_to_other_hosts(jobs, tmp_path):
         overrides={"job.step_count": 30},
     )
     only_host.wait_for_exit()
-    assert {record["first_step"] for record in only_host.read_events("generation_started")} == {
-        10,
-        20,
-    }
+    generations = only_host.read_events("generation_started")
+    assert [record["first_step"] for record in generations] == [0, 10, 10, 20]
     np.testing.assert_array_equal(only_host.load_model()["weight"], 30)
 
 

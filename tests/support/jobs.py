@@ -220,17 +220,26 @@ class JobRunner:
         subcommand: str = "run",
     ) -> Job:
         """Start `ltps run`. A second launch with the same `output_name` resumes."""
-        output_directory = self.directory / output_name
-        command = [*command_prefix, *LTPS_COMMAND, subcommand, job_file, *arguments]
-        command += ["--output-directory", output_directory]
+        command = [subcommand, job_file, *arguments]
+        command += ["--output-directory", self.directory / output_name]
         command += [f"--set={assignment}" for assignment in _format_assignments(overrides or {})]
         if faults:
             command += [
                 "--faults",
                 faults if isinstance(faults, Path) else self.write_faults(faults),
             ]
+        return self.start_command(command, output_name, environment, command_prefix)
+
+    def start_command(
+        self,
+        arguments: Sequence[object],
+        output_name: str = "output",
+        environment: Mapping[str, str] | None = None,
+        command_prefix: Sequence[str] = (),
+    ) -> Job:
+        command = [*command_prefix, *LTPS_COMMAND, *arguments]
         output_path = self.directory / f"launcher-{len(self._jobs)}.txt"
-        self._jobs.append(Job(command, output_directory, output_path, environment))
+        self._jobs.append(Job(command, self.directory / output_name, output_path, environment))
         return self._jobs[-1]
 
     def run_job(

@@ -206,7 +206,7 @@ class HostLauncher:
 
     def _finish_job(self, outcome: Outcome) -> Outcome:
         self._has_ended = True
-        self._supervisor.cancel_restarts()
+        self._supervisor.cancel_starts()
         self._stop_processes("evaluation", timeout_s=0)
         shutil.rmtree(self._evaluation_directory, ignore_errors=True)
         has_model = self._has_coordinator and outcome.exit_code in _EXPORTING_EXIT_CODES

@@ -11,7 +11,12 @@ from ltps.events.base import Event
 from ltps.events.control import ProcessStarted
 from ltps.events.data_plane import StepClosed, WorkerStep
 from ltps.launcher.launch import Launch
-from ltps.launcher.process_messages import FirstStepReached, LoopStarted, ProcessSpec
+from ltps.launcher.process_messages import (
+    FirstStepReached,
+    IdentityAssigned,
+    LoopStarted,
+    ProcessSpec,
+)
 from ltps.protocol.assignment import Outcome
 from ltps.protocol.interfaces import ChunkBatch, Message, Node, PeerId
 
@@ -26,13 +31,14 @@ class ProcessEvents(EventWriter):
         max_bytes = launch.connection.config.logs.get_max_bytes()
         super().__init__(directory, spec.role, spec.site, max_bytes=max_bytes)
         self._reports = launch.reports
-        self._data_directory = spec.data_directory
+        self._spec = spec
         self._has_stepped = False
 
     def set_node_name(self, name: str) -> None:
         if name != self._node_name:
             super().set_node_name(name)
-            self.emit(ProcessStarted(os.getpid(), socket.gethostname(), self._data_directory))
+            self.emit(ProcessStarted(os.getpid(), socket.gethostname(), self._spec.data_directory))
+            self._reports.send_report(IdentityAssigned(self._spec.name))
 
     def emit(self, event: Event) -> None:
         super().emit(event)

@@ -35,6 +35,10 @@ class LoopStarted(msgspec.Struct, tag=True):
     peer_id: PeerId
 
 
+class IdentityAssigned(msgspec.Struct, tag=True):
+    name: str
+
+
 class FirstStepReached(msgspec.Struct, tag=True):
     time: float
 
@@ -57,7 +61,14 @@ class ProcessExited(msgspec.Struct, tag=True):
     """Negative for a signal."""
 
 
-Report = LoopStarted | FirstStepReached | ExceptionRaised | OutcomeReached | ProcessExited
+Report = (
+    LoopStarted
+    | IdentityAssigned
+    | FirstStepReached
+    | ExceptionRaised
+    | OutcomeReached
+    | ProcessExited
+)
 
 
 class ReportChannel:
@@ -65,7 +76,8 @@ class ReportChannel:
 
     def __init__(self) -> None:
         self._receiver, self._sender = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        self._reports: queue.SimpleQueue[Report] = queue.SimpleQueue()
+        # Not SimpleQueue: in CPython 3.11, its `get` can block past the timeout under load.
+        self._reports: queue.Queue[Report] = queue.Queue()
 
     def send_report(self, report: Report) -> None:
         self._sender.send(msgspec.msgpack.encode(report))

@@ -11,6 +11,7 @@ from ltps.launcher.output import print_error
 from ltps.launcher.process_messages import (
     ExceptionRaised,
     FirstStepReached,
+    IdentityAssigned,
     LoopStarted,
     OutcomeReached,
     ProcessRole,
@@ -34,6 +35,7 @@ class Process:
     early_exit_count: int = 0
     crash_count: int = 0
     peer_id: PeerId | None = None
+    has_identity: bool = False
     outcome: Outcome | None = None
     """None unless the process exited deliberately."""
     return_code: int = 0
@@ -79,8 +81,12 @@ class Supervisor:
         self._scheduled.append(successor)
         return True
 
-    def cancel_restarts(self) -> None:
+    def cancel_starts(self) -> None:
+        """Drop scheduled restarts, and kill the processes that have not joined the job."""
         self._scheduled.clear()
+        for name, process in self.running.items():
+            if not process.has_identity:
+                self._fork_servers[process.spec.role].kill_process(name)
 
     def has_processes(self, *roles: ProcessRole) -> bool:
         return any(process.spec.role in roles for process in self.running.values())
@@ -105,6 +111,8 @@ class Supervisor:
                 self._print_traceback(report)
             elif isinstance(report, LoopStarted):
                 self.running[report.name].peer_id = report.peer_id
+            elif isinstance(report, IdentityAssigned):
+                self.running[report.name].has_identity = True
             elif isinstance(report, OutcomeReached):
                 self.running[report.name].outcome = report.outcome
             else:
