@@ -155,7 +155,7 @@ class GradientDiscarded(Event, tag="gradient_discarded"):
     rows: dict[str, list[int]]
     """Row ids by table, for each table with at most 32 discarded rows."""
     is_in_account: bool = True
-    """False if a shard refused a sum whose chunks it had accepted."""
+    """False if a receiver discarded chunks after it had accepted them."""
 
 
 class StepsSkipped(Event, tag="steps_skipped"):

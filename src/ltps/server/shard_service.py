@@ -104,5 +104,6 @@ class ShardService(abc.ABC):
             context.network.send_chunks(client.peer_id, chunks, Priority.ROWS, repair=True)
 
     def close(self, reason: DiscardReason) -> None:
+        self.receiver.discard_late_messages(reason)
         for peer_id in self.receiver.senders:
             self.publisher.remove_subscriber(peer_id)

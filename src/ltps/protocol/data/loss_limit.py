@@ -48,7 +48,7 @@ def measure_site(site: str, senders: list[Sender], step: int) -> SiteStatus:
 def enforce_loss_limit(status: SiteStatus, sync: SyncSection, inbox: Inbox) -> DelayCause | None:
     """Return why the step cannot close, after requesting the retransmissions that can help."""
     allowed_count = math.floor(sync.loss_limit * status.counts.expected)
-    if status.counts.absent > allowed_count:
+    if status.counts.absent > allowed_count or not status.messages:
         return "absent_senders"
     cause: DelayCause | None = None
     if sync.get_compensation() == "rescale":

@@ -10,7 +10,14 @@ import statistics
 import zlib
 from collections import defaultdict
 
-from ltps.events.data_plane import DelayCause, LinkDegraded, LinkRecovered, StepClosed, StepDelayed
+from ltps.events.data_plane import (
+    DelayCause,
+    DiscardReason,
+    LinkDegraded,
+    LinkRecovered,
+    StepClosed,
+    StepDelayed,
+)
 from ltps.protocol.data.closed_step import ClosedStep, group_messages, select_hyperparameters
 from ltps.protocol.data.context import DataContext
 from ltps.protocol.data.gradient import sum_chunks
@@ -23,6 +30,7 @@ from ltps.protocol.data.loss_limit import (
     request_excess,
 )
 from ltps.protocol.data.messages import EndMarker, Join, Leave
+from ltps.protocol.data.sender import log_discard
 from ltps.protocol.data.step_timer import StepTimer
 from ltps.protocol.interfaces import ChunkBatch, Peer, PeerId
 
@@ -35,6 +43,7 @@ class GradientReceiver:
         self._context = context
         self._shard = shard
         self._is_aggregator = is_aggregator
+        self._block_widths = [segment.block_width for segment in context.layout.segments]
         self.open_step = context.first_step
         self.senders: dict[PeerId, Sender] = {}
         self._inbox = Inbox(context, shard)
@@ -222,8 +231,7 @@ class GradientReceiver:
             for message in messages
             for batch in message.batches
         ]
-        block_widths = [segment.block_width for segment in context.layout.segments]
-        parts = sum_chunks(scaled_batches, block_widths, by_origin=self._is_aggregator)
+        parts = sum_chunks(scaled_batches, self._block_widths, by_origin=self._is_aggregator)
         marker = self._combine_markers(statuses, messages)
         sites = [status.counts for status in statuses]
         expected_count = max(1, sum(site.expected for site in sites))
@@ -256,6 +264,13 @@ class GradientReceiver:
         self.open_step += 1
         self._start_step()
         return ClosedStep(marker, parts)
+
+    def discard_late_messages(self, reason: DiscardReason) -> None:
+        """Log the accepted late messages of an open step that will never close."""
+        batches = [(batch, 1.0) for message in self._joined_messages for batch in message.batches]
+        self._joined_messages = []
+        for part in sum_chunks(batches, self._block_widths, by_origin=True):
+            log_discard(self._context, self._shard, part, reason, is_in_account=False)
 
     def _combine_markers(
         self, statuses: list[SiteStatus], messages: list[SealedMessage]
