@@ -100,7 +100,14 @@ def test_monitor_reports_progress_warnings_and_the_final_summary(tmp_path, is_te
     write_logs(tmp_path, records)
     monitor.close()
     final_output = console.file.getvalue().removeprefix(live_output)
-    for text in ("Finished 200 steps", "[red]ndcg 0.8", "p99 100.0 ms", "shard 2: 5.", "site:c ->"):
+    for text in (
+        "Finished 200 steps",
+        "Held-out [red]ndcg",
+        "0.8 at step 200",
+        "p99 100.0 ms",
+        "shard 2: 5.",
+        "site:c ->",
+    ):
         assert text in final_output
 
 

@@ -197,6 +197,16 @@ def test_missing_history_is_reported_and_is_no_violation(node, missing_times, ex
     assert node in gap and expected_gap in gap
 
 
+def test_steps_are_checked_although_the_start_of_their_generation_is_missing():
+    log = EditableLog()
+    log.records.remove(log.find_record("generation_started"))
+    result = log.verify_promises()
+    assert result.is_passed
+    assert "no coordinator's log has the start of generation 1" in result.gaps
+    log.find_worker_step()["dense_version"] = 25
+    assert log.verify_promises().promises[1].status == "violated"
+
+
 def test_rerun_with_other_settings_does_not_change_the_check_of_earlier_steps():
     log = EditableLog()
     log.add_rerun(2, 45, staleness_bound=0, step_deadline_ms=1, loss_limit=0)

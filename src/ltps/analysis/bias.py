@@ -5,6 +5,8 @@ third of the rows by MIN_EXCESS, by MIN_Z_SCORE standard errors, and in most of 
 Uniform loss and uniform bursts raise the reference too, so they produce no outlier.
 """
 
+import functools
+import statistics
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
@@ -15,7 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ltps.analysis.delivery import DeliverySeries, parse_link
-from ltps.analysis.series import StepSeries, divide_or_zero
+from ltps.analysis.series import StepSeries
 
 MIN_EXCESS = 0.04
 """Above the 1-3% by which ordinary inter-site links differ from links within a site."""
@@ -23,6 +25,8 @@ MIN_Z_SCORE = 7.0
 """High because a night evaluates millions of windows; see journal/silent-bias.md."""
 MIN_PERSISTENCE = 0.75
 MIN_WINDOW_BUCKET_COUNT = 8
+MIN_OVERFLOW_SHARE = 0.25
+"""Of a link's excess loss. A socket's overflow fraction is diluted by all of its other traffic."""
 
 BiasCause = Literal["network_loss", "socket_overflow", "slow_worker"]
 
@@ -62,6 +66,10 @@ class _Outlier:
     def excess_count(self) -> float:
         return self.failed_count - self.peer_fraction * self.total_count
 
+    @property
+    def excess_fraction(self) -> float:
+        return self.excess_count / self.total_count
+
 
 def detect_bias(
     series: DeliverySeries, worker_sites: Mapping[str, str], step_count: int
@@ -80,27 +88,28 @@ def detect_bias(
         is_site_wide = slow_count == site_sizes[site] > 1
         groups[f"site:{site}" if is_site_wide else worker.name, "slow_worker"].append(worker)
 
-    # A lossy worker raises the loss of its site's links, and a lossy link that of its workers.
+    # A lossy link raises the loss of its site's workers, and a lossy worker that of its links.
     for site, site_size in site_sizes.items():
-        workers = [worker for worker in lossy_workers if worker_sites[worker.name] == site]
-        site_links = [link for link in links if parse_link(link.name)[0] == f"site:{site}"]
-        if site_links and len(workers) > site_size / 2:
-            continue
-        site_excess = sum(link.excess_count / len(link.steps) for link in site_links)
-        threshold = 1.5 * site_excess / site_size
-        workers = [w for w in workers if w.excess_count / len(w.steps) > threshold]
-        explained = sum(w.excess_count / w.total_count for w in workers) / site_size
-        for link in site_links if workers else ():
-            if link.excess_count / link.total_count < explained + max(MIN_EXCESS, explained / 2):
-                links.remove(link)
+        site_workers = [name for name in worker_sites if worker_sites[name] == site]
+        workers = _select_individual_outliers(series.worker_chunks, lossy_workers, site_workers)
         for worker in workers:
             groups[worker.name, "network_loss"].append(worker)
+        if explained := sum(worker.excess_fraction for worker in workers) / site_size:
+            links = [
+                link
+                for link in links
+                if parse_link(link.name)[0] != f"site:{site}"
+                or link.excess_fraction >= explained + max(MIN_EXCESS, explained / 2)
+            ]
 
     endpoint_sizes = Counter(end for name in series.links.get_totals() for end in parse_link(name))
     outlier_counts = Counter(end for link in links for end in parse_link(link.name))
     for link in links:
         source, destination = parse_link(link.name)
-        if _is_socket_overflow(series.sockets, destination, link):
+        if (
+            series.sockets.get_ratio(destination, link.steps)
+            >= MIN_OVERFLOW_SHARE * link.excess_fraction
+        ):
             groups[destination, "socket_overflow"].append(link)
             continue
         end = max(source, destination, key=lambda end: outlier_counts[end] / endpoint_sizes[end])
@@ -111,17 +120,22 @@ def detect_bias(
     return sorted(findings, key=lambda finding: finding.applied_share)
 
 
-def _is_socket_overflow(sockets: StepSeries, server: str, link: _Outlier) -> bool:
-    """Return whether overflow at `server` accounts for at least half of the link's excess loss."""
-    overflow_count = total_count = 0.0
-    for index, bucket in sockets.buckets.items():
-        first_step = index * sockets.bucket_width
-        if link.steps.start - sockets.bucket_width < first_step <= link.steps.stop:
-            overflow, total = bucket.get(server, (0, 0))
-            overflow_count, total_count = overflow_count + overflow, total_count + total
-    # Counters are logged every few seconds, so they may cover only a part of the steps.
-    estimate = divide_or_zero(overflow_count, total_count) * link.total_count
-    return max(overflow_count, estimate) >= link.excess_count / 2
+def _select_individual_outliers(
+    series: StepSeries, outliers: list[_Outlier], site_workers: list[str]
+) -> list[_Outlier]:
+    """Return the outliers in `site_workers` that also stand out from that site's median."""
+
+    @functools.cache
+    def compute_median(steps: range) -> float:
+        return statistics.median_low(series.get_ratio(name, steps) for name in site_workers)
+
+    return [
+        outlier
+        for outlier in outliers
+        if outlier.name in site_workers
+        and series.get_ratio(outlier.name, outlier.steps) - compute_median(outlier.steps)
+        >= outlier.excess_fraction / 2
+    ]
 
 
 def _merge_outliers(

@@ -112,3 +112,9 @@ class StepSeries(msgspec.Struct):
     def get_totals(self) -> dict[str, list[float]]:
         names, array = self.to_array()
         return dict(zip(names, array.sum(axis=1).tolist(), strict=True))
+
+    def get_ratio(self, name: str, steps: range) -> float:
+        """Return the row's first element divided by its second, summed over `steps`."""
+        indices = range(steps.start // self.bucket_width, steps.stop // self.bucket_width + 1)
+        rows = [self.buckets[i].get(name, (0, 0)) for i in indices if i in self.buckets]
+        return divide_or_zero(sum(row[0] for row in rows), sum(row[1] for row in rows))

@@ -14,7 +14,7 @@ from rich.table import Table
 from rich.text import Text
 
 from ltps.analysis.delivery import format_link
-from ltps.analysis.report import JobReport
+from ltps.analysis.report import Evaluation, JobReport
 from ltps.analysis.status import JobStatus
 
 MAX_LISTED_ITEM_COUNT = 12
@@ -73,7 +73,7 @@ def _render_fields(fields: Iterable[tuple[str, RenderableType]]) -> Table:
     grid.add_column(overflow="fold")
     for label, value in fields:
         if value:
-            grid.add_row(label, Text(value) if isinstance(value, str) else value)
+            grid.add_row(Text(label), Text(value) if isinstance(value, str) else value)
     return grid
 
 
@@ -111,17 +111,31 @@ def render_status(status: JobStatus) -> RenderableType:
     return Group(_render_fields(fields), *map(render_warning, truncate_items(status.warnings)))
 
 
-def render_summary(report: JobReport) -> RenderableType:
+def _describe_evaluations(evaluations: list[Evaluation]) -> list[tuple[str, RenderableType]]:
+    """Return one field per metric: its last value, its first value and the range of its slices."""
+    first, last = evaluations[0], evaluations[-1]
     fields: list[tuple[str, RenderableType]] = []
-    if report.evaluations:
-        first, last = report.evaluations[0], report.evaluations[-1]
-        text = f"{format_metrics(last.values)} at step {last.step}"
-        if first is not last:
-            text += f" ({format_metrics(first.values, 1)} at step {first.step})"
-        slices = [f"{name} {format_value(v)}" for name, v in last.values.items() if "/" in name]
-        fields.append(("Held-out", text))
+    metrics = list(dict.fromkeys(name.partition("/")[0] for name in last.values))
+    for metric in metrics[:MAX_LISTED_ITEM_COUNT]:
+        lines = []
+        if metric in last.values:
+            lines.append(f"{format_value(last.values[metric])} at step {last.step}")
+            if first is not last and metric in first.values:
+                lines[0] += f" ({format_value(first.values[metric])} at step {first.step})"
+        slices = sorted(
+            (value, name.removeprefix(f"{metric}/"))
+            for name, value in last.values.items()
+            if name.startswith(f"{metric}/") and value is not None
+        )
         if slices:
-            fields.append(("Slices", Columns(map(Text, truncate_items(slices)), padding=(0, 3))))
+            low, high = (f"{format_value(v)} ({name})" for v, name in (slices[0], slices[-1]))
+            lines.append(f"slices from {low} to {high}" if len(slices) > 1 else low)
+        fields.append((f"Held-out {metric}", "\n".join(lines)))
+    return fields
+
+
+def render_summary(report: JobReport) -> RenderableType:
+    fields = _describe_evaluations(report.evaluations) if report.evaluations else []
     times = report.step_time_ms
     if times.max is not None:
         text = f"p50 {times.p50:.1f} ms, p99 {times.p99:.1f} ms, max {times.max:.1f} ms"

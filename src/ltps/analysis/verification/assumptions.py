@@ -2,17 +2,17 @@
 
 The promise assumes live servers, at most 10% loss, enough bandwidth, and slow or absent workers
 within the loss limit. Evidence is indexed by generation and step, never by wall-clock time. A
-receiver's own explanation of a delay is not evidence.
+receiver's own explanation of a delay is not sufficient.
 """
 
 import math
 import statistics
-from collections import Counter, defaultdict, deque
+from collections import defaultdict, deque
 from dataclasses import dataclass, field
 
 from ltps.analysis.verification.history import History, ProcessLog, format_names
 from ltps.events.base import Event
-from ltps.events.data_plane import AccountClosed, StepClosed, WorkerStep
+from ltps.events.data_plane import AccountClosed, StepClosed, StepDelayed, WorkerStep
 from ltps.events.transport import PeerUnresponsive, ProcessStalled, TransportCounters
 
 PROMISED_LOSS_FRACTION = 0.1
@@ -22,6 +22,8 @@ LINK_WINDOW_DECAY = 0.98
 MAX_RTT_DEADLINE_FRACTION = 0.125
 """A step that repairs loss on two hops needs about eight round trips."""
 MAX_RATE_LIMITED_FRACTION = 0.8
+MAX_COMPUTE_DEADLINE_FRACTION = 0.9
+MAX_WORKER_WEIGHT = 2
 MAX_CAUSE_DISTANCE = 4
 """Steps between a cause and its miss: pipelining lets a process run ahead of its peers."""
 
@@ -32,6 +34,8 @@ class _StepEvidence:
     sent_count: int = 0
     slow_workers: int = 0
     """A bit mask of worker indices."""
+    awaited_workers: int = 0
+    """The absent senders that `step_delayed` events name."""
     server_stall: tuple[float, str] = (0.0, "")
     network_fault: str | None = None
 
@@ -94,11 +98,13 @@ class AssumptionEvidence:
             compute_ms = event.interval_ms - event.wait_ms
             participation.compute_times_ms.append(compute_ms)
             usual_ms = statistics.median_low(participation.compute_times_ms)
-            limit_ms = min(deadline_ms, (usual_ms + deadline_ms) / 2)
+            limit_ms = min(
+                MAX_COMPUTE_DEADLINE_FRACTION * deadline_ms, (usual_ms + deadline_ms) / 2
+            )
             is_healthy = max(compute_ms, usual_ms + stalled_ms) <= limit_ms
         # The steps from first_step to event.step - 1 were skipped.
         for step in range(first_step, event.step + (not is_healthy)):
-            self._steps[event.generation][step].slow_workers |= 1 << _get_index(log.node)
+            self._steps[event.generation][step].slow_workers |= _get_bit(log.node)
         return is_healthy
 
     def add_closed_step(self, log: ProcessLog, event: StepClosed) -> None:
@@ -122,6 +128,10 @@ class AssumptionEvidence:
     def add_other_event(self, log: ProcessLog, event: Event) -> None:
         if isinstance(event, TransportCounters):
             self._add_counters(log, event)
+        elif isinstance(event, StepDelayed) and event.cause == "absent_senders":
+            for name in event.absent_senders:
+                if name.startswith("worker"):
+                    self._steps[event.generation][event.step].awaited_workers |= _get_bit(name)
         if log.version is None or log not in self._participations[log.version[0]]:
             return
         generation, step = log.version
@@ -137,7 +147,7 @@ class AssumptionEvidence:
         elif isinstance(event, PeerUnresponsive) and event.peer.startswith(("server", "worker")):
             evidence = self._steps[generation][step + 1]
             if event.peer.startswith("worker"):
-                evidence.slow_workers |= 1 << _get_index(event.peer)
+                evidence.slow_workers |= _get_bit(event.peer)
             else:
                 evidence.network_fault = f"outage: {event.peer} did not answer {log.node}"
 
@@ -178,53 +188,59 @@ class AssumptionEvidence:
     def _find_impaired_nodes(
         self, generation: int, step: int, window: list[_StepEvidence]
     ) -> str | None:
-        slow_workers = 0
+        present_nodes, finished_nodes = set(), set()
+        # A generation's first step and a worker's last step wait for every worker.
+        needs_all_workers = step - self._history.get_first_step(generation) <= MAX_CAUSE_DISTANCE
+        participations = self._participations[generation]
+        for log, participation in participations.items():
+            last_step = participation.spans[-1][1]
+            if log.node.startswith("server"):
+                has_left = log.has_end_of(generation)
+            else:
+                has_left = participation.has_closed_account
+                needs_all_workers |= has_left and 0 <= step - last_step <= MAX_CAUSE_DISTANCE
+            if step > last_step and has_left:
+                finished_nodes.add(log.node)
+            elif (step < last_step or has_left) and any(
+                first <= step <= last for first, last in participation.spans
+            ):
+                present_nodes.add(log.node)
+        sites = {log.node: log.header.site for log in participations}
+        absent_nodes = sites.keys() - present_nodes - finished_nodes
+        logs = self._history.logs.values()
+        nodes_with_gaps = {log.node for log in logs if log.missing_event_count and log.generations}
+        if unknown_nodes := nodes_with_gaps - present_nodes - finished_nodes:
+            return f"not checkable: the logs of {format_names(list(unknown_nodes))} lack this step"
+        if servers := [node for node in absent_nodes if node.startswith("server")]:
+            return f"lost server: the log of {format_names(servers)} ends"
+
+        slow_workers = awaited_workers = 0
         for evidence in window:
             slow_workers |= evidence.slow_workers
-        sites, present_nodes, nodes_with_gaps = {}, set(), set()
-        for log, participation in self._participations[generation].items():
-            sites[log.node] = log.header.site
-            is_server = log.node.startswith("server")
-            has_left = log.has_end_of(generation) if is_server else participation.has_closed_account
-            if step >= participation.spans[-1][1]:
-                is_present = has_left
-            else:
-                is_present = any(first <= step <= last for first, last in participation.spans)
-            if is_present:
-                present_nodes.add(log.node)
-            if log.missing_event_count:
-                nodes_with_gaps.add(log.node)
-        # Rotation can remove all of a process's steps in a generation.
-        nodes_with_gaps.update(
-            log.node
-            for log in self._history.logs.values()
-            if log.missing_event_count and log.generations and log.node not in sites
-        )
-        if unknown_nodes := nodes_with_gaps - present_nodes:
-            return f"not checkable: the logs of {format_names(list(unknown_nodes))} lack this step"
-        impaired_workers = defaultdict(list)
-        for node, site in sites.items():
-            if node.startswith("server"):
-                if node not in present_nodes:
-                    return f"lost server: the log of {node} ends"
-            elif node not in present_nodes or slow_workers >> _get_index(node) & 1:
-                impaired_workers[site].append(node)
-        site_sizes = Counter(site for node, site in sites.items() if node.startswith("worker"))
-        settings = self._history.get_settings(generation)
-        # The last step has no later step to carry to, so it tolerates no absent worker.
-        limit = 0 if step + 1 == settings.job.step_count else settings.sync.loss_limit
-        for site, workers in impaired_workers.items():
-            if len(workers) > limit * site_sizes[site]:
+            awaited_workers |= evidence.awaited_workers
+        site_workers = defaultdict(list)
+        for node in sorted(present_nodes | absent_nodes):
+            if node.startswith("worker"):
+                site_workers[sites[node]].append(node)
+        limit = 0 if needs_all_workers else self._history.get_settings(generation).sync.loss_limit
+        for site, workers in site_workers.items():
+            impaired = [w for w in workers if w in absent_nodes or slow_workers & _get_bit(w)]
+            # The limit counts chunks, so a worker that delayed a step may weigh more than others.
+            weight = sum(
+                MAX_WORKER_WEIGHT if awaited_workers & _get_bit(w) else 1 for w in impaired
+            )
+            if weight > limit * len(workers) or impaired == workers:
                 return (
-                    f"slow, starting or absent workers: {format_names(workers)} "
-                    f"({len(workers)} of {site_sizes[site]} in site {site})"
+                    f"slow, starting or absent workers: {format_names(impaired)} "
+                    f"({len(impaired)} of {len(workers)} in site {site})"
                 )
         return None
 
 
-def _get_index(node: str) -> int:
+def _get_bit(node: str) -> int:
+    """Return the bit of "worker:N" in a mask of worker indices."""
     suffix = node.partition(":")[2]
-    return int(suffix) if suffix.isdecimal() else 0
+    return 1 << int(suffix) if suffix.isdecimal() else 0
 
 
 def _find_path_fault(

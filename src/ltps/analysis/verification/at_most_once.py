@@ -43,6 +43,8 @@ class AtMostOnceCheck(PromiseCheck):
 
     def __init__(self, history: History) -> None:
         super().__init__(history)
+        self._interrupted_generations: set[int] = set()
+        """Those in which a receiver sent receipts for a step that it never closed."""
         # Both are indexed by generation, then by log and shard.
         self._receivers: dict[int, dict[tuple[ProcessLog, int], _Receiver]] = defaultdict(
             lambda: defaultdict(_Receiver)
@@ -60,7 +62,11 @@ class AtMostOnceCheck(PromiseCheck):
             sender = self._check_account(log, event.generation, event.shard, event.account)
             sender.is_closed = isinstance(event, AccountClosed)
         elif isinstance(event, GradientDiscarded) and event.reason in ("rollback", "shutdown"):
-            self._senders[event.generation][log, event.shard].has_abandoned_messages = True
+            if event.is_in_account:
+                shard = None if log.node.startswith("worker") else event.shard
+                self._senders[event.generation][log, shard].has_abandoned_messages = True
+            else:
+                self._interrupted_generations.add(event.generation)
 
     def _check_account(
         self, log: ProcessLog, generation: int, shard: int | None, account: GradientAccount
@@ -150,8 +156,7 @@ class AtMostOnceCheck(PromiseCheck):
         Return whether the logs allowed every comparison.
         """
         receivers, senders = self._receivers[generation], self._senders[generation]
-        expected_nodes = {f"server:{i}" for i in self.history.generations[generation].shard_servers}
-        if expected_nodes - {log.node for log, _ in receivers} or any(
+        if self.history.get_servers(generation) != {log.node for log, _ in receivers} or any(
             log.missing_event_count or not log.has_end_of(generation) for log, _ in receivers
         ):
             return False
@@ -178,7 +183,9 @@ class AtMostOnceCheck(PromiseCheck):
                 inexact_keys.add(key)
         for key in sorted(sender_counts | receiver_counts):
             difference = sender_counts[key] - receiver_counts[key]
-            if difference > 0 or (difference < 0 and key not in inexact_keys):
+            if (difference > 0 and generation not in self._interrupted_generations) or (
+                difference < 0 and key not in inexact_keys
+            ):
                 self.add_violation(
                     f"generation {generation}: receivers accepted {receiver_counts[key]} chunks "
                     f"from the {key[0]}s of site {key[1]}, which counted {sender_counts[key]}"

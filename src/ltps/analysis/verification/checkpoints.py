@@ -74,11 +74,9 @@ class CheckpointCheck(PromiseCheck):
     def _check_replicas(self) -> None:
         server_logs = self.history.list_logs("server")
         incomplete_nodes = {log.node for log in server_logs if not log.is_complete}
-        incomplete_nodes |= {
-            f"server:{index}"
-            for started in self.history.generations.values()
-            for index in started.shard_servers
-        } - {log.node for log in server_logs}
+        logged_nodes = {log.node for log in server_logs}
+        for generation in self.history.generations:
+            incomplete_nodes |= self.history.get_servers(generation) - logged_nodes
         unconfirmed_count = 0
         for saved, timestamp in self._saved:
             self.checked_event_count += 1

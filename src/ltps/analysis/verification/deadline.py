@@ -92,7 +92,8 @@ class DeadlineCheck(PromiseCheck):
                 f"{event.missing_fraction:.2%}, but its counts give {fraction:.2%}"
             )
         key = (log, event.generation, event.shard)
-        initial = (self.history.generations[event.generation].first_step - 1, 0)
+        started = self.history.generations.get(event.generation)
+        initial = ((started.first_step if started else event.step) - 1, 0)
         last_step, missing_event_count = self._last_steps.get(key, initial)
         self._last_steps[key] = (event.step, log.missing_event_count)
         if event.step > last_step + 1 and missing_event_count == log.missing_event_count:

@@ -90,7 +90,21 @@ class History:
                 self._generation_settings.setdefault(event.generation, settings)
 
     def has_settings(self, generation: int) -> bool:
-        return generation in self._generation_settings
+        """If `generation_started` is missing, settings on which all logged runs agree are used."""
+        if generation not in self._generation_settings:
+            candidates = list(self._coordinator_settings.values())
+            if not candidates or any(other != candidates[0] for other in candidates):
+                return False
+            self._generation_settings[generation] = candidates[0]
+        return True
+
+    def get_first_step(self, generation: int) -> int:
+        """Return the generation's first step, or the lower bound 0 if it was not logged."""
+        return self.generations[generation].first_step if generation in self.generations else 0
+
+    def get_servers(self, generation: int) -> set[str]:
+        started = self.generations.get(generation)
+        return {f"server:{index}" for index in started.shard_servers} if started else set()
 
     def get_settings(self, generation: int) -> Settings:
         """Return the settings of the run that started `generation`; a rerun may change them."""
@@ -117,9 +131,11 @@ class History:
         expected_nodes = set()
         for generation, settings in self._generation_settings.items():
             expected_nodes |= {f"worker:{index}" for index in range(settings.cluster.worker_count)}
-            expected_nodes |= {f"server:{i}" for i in self.generations[generation].shard_servers}
+            expected_nodes |= self.get_servers(generation)
         if absent_nodes := expected_nodes - {log.node for log in logs}:
             gaps.append(f"there is no log of {format_names(list(absent_nodes))}")
+        if numbers := [str(n) for n in self._generation_settings if n not in self.generations]:
+            gaps.append(f"no coordinator's log has the start of generation {format_names(numbers)}")
         return gaps
 
 

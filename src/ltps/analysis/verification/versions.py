@@ -33,7 +33,7 @@ class VersionCheck(PromiseCheck):
             )
             if event.hop == "shard":
                 self._check_host(log, event.generation, event.shard, event.step + 1)
-            if event.step < (first_step := self.history.generations[event.generation].first_step):
+            if event.step < (first_step := self.history.get_first_step(event.generation)):
                 self.add_violation(
                     f"{describe_step(log, event)}: the generation started at step {first_step}"
                 )
@@ -69,7 +69,7 @@ class VersionCheck(PromiseCheck):
         generation = event.generation
         self._advance_version(log, "its gradient", (generation, event.step))
         bound = self.history.get_settings(generation).sync.staleness_bound
-        first_step = self.history.generations[generation].first_step
+        first_step = self.history.get_first_step(generation)
         for kind, version in (("dense chunk", event.dense_version), ("row", event.row_version)):
             if version is None:
                 continue
