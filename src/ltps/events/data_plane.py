@@ -109,6 +109,8 @@ class GradientAccount(msgspec.Struct):
     sent_chunk_count: int = 0
     retransmitted_chunk_count: int = 0
     accepted_chunk_count: int = 0
+    sealed_chunk_count: int = 0
+    """The chunks of all messages that have a receipt."""
 
 
 class WorkerStep(Event, tag="worker_step"):

@@ -144,6 +144,7 @@ class GradientSender:
         is_missing = np.unpackbits(bitmap, count=len(message.gradient.chunks)) == 0
         accepted_chunk_count = len(is_missing) - int(np.count_nonzero(is_missing))
         self._account.accepted_chunk_count += accepted_chunk_count
+        self._account.sealed_chunk_count += len(is_missing)
         compensation = self._context.config.sync.get_compensation()
         for part, chunk_indices in message.gradient.parts:
             missing = part.select_blocks(is_missing[chunk_indices].nonzero()[0])

@@ -1,0 +1,79 @@
+"""At-most-once application and unbiased compensation, on real processes."""
+
+import numpy as np
+import pytest
+
+COUNTING_SCRIPT = """
+import torch, ltps.torch
+
+config = ltps.torch.get_job_config()
+worker_count = config.cluster.worker_count
+model = torch.nn.Embedding(config.job.step_count * worker_count * 100, 64, sparse=True)
+torch.nn.init.zeros_(model.weight)
+with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), lr=worker_count)) as trainer:
+    for message in trainer.iterate_batches(lambda partition, step: step * worker_count + partition):
+        (-model(torch.arange(100) + 100 * message).sum()).backward()
+        trainer.step()
+"""
+
+OPTIMUM_SCRIPT = """
+import torch, ltps.torch
+
+model = torch.nn.ParameterList([torch.zeros(64 * 10 * 32)])
+with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), lr=0.1)) as trainer:
+    for target in trainer.iterate_batches(lambda partition, step: [2.0, -1.0, -1.0][partition]):
+        ((model[0] - target).square().sum() / 2).backward()
+        trainer.log_metrics({"mean": model[0].mean()})
+        trainer.step()
+"""
+
+
+@pytest.mark.parametrize("aggregation", [False, True])
+@pytest.mark.parametrize("loss_limit", [0.125, 0.5])
+def test_each_row_is_counted_once_or_logged_as_discarded(jobs, aggregation, loss_limit):
+    settings = {
+        "job.step_count": 150,
+        "cluster.worker_count": 6,
+        "cluster.shard_count": 3,
+        "cluster.sites": ["a", "b", "c"],
+        "sync.aggregation": aggregation,
+        "sync.loss_limit": loss_limit,
+    }
+    faults = {"drop": 0.2, "duplicate": 0.2, "duplicate_delay_ms": 200, "reorder": 0.2}
+    job = jobs.run_job(jobs.write_job(COUNTING_SCRIPT, settings), faults=[faults])
+
+    weight = job.load_model()["weight"]
+    counts = weight[:, 0].round()
+    assert abs(weight - counts[:, None]).max() < 1e-3
+    assert set(counts.tolist()) <= {0, 1}
+    discards = job.read_events("gradient_discarded")
+    discarded_rows = sorted(row for event in discards for row in event["rows"]["weight"])
+    assert np.flatnonzero(counts == 0).tolist() == discarded_rows
+    print(f"counted fraction: {counts.mean():.5f}")
+    if loss_limit == 0.125:
+        assert counts.mean() >= 0.99
+    else:
+        assert discarded_rows
+    closed_steps = job.read_events("step_closed")
+    assert sum(site["missing"] for event in closed_steps for site in event["sites"]) > 0
+    job.verify_logs()
+
+
+@pytest.mark.parametrize(
+    ("compensation", "is_unbiased"), [("residual", True), ("rescale", True), ("none", False)]
+)
+def test_drops_on_one_worker_move_the_optimum_only_without_compensation(
+    jobs, compensation, is_unbiased
+):
+    settings = {
+        "job.step_count": 200,
+        "cluster.worker_count": 3,
+        "cluster.shard_count": 1,
+        "sync.compensation": compensation,
+    }
+    job = jobs.run_job(
+        jobs.write_job(OPTIMUM_SCRIPT, settings), faults=[{"source": "worker:0", "drop": 0.25}]
+    )
+    means = [event["values"]["mean"] for event in job.read_events("metrics") if event["step"] >= 50]
+    print(f"mean parameter: {np.mean(means):.4f}")
+    assert (abs(np.mean(means)) < 0.09) == is_unbiased
