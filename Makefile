@@ -8,7 +8,8 @@ PIP_INSTALL = $(VENV)/bin/python -m pip install --constraint constraints.txt --e
 
 demo: $(VENV)/runtime.stamp
 	rm -rf runs/demo
-	$(VENV)/bin/ltps run demo --faults examples/demo-faults.toml --output-directory runs/demo
+	$(VENV)/bin/ltps run demo --faults src/ltps/workloads/faults/demo.toml \
+		--output-directory runs/demo
 
 test: $(VENV)/development.stamp
 	$(VENV)/bin/pytest -q -n $(TEST_PROCESS_COUNT) --dist worksteal $(PYTEST_ARGUMENTS)
@@ -26,5 +27,5 @@ $(VENV)/runtime.stamp: pyproject.toml constraints.txt | $(VENV)/bin/pip
 	touch $@
 
 $(VENV)/development.stamp: pyproject.toml constraints.txt | $(VENV)/bin/pip
-	$(PIP_INSTALL) '.[torch,report,etcd,dev]'
+	$(PIP_INSTALL) '.[torch,report,etcd,benchmark,dev]'
 	touch $@ $(VENV)/runtime.stamp

@@ -160,13 +160,13 @@ class HostLauncher:
             if role == "worker" and outcome.exit_code == ExitCode.FAILED:
                 self._script_failure = self._script_failure or outcome
             self._set_local_outcome(outcome, OUTCOME_TIMEOUT_S)
-        elif not self._has_ended:
+        else:
             self._loop.call_soon(
                 lambda _: self._client.report_process_exit(
                     role, spec.local_index, process.peer_id, reason
                 )
             )
-            if not self._supervisor.restart_process(process):
+            if not self._has_ended and not self._supervisor.restart_process(process):
                 failure = Outcome(ExitCode.FAILED, f"{spec.name} keeps crashing: {reason}")
                 self._set_local_outcome(failure, OUTCOME_TIMEOUT_S)
                 if self._has_coordinator:

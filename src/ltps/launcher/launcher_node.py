@@ -8,7 +8,7 @@ from ltps.coordinator.client import CoordinatorClient
 from ltps.launcher.launch import Launch
 from ltps.launcher.log_shipping import LogAcknowledgment, LogBatch, LogCollector, LogShipper
 from ltps.launcher.output import print_error
-from ltps.protocol.interfaces import Message, NodeContext, PeerId, Priority
+from ltps.protocol.interfaces import Message, NodeContext, Peer, PeerId, Priority
 
 NOTICE_DELAY_S = 3.0
 
@@ -24,6 +24,13 @@ class LauncherNode(CoordinatorClient):
         self._notice_time = time.monotonic() + NOTICE_DELAY_S
         self._is_draining_logs = False
         self.are_logs_drained = launch.is_whole_cluster
+
+    def _complete_registration(self, identity: Peer) -> None:
+        if self.identity is None and not self._launch.is_whole_cluster:
+            print_error(
+                f"joined the job from {self._launch.connection.host} in site {identity.site}"
+            )
+        super()._complete_registration(identity)
 
     def drain_logs(self, now: float) -> None:
         """Ship the remaining lines; all of this host's nodes have exited."""
