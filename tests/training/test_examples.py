@@ -33,7 +33,7 @@ def test_port_matches_distributed_data_parallel(jobs, tmp_path, monkeypatch):
         load_file(job.output_directory / "model.safetensors"),
         load_file(directory / "model.safetensors"),
         rtol=0,
-        atol=1e-3,
+        atol=1e-4,
     )
 
 

@@ -87,3 +87,9 @@ def test_parameter_modified_in_place():
         model.bias.clamp_(min=0)
     with pytest.raises(RuntimeError, match="'bias' was modified on the worker"):
         replica.collect_gradient()
+
+
+def test_group_option_that_pytorch_ignores():
+    optimizer = optim.Adagrad([{"params": [torch.ones(1)], "initial_accumulator_value": 1}])
+    with pytest.raises(ValueError, match="initial_accumulator_value"):
+        Schedule([optimizer], [])

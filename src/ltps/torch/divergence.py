@@ -36,9 +36,7 @@ class DivergenceMonitor:
         initial = self.initial_values.setdefault(quantity, [])
         if value and math.isfinite(value) and len(initial) < _REFERENCE_STEP_COUNT:
             initial.append(abs(value))
-        # The median tolerates an unusually easy first batch. The cap keeps an explosion that
-        # starts with the first update from becoming the reference.
-        reference = min(statistics.median_high(initial), 100 * initial[0]) if initial else math.inf
+        reference = _compute_reference(initial)
         if not math.isfinite(value):
             self.problem = f"the {quantity} is non-finite ({value})"
         elif not is_gradient_finite:
@@ -48,3 +46,12 @@ class DivergenceMonitor:
         else:
             self.problem = None
         self.bad_step_count = self.bad_step_count + 1 if self.problem else 0
+
+
+def _compute_reference(initial_values: list[float]) -> float:
+    if not initial_values:
+        return math.inf
+    # The median tolerates an unusually easy first batch. The cap keeps an explosion that starts
+    # with the first update from becoming the reference.
+    first = initial_values[0]
+    return min(max(first, statistics.median_high(initial_values)), 100 * first)

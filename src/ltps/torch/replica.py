@@ -36,6 +36,8 @@ class ModelReplica:
                 for alias in (name, *parameter_spec.aliases):
                     owner = model.get_submodule(alias.rpartition(".")[0])
                     owner.register_forward_pre_hook(table.refuse_nested_ids)
+                    # A lookup performs network I/O, so torch.compile must not trace it.
+                    owner.forward = torch.compiler.disable(owner.forward)
             else:
                 self._dense_parameters[name] = parameter
         self.clear_gradients()

@@ -149,6 +149,11 @@ def _check_optimizer(optimizer: Optimizer, schedulers: Sequence[LRScheduler]) ->
         raise ValueError(f"optimizer {name} is not supported; use one of {supported}")
     if any(group.get("differentiable") for group in optimizer.param_groups):
         raise ValueError(f"{name}(differentiable=True) is not supported")
+    option = "initial_accumulator_value"
+    if type(optimizer) is optim.Adagrad and any(
+        group[option] != optimizer.defaults[option] for group in optimizer.param_groups
+    ):
+        raise ValueError(f"PyTorch ignores {option} in a parameter group; pass it to Adagrad()")
     if any(state and state.get("step", 1) for state in optimizer.state.values()):
         raise ValueError(f"{name} has state from earlier steps, which the shards cannot load")
     is_scheduled = any("initial_lr" in group for group in optimizer.param_groups)

@@ -97,6 +97,9 @@ def build_module_cases():
             lambda case, batch: checkpoint(case.layers, batch.ids, use_reentrant=False),
             layers=nn.Sequential(Table(5), nn.Tanh()),
         ),
+        "compiled": build_lookup(
+            torch.compile(nn.Sequential(Table(5), nn.Linear(5, 5)), backend="aot_eager")
+        ),
         "dependent_ids": Case(compute_dependent_ids, table=Table(5)),
         "shared_table": build_tied(
             Bag(), lambda case, batch: case.first(batch.ids[:, 0]) * case.second(batch.ids)
@@ -149,31 +152,35 @@ INITIALIZERS = {
     "meta_dense.layer.weight": uniform_initializer(-1, 1),
     "meta_dense.layer.bias": constant_initializer(0.25),
 }
+EPSILON = 1e-5
+"""The default eps turns the rounding error of a near-zero gradient into a visible update."""
 ADAGRAD_OPTIONS = {"lr_decay": 0.1, "initial_accumulator_value": 0.01, "eps": 1e-3}
 ADAM_OPTIONS = {"betas": (0.8, 0.9), "eps": 1e-3, "maximize": True}
 DENSE_OPTIMIZERS = {
     "sgd": optim.SGD,
     "sgd_momentum": partial(optim.SGD, momentum=0.9, dampening=0.2, weight_decay=0.1),
     "sgd_nesterov": partial(optim.SGD, momentum=0.8, nesterov=True, maximize=True),
-    "adagrad": optim.Adagrad,
+    "adagrad": partial(optim.Adagrad, eps=EPSILON),
     "adagrad_options": partial(optim.Adagrad, weight_decay=0.1, maximize=True, **ADAGRAD_OPTIONS),
-    "adam": optim.Adam,
+    "adam": partial(optim.Adam, eps=EPSILON),
     "adam_options": partial(optim.Adam, amsgrad=True, weight_decay=0.1, **ADAM_OPTIONS),
-    "adam_decoupled": partial(optim.Adam, weight_decay=0.1, decoupled_weight_decay=True),
-    "adamw": optim.AdamW,
+    "adam_decoupled": partial(
+        optim.Adam, weight_decay=0.1, decoupled_weight_decay=True, eps=EPSILON
+    ),
+    "adamw": partial(optim.AdamW, eps=EPSILON),
     "adamw_options": partial(optim.AdamW, amsgrad=True, weight_decay=0.2, **ADAM_OPTIONS),
-    "rmsprop": optim.RMSprop,
+    "rmsprop": partial(optim.RMSprop, eps=EPSILON),
     "rmsprop_options": partial(
         optim.RMSprop, alpha=0.9, eps=1e-3, momentum=0.5, centered=True, weight_decay=0.1
     ),
 }
 TABLE_OPTIMIZERS = {
     "table_sgd": optim.SGD,
-    "table_adagrad": optim.Adagrad,
+    "table_adagrad": partial(optim.Adagrad, eps=EPSILON),
     "table_adagrad_options": partial(optim.Adagrad, **ADAGRAD_OPTIONS),
     "table_rowwise_adagrad": RowwiseAdagrad,
     "table_rowwise_adagrad_options": partial(RowwiseAdagrad, maximize=True, **ADAGRAD_OPTIONS),
-    "table_sparse_adam": optim.SparseAdam,
+    "table_sparse_adam": partial(optim.SparseAdam, eps=EPSILON),
     "table_sparse_adam_options": partial(optim.SparseAdam, **ADAM_OPTIONS),
 }
 SCHEDULERS = {
@@ -200,11 +207,11 @@ def build_training():
     del tables[model["meta_table"].table.weight]
     # With these two, a zero gradient and an absent gradient give different results.
     optimizers = [
-        optim.SparseAdam(list(tables), lr=0.02, eps=1e-4),
+        optim.SparseAdam(list(tables), lr=0.02, eps=EPSILON),
         optim.AdamW(
             [{"params": dense[::2]}, {"params": dense[1::2], "lr": 0.01, "weight_decay": 0.3}],
             lr=0.02,
-            eps=1e-4,
+            eps=EPSILON,
         ),
         optim.Adagrad(model["meta_table"].parameters(), lr=0.02),
     ]
@@ -214,7 +221,7 @@ def build_training():
     schedulers = []
     for name, build_scheduler in SCHEDULERS.items():
         model[name] = build_linear()
-        optimizers.append(optim.Adam(model[name].parameters(), lr=0.02))
+        optimizers.append(optim.Adam(model[name].parameters(), lr=0.02, eps=EPSILON))
         schedulers.append(build_scheduler(optimizers[-1]))
     model["not_in_optimizer"] = build_linear()
     return model, optimizers, schedulers
