@@ -3,6 +3,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pytest
 import safetensors.numpy
@@ -12,7 +13,12 @@ import torch
 from ltps.checkpoint import export
 from ltps.checkpoint.export import NoCheckpointError, export_checkpoint, find_newest_checkpoint
 from ltps.checkpoint.file_system import LocalFileSystem
-from ltps.checkpoint.format import CheckpointError, CheckpointId, UnsupportedFormatError
+from ltps.checkpoint.format import (
+    CheckpointError,
+    CheckpointId,
+    GenerationBase,
+    UnsupportedFormatError,
+)
 from ltps.checkpoint.parts import load_shard_part
 from ltps.checkpoint.store import CheckpointStore
 from ltps.protocol.assignment import WorkerState
@@ -115,6 +121,18 @@ def test_minority_of_stores_does_not_select_an_older_checkpoint(stores):
         store.get_part_path(NEWEST_ID, "workers").with_name("manifest.json").unlink()
     with pytest.raises(CheckpointError, match=r"only 2 of 5 stores.* step 10"):
         find_newest_checkpoint(store.directory for store in stores[:2])
+
+
+def test_checkpoint_that_a_later_generation_abandoned_is_ignored(tmp_path, stores):
+    save_checkpoint(tmp_path, create_states(5), 11)
+    stores[3].grant_generation(2, msgspec.json.encode(GenerationBase(2, NEWEST_ID)))
+    assert_exports_newest(tmp_path)
+
+
+def test_checkpoint_older_than_the_restored_one_is_not_selected(tmp_path, stores):
+    stores[3].grant_generation(2, msgspec.json.encode(GenerationBase(2, CheckpointId(1, 11))))
+    with pytest.raises(CheckpointError, match=r"step 11 .* missing"):
+        find_newest_checkpoint([tmp_path])
 
 
 def test_directory_without_checkpoint_is_named(tmp_path):

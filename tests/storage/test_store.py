@@ -45,7 +45,8 @@ def list_temporary_files(disk):
 
 
 @pytest.mark.parametrize("seed", range(8))
-def test_power_loss_at_every_write_keeps_acknowledged_data(seed):
+@pytest.mark.parametrize("restarts_first", [False, True])
+def test_power_loss_at_every_write_keeps_acknowledged_data(seed, restarts_first):
     for write_count in itertools.count():
         disk = SimulatedDisk()
         disk.remaining_write_count = write_count
@@ -60,6 +61,11 @@ def test_power_loss_at_every_write_keeps_acknowledged_data(seed):
         except ProcessKilled:
             was_killed = True
         disk.remaining_write_count = None
+        if restarts_first:
+            # A restarted server reports whatever it finds as durable.
+            store = open_store(disk)
+            granted_generation = store.granted_generation
+            saved = next(reversed(store.list_manifests()), saved)
         disk.lose_unsynced_writes(random.Random(f"{seed}:{write_count}"))
 
         reopened = open_store(disk)
@@ -98,6 +104,15 @@ def test_store_with_a_corrupt_grant_is_a_new_store_with_readable_parts(disk):
     reopened = open_store(disk)
     assert reopened.is_empty and reopened.store_id != store.store_id
     assert has_intact_parts(reopened, manifest)
+
+
+def test_next_manifest_restores_a_grant_that_was_deleted_while_running(disk):
+    store = open_store(disk)
+    store.grant_generation(1)
+    disk.remove_file(store.directory / "store.json")
+    write_checkpoint(store, CHECKPOINT_ID)
+    reopened = open_store(disk)
+    assert (reopened.store_id, reopened.granted_generation) == (store.store_id, 1)
 
 
 def test_full_disk_fails_writes_and_keeps_saved_data_readable(disk):

@@ -17,6 +17,7 @@ from ltps.checkpoint.format import (
     CheckpointError,
     CheckpointId,
     CorruptDataError,
+    GenerationBase,
     Manifest,
     get_shard_part_name,
 )
@@ -76,15 +77,20 @@ def find_newest_checkpoint(directories: Iterable[Path]) -> SavedCheckpoint:
     """Raises CheckpointError, instead of returning an older checkpoint, if a newer may be saved."""
     directories = list(directories)
     stores = find_stores(directories)
-    manifests: dict[CheckpointId, Manifest | None] = {}
+    bases = [GenerationBase(0, None), *(store.read_base() for store in stores)]
+    restored = max(bases, key=lambda base: base.base_generation)
+    manifests: dict[CheckpointId, Manifest | None] = {restored.base: None} if restored.base else {}
     for store in stores:
         for checkpoint_id, manifest in store.read_manifests().items():
-            manifests[checkpoint_id] = manifest or manifests.get(checkpoint_id)
+            if not restored.is_abandoned(checkpoint_id):
+                manifests[checkpoint_id] = manifest or manifests.get(checkpoint_id)
     if not manifests:
         raise NoCheckpointError(f"no saved checkpoint in {', '.join(map(str, directories))}")
     newest_id = max(manifests)
     if (manifest := manifests[newest_id]) is None:
-        raise CorruptDataError(f"every manifest of the checkpoint at {newest_id} is corrupt")
+        raise CorruptDataError(
+            f"every manifest of the checkpoint at {newest_id} is corrupt or missing"
+        )
     # A saved manifest is on a majority of the stores, so half of them cannot all lack it.
     store_count = len(set().union(*manifest.replicas.values()))
     started_id = max(started for store in stores for started in store.list_checkpoints())

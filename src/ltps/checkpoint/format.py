@@ -59,6 +59,19 @@ class Manifest(msgspec.Struct, frozen=True):
             )
 
 
+class GenerationBase(msgspec.Struct, frozen=True):
+    """The fields of a store's grant data that name the checkpoint which a generation restored."""
+
+    base_generation: int
+    base: CheckpointId | None
+    """None for initial values."""
+
+    def is_abandoned(self, checkpoint_id: CheckpointId) -> bool:
+        """Return whether `base_generation` skipped the checkpoint, which was thus never saved."""
+        is_after_base = self.base is None or checkpoint_id > self.base
+        return is_after_base and checkpoint_id.generation < self.base_generation
+
+
 class _Record(msgspec.Struct):
     format: int
     sha256: str

@@ -23,6 +23,7 @@ from ltps.checkpoint.format import (
     CheckpointError,
     CheckpointId,
     CorruptDataError,
+    GenerationBase,
     Manifest,
     PartInfo,
     decode_record,
@@ -123,7 +124,7 @@ class StoreReader:
         }
 
     def read_manifests(self) -> dict[CheckpointId, Manifest | None]:
-        """Return every manifest file's content, oldest first; None if it is corrupt."""
+        """Return every manifest file's content, oldest first; None if corrupt or unreadable."""
         manifests: dict[CheckpointId, Manifest | None] = {}
         for checkpoint_id in self.list_checkpoints():
             path = self._get_directory(checkpoint_id) / _MANIFEST_FILE
@@ -131,13 +132,19 @@ class StoreReader:
                 manifests[checkpoint_id] = decode_record(self._read_file(path), Manifest)
             except FileNotFoundError:
                 continue
-            except CorruptDataError:
+            except (OSError, CorruptDataError):
                 manifests[checkpoint_id] = None
         return manifests
 
     def list_manifests(self) -> list[Manifest]:
         """Return the intact manifests, oldest first."""
         return [manifest for manifest in self.read_manifests().values() if manifest is not None]
+
+    def read_base(self) -> GenerationBase:
+        grant = self._read_grant()
+        if grant is None or not grant.data:
+            return GenerationBase(0, None)
+        return msgspec.json.decode(grant.data, type=GenerationBase)
 
     def get_part_size(self, checkpoint_id: CheckpointId, part: str) -> int:
         return self._file_system.get_size(self.get_part_path(checkpoint_id, part))
@@ -182,6 +189,12 @@ class StoreReader:
         except FileNotFoundError:
             return []
 
+    def _read_grant(self) -> _Grant | None:
+        try:
+            return decode_record(self._read_file(self.directory / _GRANT_FILE), _Grant)
+        except (OSError, CorruptDataError):
+            return None
+
     def _read_file(self, path: Path) -> bytes:
         return self._file_system.read_range(path, 0, self._file_system.get_size(path))
 
@@ -194,14 +207,11 @@ class CheckpointStore(StoreReader):
     ) -> None:
         super().__init__(file_system, directory)
         self._writer_ids = itertools.count()
-        self._remove_temporary_files()
-        try:
-            self._grant = decode_record(self._read_file(directory / _GRANT_FILE), _Grant)
-        except (FileNotFoundError, CorruptDataError):
-            self._grant = _Grant(store_id or uuid.uuid4().hex)
-            # On a full disk the parts must stay readable; the first grant persists the id.
-            with contextlib.suppress(OSError):
-                self._write_file(directory / _GRANT_FILE, [encode_record(self._grant)])
+        self._recover_interrupted_writes()
+        self._grant = self._read_grant() or _Grant(store_id or uuid.uuid4().hex)
+        # On a full disk the parts must stay readable; the first grant then persists the id.
+        with contextlib.suppress(OSError):
+            self._repair_grant()
 
     @property
     def store_id(self) -> str:
@@ -223,9 +233,7 @@ class CheckpointStore(StoreReader):
     def grant_generation(self, generation: int, data: bytes = b"") -> None:
         """Persist `generation` with `data`. Repeating the granted generation replaces `data`."""
         self._check_generation(generation)
-        grant = _Grant(self.store_id, generation, data)
-        self._write_file(self.directory / _GRANT_FILE, [encode_record(grant)])
-        self._grant = grant
+        self._write_grant(_Grant(self.store_id, generation, data))
 
     def open_part_writer(self, checkpoint_id: CheckpointId, part: str) -> AtomicWriter:
         return self._open_writer(self.get_part_path(checkpoint_id, part))
@@ -240,6 +248,7 @@ class CheckpointStore(StoreReader):
         self._check_generation(generation)
         path = self._get_directory(manifest.checkpoint_id) / _MANIFEST_FILE
         self._write_file(path, [encode_record(manifest)])
+        self._repair_grant()
 
     def prune_checkpoints(self, keep: Collection[CheckpointId], older_than: CheckpointId) -> None:
         """Remove the checkpoints before `older_than`, except `keep` and the newest manifest's."""
@@ -258,12 +267,23 @@ class CheckpointStore(StoreReader):
             self._file_system.remove_file(directory / name)
         self._file_system.remove_directory(directory)
 
-    def _remove_temporary_files(self) -> None:
+    def _recover_interrupted_writes(self) -> None:
+        """Remove a killed writer's temporary files, and make its renames durable."""
         for directory in [self.directory, *map(self._get_directory, self.list_checkpoints())]:
             for name in self._list_directory(directory):
                 if re.fullmatch(r".+\.(json|safetensors)\.[0-9]+\.tmp", name):
                     with contextlib.suppress(OSError):
                         self._file_system.remove_file(directory / name)
+            with contextlib.suppress(OSError):
+                self._file_system.sync_directory(directory)
+
+    def _write_grant(self, grant: _Grant) -> None:
+        self._write_file(self.directory / _GRANT_FILE, [encode_record(grant)])
+        self._grant = grant
+
+    def _repair_grant(self) -> None:
+        if self._read_grant() is None:
+            self._write_grant(self._grant)
 
     def _check_generation(self, generation: int) -> None:
         if generation < self.granted_generation:

@@ -51,6 +51,16 @@ def update_sgd(
             parameters[row, j] -= learning_rate * value
 
 
+@numba.njit(
+    float32(_GRADIENT, int64), cache=True, nogil=True, error_model="numpy", fastmath={"reassoc"}
+)
+def _compute_mean_square(values: Values, row: int) -> np.float32:
+    total = np.float32(0)
+    for j in range(values.shape[1]):
+        total += values[row, j] * values[row, j]
+    return total / np.float32(values.shape[1])
+
+
 @_compile_kernel(_INDICES, _MATRIX, float64, float64, float32)
 def update_adagrad(
     parameters: Values,
@@ -75,10 +85,7 @@ def update_adagrad(
                 square_sum[row, j] = total
                 parameters[row, j] -= step_size * value / (np.sqrt(total) + epsilon)
         else:
-            square_norm = np.float32(0)
-            for j in range(width):
-                square_norm += gradient[i, j] * gradient[i, j]
-            square_sum[row, 0] += square_norm / np.float32(width)
+            square_sum[row, 0] += _compute_mean_square(gradient, i)
             scale = sign * step_size / (np.sqrt(square_sum[row, 0]) + epsilon)
             for j in range(width):
                 parameters[row, j] -= scale * gradient[i, j]

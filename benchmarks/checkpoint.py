@@ -1,0 +1,157 @@
+"""Times the storage operations of one shard, and the export of a whole model.
+
+python -m benchmarks.checkpoint --row-count 18750000 --shard-count 64
+"""
+
+import itertools
+import os
+import statistics
+import tempfile
+import time
+import tracemalloc
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import typer
+
+from ltps.checkpoint.export import export_checkpoint, find_newest_checkpoint
+from ltps.checkpoint.file_system import LocalFileSystem
+from ltps.checkpoint.format import (
+    WORKERS_PART,
+    CheckpointId,
+    Manifest,
+    PartInfo,
+    get_shard_part_name,
+)
+from ltps.checkpoint.parts import (
+    encode_shard_part,
+    encode_workers_part,
+    get_source_shards,
+    load_shard_part,
+)
+from ltps.checkpoint.store import CheckpointStore
+from ltps.tensors.initializers import create_initial_state
+from ltps.tensors.layout import Layout
+from ltps.tensors.model import GroupSpec, Initializer, ModelSpec, OptimizerKind, ParameterSpec
+from ltps.tensors.shard_state import ShardSnapshot, ShardState
+
+CHECKPOINT_ID = CheckpointId(1, 1)
+
+
+def measure_duration(function: Callable[[], object]) -> float:
+    start = time.perf_counter()
+    function()
+    return time.perf_counter() - start
+
+
+def print_durations(label: str, durations: list[float]) -> None:
+    median, maximum = statistics.median(durations), max(durations)
+    print(f"{label:34} median {median * 1e3:9.2f} ms   max {maximum * 1e3:9.2f} ms", flush=True)
+
+
+def run_case(label: str, function: Callable[[], object], repeat_count: int = 3) -> None:
+    print_durations(label, [measure_duration(function) for _ in range(repeat_count)])
+
+
+def write_snapshot(store: CheckpointStore, snapshot: ShardSnapshot) -> tuple[str, PartInfo]:
+    part = get_shard_part_name(snapshot.shard)
+    return part, store.write_part(CHECKPOINT_ID, part, encode_shard_part(snapshot))
+
+
+def restore_shard(store: CheckpointStore, manifest: Manifest, shard_count: int) -> None:
+    state = ShardState(Layout(manifest.model, shard_count), 0)
+    for source in get_source_shards(manifest.shard_count, shard_count, state.shard):
+        part = get_shard_part_name(source)
+        pieces = store.read_part(CHECKPOINT_ID, part, manifest.parts[part])
+        load_shard_part([state], source, manifest.shard_count, pieces)
+
+
+def measure_shard(layout: Layout, store: CheckpointStore, rows_per_step: int) -> None:
+    run_case("initialize", lambda: create_initial_state(layout, 0, seed=0))
+    state = create_initial_state(layout, 0, seed=0)
+    dense, table = state.parameters
+    generator = np.random.default_rng(0)
+    rows_per_step = min(rows_per_step, len(table))
+    dense_gradient = generator.standard_normal(dense.shape, np.float32)
+    table_gradient = generator.standard_normal((rows_per_step, table.shape[1]), np.float32)
+    # Uniform ids are the worst case for CPU caches and for copy-on-write.
+    batches = itertools.cycle(
+        [np.sort(generator.choice(len(table), rows_per_step, replace=False)) for _ in range(64)]
+    )
+
+    def apply_step() -> None:
+        state.apply_gradient(0, np.arange(len(dense)), dense_gradient, [{}, {}])
+        state.apply_gradient(1, next(batches), table_gradient, [{}, {}])
+
+    def write_arrays() -> None:
+        with tempfile.TemporaryFile(dir=store.directory, buffering=0) as file:
+            file.writelines(arrays)
+            os.fsync(file.fileno())
+
+    arrays = [*state.parameters, *itertools.chain(*state.slots)]
+    print(f"shard state: {sum(array.nbytes for array in arrays) / 1e6:.1f} MB")
+    run_case("optimizer step", apply_step, 100)
+    run_case("snapshot", state.take_snapshot)
+    run_case("  baseline: copy", lambda: [array.copy() for array in arrays])
+    run_case("write part", lambda: write_snapshot(store, state.take_snapshot()))
+    run_case("  baseline: write and fsync", write_arrays)
+    durations = []
+    with ThreadPoolExecutor(1) as pool:
+        for _ in range(3):
+            future = pool.submit(write_snapshot, store, state.take_snapshot())
+            durations.append(measure_duration(apply_step))
+            while not future.done():
+                durations.append(measure_duration(apply_step))
+    print_durations("optimizer step during a write", durations)
+
+
+def measure_checkpoint(layout: Layout, store: CheckpointStore) -> None:
+    def write_shard(shard: int) -> tuple[str, PartInfo]:
+        return write_snapshot(store, create_initial_state(layout, shard, seed=0).take_snapshot())
+
+    def export_model() -> None:
+        export_checkpoint(find_newest_checkpoint([store.directory]), model_path)
+
+    model_path = store.directory / "model.safetensors"
+    shard_count = layout.shard_count
+    with ThreadPoolExecutor(4) as pool:
+        parts = dict(pool.map(write_shard, range(shard_count)))
+    parts[WORKERS_PART] = store.write_part(CHECKPOINT_ID, WORKERS_PART, [encode_workers_part({})])
+    manifest = Manifest(CHECKPOINT_ID, layout.model, shard_count, 1, parts, replicas={})
+    store.write_manifest(manifest, CHECKPOINT_ID.generation)
+    run_case("restore", lambda: restore_shard(store, manifest, shard_count))
+    run_case("restore with one more shard", lambda: restore_shard(store, manifest, shard_count + 1))
+    tracemalloc.start()
+    run_case("export (whole model)", export_model)
+    _, peak_size = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    print(f"exported {model_path.stat().st_size / 1e6:.1f} MB, allocating {peak_size / 1e6:.1f} MB")
+    run_case("warm start", lambda: create_initial_state(layout, 0, 0, initial_state=model_path))
+
+
+def main(
+    row_count: int = 1_000_000,
+    row_width: int = 64,
+    dense_count: int = 1_000_000,
+    shard_count: int = 6,
+    rows_per_step: int = 20_000,
+    table_optimizer: OptimizerKind = "adagrad",
+    directory: Path | None = None,
+) -> None:
+    initializer = Initializer("normal", (0.0, 0.1))
+    parameters = (
+        ParameterSpec("tower", (dense_count,), 0, False, initializer),
+        ParameterSpec("table", (row_count, row_width), 1, True, initializer),
+    )
+    model = ModelSpec(parameters, (GroupSpec("adamw", {}), GroupSpec(table_optimizer, {})))
+    layout = Layout(model, shard_count)
+    with tempfile.TemporaryDirectory(dir=directory) as store_directory:
+        store = CheckpointStore(LocalFileSystem(), Path(store_directory))
+        measure_shard(layout, store, rows_per_step)
+        measure_checkpoint(layout, store)
+
+
+if __name__ == "__main__":
+    typer.run(main)
