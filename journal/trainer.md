@@ -1,0 +1,60 @@
+# The PyTorch interface
+
+## Table lookups
+
+The Trainer's work is on the critical path of every step. The test case is one mean-mode
+`EmbeddingBag` call with 20,000 Zipf(1.05) ids (8,106 unique rows of width 64) in 2,000 bags. Times
+are the median thread CPU time of 60 batches on a shared AMD EPYC, PyTorch 2.13 and NumPy 2.4. They
+cover deduplication, forward, backward and one gradient row per id, without the network.
+
+| Design | ms |
+|---|---|
+| Plain PyTorch, whole table, `coalesce()` | 4.3 |
+| Compact local weight, sparse gradient, `coalesce()` | 5.5 |
+| Compact local weight, dense gradient | 4.4 |
+| **Compact local weight, Numba scatter-add as the backward pass** | **2.7** |
+
+The expected winner, a dense gradient of a compact weight, gained nothing over plain PyTorch. The
+chosen design spends 0.6 ms in the scatter-add, 0.4 ms in PyTorch's forward kernel, 0.4 ms in the
+hash table and 0.3 ms finding the unique ids. For the last, a sort and a mask (0.25 ms) beat
+`np.unique` (2.2 ms; 0.9 ms with `return_inverse`) and `torch.unique` (1.8 ms).
+
+Dense parameters are views of the pulled snapshot, so only gradients are copied: 0.15 ms for 0.5
+million parameters and 9.4 ms for 25 million.
+
+In a py-spy profile of the `reference` model (3 workers, on an oversubscribed machine), `ltps.torch`
+took 5% as many samples as the model's computation. Two of those five points are the embedding's
+forward and backward passes, which any implementation pays. Time blocked on the worker's protocol
+thread is not included.
+
+Lookups are intercepted by `__torch_function__` on the weight, not by replacing modules. That covers
+subclasses, shared weights and `F.embedding`, and names any other use. Two cases failed at first:
+
+- A nested tensor of ids dispatches first and bypasses the weight's hook, so the lookup silently read
+  the placeholder's zeros. It is now refused, and the placeholder is NaN.
+- `torch.compile` tried to trace the lookup. Table modules are now excluded from compilation.
+
+## Schedules
+
+Shards stop the job if workers disagree on hyperparameters. Saving scheduler state would need a
+serializer for arbitrary schedulers and would override a learning rate edited before a resume.
+Schedulers are instead replayed from step 0, or from an in-memory snapshot. Replaying 72,000 steps of
+a `SequentialLR` takes 0.48 s, once per process.
+
+## Keeping a good checkpoint
+
+Divergence is declared after 20 bad steps, and a checkpoint saved during them would become the newest
+one. A worker therefore submits its part of checkpoint N only after a good step N or later, whose loss
+tests the saved parameters. This delays each checkpoint by one step and needs no protocol message.
+
+The first reference for "exploding" was the median of the first losses. A loss that fell to nearly
+zero at once and then returned to half its initial value was reported as diverged, so the reference
+is now at least the first loss.
+
+## Matching PyTorch
+
+In exact mode, 53 cases of modules, optimizers and schedulers (3 workers, 2 shards, 12 steps) differ
+from single-process PyTorch by at most 3.8e-6. The DistributedDataParallel example and its port differ
+by 5.4e-7 after 200 steps. With Adam's default `eps=1e-8` and clipped gradients, one weight differed by
+1.4e-5: the update of a near-zero gradient scales its rounding error by up to `lr / eps`. The cases
+now use `eps=1e-5`, with the tolerance unchanged.
