@@ -190,9 +190,13 @@ def _gather_rows(layout: Layout, parts: list[_ShardPart], segment: int, rows: ra
 
 
 def _write_range(descriptor: int, offset: int, data: Buffer) -> None:
-    while data:
-        size = os.pwrite(descriptor, data, offset)
-        offset, data = offset + size, data[size:]
+    size = 0
+    while size < len(data):
+        size += os.pwrite(descriptor, data[size:], offset + size)
+    if size >= _WINDOW_SIZE:
+        # Reusing a few windows of page cache halves a large export; see journal/checkpoint-io.md.
+        os.fdatasync(descriptor)
+        os.posix_fadvise(descriptor, offset, size, os.POSIX_FADV_DONTNEED)
 
 
 @contextlib.contextmanager

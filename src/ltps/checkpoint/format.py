@@ -51,6 +51,8 @@ class Manifest(msgspec.Struct, frozen=True):
     """The ids of the stores that held each part when the manifest was written."""
     is_final: bool = False
     """Whether the job finished at this checkpoint."""
+    history_id: str = ""
+    """Shared by all checkpoints that descend from one start from initial values."""
 
     def __post_init__(self) -> None:
         if set(self.parts) != set(get_part_names(self.shard_count)):
