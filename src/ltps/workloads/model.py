@@ -11,6 +11,8 @@ from ltps.workloads.options import RankerOptions
 TABLE_NAME = "segments.weight"
 TABLE_WIDTH = 64
 _CONTEXT_WIDTH = 16
+_CONTEXT_SCALE = 20
+"""Lets the context embeddings learn at the learning rate that suits the linear layers."""
 
 
 class Tower(nn.Module):
@@ -20,6 +22,8 @@ class Tower(nn.Module):
         super().__init__()
         self.cells = nn.Embedding(CELL_COUNT, _CONTEXT_WIDTH)
         self.hours = nn.Embedding(HOUR_COUNT, _CONTEXT_WIDTH)
+        for embedding in (self.cells, self.hours):
+            nn.init.normal_(embedding.weight, std=0.3 / _CONTEXT_SCALE)
         sizes = (TABLE_WIDTH + FEATURE_COUNT + 3 * _CONTEXT_WIDTH, *hidden_sizes)
         self.layers = nn.Sequential()
         for input_size, output_size in itertools.pairwise(sizes):
@@ -33,7 +37,7 @@ class Tower(nn.Module):
         inputs = [
             route_embeddings.view(list_count, candidate_count, TABLE_WIDTH),
             batch.features,
-            context[:, None].expand(-1, candidate_count, -1),
+            (_CONTEXT_SCALE * context)[:, None].expand(-1, candidate_count, -1),
         ]
         return self.layers(torch.cat(inputs, 2).flatten(0, 1)).view(list_count, candidate_count)
 

@@ -24,8 +24,8 @@ class RankerOptions:
 
 PRESETS = {
     "demo": RankerOptions(20_000, 16, 6, (64, 32), 0.05, 0.005),
-    "reference": RankerOptions(1_000_000, 128, 20, (640, 512, 176), 0.02, 0.004),
-    "full": RankerOptions(18_750_000, 40, 48, (896, 768, 256), 0.02, 0.002, compute_ms=350),
+    "reference": RankerOptions(1_000_000, 128, 20, (640, 512, 176), 0.02, 0.002),
+    "full": RankerOptions(18_750_000, 40, 48, (896, 768, 256), 0.02, 0.0015, compute_ms=350),
 }
 
 

@@ -1,0 +1,76 @@
+"""Compare ltps with TCP and gloo under kernel packet loss and finite link queues. Requires root.
+
+The systems run alternately. Each run is appended to compare.csv in the output directory; the
+table and the plot cover all runs in that file.
+"""
+
+import argparse
+import dataclasses
+import itertools
+import signal
+import tempfile
+from pathlib import Path
+
+from benchmarks.cluster import run_system
+from benchmarks.results import append_result
+from benchmarks.scenarios import CONDITIONS, SYSTEMS, System
+
+COLUMNS = (
+    *("condition", "system", "seed", "step_count", "mean_ms", "p50_ms", "p99_ms", "max_ms"),
+    *("inter_site_mb", "cpu_cores", "max_rss_mib", "deadline_misses", "retransmit_percent", "loss"),
+)
+
+
+def parse_system(text: str) -> tuple[str, System]:
+    """Parse a key of SYSTEMS followed by additional arguments for its command."""
+    name, *arguments = text.split()
+    if name not in SYSTEMS:
+        raise argparse.ArgumentTypeError(f"{name!r} is not one of {', '.join(SYSTEMS)}")
+    system = SYSTEMS[name]
+    return text, dataclasses.replace(system, arguments=(*system.arguments, *arguments))
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser("python -m benchmarks.compare", description=__doc__)
+    parser.add_argument(
+        "--conditions", nargs="+", choices=CONDITIONS, default=["limited-bursts", "limited-10"]
+    )
+    parser.add_argument(
+        "--systems",
+        nargs="+",
+        type=parse_system,
+        default=list(map(parse_system, ("ltps", "tcp-tuned", "tcp-default", "gloo"))),
+        help=f"each one of {', '.join(SYSTEMS)}, optionally with arguments for its command, as in "
+        "'ltps --set=sync.prefetch_depth=2'",
+    )
+    parser.add_argument("--seeds", nargs="*", type=int, default=[0, 1, 2], help="one run each")
+    parser.add_argument("--job", default="reference")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    parser.add_argument("--timeout-s", type=float, default=150, help="training time per run")
+    parser.add_argument("--output-directory", type=Path, default=Path("runs/benchmarks"))
+    return parser.parse_args()
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Delete the namespaces on exit.
+    results_path = arguments.output_directory / "compare.csv"
+    for seed, condition, (label, system) in itertools.product(
+        arguments.seeds, arguments.conditions, arguments.systems
+    ):
+        with tempfile.TemporaryDirectory() as directory:
+            result = run_system(
+                system,
+                CONDITIONS[condition],
+                arguments.job,
+                [f"job.seed={seed}", *arguments.set],
+                Path(directory),
+                arguments.timeout_s,
+            )
+        append_result(
+            results_path, COLUMNS, {"condition": condition, "system": label, "seed": seed, **result}
+        )
+
+
+if __name__ == "__main__":
+    main()

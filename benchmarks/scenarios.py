@@ -1,0 +1,53 @@
+"""The network conditions and the systems that `benchmarks.compare` can run."""
+
+from dataclasses import dataclass
+from typing import Literal
+
+BURST_LOSS_PERCENT = 20
+BURST_START_S, BURST_DURATION_S, BURST_PERIOD_S = 2, 3, 20
+QUEUE_KB = 256
+
+
+@dataclass(frozen=True)
+class Condition:
+    site_mbit: float
+    """The rate of each link between two sites, in each direction; 0 is unlimited."""
+    loss_percent: float
+    has_bursts: bool = False
+
+    def get_loss_percent(self, training_s: float) -> float:
+        is_burst = (training_s - BURST_START_S) % BURST_PERIOD_S < BURST_DURATION_S
+        return BURST_LOSS_PERCENT if self.has_bursts and is_burst else self.loss_percent
+
+
+@dataclass(frozen=True)
+class System:
+    program: Literal["ltps", "tcp", "gloo"]
+    arguments: tuple[str, ...] = ()
+    congestion_control: str = "cubic"
+    is_kernel_tuned: bool = False
+
+
+CONDITIONS = {
+    "limited-0": Condition(200, 0),
+    "limited-bursts": Condition(200, 2, has_bursts=True),
+    "limited-10": Condition(200, 10),
+    **{f"unlimited-{percent}": Condition(0, percent) for percent in (0, 3, 10, 20)},
+}
+
+SYSTEMS = {
+    "ltps": System("ltps"),
+    "tcp-tuned": System("tcp", (), "bbr", is_kernel_tuned=True),
+    "tcp-tuned-sync": System("tcp", ("--dense-age=0",), "bbr", is_kernel_tuned=True),
+    "tcp-default": System("tcp", ("--dense-age=0", "--row-age=0")),
+    "gloo": System("gloo"),
+    "ltps-direct": System("ltps", ("--set=sync.aggregation=false",)),
+    "ltps-bf16": System("ltps", ("--set=transport.inter_site_encoding=bf16",)),
+    "ltps-direct-bf16": System(
+        "ltps", ("--set=sync.aggregation=false", "--set=transport.inter_site_encoding=bf16")
+    ),
+    "ltps-rescale": System("ltps", ("--set=sync.compensation=rescale",)),
+    "ltps-retransmit": System("ltps", ("--set=sync.retransmission=until_deadline",)),
+    "ltps-depth-0": System("ltps", ("--set=sync.pipeline_depth=0",)),
+    "ltps-no-extrapolation": System("ltps", ("--set=sync.extrapolation=false",)),
+}
