@@ -1,6 +1,7 @@
 """`ltps doctor`."""
 
 import contextlib
+import importlib
 from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -66,6 +67,7 @@ def _collect_findings(
     from ltps.launcher.scripts import describe_exception
     from ltps.launcher.traffic_estimate import estimate_traffic
 
+    importlib.import_module("ltps.launcher.host")  # Compiles and caches every kernel.
     yield from diagnostics.check_host()
     estimate = None if config is _DEFAULT_CONFIG else estimate_traffic(config)
     if isinstance(estimate, BaseException):

@@ -14,7 +14,7 @@ from ltps.config_loading import ConfigError, load_config
 from ltps.launcher import addresses, directories
 from ltps.launcher.fault_state import FaultState, write_active_faults
 from ltps.launcher.launch_record import LaunchRecord, read_secret, write_launch_record
-from ltps.launcher.output import print_error
+from ltps.launcher.output import print_error, print_if_slow
 from ltps.protocol.assignment import ExitCode
 from ltps.protocol.interfaces import Address
 from ltps.transport.faults_file import FaultFile
@@ -224,9 +224,10 @@ def _launch_host(
     )
 
     # These imports load or compile every Numba kernel, so they follow the validation.
-    from ltps.launcher.connection import Connection
-    from ltps.launcher.host import HostLauncher
-    from ltps.launcher.launch import Launch
+    with print_if_slow("loading kernels; the first run after an installation compiles them"):
+        from ltps.launcher.connection import Connection
+        from ltps.launcher.host import HostLauncher
+        from ltps.launcher.launch import Launch
 
     launch = Launch(
         Connection(record),

@@ -38,6 +38,7 @@ from ltps.worker.node import WorkerNode
 SCRIPT_EXIT_TIMEOUT_S = 3.0
 """How long a script may keep running after an eviction or an unfinished job's end."""
 FAILURE_REPORT_TIMEOUT_S = 30.0
+EVALUATION_NICENESS = 10
 
 
 class ProcessMain:
@@ -51,6 +52,8 @@ class ProcessMain:
     def run(self) -> int:
         """Run the process and return its exit code."""
         runtime.configure_allocator()
+        niceness = runtime.compute_niceness(self._launch.worker_count + self._launch.server_count)
+        os.nice({"worker": niceness, "server": niceness // 2}.get(self._spec.role, 0))
         run_role = {
             "coordinator": self._run_coordinator,
             "server": self._run_server,
@@ -138,7 +141,7 @@ class ProcessMain:
             raise ValueError("job.evaluation_script is not set")
         step, path = self._spec.exported_step, launch.output_directory / MODEL_FILE_NAME
         if step is None:
-            os.nice(19)
+            os.nice(EVALUATION_NICENESS)
             shutil.rmtree(self._directory, ignore_errors=True)
             path = self._directory / MODEL_FILE_NAME
             try:

@@ -3,7 +3,8 @@
 import contextlib
 import sys
 import threading
-from collections.abc import Iterator
+import traceback
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from rich.console import Console
@@ -19,6 +20,17 @@ def print_error(text: str) -> None:
         print(text, file=sys.stderr, flush=True)
 
 
+@contextlib.contextmanager
+def print_if_slow(text: str, delay_s: float = 4.0) -> Iterator[None]:
+    timer = threading.Timer(delay_s, print_error, [text])
+    timer.start()
+    try:
+        yield
+    finally:
+        timer.cancel()
+        timer.join()
+
+
 class _DetachableConsole(Console):
     def on_broken_pipe(self) -> None:
         self.quiet = True
@@ -27,13 +39,23 @@ class _DetachableConsole(Console):
 @contextlib.contextmanager
 def run_monitor(config: JobConfig, output_directory: Path) -> Iterator[None]:
     """Show progress from a thread, so that reading logs never delays a restart."""
+    # tensorboardX would import PyTorch, which costs seconds and is not needed for scalars.
+    sys.modules.setdefault("torch", None)  # type: ignore[arg-type]
     monitor = JobMonitor(config, output_directory, _DetachableConsole())
     stopped = threading.Event()
+    reported_errors: set[type[Exception]] = set()
+
+    def call_monitor(method: Callable[[], None]) -> None:
+        try:
+            method()
+        except Exception as error:  # Training does not depend on the monitor.
+            if type(error) not in reported_errors:
+                reported_errors.add(type(error))
+                print_error(f"warning: the progress monitor failed:\n{traceback.format_exc()}")
 
     def poll_monitor() -> None:
         while not stopped.wait(MONITOR_INTERVAL_S):
-            with contextlib.suppress(OSError):
-                monitor.poll()
+            call_monitor(monitor.poll)
 
     thread = threading.Thread(target=poll_monitor, name="monitor", daemon=True)
     thread.start()
@@ -42,5 +64,4 @@ def run_monitor(config: JobConfig, output_directory: Path) -> Iterator[None]:
     finally:
         stopped.set()
         thread.join()
-        with contextlib.suppress(OSError):
-            monitor.close()
+        call_monitor(monitor.close)

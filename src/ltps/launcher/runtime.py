@@ -1,6 +1,7 @@
 """Process-wide settings. Imports no numerical library, since some settings must precede them."""
 
 import ctypes
+import math
 import os
 import signal
 
@@ -26,6 +27,16 @@ def configure_allocator() -> None:
         _libc.mallopt(_M_TRIM_THRESHOLD, 256 << 20)
         # A thread's arena unmaps an empty 64 MiB heap unless the padding is at least as large.
         _libc.mallopt(_M_TOP_PAD, 64 << 20)
+
+
+def compute_niceness(process_count: int) -> int:
+    """Return the niceness at which `process_count` processes weigh as much as two per core.
+
+    On an oversubscribed host, this leaves the coordinator and the launcher the CPU time that
+    heartbeats and restarts need. Each level divides the scheduler's weight by 1.25.
+    """
+    overload = process_count / (2 * len(os.sched_getaffinity(0)))
+    return min(19, round(math.log(max(overload, 1), 1.25)))
 
 
 def _call_prctl(option: int, argument: ctypes.c_ulong | bytes) -> None:
