@@ -116,7 +116,8 @@ class SyntheticJob:
                 yield node, StepsSkipped(1, step, 1)
                 continue
             site_workers.setdefault(self.get_site(node), []).append(index)
-            account.computed = account.sent_chunk_count = account.computed + int(sent[index].sum())
+            account.computed += int(sent[index].sum())
+            account.sent_chunk_count = account.sealed_chunk_count = account.computed
             account.rescaled += int(lost[index].sum())
             account.applied = account.accepted_chunk_count = account.computed - account.rescaled
             version = max(0, step - 1)

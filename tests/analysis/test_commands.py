@@ -165,6 +165,30 @@ def test_report_does_not_depend_on_the_order_of_logs():
     assert reports[0] == reports[1]
 
 
+@pytest.mark.parametrize(
+    ("server_count", "stop_step", "expected_level", "expected_text"),
+    [
+        (6, 50, "good", "6 links exceeded the loss limit for up to 2.9 s"),
+        (1, 50, "good", "link site:a -> server:0 (shard 0) exceeded the loss limit, first at"),
+        (1, 380, "warning", "link site:a -> server:0 (shard 0) exceeded the loss limit for 36 s"),
+    ],
+)
+def test_only_a_persistently_degraded_link_lowers_the_verdict(
+    server_count, stop_step, expected_level, expected_text
+):
+    records = list(SyntheticJob(step_count=400, worker_count=3).generate_records())
+    tags = {20: "link_degraded", stop_step: "link_recovered"}
+    for record in records:
+        is_closed_step = record["event"] == "step_closed"
+        if is_closed_step and record["shard"] < server_count and record["step"] in tags:
+            record.update(event=tags[record["step"]], loss_fraction=0.2)
+            record.update(source="site:a", destination=record["node"])
+    report = build_report(summarize_records(records), is_alive=False)
+    assert (len(report.degraded_links), report.verdict.level) == (server_count, expected_level)
+    (message,) = report.verdict.problems + report.verdict.notes
+    assert expected_text in message
+
+
 def test_killed_job_is_reported_as_interrupted(tmp_path):
     write_logs(tmp_path, [r for r in SyntheticJob().generate_records() if r["monotonic"] < 5])
     report = json.loads(run_ltps("report", tmp_path, "--json").stdout)

@@ -151,7 +151,9 @@ def test_correct_log_passes_in_any_order_with_duplicates_and_clock_steps():
     records = sorted(log.records, key=lambda record: record["incarnation"])
     result = verify_records(records + records)
     assert result.is_passed
-    assert [(p.status, p.notes) for p in result.promises] == [("passed", [])] * 5
+    assert [promise.status for promise in result.promises] == ["passed"] * 5
+    (note,) = [note for promise in result.promises for note in promise.notes]
+    assert "the order of the two events is not checkable" in note
     assert result.gaps == []
 
 

@@ -17,7 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ltps.analysis.delivery import DeliverySeries, parse_link
-from ltps.analysis.series import StepSeries
+from ltps.analysis.series import StepSeries, divide_or_zero
 
 MIN_EXCESS = 0.04
 """Above the 1-3% by which ordinary inter-site links differ from links within a site."""
@@ -25,8 +25,8 @@ MIN_Z_SCORE = 7.0
 """High because a night evaluates millions of windows; see journal/silent-bias.md."""
 MIN_PERSISTENCE = 0.75
 MIN_WINDOW_BUCKET_COUNT = 8
-MIN_OVERFLOW_SHARE = 0.25
-"""Of a link's excess loss. A socket's overflow fraction is diluted by all of its other traffic."""
+MIN_OVERFLOW_SHARE = 0.01
+"""Of a link's excess loss. The kernel counts up to 64 coalesced datagrams as one overflow."""
 
 BiasCause = Literal["network_loss", "socket_overflow", "slow_worker"]
 
@@ -106,10 +106,11 @@ def detect_bias(
     outlier_counts = Counter(end for link in links for end in parse_link(link.name))
     for link in links:
         source, destination = parse_link(link.name)
-        if (
-            series.sockets.get_ratio(destination, link.steps)
-            >= MIN_OVERFLOW_SHARE * link.excess_fraction
-        ):
+        samples = series.sockets.select_values(destination, link.steps)
+        overflow_fraction = statistics.median(
+            [divide_or_zero(*sample) for sample in samples] or [0]
+        )
+        if overflow_fraction >= MIN_OVERFLOW_SHARE * link.excess_fraction:
             groups[destination, "socket_overflow"].append(link)
             continue
         end = max(source, destination, key=lambda end: outlier_counts[end] / endpoint_sizes[end])

@@ -25,7 +25,7 @@ class DeliverySeries(msgspec.Struct):
     sockets: StepSeries
     """Datagrams dropped by a full receive buffer, by node."""
     worker_chunks: StepSeries
-    """Gradient chunks that no receipt accepted, by worker."""
+    """Gradient chunks that were retransmitted or missing from their receipt, by worker."""
     worker_steps: StepSeries
     """Skipped steps, by worker."""
 

@@ -15,6 +15,7 @@ from rich.text import Text
 
 from ltps.analysis import terminal
 from ltps.analysis.bias import BiasFinding
+from ltps.analysis.degraded_links import describe_degraded_links
 from ltps.analysis.prometheus import MetricsServer
 from ltps.analysis.report import build_report
 from ltps.analysis.status import STATUS_FILE_NAME, JobStatus, build_status, find_current_bias
@@ -26,7 +27,7 @@ if TYPE_CHECKING:
     from ltps.analysis.tensorboard import ScalarWriter
 
 MAX_READ_DURATION_S = 0.25
-"""Limits one poll, so that a backlog of events does not delay the launcher's supervision."""
+"""Limits one poll, so that a backlog of events does not make the status file stale."""
 MAX_TASK_CPU_SHARE = 0.02
 """A periodic task runs less often when it would take more than this share of the time."""
 
@@ -45,7 +46,8 @@ class JobMonitor:
         self._failed_outputs: set[str] = set()
         self._findings: list[BiasFinding] = []
         self._reported_findings: set[tuple[str, str]] = set()
-        self._reported_links: set[str] = set()
+        self._reported_links: set[tuple[str, bool]] = set()
+        self._unreported_link_count = 0
         self._live: Live | None = None
 
         self._summary = read_saved_summary(output_directory)
@@ -74,6 +76,7 @@ class JobMonitor:
         self._read_events(MAX_READ_DURATION_S)
         for name, interval_s, task in (
             ("bias", 1.0, self._update_findings),
+            ("links", 1.0, self._report_degraded_links),
             ("summary", 10.0, self._save_summary),
         ):
             if (start_time := time.monotonic()) >= self._due_times.get(name, 0):
@@ -138,6 +141,23 @@ class JobMonitor:
         self._reported_findings.update(new_keys)
         self._print_warnings([findings[key].format_message() for key in new_keys])
 
+    def _report_degraded_links(self) -> None:
+        """Report each link once, and again if it stays degraded.
+
+        The report waits until the number of new links stops growing, so a burst is one line.
+        """
+        new_links = {
+            (name, link.is_persistent): link
+            for name, link in self._summary.degraded_links.items()
+            if (name, link.is_persistent) not in self._reported_links
+            and link.generation >= self._first_generation
+        }
+        is_growing = len(new_links) > self._unreported_link_count
+        self._unreported_link_count = len(new_links) if is_growing else 0
+        if not is_growing:
+            self._reported_links.update(new_links)
+            self._print_warnings(describe_degraded_links(new_links.values()))
+
     def _report_changes(self) -> None:
         summary = self._summary
         if new_count := summary.incident_count - self._reported_incident_count:
@@ -145,13 +165,6 @@ class JobMonitor:
             descriptions = [incident.description for incident in summary.incidents[-new_count:]]
             for description in terminal.truncate_items(descriptions):
                 self._print_line(description)
-        new_links = {
-            name: link.format_message()
-            for name, link in summary.degraded_links.items()
-            if name not in self._reported_links and link.generation >= self._first_generation
-        }
-        self._reported_links.update(new_links)
-        self._print_warnings(list(new_links.values()))
         if summary.saved_step != self._reported_saved_step:
             self._reported_saved_step = summary.saved_step
             self._print_line(f"checkpoint saved at step {summary.saved_step}")

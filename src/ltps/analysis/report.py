@@ -5,9 +5,21 @@ from typing import Literal
 import msgspec
 
 from ltps.analysis.bias import BiasFinding
+from ltps.analysis.degraded_links import (
+    MAX_SEPARATE_LINK_COUNT,
+    DegradedLink,
+    describe_degraded_links,
+)
 from ltps.analysis.series import Quantiles, divide_or_zero
-from ltps.analysis.status import JobState, LinkStatus, find_bias, get_job_state, rank_links
-from ltps.analysis.summary import DegradedLink, Incident, JobSummary
+from ltps.analysis.status import (
+    JobState,
+    LinkStatus,
+    find_bias,
+    get_active_degraded_links,
+    get_job_state,
+    rank_links,
+)
+from ltps.analysis.summary import Incident, JobSummary
 from ltps.analysis.verification import VerificationResult
 
 MAX_HEALTHY_DISCARDED_FRACTION = 0.01
@@ -39,6 +51,8 @@ class Verdict(msgspec.Struct):
     level: Literal["good", "warning", "failed"]
     headline: str
     problems: list[str]
+    notes: list[str]
+    """Loss bursts, which the loss limit handles without bias."""
 
 
 class JobReport(msgspec.Struct):
@@ -156,9 +170,13 @@ def _build_verdict(
     findings: list[BiasFinding],
     verification: VerificationResult | None,
 ) -> Verdict:
-    problems = [link.format_message() for _, link in sorted(summary.degraded_links.items())]
-    problems += [finding.format_message() for finding in findings]
-    problems += _list_training_problems(summary)
+    links, active_links = summary.degraded_links.values(), get_active_degraded_links(summary)
+    if len(active_links) > MAX_SEPARATE_LINK_COUNT:  # The job ended, or is, in a burst.
+        active_links = []
+    faulty_links = [link for link in links if link.is_persistent or link in active_links]
+    notes = describe_degraded_links(link for link in links if link not in faulty_links)
+    problems = [finding.format_message() for finding in findings]
+    problems += describe_degraded_links(faulty_links) + _list_training_problems(summary)
     step = summary.get_step()
     saved = "nothing is" if summary.saved_step is None else f"step {summary.saved_step} is"
     # A script's failure has a traceback as its reason; the last line names the exception.
@@ -177,12 +195,14 @@ def _build_verdict(
             for promise in verification.promises
             if promise.violations
         ]
-        return Verdict("failed", headline, violated + problems)
+        return Verdict("failed", headline, violated + problems, notes)
     if verification and not verification.is_passed:
         problems.append("the logs are insufficient to verify the promises")
     if state in ("failed", "interrupted"):
-        return Verdict("failed", headline, problems)
-    return Verdict("warning" if problems or state == "stopped" else "good", headline, problems)
+        return Verdict("failed", headline, problems, notes)
+    return Verdict(
+        "warning" if problems or state == "stopped" else "good", headline, problems, notes
+    )
 
 
 def _list_training_problems(summary: JobSummary) -> list[str]:

@@ -113,8 +113,12 @@ class StepSeries(msgspec.Struct):
         names, array = self.to_array()
         return dict(zip(names, array.sum(axis=1).tolist(), strict=True))
 
-    def get_ratio(self, name: str, steps: range) -> float:
-        """Return the row's first element divided by its second, summed over `steps`."""
+    def select_values(self, name: str, steps: range) -> list[list[float]]:
+        """Return the row's vectors in the buckets from `steps.start` to `steps.stop`, inclusive."""
         indices = range(steps.start // self.bucket_width, steps.stop // self.bucket_width + 1)
-        rows = [self.buckets[i].get(name, (0, 0)) for i in indices if i in self.buckets]
-        return divide_or_zero(sum(row[0] for row in rows), sum(row[1] for row in rows))
+        return [self.buckets[i][name] for i in indices if name in self.buckets.get(i, ())]
+
+    def get_ratio(self, name: str, steps: range) -> float:
+        """Return the row's first element divided by its second, both summed over `steps`."""
+        values = self.select_values(name, steps)
+        return divide_or_zero(sum(value[0] for value in values), sum(value[1] for value in values))

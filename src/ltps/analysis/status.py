@@ -7,9 +7,10 @@ from typing import Literal
 import msgspec
 
 from ltps.analysis.bias import BiasFinding, detect_bias
+from ltps.analysis.degraded_links import DegradedLink, describe_degraded_links
 from ltps.analysis.delivery import DeliverySeries, parse_link
 from ltps.analysis.series import divide_or_zero
-from ltps.analysis.summary import DegradedLink, JobSummary
+from ltps.analysis.summary import JobSummary
 from ltps.analysis.summary_file import load_summary
 from ltps.protocol.assignment import ExitCode
 
@@ -141,7 +142,7 @@ def build_status(summary: JobSummary, findings: list[BiasFinding], is_alive: boo
         projected_finish_time = now + max(0, target_step_count - step) * step_time_ms / 1000
     links = rank_links(summary.recent_delivery)
     evaluation_step = max(summary.evaluations, default=None)
-    warnings = [link.format_message() for link in get_active_degraded_links(summary)]
+    warnings = describe_degraded_links(get_active_degraded_links(summary))
     return JobStatus(
         state=state,
         reason=summary.ended.reason if summary.ended else None,

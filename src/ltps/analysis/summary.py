@@ -10,6 +10,7 @@ from typing import Any
 import msgspec
 from msgspec import field
 
+from ltps.analysis.degraded_links import DegradedLink
 from ltps.analysis.delivery import (
     DeliverySeries,
     create_delivery_history,
@@ -53,25 +54,6 @@ class ShardSummary(msgspec.Struct):
     """Before retransmission."""
     end_to_end_missing_sum: float = 0.0
     delayed_steps: StepSet = field(default_factory=StepSet)
-
-
-class DegradedLink(msgspec.Struct):
-    source: str
-    destination: str
-    first_step: int
-    loss_fraction: float = 0.0
-    """The highest fraction that a warning reported."""
-    shards: set[int] = set()
-    active_shards: set[int] = set()
-    """The shards whose warning still holds in `generation`."""
-    generation: int = -1
-
-    def format_message(self) -> str:
-        shards = ", ".join(map(str, sorted(self.shards)))
-        return (
-            f"link {format_link(self.source, self.destination)} (shard {shards}) exceeded the "
-            f"loss limit at step {self.first_step}: {self.loss_fraction:.1%} loss"
-        )
 
 
 class Incident(msgspec.Struct):
@@ -205,6 +187,8 @@ class JobSummary(msgspec.Struct):
     def _add_control_event(self, header: Header, event: object) -> None:
         match event:
             case control.JobStarted():
+                if self.generation_count:
+                    self._add_incident(header, f"{header.node} became the leader")
                 self.config, self.ended = event.config, None
             case control.JobEnded():
                 self.ended = event
@@ -269,6 +253,8 @@ class JobSummary(msgspec.Struct):
             expected_count += site.expected
             missing_count += site.lost + site.absent
             link = format_link(f"site:{site.site}", process.header.node)
+            if degraded_link := self.degraded_links.get(link):
+                degraded_link.update_duration(event.generation, process.header.monotonic)
             for series in self._get_delivery_series(process):
                 series.links.add(event.step, link, (site.lost, site.expected - site.absent))
         if event.hop != "shard":
@@ -333,10 +319,11 @@ class JobSummary(msgspec.Struct):
         self.retransmitted_chunk_count += retransmitted_count
         self.computed_block_count += account.computed - previous.computed
         if shard is None:
-            total_count = sent_count + retransmitted_count
+            sealed_count = account.sealed_chunk_count - previous.sealed_chunk_count
+            lost_count = sealed_count - accepted_count + retransmitted_count
             for series in self._get_delivery_series(process):
                 series.worker_chunks.add(
-                    process.step, process.header.node, (total_count - accepted_count, total_count)
+                    process.step, process.header.node, (lost_count, sealed_count)
                 )
 
     def _add_skipped_steps(self, worker: str, event: data_plane.StepsSkipped) -> None:
@@ -362,17 +349,7 @@ class JobSummary(msgspec.Struct):
             format_link(event.source, event.destination),
             DegradedLink(event.source, event.destination, event.step),
         )
-        if process.generation > link.generation:
-            link.generation, link.active_shards = process.generation, set()
-        link.shards.add(event.shard)
-        link.first_step = min(link.first_step, event.step)
-        link.loss_fraction = max(link.loss_fraction, event.loss_fraction)
-        if process.generation != link.generation:
-            return
-        if isinstance(event, data_plane.LinkDegraded):
-            link.active_shards.add(event.shard)
-        else:
-            link.active_shards.discard(event.shard)
+        link.add_event(event, process.generation, process.header.monotonic)
 
     def _add_metrics(self, event: MetricsLogged) -> None:
         if event.source == "evaluation":

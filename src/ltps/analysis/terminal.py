@@ -60,9 +60,9 @@ def format_progress(status: JobStatus) -> str:
 
 
 def render_progress(status: JobStatus) -> RenderableType:
-    grid = Table.grid(padding=(0, 1))
-    bar = ProgressBar(total=status.target_step_count, completed=status.step, width=20)
-    grid.add_row(bar, Text(format_progress(status)))
+    grid = Table.grid()
+    grid.add_row(ProgressBar(total=status.target_step_count, completed=status.step, width=40))
+    grid.add_row(Text(format_progress(status)))
     return grid
 
 
@@ -151,6 +151,7 @@ def render_summary(report: JobReport) -> RenderableType:
             f"{report.delayed_step_count} steps delayed"
         )
         fields += [("Missing fraction", Columns(shards, padding=(0, 3))), ("Gradients", gradients)]
+    fields.append(("Loss bursts", "\n".join(report.verdict.notes)))
     fields.append(("Saved step", "none" if report.saved_step is None else str(report.saved_step)))
     headline = Text(report.verdict.headline, style=_LEVEL_STYLES[report.verdict.level])
     return Group(headline, _render_fields(fields))

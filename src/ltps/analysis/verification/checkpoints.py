@@ -17,14 +17,13 @@ class _Timestamp(NamedTuple):
     time: float
     monotonic: float
 
-    def is_after(self, other: "_Timestamp") -> bool:
-        """Return True only if both read the same clock: same host, same wall-clock offset."""
+    def shares_clock(self, other: "_Timestamp") -> bool:
+        """Return whether both were read on one host, without a reboot or clock step between."""
         offset_difference = (self.time - self.monotonic) - (other.time - other.monotonic)
         return (
             self.log.host is not None
             and self.log.host == other.log.host
             and abs(offset_difference) < CLOCK_TOLERANCE_S
-            and self.monotonic > other.monotonic + CLOCK_TOLERANCE_S
         )
 
 
@@ -77,7 +76,7 @@ class CheckpointCheck(PromiseCheck):
         logged_nodes = {log.node for log in server_logs}
         for generation in self.history.generations:
             incomplete_nodes |= self.history.get_servers(generation) - logged_nodes
-        unconfirmed_count = 0
+        unconfirmed_count = unordered_count = 0
         for saved, timestamp in self._saved:
             self.checked_event_count += 1
             shard_count = self.history.get_settings(saved.generation).cluster.shard_count
@@ -90,13 +89,23 @@ class CheckpointCheck(PromiseCheck):
                 if len({writes[store][0] for store in store_ids if store in writes}) > 1:
                     self.add_violation(f"{subject}: the replicas have different checksums")
                 for store in store_ids:
-                    if store in writes and not writes[store][1].is_after(timestamp):
-                        continue
+                    if store in writes:
+                        written = writes[store][1]
+                        if not written.shares_clock(timestamp):
+                            unordered_count += 1
+                            continue
+                        if written.monotonic <= timestamp.monotonic:
+                            continue
                     node = self._store_nodes.get(store)
                     if node in incomplete_nodes or (node is None and incomplete_nodes):
                         unconfirmed_count += 1
                     else:
                         self.add_violation(f"{subject}: acknowledged before store {store} held it")
+        if unordered_count:
+            self.notes.append(
+                f"{unordered_count} acknowledged replicas were stored, but on another clock than "
+                "the coordinator's, so the order of the two events is not checkable"
+            )
         if unconfirmed_count:
             self.notes.append(
                 f"{unconfirmed_count} acknowledged replicas could not be confirmed: "

@@ -22,12 +22,7 @@ class ClusterSettings(msgspec.Struct):
     shard_count: int
 
 
-class JobSettings(msgspec.Struct):
-    step_count: int | None = None
-
-
 class Settings(msgspec.Struct):
-    job: JobSettings
     sync: SyncSettings
     cluster: ClusterSettings
 

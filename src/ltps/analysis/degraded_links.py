@@ -1,0 +1,67 @@
+"""The state of the links that receivers have reported as above the loss limit."""
+
+from collections.abc import Iterable
+
+import msgspec
+
+from ltps.analysis.delivery import format_link
+from ltps.events.data_plane import LinkDegraded, LinkEvent
+
+MAX_BURST_DURATION_S = 30.0
+MAX_SEPARATE_LINK_COUNT = 4
+
+
+class DegradedLink(msgspec.Struct):
+    source: str
+    destination: str
+    first_step: int
+    loss_fraction: float = 0.0
+    """The highest fraction that a warning reported."""
+    max_duration_s: float = 0.0
+    """The longest uninterrupted time above the limit."""
+    shards: set[int] = set()
+    active_shards: dict[int, float] = {}
+    """The server's monotonic time at each warning that still holds in `generation`, by shard."""
+    generation: int = -1
+
+    @property
+    def is_persistent(self) -> bool:
+        return self.max_duration_s > MAX_BURST_DURATION_S
+
+    def add_event(self, event: LinkEvent, generation: int, monotonic: float) -> None:
+        self.shards.add(event.shard)
+        self.first_step = min(self.first_step, event.step)
+        self.loss_fraction = max(self.loss_fraction, event.loss_fraction)
+        if generation > self.generation:
+            self.generation, self.active_shards = generation, {}
+        if generation == self.generation and isinstance(event, LinkDegraded):
+            self.active_shards[event.shard] = monotonic
+        elif generation == self.generation:
+            self.active_shards.pop(event.shard, None)
+
+    def update_duration(self, generation: int, monotonic: float) -> None:
+        if self.active_shards and generation == self.generation:
+            duration_s = monotonic - min(self.active_shards.values())
+            self.max_duration_s = max(self.max_duration_s, duration_s)
+
+    def format_message(self) -> str:
+        shards = ", ".join(map(str, sorted(self.shards)))
+        duration = f" for {self.max_duration_s:.0f} s" if self.is_persistent else ""
+        return (
+            f"link {format_link(self.source, self.destination)} (shard {shards}) exceeded the "
+            f"loss limit{duration}, first at step {self.first_step}: {self.loss_fraction:.1%} loss"
+        )
+
+
+def describe_degraded_links(links: Iterable[DegradedLink]) -> list[str]:
+    """Return one message per link, or a single one for many links: a burst affects all at once."""
+    ranked = sorted(links, key=lambda link: -link.loss_fraction)
+    if len(ranked) <= MAX_SEPARATE_LINK_COUNT:
+        return [link.format_message() for link in ranked]
+    worst = ranked[0]
+    return [
+        f"{len(ranked)} links exceeded the loss limit for up to "
+        f"{max(link.max_duration_s for link in ranked):.1f} s, first at step "
+        f"{min(link.first_step for link in ranked)} "
+        f"(worst: {format_link(worst.source, worst.destination)}, {worst.loss_fraction:.1%} loss)"
+    ]

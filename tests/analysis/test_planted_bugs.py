@@ -1,0 +1,195 @@
+"""Bugs planted in the production code, in the simulator: the checker must find each in the logs."""
+
+import dataclasses
+from collections.abc import Callable
+from typing import NamedTuple
+
+import msgspec
+import pytest
+
+from ltps.coordinator import replicas
+from ltps.coordinator.catalog import Catalog
+from ltps.coordinator.recovery import RecoveryAttempt
+from ltps.protocol.data import inbox, receiver, sender
+from ltps.protocol.data.chunks import OLDEST_STEP, ChunkCollector
+from ltps.server import restore
+from ltps.simulation import Fault, Scenario, create_config, run_scenario
+from ltps.simulation.workload import WorkloadOptions
+from ltps.transport.faults_file import FaultRule
+from ltps.worker.data_plane import WorkerDataPlane
+
+LOSSY = Scenario(
+    seed=1,
+    workload=WorkloadOptions(weight_row_count=600),
+    rules=[FaultRule(drop=0.1, duplicate=0.2)],
+)
+BAD_LINK = Scenario(seed=1, rules=[FaultRule(source="site:c", destination="server:0", drop=0.3)])
+KILLED_SERVER = Scenario(seed=1, faults=[Fault("kill", "server:1", delay_s=1.6)])
+DELAYED_WORKER = Scenario(
+    seed=1,
+    config=create_config(
+        {
+            "job.step_count": 60,
+            "cluster.sites": ["a"],
+            "sync.staleness_bound": 1,
+            "sync.loss_limit": 0.5,
+        }
+    ),
+    rules=[FaultRule(source="worker:1", delay_ms=600, start_s=0.1, duration_s=0.6)],
+)
+SLOW_PULL = Scenario(
+    seed=1,
+    config=create_config({"sync.staleness_bound": 1}),
+    rules=[FaultRule(source="server:0", delay_ms=400, start_s=0.1, duration_s=0.5)],
+)
+SLOW_REPLICATION = Scenario(
+    seed=1,
+    workload=WorkloadOptions(embedding_row_count=10_000),
+    rules=[FaultRule(destination="site:a", rate_mbit=20, buffer_kb=256)],
+)
+
+
+def accept_duplicate_chunks(monkeypatch):
+    add_chunks = ChunkCollector.add_chunks
+
+    def add_all_chunks(self, chunks):
+        batch_count = len(self.batches)
+        new_count = add_chunks(self, chunks)
+        self.batches[batch_count:] = [chunks[list(range(len(chunks)))]]
+        return new_count
+
+    collector_type = type("Collector", (ChunkCollector,), {"add_chunks": add_all_chunks})
+    message_type = inbox.IncomingMessage
+    monkeypatch.setattr(
+        inbox, "IncomingMessage", lambda *args: message_type(*args, collector=collector_type())
+    )
+
+
+def accept_stale_chunks(monkeypatch):
+    read_field = inbox.read_field
+    monkeypatch.setattr(
+        inbox, "read_field", lambda batch, key: read_field(batch, key) + 999 * (key == OLDEST_STEP)
+    )
+
+
+def carry_accepted_chunks_forward(monkeypatch):
+    handle_receipt = sender.GradientSender.handle_receipt
+
+    def misread_receipt(self, receipt):
+        if receipt.step == 5:
+            receipt = msgspec.structs.replace(receipt, bitmap=bytes(len(receipt.bitmap)))
+        handle_receipt(self, receipt)
+
+    monkeypatch.setattr(sender.GradientSender, "handle_receipt", misread_receipt)
+
+
+def compute_without_waiting_for_parameters(monkeypatch):
+    monkeypatch.setattr(WorkerDataPlane, "_get_target_version", lambda self: 0)
+    monkeypatch.setattr(WorkerDataPlane, "_get_minimum_version", lambda self, step: 0)
+
+
+def close_a_step_late(monkeypatch):
+    """Each receiver does nothing for 400 ms when step 20 opens."""
+    poll, get_timer = receiver.GradientReceiver.poll, receiver.GradientReceiver.get_timer
+    resume_times = {}
+
+    def poll_late(self, now):
+        if self.open_step == 20 and now < resume_times.setdefault(self, now + 0.4):
+            return None
+        return poll(self, now)
+
+    monkeypatch.setattr(receiver.GradientReceiver, "poll", poll_late)
+    monkeypatch.setattr(
+        receiver.GradientReceiver,
+        "get_timer",
+        lambda self: max(get_timer(self), resume_times.get(self, 0)),
+    )
+
+
+def drop_the_residual(monkeypatch):
+    queue_message = sender.GradientSender.queue_message
+
+    def queue_without_residual(self, *arguments):
+        self._residual.clear()
+        queue_message(self, *arguments)
+
+    monkeypatch.setattr(sender.GradientSender, "queue_message", queue_without_residual)
+
+
+def acknowledge_one_replica(monkeypatch):
+    monkeypatch.setattr(replicas, "REPLICA_COUNT", 1)
+
+
+def acknowledge_requested_copies(monkeypatch):
+    request_copies = replicas.ReplicaSet.request_copies
+
+    def count_requests_as_replicas(self, servers):
+        request_copies(self, servers)
+        for part, copies in self._copies.items():
+            self._verified[part].update({store: members[0] for store, members in copies.items()})
+
+    monkeypatch.setattr(replicas.ReplicaSet, "request_copies", count_requests_as_replicas)
+
+
+def restore_the_previous_checkpoint(monkeypatch):
+    start_restore, add_manifest = RecoveryAttempt._start_restore, Catalog.add_manifest
+    manifests = {}
+
+    def record_manifest(self, manifest):
+        manifests[manifest.checkpoint_id] = manifest
+        add_manifest(self, manifest)
+
+    def start_previous_restore(self, servers):
+        if saved := self._catalog.saved:
+            key = max(key for key in manifests if key < saved.checkpoint_id)
+            self._catalog._manifests, self._catalog.saved = {key: manifests[key]}, manifests[key]
+        start_restore(self, servers)
+
+    monkeypatch.setattr(Catalog, "add_manifest", record_manifest)
+    monkeypatch.setattr(RecoveryAttempt, "_start_restore", start_previous_restore)
+
+
+def restore_without_loading(monkeypatch):
+    monkeypatch.setattr(restore, "load_shard_part", lambda *arguments: None)
+
+
+def ignore_the_loss_limit(monkeypatch):
+    monkeypatch.setattr(receiver, "enforce_loss_limit", lambda *arguments: None)
+
+
+class PlantedBug(NamedTuple):
+    plant: Callable[[pytest.MonkeyPatch], None]
+    scenario: Scenario
+    promise_number: int
+    expected_text: str
+
+
+BUGS = [
+    PlantedBug(accept_duplicate_chunks, LOSSY, 1, "distinct chunks"),
+    PlantedBug(accept_stale_chunks, DELAYED_WORKER, 1, "older than staleness_bound"),
+    PlantedBug(carry_accepted_chunks_forward, LOSSY, 1, "receivers accepted"),
+    PlantedBug(compute_without_waiting_for_parameters, SLOW_PULL, 2, "used a dense chunk"),
+    PlantedBug(close_a_step_late, LOSSY, 3, "step 20 took"),
+    PlantedBug(drop_the_residual, LOSSY, 3, "neither applied nor logged"),
+    PlantedBug(acknowledge_one_replica, LOSSY, 4, "with 1 replicas"),
+    PlantedBug(acknowledge_requested_copies, SLOW_REPLICATION, 4, "acknowledged before store"),
+    PlantedBug(restore_the_previous_checkpoint, KILLED_SERVER, 4, "resumed from step"),
+    PlantedBug(restore_without_loading, KILLED_SERVER, 4, "restored state differs"),
+    PlantedBug(ignore_the_loss_limit, BAD_LINK, 5, "from site c missing"),
+]
+
+
+@pytest.mark.parametrize("aggregation", [True, False])
+@pytest.mark.parametrize("bug", BUGS, ids=lambda bug: bug.plant.__name__)
+def test_checker_fails_only_with_the_bug(monkeypatch, bug, aggregation):
+    config = bug.scenario.config
+    sync = config.sync.model_copy(update={"aggregation": aggregation})
+    scenario = dataclasses.replace(bug.scenario, config=config.model_copy(update={"sync": sync}))
+    result = run_scenario(scenario)
+    assert result.verification.is_passed, result.violations
+
+    bug.plant(monkeypatch)
+    result = run_scenario(scenario)
+    assert not result.verification.is_passed
+    violations = result.verification.promises[bug.promise_number - 1].violations
+    assert any(bug.expected_text in violation for violation in violations), result.violations
