@@ -1,9 +1,12 @@
 """Process-wide settings. Imports no numerical library, since some settings must precede them."""
 
+import atexit
 import ctypes
 import math
 import os
+import shutil
 import signal
+import tempfile
 
 _PR_SET_PDEATHSIG = 1
 _PR_SET_NAME = 15
@@ -16,8 +19,16 @@ _libc = ctypes.CDLL(None, use_errno=True)
 
 
 def configure_environment() -> None:
-    """Default to one compute thread per process; PyTorch, MKL and OpenBLAS all read this."""
+    """Default to one compute thread per process, and make sure that Numba can cache kernels."""
     os.environ.setdefault("OMP_NUM_THREADS", "1")
+    user_cache = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
+    if not os.path.exists(user_cache):
+        user_cache = os.path.dirname(user_cache)
+    is_writable = any(os.access(path, os.W_OK) for path in (os.path.dirname(__file__), user_cache))
+    if not is_writable and "NUMBA_CACHE_DIR" not in os.environ:
+        # The cache holds executable code, so a predictable path in /tmp would be unsafe.
+        directory = os.environ["NUMBA_CACHE_DIR"] = tempfile.mkdtemp(prefix="ltps-kernels-")
+        atexit.register(shutil.rmtree, directory, ignore_errors=True)
 
 
 def configure_allocator() -> None:
