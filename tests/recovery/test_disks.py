@@ -141,3 +141,32 @@ def test_retention_keeps_the_newest_saved_checkpoints(jobs, retention_count):
         for saved in job.read_events("checkpoint_saved")
     ]
     assert counts == [0] * (len(counts) - retention_count) + [2] * retention_count
+
+
+def test_corrupt_manifests_and_old_metadata_never_resume_from_an_older_checkpoint(jobs):
+    job_file = write_job(jobs, {"checkpoint.retention_count": 10})
+    job = jobs.start_job(job_file)
+    wait_for_next_checkpoint(job)
+    metadata_directory = get_data_directory(job, "coordinator:0")
+    shutil.copytree(metadata_directory, jobs.directory / "backup")
+    backup_time = time.time()
+    wait_for_next_checkpoint(job)
+    stop_job(job)
+    replace_directory(jobs.directory / "backup", metadata_directory)
+    for saved in job.read_events("checkpoint_saved"):
+        if saved["time"] > backup_time:
+            damage_files(f"*-step-{saved['step']}/manifest.json", truncate_file)(jobs.directory)
+    job = jobs.run_job(job_file, ExitCode.CHECKPOINT_LOST)
+    assert "corrupt manifest" in job.read_events("job_ended")[-1]["reason"]
+
+
+def test_store_of_another_run_is_refused_and_left_intact(jobs):
+    job_file = write_job(jobs, {"job.step_count": 5})
+    other = jobs.run_job(job_file, output_name="other", overrides={"job.step_count": 9})
+    directory = get_data_directory(jobs.run_job(job_file), "server:2")
+    replace_directory(get_data_directory(other, "server:2"), directory)
+    truncate_file(directory / "store.json")
+    parts = sorted(jobs.directory.rglob("shard-*.safetensors"))
+    job = jobs.run_job(job_file, ExitCode.INVALID_INPUT, overrides={"job.step_count": 20})
+    assert "different training runs" in job.read_events("job_ended")[-1]["reason"]
+    assert sorted(jobs.directory.rglob("shard-*.safetensors")) == parts

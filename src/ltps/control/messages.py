@@ -4,7 +4,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from ltps.checkpoint.format import CheckpointId, Manifest, PartInfo
+from ltps.checkpoint.format import CheckpointId, GenerationBase, Manifest, PartInfo
 from ltps.checkpoint.replication import PartLocation
 from ltps.config import DataScope, JobConfig
 from ltps.protocol.assignment import Outcome, WorkerState
@@ -38,18 +38,14 @@ class PeerDelta(msgspec.Struct, frozen=True):
     """Incarnations that are fenced permanently."""
 
 
-class GenerationRecord(msgspec.Struct, frozen=True):
-    """What a store persists when it grants a generation."""
+class GenerationRecord(GenerationBase, frozen=True, kw_only=True):
+    """What a store persists when it grants a generation; part of the on-disk format."""
 
     history_id: str
     """Shared by all generations that descend from one start from initial values."""
     generation: int
     voter_sets: list[dict[str, Slot]]
     """Slots by store id. A quorum is a majority of each set; a voter change has several sets."""
-    base_generation: int
-    """The newest generation that has chosen its checkpoint."""
-    base: CheckpointId | None
-    """That choice. A newer manifest of an earlier generation was never acknowledged."""
 
 
 class StoreReport(msgspec.Struct, frozen=True):
@@ -122,8 +118,8 @@ class Register(Message, frozen=True):
     index: int | None
     """The index that an earlier registration assigned."""
     requested_index: int | None
-    generation: int
-    """The newest generation in which this process took part, or 0."""
+    has_job_started: bool
+    """Whether this process has seen a running generation."""
     chunk_size: int
     settings: dict[str, Any]
     job_outcome: Outcome | None
@@ -191,6 +187,12 @@ class RestoreShards(Message, frozen=True):
     source_shard_count: int | None
     """None if the parts are a worker's initial values."""
     locations: dict[str, PartLocation]
+
+
+class PartLoaded(Message, frozen=True):
+    """Shows that a long restore, such as one on another shard count, is not a stall."""
+
+    generation: int
 
 
 class RestoreEnded(Message, frozen=True):

@@ -8,7 +8,6 @@ from ltps.protocol.interfaces import Network, PeerId
 UNREACHABLE_TIMEOUT_COUNT = 2
 """A probe needs both directions, so it gets twice as many attempts as a heartbeat."""
 
-_TICKS_PER_ROUND = 16
 _MAX_REPORTED_COUNT = 96
 """Keeps a heartbeat within one datagram at the smallest MTU."""
 
@@ -22,6 +21,7 @@ class ReachabilityMonitor:
         self._servers: PeerList = {}
         self._unanswered_since: dict[PeerId, float] = {}
         self._never_reached: set[PeerId] = set()
+        self._suspects: set[PeerId] = set()
         self._tick_count = network.peer_id[0]
 
     def set_servers(self, servers: PeerList) -> None:
@@ -41,7 +41,17 @@ class ReachabilityMonitor:
 
     def send_probes(self) -> None:
         self._tick_count += 1
-        for peer_id in list(self._servers)[self._tick_count % _TICKS_PER_ROUND :: _TICKS_PER_ROUND]:
+        suspects = {
+            peer_id
+            for peer_id, start in self._unanswered_since.items()
+            if self._clock.has_elapsed(start, 0.5)
+        }
+        peer_ids = list(self._servers)
+        # A new failure triggers a probe of all servers, so that a partition is reported whole.
+        if peer_ids and suspects <= self._suspects:
+            peer_ids = [peer_ids[self._tick_count % len(peer_ids)]]
+        self._suspects = suspects
+        for peer_id in peer_ids:
             if peer_id != self._network.peer_id:
                 self._unanswered_since.setdefault(peer_id, self._clock.now)
         for peer_id in self._unanswered_since:

@@ -4,7 +4,7 @@ import math
 from collections import deque
 
 from ltps.control import messages
-from ltps.control.clock import HEARTBEATS_PER_TIMEOUT, ActiveClock
+from ltps.control.clock import HEARTBEATS_PER_TIMEOUT, WORKER_IDLE_TICK_COUNT, ActiveClock
 from ltps.control.peer_list import PeerList, apply_delta
 from ltps.control.reachability import ReachabilityMonitor
 from ltps.protocol.assignment import ExitCode, Outcome
@@ -33,7 +33,7 @@ class SessionNode:
         self._network = context.network
         self._slot = messages.Slot(context.host_id, role, context.local_index)
         self._is_collector = is_collector
-        self._clock = ActiveClock(context.config.cluster.failure_timeout_s)
+        self._clock = ActiveClock(context.config.cluster)
         self._reachability = ReachabilityMonitor(context.network, self._clock)
         self._peers: PeerList = {}
         self._fenced: deque[PeerId] = deque(maxlen=MAX_FENCED_COUNT)
@@ -42,6 +42,7 @@ class SessionNode:
         self._reply = messages.HeartbeatReply(0, 0, 0.0, None, None, None, False)
         self._reply_time = 0.0
         self._sequence = 0
+        self._idle_tick_count = 0
         self._session_number = 0
         self._is_registered = False
         self._persistent_messages: dict[type[Message], Message] = {}
@@ -87,6 +88,9 @@ class SessionNode:
     def _get_steps(self) -> tuple[int, int] | None:
         return None
 
+    def _select_probed_servers(self) -> PeerList:
+        return {}
+
     def _set_outcome(self, outcome: Outcome) -> None:
         self.outcome = self.outcome or outcome
 
@@ -117,7 +121,7 @@ class SessionNode:
             site=self._context.site,
             index=self.identity.index if self.identity else None,
             requested_index=self._context.requested_index,
-            generation=self._generation,
+            has_job_started=self._generation > 0 or self.job_step is not None,
             chunk_size=self._network.get_chunk_size(),
             settings=messages.get_shared_settings(self._context.config),
             job_outcome=self.job_outcome,
@@ -128,6 +132,11 @@ class SessionNode:
             self._network.send_message(self._leader, registration)
 
     def _send_heartbeat(self) -> None:
+        is_answered = self._is_registered and self._reply.sequence == self._sequence
+        if is_answered and self._idle_tick_count:
+            self._idle_tick_count -= 1
+            return
+        self._idle_tick_count = WORKER_IDLE_TICK_COUNT if self._slot.role == "worker" else 0
         self._sequence += 1
         heartbeat = messages.Heartbeat(
             sequence=self._sequence,
@@ -196,8 +205,7 @@ class SessionNode:
             if peer.peer_id != self._network.peer_id:
                 self._network.add_peer(peer)
         self._fence_peers(delta.removed)
-        if self._slot.role != "launcher":
-            self._reachability.set_servers(self._peers)
+        self._reachability.set_servers(self._select_probed_servers())
 
     def _check_leader_timeout(self) -> None:
         timeout_s = self._context.config.cluster.stall_timeout_s

@@ -46,6 +46,8 @@ class Catalog:
         self._clock = clock
         self._retention_count = retention_count
         self._manifests = {self.saved.checkpoint_id: self.saved} if self.saved else {}
+        self.history_id = self.saved.history_id if self.saved else None
+        """Fixed by the first manifest or grant."""
         self._has_committed = False
         self._retention: messages.Retention | None = None
         self._requests: dict[Member, _Request] = {}
@@ -62,15 +64,19 @@ class Catalog:
             self._manifests.setdefault(manifest.checkpoint_id, manifest)
         self.generation = max(self.generation, manifest.checkpoint_id.generation)
 
-    def merge_reports(self, servers: list[Member], is_running: bool) -> None:
+    def merge_reports(self, servers: list[Member]) -> None:
         for member in servers:
             for report in member.stores:
+                for manifest in report.manifests:
+                    self._check_history(member, manifest)
+                    self.add_manifest(manifest)
                 if report.record:
-                    self._merge_record(member, report, report.record)
-                # Without a record, nothing shows that the manifests belong to the running job.
-                if report.record or not is_running:
-                    for manifest in report.manifests:
-                        self.add_manifest(manifest)
+                    self._merge_record(report.record)
+
+    def discard_checkpoints(self, older_than: CheckpointId) -> None:
+        """Prune unsaved checkpoints. No leader may have proposed a manifest for any of them."""
+        if self._retention and self._retention.older_than < older_than:
+            self._retention = messages.Retention(self._retention.keep, older_than)
 
     def take_census(self, servers: list[Member]) -> quorum.VoterCensus:
         present = {report.store_id: member.slot for member in servers for report in member.stores}
@@ -79,6 +85,12 @@ class Catalog:
     def has_majority(self, servers: list[Member]) -> bool:
         store_ids = {report.store_id for member in servers for report in member.stores}
         return bool(servers) and quorum.has_quorum(self.take_census(servers).voter_sets, store_ids)
+
+    def needs_new_voters(self, servers: list[Member]) -> bool:
+        """Return whether a majority exists only once erased stores are replaced by a grant."""
+        store_ids = {report.store_id for member in servers for report in member.stores}
+        voter_sets = self.record.voter_sets if self.record else []
+        return not quorum.has_quorum(voter_sets, store_ids) and self.has_majority(servers)
 
     def check_quorum(self, servers: list[Member]) -> None:
         """Raise unless the stores of `servers` show which checkpoint was saved last."""
@@ -104,7 +116,7 @@ class Catalog:
             is_known = (self.record.base is None or self.record.base <= newest_id) and (
                 self._has_committed
                 or quorum.intersects_every_quorum(self.record.voter_sets, intact)
-                or (not absent and stored is not None and stored == self.record)
+                or (not absent and not corrupt and stored == self.record)
             )
         if not is_known:
             reason = (
@@ -119,6 +131,7 @@ class Catalog:
         """Write `record` to all stores. If its generation is new, each store grants it once."""
         is_grant = record.generation > self.generation
         self.record, self.generation, self.is_committed = record, record.generation, False
+        self.history_id = record.history_id
         for member in servers:
             self._send_update(member, record, is_grant)
 
@@ -145,6 +158,7 @@ class Catalog:
         record, manifest = self.record, self.manifest
         if record is None:
             return
+        self.history_id = record.history_id
         metadata = self._leadership.metadata
         is_recorded = self._has_committed and metadata.record is record
         is_recorded = is_recorded and metadata.manifest is manifest
@@ -180,26 +194,20 @@ class Catalog:
         self, record: GenerationRecord, manifest: Manifest | None, servers: list[Member]
     ) -> None:
         self.saved = manifest
-        limit = CheckpointId(record.generation, 0)
-        keep: list[CheckpointId] = []
-        if manifest:
-            self._manifests = {manifest.checkpoint_id: manifest}
-            limit = max(limit, manifest.checkpoint_id)
-        if self._retention and self._retention.older_than == limit:
+        self._manifests = {manifest.checkpoint_id: manifest} if manifest else {}
+        newest, previous = list(self._manifests), self._retention
+        limit = max([CheckpointId(record.generation, 0), *newest])
+        if previous and previous.older_than >= limit and previous.keep[-1:] == newest:
             return
-        if manifest:
-            ids = {key for member in servers for item in member.stores for key in item.manifest_ids}
-            older = [key for key in sorted(ids) if key < manifest.checkpoint_id]
-            if self._retention:
-                older = [key for key in self._retention.keep if key < manifest.checkpoint_id]
-            keep = [*older, manifest.checkpoint_id][-self._retention_count :]
-        self._retention = messages.Retention(keep, limit)
+        reported = {
+            key for member in servers for item in member.stores for key in item.manifest_ids
+        }
+        known = previous.keep if previous else sorted(reported)
+        older = [key for key in known if manifest and key < manifest.checkpoint_id]
+        self._retention = messages.Retention([*older, *newest][-self._retention_count :], limit)
 
     def _is_valid(self, checkpoint_id: CheckpointId) -> bool:
-        record = self.record
-        if record is None or checkpoint_id.generation >= record.base_generation:
-            return True
-        return record.base is not None and checkpoint_id <= record.base
+        return self.record is None or not self.record.is_abandoned(checkpoint_id)
 
     def _is_current(self, report: StoreReport, manifest: Manifest | None) -> bool:
         has_manifest = manifest is None or manifest.checkpoint_id in report.manifest_ids
@@ -227,23 +235,24 @@ class Catalog:
         self._requests[member] = _Request(update)
         self._membership.send(member, update)
 
-    def _merge_record(self, member: Member, report: StoreReport, record: GenerationRecord) -> None:
+    def _check_history(self, member: Member, manifest: Manifest) -> None:
+        if self.history_id not in (None, manifest.history_id):
+            raise JobError(
+                ExitCode.INVALID_INPUT,
+                f"the stores hold checkpoints of different training runs: {member.peer.name} on "
+                f"host {member.slot.host_id} has {manifest.checkpoint_id} of run "
+                f"{manifest.history_id}, but the coordinator or another store has run "
+                f"{self.history_id}; move away the data directories of one of them",
+            )
+        self.history_id = manifest.history_id
+        if self.record and self.record.history_id != manifest.history_id:
+            self.record = None
+
+    def _merge_record(self, record: GenerationRecord) -> None:
         self.generation = max(self.generation, record.generation)
-        known = self.record
-        if known and known.history_id != record.history_id:
-            is_established = bool(self._manifests) or self._has_committed
-            if report.manifest_ids and is_established:
-                raise JobError(
-                    ExitCode.INVALID_INPUT,
-                    f"the store of {member.peer.name} on host {member.slot.host_id} holds "
-                    f"{report.manifest_ids[-1]} of a different training run: move away the "
-                    "data directories and the coordinator metadata of one of the two runs",
-                )
-            if is_established:
-                return
-            if report.manifest_ids:
-                known = None
-        if known is None or _get_order(record) > _get_order(known):
+        if self.history_id in (None, record.history_id) and (
+            self.record is None or _get_order(record) > _get_order(self.record)
+        ):
             self.record = record
 
     def _get_slot_name(self, slot: messages.Slot) -> str:

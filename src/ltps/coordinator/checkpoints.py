@@ -43,6 +43,8 @@ class CheckpointScheduler:
         self._step_samples: deque[tuple[float, int]] = deque(maxlen=_RATE_WINDOW_TICK_COUNT)
         self._highest_step = generation.placement.first_step
         self._lead_tick_count = _MIN_LEAD_TICK_COUNT
+        self._knows_all_manifests = not generation.is_adopted
+        """False while a store may hold an earlier leader's manifest that is newer than `saved`."""
 
     def handle_part(self, member: Member, created: messages.PartCreated) -> None:
         if self._pending and created.checkpoint_id == self._pending.replicas.checkpoint_id:
@@ -61,6 +63,8 @@ class CheckpointScheduler:
             and miss.checkpoint_id == pending.replicas.checkpoint_id
         ):
             self._pending = None
+            if self._knows_all_manifests:
+                self._catalog.discard_checkpoints(older_than=miss.checkpoint_id)
             self._highest_step = max(self._highest_step, miss.step)
             self._lead_tick_count = min(2 * self._lead_tick_count, _MAX_LEAD_TICK_COUNT)
 
@@ -157,6 +161,7 @@ class CheckpointScheduler:
         if (
             pending.manifest is None
             and self._cluster.model
+            and self._catalog.record
             and len(replicas.parts) == len(self._part_names)
             and not replicas.find_incomplete_parts()
         ):
@@ -167,6 +172,7 @@ class CheckpointScheduler:
                 worker_count=self._cluster.config.cluster.worker_count,
                 parts={part: replicas.parts[part] for part in self._part_names},
                 replicas={part: list(replicas.get_holders(part)) for part in self._part_names},
+                history_id=self._catalog.record.history_id,
                 is_final=pending.announcement.is_final,
             )
             self._catalog.add_manifest(pending.manifest)
@@ -188,7 +194,7 @@ class CheckpointScheduler:
 
     def _acknowledge(self, pending: _PendingCheckpoint, manifest: Manifest) -> None:
         self._pending, self._saved_replicas = None, pending.replicas
-        self.last_start = pending.start_time
+        self.last_start, self._knows_all_manifests = pending.start_time, True
         self._lead_tick_count = max(self._lead_tick_count * 3 // 4, _MIN_LEAD_TICK_COUNT)
         self._cluster.events.emit(
             CheckpointSaved(

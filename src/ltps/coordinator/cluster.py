@@ -25,10 +25,10 @@ class Cluster:
         self.declaration_time = clock.now
         """When a worker last declared the model."""
 
-    def update(self, is_running: bool) -> None:
+    def update(self) -> None:
         """Derive the shared state from the members' latest messages."""
         self.servers = self.membership.get_members("server")
-        self.catalog.merge_reports(self.servers, is_running)
+        self.catalog.merge_reports(self.servers)
         connected_servers = self.membership.get_connected_servers()
         self.membership.set_majority_contact(self.catalog.has_majority(connected_servers))
         self.connectivity.update(self.servers, self.catalog.generation)

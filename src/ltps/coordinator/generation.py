@@ -23,6 +23,7 @@ class RunningGeneration:
         self.number = placement.generation
         self.servers: list[Member] = []
         """The servers that host shards; empty while any of them is not registered."""
+        self.is_adopted = True
         self._cluster = cluster
         self._membership = cluster.membership
         self._server_ids = list(dict.fromkeys(peer.peer_id for peer in placement.shard_servers))
@@ -41,6 +42,7 @@ class RunningGeneration:
         return self._workers.peers if self._workers else {}
 
     def start(self, shard_servers: list[Member], workers: list[Member]) -> None:
+        self.is_adopted = False
         self.servers = list(dict.fromkeys(shard_servers))
         self._workers = DeltaEncoder({member.peer.peer_id: member.peer for member in workers})
         self._founding_workers = set(self.workers)
@@ -71,6 +73,8 @@ class RunningGeneration:
         lost = [peer for peer in self.placement.shard_servers if self._has_lost_shards(peer)]
         if lost:
             return f"lost {format_names(peer.name for peer in lost)}"
+        if self.servers and self._cluster.catalog.needs_new_voters(self._cluster.servers):
+            return "erased stores must become voters again"
         usable = set(connectivity.usable_servers)
         if any(member.is_responsive and member not in usable for member in self.servers):
             return connectivity.describe_failed_paths()
@@ -198,8 +202,9 @@ class RunningGeneration:
     def _admit_workers(self, workers: PeerList) -> None:
         """Add the ready workers to `workers`."""
         for member in self._cluster.get_ready_workers(self.servers):
-            if member.peer.index not in self._finish_steps:
-                workers.setdefault(member.peer.peer_id, member.peer)
+            if member.peer.peer_id not in workers:
+                workers[member.peer.peer_id] = member.peer
+                self._finish_steps.pop(member.peer.index, None)
         counts = Counter(peer.index for peer in workers.values())
         for peer in list(workers.values()):
             if counts[peer.index] > 1 and peer.peer_id not in self._membership.members:

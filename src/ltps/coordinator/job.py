@@ -25,6 +25,8 @@ from ltps.tensors.model import describe_model_difference
 
 _STOP_TIMEOUT_COUNT = 10
 """A stop request waits this long for the next step or copy before it abandons its checkpoint."""
+_MAX_PROGRESSING_ATTEMPT_COUNT = 5
+"""After this many failed recoveries, a partial restore no longer counts as progress."""
 _SCOPES: list[DataScope] = ["global", "site", "worker"]
 
 
@@ -104,6 +106,9 @@ class JobController:
                 self._membership.handle_child_exit(message)
             case messages.StoresUpdated():
                 self._catalog.handle_reply(member, message)
+            case messages.PartLoaded() if message.generation == self._catalog.generation:
+                if self._failed_attempt_count < _MAX_PROGRESSING_ATTEMPT_COUNT:
+                    self._progress_time = self._clock.now
             case messages.RestoreEnded() if self._attempt:
                 self._attempt.handle_restore_result(member, message)
             case messages.AssignmentApplied() if self._generation:
@@ -115,8 +120,11 @@ class JobController:
             case messages.CheckpointMissed() if self._checkpoints:
                 self._checkpoints.handle_miss(message)
             case messages.PartCreated() if self._checkpoints:
+                member.add_replica(message.checkpoint_id, message.part, message.store_id)
                 self._checkpoints.handle_part(member, message)
             case messages.CopyEnded() if self._checkpoints:
+                if message.error is None:
+                    member.add_replica(message.checkpoint_id, message.part, message.store_id)
                 self._checkpoints.handle_copy_result(member, message)
             case messages.ReplicaCorrupt():
                 self._mark_corrupt(message)
@@ -160,12 +168,14 @@ class JobController:
         self._membership.send(member, messages.CheckpointLocated(number, saved, locations))
 
     def _advance(self) -> None:
-        self.cluster.update(is_running=self._generation is not None)
+        self.cluster.update()
         if self._generation is None and self._attempt is None:
             self._adopt_generation()
         failure = self._generation.find_failure() if self._generation else None
         if self._generation is None or failure:
             self._recover(failure)
+        elif not self._catalog.has_majority(self.cluster.servers):
+            self._handle_blocker(Outcome(ExitCode.STALLED, self._generation.describe_stall()))
         else:
             self._blocker = self._logged_blocker = None
         if self._generation and self._checkpoints:

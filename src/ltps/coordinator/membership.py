@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 
 from ltps.checkpoint.format import CheckpointId
 from ltps.control import messages
-from ltps.control.clock import HEARTBEATS_PER_TIMEOUT, ActiveClock
+from ltps.control.clock import HEARTBEATS_PER_TIMEOUT, WORKER_IDLE_TICK_COUNT, ActiveClock
 from ltps.control.peer_list import DeltaEncoder, PeerList
 from ltps.control.session import MAX_FENCED_COUNT
 from ltps.coordinator.indexes import IndexTable
@@ -49,6 +49,13 @@ class Member:
     def slot(self) -> messages.Slot:
         return self.registration.slot
 
+    def add_replica(self, checkpoint_id: CheckpointId, part: str, store_id: str | None) -> None:
+        """Record an intact part that the server has written since its last report."""
+        for report in self.stores:
+            if report.store_id == store_id:
+                report.parts.append((checkpoint_id, [part]))
+                self.corrupt_replicas.discard((checkpoint_id, part, store_id))
+
     def get_steps(self, generation: int) -> tuple[int, int] | None:
         if self.heartbeat and self.heartbeat.generation == generation:
             return self.heartbeat.steps
@@ -69,7 +76,7 @@ class Membership:
         self._context = context
         self._network = context.network
         self._clock = clock
-        self._start_time = clock.now
+        self._start_time = self._newest_echo = clock.now
         self._contact_since: float | None = None
         self._waiting: dict[PeerId, messages.Register] = {}
         self._by_role: dict[Role, dict[int, Member]] = {"server": {}, "worker": {}, "launcher": {}}
@@ -91,6 +98,10 @@ class Membership:
             return True
         member = self.members.get(peer_id)
         return (member is None or not member.is_responsive) and self._is_detector_reliable()
+
+    def is_incomplete(self) -> bool:
+        """Return whether running processes may not yet have found this leader."""
+        return self.has_job_started and not self._clock.has_elapsed(self._start_time)
 
     def get_connected_servers(self) -> list[Member]:
         """Return the servers that show, sooner than a timeout would, that the network works."""
@@ -118,7 +129,7 @@ class Membership:
                 refusal = messages.RegistrationRefused(Outcome(ExitCode.INVALID_INPUT, reason))
                 self._network.send_message(source, refusal)
                 return
-        self.has_job_started |= registration.generation > 0
+        self.has_job_started |= registration.has_job_started
         if registration.server_status:
             for peer_id in registration.server_status.fenced:
                 self.evict(peer_id, "fenced by an earlier coordinator")
@@ -143,6 +154,7 @@ class Membership:
         member.chunk_size = heartbeat.chunk_size
         if heartbeat.term == term:
             member.last_echo = max(member.last_echo, heartbeat.leader_time)
+            self._newest_echo = max(self._newest_echo, heartbeat.leader_time)
 
     def handle_child_exit(self, report: messages.ChildExited) -> None:
         if report.slot.role == "coordinator":
@@ -196,8 +208,12 @@ class Membership:
 
     def _update_responsiveness(self, member: Member, should_log: bool) -> None:
         timeout_s = self._clock.failure_timeout_s
-        is_silent = self._clock.now - member.last_heard > _SILENCE_TIMEOUT_COUNT * timeout_s
-        lacks_echo = self._clock.now - member.last_echo > _ECHO_TIMEOUT_COUNT * timeout_s
+        silence_s = self._clock.now - member.last_heard
+        if member.peer.role == "worker":
+            silence_s -= WORKER_IDLE_TICK_COUNT * self._clock.tick_interval_s
+        is_silent = silence_s > _SILENCE_TIMEOUT_COUNT * timeout_s
+        # If all echoes are old, this coordinator is backlogged or cannot send.
+        lacks_echo = self._newest_echo - member.last_echo > _ECHO_TIMEOUT_COUNT * timeout_s
         if member.is_responsive != (is_silent or lacks_echo):
             return
         member.is_responsive = not member.is_responsive
@@ -259,8 +275,7 @@ class Membership:
     def _choose_index(self, registration: messages.Register) -> int | None:
         role = registration.slot.role
         # Running processes keep their indexes, so they must be given time to register first.
-        is_early = self.has_job_started and not self._clock.has_elapsed(self._start_time)
-        if is_early and role != "launcher":
+        if self.is_incomplete() and role != "launcher":
             return None
 
         def can_reassign(record: IndexRecord) -> bool:

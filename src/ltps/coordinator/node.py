@@ -32,7 +32,7 @@ class Coordinator:
             context.site,
         )
         self._context = context
-        self._clock = ActiveClock(context.config.cluster.failure_timeout_s)
+        self._clock = ActiveClock(context.config.cluster)
         self._leadership = Leadership(context, metadata)
         self._last_update = -math.inf
         self._has_input = False

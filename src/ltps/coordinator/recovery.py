@@ -7,6 +7,8 @@
 An attempt that a second failure interrupts is dropped, and the next one uses a higher generation.
 """
 
+import math
+
 import msgspec
 
 from ltps.checkpoint.format import WORKERS_PART, CheckpointId, get_shard_part_name
@@ -53,9 +55,9 @@ class RecoveryAttempt:
         census = self._catalog.take_census(self._servers)
         active = {key: member.slot for key, member in get_active_stores(self._servers).items()}
         voters = quorum.choose_voters(census, active)
-        previous = self._catalog.record
+        previous, history_id = self._catalog.record, self._catalog.history_id
         self._record = messages.GenerationRecord(
-            history_id=previous.history_id if previous else cluster.peer_id.hex(),
+            history_id=cluster.peer_id.hex() if history_id is None else history_id,
             generation=self._catalog.generation + 1,
             voter_sets=[*(other for other in census.voter_sets if other != voters), voters],
             base_generation=previous.base_generation if previous else 0,
@@ -99,7 +101,7 @@ class RecoveryAttempt:
         usable = cluster.connectivity.usable_servers
         ready = {member.peer.index for member in cluster.get_ready_workers(usable)}
         if membership.has_job_started:
-            worker_timeout_s = 0.0
+            worker_timeout_s = math.inf if membership.is_incomplete() else 0.0
             is_server_wait_over = clock.has_elapsed(
                 membership.server_change_time, _SERVER_RESTART_TIMEOUT_COUNT
             )

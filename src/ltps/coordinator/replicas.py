@@ -1,5 +1,6 @@
 """Keeps two verified replicas of each part of one checkpoint."""
 
+import itertools
 from collections import Counter
 
 from ltps.checkpoint.format import CheckpointId, PartInfo
@@ -25,7 +26,8 @@ def list_replicas(servers: list[Member], checkpoint_id: CheckpointId) -> dict[st
     replicas: dict[str, Stores] = {}
     for member in servers:
         for report in member.stores:
-            for part in dict(report.parts).get(checkpoint_id, ()):
+            lists = (parts for key, parts in report.parts if key == checkpoint_id)
+            for part in itertools.chain.from_iterable(lists):
                 if (checkpoint_id, part, report.store_id) not in member.corrupt_replicas:
                     replicas.setdefault(part, {})[report.store_id] = member
     return replicas
@@ -73,7 +75,6 @@ class ReplicaSet:
         else:
             self._failure_times.pop(result.store_id, None)
             self._verified.setdefault(result.part, {})[result.store_id] = member
-            member.corrupt_replicas.discard((self.checkpoint_id, result.part, result.store_id))
 
     def get_holders(self, part: str) -> Stores:
         return {

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 
 from ltps.checkpoint.store import CheckpointStore
 from ltps.control import messages
-from ltps.control.peer_list import AssignmentDecoder
+from ltps.control.peer_list import AssignmentDecoder, PeerList
 from ltps.control.session import SessionNode
 from ltps.protocol.assignment import Assignment, ExitCode, Outcome
 from ltps.protocol.interfaces import ChunkBatch, DataPlaneMessage, Message, NodeContext, PeerId
@@ -68,6 +68,9 @@ class ServerNode(SessionNode):
             return None
         steps = self.data_plane.get_steps().values()
         return min(steps), max(steps)
+
+    def _select_probed_servers(self) -> PeerList:
+        return self._peers
 
     def _handle_tick(self) -> None:
         timeout_s = _DOWNLOAD_TIMEOUT_COUNT * self._clock.failure_timeout_s
@@ -150,18 +153,13 @@ class ServerNode(SessionNode):
             gc.collect()
 
     def _start_restore(self, request: messages.RestoreShards) -> None:
-        def report_result(error: str | None) -> None:
-            self._send_to_leader(messages.RestoreEnded(request.generation, error))
-
-        def stop_job(reason: str) -> None:
-            self.request_stop(ExitCode.INVALID_INPUT, reason, save=False)
-
         self._fence_generations_before(request.generation)
         if request.generation < self._fencing_generation or self._restore or self.data_plane:
-            report_result(f"generation {self._fencing_generation} is already in use")
+            error = f"generation {self._fencing_generation} is already in use"
+            self._send_to_leader(messages.RestoreEnded(request.generation, error))
             return
         self._restore = ShardRestore(
-            self._context, self._stores.exchange, request, report_result, stop_job
+            self._context, self._stores.exchange, request, self._send_to_leader
         )
         self._restore.load_next_part()
 

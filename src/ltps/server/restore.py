@@ -17,10 +17,10 @@ from ltps.checkpoint.parts import (
     load_shard_part,
 )
 from ltps.checkpoint.replication import Download, MemorySink, PartExchange
-from ltps.control.messages import RestoreShards
+from ltps.control.messages import PartLoaded, RestoreEnded, RestoreShards, StopRequested
 from ltps.events.control import ShardRestored
-from ltps.protocol.assignment import WorkerState
-from ltps.protocol.interfaces import NodeContext
+from ltps.protocol.assignment import ExitCode, Outcome, WorkerState
+from ltps.protocol.interfaces import Message, NodeContext
 from ltps.tensors.initializers import InitialStateError, create_initial_state
 from ltps.tensors.layout import Layout
 from ltps.tensors.shard_state import ShardState
@@ -34,18 +34,15 @@ class ShardRestore:
         context: NodeContext,
         exchange: PartExchange,
         request: RestoreShards,
-        on_done: Callable[[str | None], None],
-        on_invalid: Callable[[str], None],
+        send_to_leader: Callable[[Message], None],
     ) -> None:
-        """`on_done` receives None or a transient error; `on_invalid`, one that no retry fixes."""
         self.request = request
         self.layout = Layout(request.model, context.config.cluster.shard_count)
         self.states: dict[int, ShardState] = {}
         self.worker_states: dict[int, WorkerState] = {}
         self._context = context
         self._exchange = exchange
-        self._on_done = on_done
-        self._on_invalid = on_invalid
+        self._send_to_leader = send_to_leader
         self._is_cancelled = False
         self._download: Download | None = None
         self._targets: dict[int, list[int]] = {}
@@ -62,16 +59,19 @@ class ShardRestore:
 
     def load_next_part(self) -> None:
         if not self._sources:
-            self._run(self._log_checksums, lambda: self._on_done(None))
+            self._run_in_background(self._log_checksums, lambda: self._report_result(None))
             return
         source = self._sources.popleft()
         sink = MemorySink()
 
         def load_part(error: str | None) -> None:
             if error:
-                self._on_done(error)
+                self._report_result(error)
             else:
-                self._run(lambda: self._decode_part(source, sink), self.load_next_part)
+                self._send_to_leader(PartLoaded(self.request.generation))
+                self._run_in_background(
+                    lambda: self._decode_part(source, sink), self.load_next_part
+                )
 
         part = WORKERS_PART if source is None else get_shard_part_name(source)
         self._download = Download(self.request.locations[part], sink, load_part)
@@ -84,14 +84,20 @@ class ShardRestore:
         # The download's callback refers to this object, which would keep the states alive.
         self._download = None
 
-    def _run(self, function: Callable[[], None], on_success: Callable[[], None]) -> None:
+    def _report_result(self, error: str | None) -> None:
+        self._send_to_leader(RestoreEnded(self.request.generation, error))
+
+    def _run_in_background(
+        self, function: Callable[[], None], on_success: Callable[[], None]
+    ) -> None:
         def handle_result(future: Future[None], now: float) -> None:
             if self._is_cancelled:
                 return
             try:
                 future.result()
             except (InitialStateError, CheckpointError) as error:
-                self._on_invalid(str(error))
+                outcome = Outcome(ExitCode.INVALID_INPUT, str(error))
+                self._send_to_leader(StopRequested(outcome, should_save=False))
             else:
                 on_success()
 

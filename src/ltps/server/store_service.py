@@ -68,6 +68,10 @@ class StoreService:
             }
             return [self._update_store(store, update) for store in self._stores.values()]
 
+        # The coordinator has dropped these copies, and their sources are about to be pruned.
+        for key in list(self._copies):
+            if update.is_grant or (update.manifest and key[0] < update.manifest.checkpoint_id):
+                self.exchange.cancel_download(self._copies.pop(key))
         self._executor.submit(apply_update, lambda future, now: on_done(future.result()))
 
     def create_part(

@@ -1,0 +1,86 @@
+"""Measures what a killed or paused process costs a running job.
+
+python -m benchmarks.recovery reference server:1 coordinator:0 worker:1 worker:2=pause
+"""
+
+import signal
+import statistics
+import tempfile
+import time
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from ltps.event_log import Record
+from tests.support.jobs import Job, JobRunner
+
+WARM_UP_STEP_COUNT = 30
+
+
+def describe_steps(job: Job, start: float, excluded_node: str | None) -> str:
+    """Summarize the steps that shards and the other workers have completed since `start`."""
+    deadline_ms = job.read_events("job_started")[0]["config"]["sync"]["step_deadline_ms"]
+    records: list[Record] = job.read_events("step_closed", hop="shard")
+    records += job.read_events("worker_step")
+    intervals_ms = sorted(
+        record["interval_ms"]
+        for record in records
+        if record["time"] > start and record["interval_ms"] and record["node"] != excluded_node
+    )
+    miss_count = sum(interval_ms > deadline_ms for interval_ms in intervals_ms)
+    return (
+        f"step p50 {statistics.median(intervals_ms):.0f} ms, max {intervals_ms[-1]:.0f} ms, "
+        f"{miss_count} of {len(intervals_ms)} intervals over the deadline"
+    )
+
+
+def measure_fault(job: Job, fault: str, window_s: float) -> str:
+    node, _, action = fault.partition("=")
+    start = time.time()
+    job.signal_node(node, signal.SIGSTOP if action == "pause" else signal.SIGKILL)
+    time.sleep(window_s)
+    if action == "pause":
+        job.signal_node(node, signal.SIGCONT)
+        time.sleep(window_s)
+    rollbacks = [item for item in job.read_events("generation_started") if item["time"] > start]
+    if not rollbacks:
+        return f"no rollback; {describe_steps(job, start, node)}"
+    first_steps = [
+        job.wait_for_step(0, generation=rollbacks[0]["generation"], shard=shard)
+        for shard in range(len(rollbacks[0]["shard_servers"]))
+    ]
+    return (
+        f"next step on all shards after {max(item['time'] for item in first_steps) - start:.2f} s"
+    )
+
+
+def run_benchmark(
+    job_name: str,
+    faults: Annotated[list[str], typer.Argument(help="NODE to kill, or NODE=pause.")],
+    settings: Annotated[list[str] | None, typer.Option("--set", metavar="KEY=VALUE")] = None,
+    drop: float = 0.02,
+    window_s: float = 10,
+) -> None:
+    """Inject each fault in turn into a job that has sync.step_deadline_ms."""
+    assignments = ["job.step_count=1000000", "checkpoint.interval_s=5", *(settings or [])]
+    with tempfile.TemporaryDirectory() as directory, JobRunner(Path(directory)) as jobs:
+        options = [f"--set={assignment}" for assignment in assignments]
+        job = jobs.start_job(job_name, *options, faults=[{"drop": drop}])
+        job.wait_for_step(WARM_UP_STEP_COUNT)
+        start = job.wait_for_event("checkpoint_saved")["time"]
+        time.sleep(window_s)
+        print(f"no fault: {describe_steps(job, start, None)}")
+        for fault in faults:
+            print(f"{fault}: {measure_fault(job, fault, window_s)}", flush=True)
+        durations_s = sorted(item["duration_s"] for item in job.read_events("checkpoint_saved"))
+        print(
+            f"checkpoints: p50 {statistics.median(durations_s):.1f} s, max {durations_s[-1]:.1f} s"
+        )
+        counters = job.read_events("transport_counters")
+        peak = max(item["max_rss_bytes"] for item in counters if item["node"].startswith("server"))
+        print(f"peak server memory: {peak >> 20} MiB")
+
+
+if __name__ == "__main__":
+    typer.run(run_benchmark)

@@ -1,0 +1,83 @@
+"""Recovery times and checkpoint announcements, on the simulated clock."""
+
+import itertools
+import math
+
+import pytest
+
+from ltps.simulation import Fault, Scenario, create_config, run_scenario
+from ltps.simulation.runner import SimulationResult
+from ltps.simulation.workload import WorkloadOptions
+from ltps.transport.faults_file import FaultRule
+
+
+def simulate_job(settings: dict, compute_s: float, drop: float, **options) -> SimulationResult:
+    defaults = {"cluster.failure_timeout_s": 3, "sync.step_deadline_ms": None}
+    scenario = Scenario(
+        config=create_config(defaults | settings),
+        workload=WorkloadOptions(compute_s=compute_s, counter_rows_per_step=1),
+        rules=[FaultRule(drop=drop)],
+        **options,
+    )
+    result = run_scenario(scenario)
+    assert result.violations == []
+    return result
+
+
+def get_longest_pause(result: SimulationResult) -> float:
+    times = [
+        record["time"]
+        for record in result.get_records("step_closed")
+        if record["hop"] == "shard" and record["shard"] == 1
+    ]
+    return max(end - start for start, end in itertools.pairwise(times))
+
+
+@pytest.mark.parametrize(
+    ("compute_s", "step_count", "interval_s"), [(0.002, 800, 0.2), (0.4, 40, 2), (8, 20, 10)]
+)
+def test_checkpoints_are_saved_at_any_step_duration(compute_s, step_count, interval_s):
+    settings = {"job.step_count": step_count, "checkpoint.interval_s": interval_s}
+    result = simulate_job(settings, compute_s, drop=0.2)
+    assert len(result.get_records("checkpoint_saved")) >= 4
+    assert result.get_records("node_lost") == []
+
+
+def test_missed_announcement_is_repeated_further_ahead():
+    config = create_config({"job.step_count": 500, "cluster.failure_timeout_s": 3})
+    delay = FaultRule(source="coordinator", delay_ms=700, start_s=0)
+    workload = WorkloadOptions(compute_s=0.03, counter_rows_per_step=1)
+    result = run_scenario(Scenario(config=config, workload=workload, rules=[delay]))
+    first_announced = result.get_records("checkpoint_started")[0]["step"]
+    assert first_announced < result.get_records("checkpoint_saved")[0]["step"] < 500
+    assert result.violations == []
+
+
+@pytest.mark.parametrize("has_launchers", [True, False])
+@pytest.mark.parametrize("restart_delay_s", [0.5, math.inf])
+def test_killed_server_costs_at_most_five_seconds(has_launchers, restart_delay_s):
+    fault = Fault("kill", "server:1", restart_delay_s, trigger_event="checkpoint_saved")
+    result = simulate_job({}, 0.1, drop=0.1, faults=[fault], has_launchers=has_launchers)
+    assert len(result.get_records("generation_started")) == 2
+    assert get_longest_pause(result) < 5
+
+
+@pytest.mark.parametrize("coordinator_count", [1, 3])
+def test_killed_coordinators_cost_no_step(coordinator_count):
+    fault = Fault("kill", "coordinator", duration_s=5, delay_s=1)
+    result = simulate_job(
+        {"job.step_count": 120}, 0.1, drop=0.02, faults=[fault], coordinator_count=coordinator_count
+    )
+    assert len(result.get_records("job_started")) == 2
+    assert len(result.get_records("generation_started")) == 1
+    assert get_longest_pause(result) < 0.2
+
+
+def test_returning_voter_forms_a_majority_after_a_second_server_is_lost():
+    faults = [
+        Fault("kill", "server:2", duration_s=8, delay_s=1),
+        Fault("kill", "server:1", duration_s=math.inf, delay_s=6),
+    ]
+    result = simulate_job({"job.step_count": 100}, 0.1, drop=0.02, faults=faults)
+    servers = [set(record["shard_servers"]) for record in result.get_records("generation_started")]
+    assert servers == [{0, 1, 2}, {0, 1}, {0, 2}]
