@@ -135,6 +135,13 @@ def test_checkpoint_older_than_the_restored_one_is_not_selected(tmp_path, stores
         find_newest_checkpoint([tmp_path])
 
 
+def test_stores_of_different_training_runs_are_refused(tmp_path, stores):
+    manifest = msgspec.structs.replace(stores[0].list_manifests()[0], history_id="other")
+    CheckpointStore(LocalFileSystem(), tmp_path / "other-run").write_manifest(manifest, 1)
+    with pytest.raises(CheckpointError, match=r"other-run .* different training runs"):
+        find_newest_checkpoint([tmp_path])
+
+
 def test_directory_without_checkpoint_is_named(tmp_path):
     with pytest.raises(NoCheckpointError, match="absent"):
         find_newest_checkpoint([tmp_path / "absent"])

@@ -80,10 +80,16 @@ def find_newest_checkpoint(directories: Iterable[Path]) -> SavedCheckpoint:
     bases = [GenerationBase(0, None), *(store.read_base() for store in stores)]
     restored = max(bases, key=lambda base: base.base_generation)
     manifests: dict[CheckpointId, Manifest | None] = {restored.base: None} if restored.base else {}
+    history_directories: dict[str, Path] = {}
     for store in stores:
         for checkpoint_id, manifest in store.read_manifests().items():
+            if manifest:
+                history_directories[manifest.history_id] = store.directory
             if not restored.is_abandoned(checkpoint_id):
                 manifests[checkpoint_id] = manifest or manifests.get(checkpoint_id)
+    if len(history_directories) > 1:
+        first, second, *_ = history_directories.values()
+        raise CheckpointError(f"{first} and {second} hold checkpoints of different training runs")
     if not manifests:
         raise NoCheckpointError(f"no saved checkpoint in {', '.join(map(str, directories))}")
     newest_id = max(manifests)

@@ -231,7 +231,10 @@ class CheckpointStore(StoreReader):
         return self._grant.generation == 0
 
     def grant_generation(self, generation: int, data: bytes = b"") -> None:
-        """Persist `generation` with `data`. Repeating the granted generation replaces `data`."""
+        """Persist `generation` with `data`: empty, or JSON with the fields of GenerationBase.
+
+        Repeating the granted generation replaces `data`.
+        """
         self._check_generation(generation)
         self._write_grant(_Grant(self.store_id, generation, data))
 
