@@ -5,6 +5,8 @@ import itertools
 from collections import Counter, defaultdict
 from collections.abc import Callable
 
+import numpy as np
+
 from ltps.events.control import CheckpointSaved, GenerationStarted, PartStored
 from ltps.simulation.disk import SimulatedDisk
 from ltps.tensors.shard_state import ShardState
@@ -12,7 +14,8 @@ from ltps.tensors.shard_state import ShardState
 
 def _compute_state_digest(state: ShardState) -> bytes:
     digest = hashlib.sha256()
-    for array in itertools.chain(state.parameters, state.update_counts, *state.slots):
+    arrays: list[np.ndarray] = [*state.parameters, *state.update_counts]
+    for array in itertools.chain(arrays, *state.slots):
         digest.update(array.data)
     return digest.digest()
 

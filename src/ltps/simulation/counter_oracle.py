@@ -9,6 +9,7 @@ import numpy as np
 
 from ltps.config import SyncSection
 from ltps.events.data_plane import GradientDiscarded, StepClosed
+from ltps.protocol.data.sender import MAX_LOGGED_ROW_COUNT
 from ltps.protocol.interfaces import Peer, PeerId
 from ltps.simulation.workload import ROW_COUNTER_SEGMENT, ROW_COUNTERS, Cell, CountingWorkload
 from ltps.tensors.layout import DENSE_SEGMENT
@@ -52,6 +53,9 @@ class CounterOracle:
 
     def record_discard(self, discard: GradientDiscarded) -> None:
         increments = self._pending.get((discard.shard or 0, discard.origin_step), {})
+        if not discard.rows and discard.block_count > MAX_LOGGED_ROW_COUNT:
+            for increment in increments.values():
+                increment.is_explained = True
         for row in discard.rows.get(ROW_COUNTERS, ()):
             cell = (ROW_COUNTER_SEGMENT, row, 0)
             if discard.reason in ("expired", "uncompensated"):

@@ -5,13 +5,14 @@ import math
 from collections import deque
 from collections.abc import Callable, Iterator
 
+from ltps.coordinator.client import CoordinatorClient
 from ltps.coordinator.metadata import VersionedValue
 from ltps.coordinator.node import Coordinator
 from ltps.protocol.assignment import ExitCode
 from ltps.simulation.cluster import Cluster, Slot
 from ltps.simulation.disk import Directory, SimulatedDisk
 from ltps.simulation.process import Environment
-from ltps.simulation.scenario import Fault, Scenario
+from ltps.simulation.scenario import DATA_LOSS_KINDS, Fault, Scenario
 from ltps.transport.faults_file import FaultRule
 
 BACKUP_EVENTS = ("generation_started", "checkpoint_saved")
@@ -29,6 +30,7 @@ class FaultSchedule:
         log_line: Callable[[str], None],
     ) -> None:
         self.injected_faults: list[Fault] = []
+        self.damaged_disks: set[SimulatedDisk] = set()
         self.end_time = -math.inf
         """When the faults injected so far end."""
         self._pending = deque(scenario.faults)
@@ -105,6 +107,8 @@ class FaultSchedule:
             self._cluster.schedule_start(slot)
 
     def _damage_disk(self, disk: SimulatedDisk, fault: Fault) -> None:
+        if fault.kind in DATA_LOSS_KINDS:
+            self.damaged_disks.add(disk)
         if fault.kind in ("power_loss", "requeue"):
             disk.lose_unsynced_writes(self._rng)
         elif fault.kind == "empty_disk":
@@ -170,7 +174,10 @@ class FaultSchedule:
         self._cluster.metadata.outage_count -= 1
 
     def _inject_termination(self, fault: Fault) -> Iterator[None]:
-        for slot in self._cluster.slots:
-            if slot.process and isinstance(slot.process.node, Coordinator):
-                slot.process.node.request_stop(ExitCode.TERMINATED, "received SIGTERM")
+        """SIGTERM goes to the launchers, or without launchers to the leading coordinator."""
+        select_slots = self._cluster.select_slots
+        for slot in select_slots("launcher") or select_slots("coordinator"):
+            node = slot.process.node if slot.process and not slot.process.is_standby else None
+            if isinstance(node, Coordinator | CoordinatorClient):
+                node.request_stop(ExitCode.TERMINATED, "received SIGTERM")
         yield

@@ -1,10 +1,12 @@
 """Derives a scenario from a seed: topology, settings, workload, network and faults."""
 
+import dataclasses
+import math
 import random
 from typing import Any
 
 from ltps.config import JobConfig
-from ltps.simulation.scenario import Fault, FaultKind, Scenario, create_config
+from ltps.simulation.scenario import DATA_LOSS_KINDS, Fault, FaultKind, Scenario, create_config
 from ltps.simulation.workload import WorkloadOptions
 from ltps.transport.faults_file import FaultRule
 
@@ -27,7 +29,6 @@ FAULT_WEIGHTS: dict[FaultKind, int] = {
     "terminate": 1,
     "requeue": 1,
 }
-DATA_LOSS_KINDS: list[FaultKind] = ["old_disk", "empty_disk", "corrupt_disk", "truncated_disk"]
 METADATA_LOSS_KINDS: list[FaultKind] = ["metadata_loss", "requeue"]
 TRIGGER_EVENTS = ("checkpoint_started", "part_stored", "checkpoint_saved")
 RECOVERY_EVENTS = ("node_joined", "shard_restored", "generation_started")
@@ -57,7 +58,7 @@ def generate_scenario(seed: int) -> Scenario:
         stop_steps=tuple(stop_steps) if stop_steps else None,
     )
     hosts_per_site = rng.choice([1, 1, 2])
-    return Scenario(
+    scenario = Scenario(
         seed,
         config,
         workload,
@@ -73,6 +74,24 @@ def generate_scenario(seed: int) -> Scenario:
         receive_capacity=rng.choice([184, 184, 4096]),
         task_duration_s=rng.choice([0.001, 0.005, 0.02]),
     )
+    can_lose_site = (
+        min(len(config.cluster.sites), config.cluster.shard_count, worker_count) >= 3
+        and config.data.scope == "global"
+        and stop_steps is None
+    )
+    return _add_site_loss(rng, scenario) if can_lose_site and rng.random() < 0.6 else scenario
+
+
+def _add_site_loss(rng: random.Random, scenario: Scenario) -> Scenario:
+    """The job must finish without the site, which never returns."""
+    kinds: list[FaultKind] = ["power_loss", "partition", "outbound_partition", "inbound_partition"]
+    cluster = scenario.config.cluster
+    # The first site has 2 of 4 servers, and the other 2 are no majority.
+    site = rng.choice(cluster.sites[1:] if cluster.shard_count == 4 else cluster.sites)
+    site_loss = Fault(rng.choice(kinds), f"site:{site}", math.inf, round(rng.random(), 4))
+    faults = [fault for fault in scenario.faults if fault.kind not in DATA_LOSS_KINDS]
+    faults.insert(rng.randint(0, len(faults)), site_loss)
+    return dataclasses.replace(scenario, faults=faults, coordinator_count=3)
 
 
 def _draw_settings(rng: random.Random) -> dict[str, Any]:

@@ -51,10 +51,7 @@ class Oracle:
 
     @staticmethod
     def create_worker_state(worker_index: int, step: int) -> WorkerState:
-        """States at step 0 are equal, since any worker may provide the initial one."""
-        return WorkerState(
-            step, b"", b"worker %d at step %d" % (worker_index, step) if step else b""
-        )
+        return WorkerState(step, b"", b"worker %d at step %d" % (worker_index, step))
 
     def _get_generation(self, number: int) -> _Generation:
         if number not in self._generations:
@@ -143,27 +140,24 @@ class Oracle:
         if isinstance(node, WorkerNode) and outcome and outcome.exit_code == ExitCode.FINISHED:
             self._finished_workers[process.peer_id] = node
 
-    def check_finished_job(self, has_all_workers: bool) -> None:
+    def check_finished_job(self, saved_step: int, has_all_workers: bool) -> None:
         """`has_all_workers`: no recent fault can have kept the final parameters from a worker."""
-        saved = self.checkpoints.newest_saved
-        if saved is None:
-            self._report_violation("the job finished without a saved checkpoint")
-            return
         step_limits = [self._config.job.step_count, max(self.workload.options.stop_steps or [0])]
         final_step = min(limit for limit in step_limits if limit)
-        generation = self._get_generation(saved.generation)
-        if saved.step < final_step or set(generation.versions.values()) != {saved.step}:
+        number = max(self._generations)
+        generation = self._generations[number]
+        if saved_step < final_step or set(generation.versions.values()) != {saved_step}:
             self._report_violation(
-                f"the job finished with saved step {saved.step} and shard versions "
+                f"the job finished with saved step {saved_step} and shard versions "
                 f"{generation.versions}, expected {final_step}"
             )
-        if saved.generation != max(self._generations):
-            return
         generation.counters.check_unapplied_increments(set(self._finished_workers))
         history = generation.histories[DENSE_SEGMENT]
         rows = np.arange(self.workload.options.weight_row_count)
         for node in self._finished_workers.values() if has_all_workers else ():
-            if history.find_unmatched_rows(rows, node.dense[rows], saved.step, EXACT_TOLERANCE):
-                self._report_violation(
-                    f"{node.control.identity} ended without the final parameters"
-                )
+            # A worker that restarts after the end of its data is not admitted again.
+            is_member = node.control.assignment and node.control.assignment.generation == number
+            if is_member and history.find_unmatched_rows(
+                rows, node.dense[rows], saved_step, EXACT_TOLERANCE
+            ):
+                self._report_violation(f"{node.control.identity} lacks the final parameters")

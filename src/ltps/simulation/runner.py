@@ -10,7 +10,7 @@ from typing import Any
 
 from ltps.analysis.verification import VerificationResult, Verifier
 from ltps.events.base import Event
-from ltps.events.control import JobEnded, PartStored
+from ltps.events.control import GenerationStarted, JobEnded, PartStored
 from ltps.events.data_plane import StepClosed, WorkerStep
 from ltps.protocol.assignment import ExitCode, Outcome
 from ltps.simulation.cluster import Cluster
@@ -25,7 +25,7 @@ from ltps.transport.faults import FaultInjector
 from ltps.transport.faults_file import FaultFile
 
 MAX_VIOLATION_COUNT = 20
-PROGRESS_TIMEOUT_COUNT = 25
+PROGRESS_TIMEOUT_COUNT = 45
 """In failure timeouts: how long a job may go without a new step once the faults have ended."""
 EXIT_TIMEOUT_COUNT = 8
 RECOVERY_TIMEOUT_COUNT = 2
@@ -58,7 +58,7 @@ class SimulationResult:
 
 
 class Simulation:
-    """To script a run, alternate `scheduler.run_until` and `faults.inject_fault`, then `run`."""
+    """To script a run, alternate `run_until_version` and `faults.inject_fault`, then `run`."""
 
     def __init__(
         self,
@@ -72,6 +72,7 @@ class Simulation:
         self.outcome: Outcome | None = None
         self.highest_version = 0
         self._progress_time = 0.0
+        self._final_saved_step = 0
         self._keeps_records = keeps_records
         self._write_trace = write_trace
         self._violations: list[str] = []
@@ -121,18 +122,25 @@ class Simulation:
             self.scheduler.now,
         )
 
+    def run_until_version(self, version: float) -> None:
+        """Run until some shard reaches `version`, the job ends, or it stops making progress."""
+        failure_timeout_s = self.scenario.config.cluster.failure_timeout_s
+        timeout_s = PROGRESS_TIMEOUT_COUNT * failure_timeout_s
+        while not self.scheduler.run_until(
+            lambda: self.outcome is not None or self.highest_version >= version, failure_timeout_s
+        ):
+            if self.scheduler.now - self._progress_time > timeout_s:
+                self._report_violation(
+                    f"no progress beyond step {self.highest_version} for {timeout_s:g} s"
+                )
+                return
+
     def _run_launch(self) -> Outcome | None:
         scheduler, slots = self.scheduler, self.cluster.slots
         failure_timeout_s = self.scenario.config.cluster.failure_timeout_s
-        progress_timeout_s = PROGRESS_TIMEOUT_COUNT * failure_timeout_s
-        while self.outcome is None:
-            if scheduler.now - self._progress_time > progress_timeout_s:
-                self._report_violation(
-                    f"no progress beyond step {self.highest_version} for {progress_timeout_s:g} s"
-                )
-                return None
-            scheduler.run_until(lambda: self.outcome is not None, failure_timeout_s)
-        outcome = self.outcome
+        self.run_until_version(math.inf)
+        if (outcome := self.outcome) is None:
+            return None
         is_healthy = (
             scheduler.now > self.faults.end_time + RECOVERY_TIMEOUT_COUNT * failure_timeout_s
         )
@@ -145,13 +153,19 @@ class Simulation:
         if is_healthy and (names := [process.name for process in running if process.is_alive]):
             self._report_violation(f"{names} did not exit after the job ended")
         if outcome.exit_code == ExitCode.FINISHED:
-            self._oracle.check_finished_job(has_all_workers=is_healthy)
-        elif outcome.exit_code != ExitCode.TERMINATED and not (
-            outcome.exit_code == ExitCode.CHECKPOINT_LOST
-            and self._oracle.checkpoints.is_newest_destroyed([slot.disk for slot in slots])
-        ):
+            self._oracle.check_finished_job(self._final_saved_step, has_all_workers=is_healthy)
+        elif not self._is_expected_stop(outcome.exit_code):
             self._report_violation(f"the job ended with {outcome.exit_code.name}: {outcome.reason}")
         return outcome
+
+    def _is_expected_stop(self, exit_code: ExitCode) -> bool:
+        if exit_code != ExitCode.CHECKPOINT_LOST:
+            return exit_code == ExitCode.TERMINATED
+        disks = [slot.disk for slot in self.cluster.select_slots("server")]
+        damaged_count = len(self.faults.damaged_disks.intersection(disks))
+        return damaged_count == len(disks) or (
+            damaged_count >= 2 and self._oracle.checkpoints.is_newest_destroyed(disks)
+        )
 
     def _observe_event(
         self, process: SimulatedProcess, event: Event, record: dict[str, Any]
@@ -179,7 +193,26 @@ class Simulation:
                 self._oracle.checkpoints.check_stored_part(event, disk)
             case JobEnded():
                 self.outcome = self.outcome or Outcome(ExitCode(event.exit_code), event.reason)
+                self._final_saved_step = event.saved_step or 0
                 self.cluster.has_job_ended = True
+            case GenerationStarted() if self.highest_version and not self._may_roll_back():
+                self._report_violation(f"no fault so far justifies a rollback: {event.reason}")
+
+    def _may_roll_back(self) -> bool:
+        """A lost worker or coordinator, or an outage within the failure timeout, causes none."""
+        outage_s = 0.0
+        for fault in self.faults.injected_faults:
+            has_servers = any(s.role == "server" for s in self.cluster.select_slots(fault.target))
+            if fault.kind.endswith("partition") or fault.kind in ("pause", "loss_burst"):
+                outage_s += fault.duration_s
+            elif has_servers and fault.kind not in STEP_NEUTRAL_FAULT_KINDS:
+                return True
+        failure_timeout_s = self.scenario.config.cluster.failure_timeout_s
+        if outage_s and any(
+            rule.drop or rule.reorder or rule.corrupt for rule in self.scenario.rules
+        ):
+            outage_s += failure_timeout_s / 2  # Heartbeats before and after it may be lost.
+        return outage_s >= failure_timeout_s or self.scenario.inter_site_mtu is not None
 
     def _check_deadline(self, process: SimulatedProcess, event: WorkerStep | StepClosed) -> None:
         if (

@@ -29,6 +29,7 @@ FaultKind = Literal[
     "requeue",
 ]
 
+DATA_LOSS_KINDS: list[FaultKind] = ["old_disk", "empty_disk", "corrupt_disk", "truncated_disk"]
 PROMISED_LOSS_FRACTION = 0.1
 DEFAULT_SETTINGS = {
     "job.script": Path("simulated.py"),

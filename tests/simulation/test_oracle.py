@@ -1,0 +1,115 @@
+"""Each test plants a bug in production code, which the oracle must find without the verifier."""
+
+import contextlib
+import random
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from ltps.coordinator.catalog import Catalog
+from ltps.protocol.data import sender
+from ltps.protocol.data.row_cache import RowCache
+from ltps.server import restore
+from ltps.simulation import Fault, Scenario, create_config, run_scenario
+from ltps.simulation.disk import OpenFile, ProcessKilled, SimulatedDisk
+from ltps.simulation.metadata import SimulatedMetadataStore
+from ltps.transport.faults_file import FaultRule
+from ltps.worker.data_plane import WorkerDataPlane
+
+SCENARIO = Scenario(
+    config=create_config({"job.step_count": 25, "sync.staleness_bound": 1, "sync.loss_limit": 0.4}),
+    rules=[FaultRule(drop=0.2)],
+    faults=[Fault("power_loss", "*", trigger_event="checkpoint_saved")],
+)
+
+
+def assert_violation(text):
+    violations = run_scenario(SCENARIO).oracle_violations
+    assert any(text in violation for violation in violations), violations
+
+
+def test_scenario_exercises_every_check_and_passes_without_a_bug():
+    result = run_scenario(SCENARIO)
+    assert not result.violations
+    for name in "counted_cells", "discarded_cells", "pulled_rows", "restored_shards":
+        assert result.counts[name], name
+
+
+def test_carrying_accepted_chunks_counts_them_twice(monkeypatch):
+    handle_receipt = sender.GradientSender.handle_receipt
+
+    def handle_empty_receipt(self, receipt):
+        handle_receipt(self, msgspec.structs.replace(receipt, bitmap=bytes(len(receipt.bitmap))))
+
+    monkeypatch.setattr(sender.GradientSender, "handle_receipt", handle_empty_receipt)
+    assert_violation("no worker has an unapplied increment")
+
+
+def test_unlogged_discard_is_found(monkeypatch):
+    monkeypatch.setattr(sender, "log_discard", lambda *arguments, **options: None)
+    assert_violation("nor logged as discarded")
+
+
+def test_stale_cached_rows_are_found(monkeypatch):
+    read_blocks = RowCache.read_blocks
+    monkeypatch.setattr(
+        RowCache, "read_blocks", lambda self, ids, _, *rest: read_blocks(self, ids, 0, *rest)
+    )
+    assert_violation("of segment 2, whose values match no version")
+
+
+def test_stale_dense_parameters_are_found(monkeypatch):
+    read_dense = WorkerDataPlane.read_dense
+
+    def read_every_fourth_step(self, dense):
+        read_dense(self, dense.copy() if self.step % 4 else dense)
+
+    monkeypatch.setattr(WorkerDataPlane, "read_dense", read_every_fourth_step)
+    assert_violation("of segment 0, whose values match no version")
+
+
+def test_lost_optimizer_state_is_found(monkeypatch):
+    load_shard_part = restore.load_shard_part
+
+    def load_without_momentum(states, *arguments):
+        load_shard_part(states, *arguments)
+        states[0].slots[0][0][:] = 0
+
+    monkeypatch.setattr(restore, "load_shard_part", load_without_momentum)
+    assert_violation("differs from its state at step")
+
+
+@pytest.mark.parametrize(("owner", "name"), [(OpenFile, "sync"), (SimulatedDisk, "sync_directory")])
+def test_missing_fsync_is_found(monkeypatch, owner, name):
+    monkeypatch.setattr(owner, name, lambda *arguments: None)
+    assert_violation("would not survive a power loss")
+
+
+def test_restart_from_initial_values_loses_a_saved_step(monkeypatch):
+    def add_manifest_unless_inherited(self, manifest):
+        if manifest.checkpoint_id.generation == self.generation and self.is_committed:
+            add_manifest(self, manifest)
+
+    add_manifest = Catalog.add_manifest
+    monkeypatch.setattr(Catalog, "add_manifest", add_manifest_unless_inherited)
+    monkeypatch.setattr(SimulatedMetadataStore, "compare_and_swap", lambda *arguments: True)
+    assert_violation("is lost: generation 2 starts at step 0")
+
+
+def test_power_loss_during_an_atomic_replacement_leaves_either_version():
+    contents = set()
+    for write_count in range(6):
+        for seed in range(20):
+            disk = SimulatedDisk()
+            for data in b"old", b"new":
+                with contextlib.suppress(ProcessKilled):
+                    file = disk.create_file(Path("/file.tmp"))
+                    file.append(data)
+                    file.sync()
+                    disk.rename_file(Path("/file.tmp"), Path("/file"))
+                    disk.sync_directory(Path("/"))
+                disk.remaining_write_count = write_count
+            disk.lose_unsynced_writes(random.Random(seed))
+            contents.add((write_count, disk.read_range(Path("/file"), 0, 10)))
+    assert contents == {*((count, b"old") for count in range(5)), (4, b"new"), (5, b"new")}

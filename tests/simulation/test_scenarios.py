@@ -1,0 +1,105 @@
+import math
+from pathlib import Path
+
+import pytest
+
+from ltps.checkpoint.format import CheckpointId, Manifest, get_part_names
+from ltps.checkpoint.parts import encode_shard_part, encode_workers_part
+from ltps.checkpoint.store import CheckpointStore
+from ltps.protocol.assignment import ExitCode
+from ltps.simulation import (
+    Fault,
+    Scenario,
+    Simulation,
+    WorkloadOptions,
+    create_config,
+    run_scenario,
+)
+from ltps.simulation.oracle import Oracle
+from ltps.simulation.soak import MAX_GROWTH_BYTES, run_soak
+from ltps.simulation.workload import CountingWorkload
+from ltps.tensors.shard_state import ShardState
+from ltps.transport.faults_file import FaultRule
+
+LOSS = [FaultRule(drop=0.1)]
+
+
+def assert_finished(result):
+    assert not result.violations
+    assert result.outcome.exit_code == ExitCode.FINISHED
+
+
+def write_checkpoint(simulation, step):
+    """Put a checkpoint of zeros at `step` on every server's disk."""
+    cluster = simulation.scenario.config.cluster
+    workload = CountingWorkload(simulation.scenario.config, simulation.scenario.workload)
+    states = [ShardState(workload.layout, shard) for shard in range(cluster.shard_count)]
+    contents = [b"".join(encode_shard_part(state.take_snapshot())) for state in states]
+    contents.append(encode_workers_part({0: Oracle.create_worker_state(0, step)}))
+    checkpoint_id = CheckpointId(1, step)
+    for slot in simulation.cluster.select_slots("server"):
+        store = CheckpointStore(slot.disk, Path("/data/0"), f"store-{slot.index}")
+        parts = {
+            name: store.write_part(checkpoint_id, name, [content])
+            for name, content in zip(get_part_names(cluster.shard_count), contents, strict=True)
+        }
+        manifest = Manifest(
+            checkpoint_id, workload.model, cluster.shard_count, cluster.worker_count, parts, {}
+        )
+        store.write_manifest(manifest, generation=1)
+
+
+def test_more_than_255_workers_with_a_restart_of_the_last():
+    settings = {"cluster.worker_count": 260, "cluster.shard_count": 2, "cluster.sites": ["a", "b"]}
+    settings |= {"job.step_count": 10, "cluster.failure_timeout_s": 3, "sync.staleness_bound": 2}
+    result = run_scenario(
+        Scenario(
+            config=create_config(settings),
+            workload=WorkloadOptions(1, counter_width=1, weight_row_count=2),
+            rules=LOSS,
+            faults=[Fault("kill", "worker:259", duration_s=0)],
+            receive_capacity=4096,
+        )
+    )
+    assert_finished(result)
+    last_pushes = [record for record in result.get_records("worker_step") if record["step"] == 9]
+    assert {record["node"] for record in last_pushes} == {f"worker:{i}" for i in range(260)}
+    assert result.counts["counted_cells"] > 0.98 * result.counts["pushed_cells"]
+
+
+@pytest.mark.parametrize("boundary", [2**16, 2**31 - 31])
+def test_steps_and_a_rollback_across_an_integer_boundary(boundary):
+    config = create_config({"job.step_count": boundary + 30, "checkpoint.interval_s": 60})
+    simulation = Simulation(Scenario(config=config, rules=LOSS))
+    write_checkpoint(simulation, boundary - 10)
+    simulation.run_until_version(boundary + 5)
+    simulation.faults.inject_fault(Fault("kill", "server:1"))
+    result = simulation.run()
+    assert_finished(result)
+    first_steps = [record["first_step"] for record in result.get_records("generation_started")]
+    assert first_steps == [boundary - 10] * 2
+
+
+def test_memory_does_not_grow_with_steps():
+    result, sizes = run_soak(1000)
+    assert_finished(result)
+    assert {"coordinator:0", "server:0", "worker:0"} < set(sizes)
+    assert all(0 < late < early + MAX_GROWTH_BYTES for early, late in sizes.values()), sizes
+
+
+@pytest.mark.parametrize("kind", ["power_loss", "partition", "inbound_partition"])
+def test_job_finishes_without_a_site_that_never_returns(kind):
+    fault = Fault(kind, "site:a", math.inf, trigger_event="checkpoint_saved")
+    result = run_scenario(Scenario(rules=LOSS, faults=[fault], coordinator_count=3))
+    assert_finished(result)
+    assert 0 not in result.get_records("generation_started")[-1]["shard_servers"]
+    assert result.counts["restored_shards"] >= 3
+
+
+@pytest.mark.parametrize("kind", ["empty_disk", "corrupt_disk", "truncated_disk"])
+def test_job_stops_when_both_replicas_are_lost(kind):
+    result = run_scenario(
+        Scenario(faults=[Fault(kind, "server", trigger_event="checkpoint_saved")])
+    )
+    assert not result.violations
+    assert result.outcome.exit_code == ExitCode.CHECKPOINT_LOST

@@ -1,0 +1,43 @@
+import os
+import subprocess
+import sys
+from typing import get_args
+
+import pytest
+
+from ltps.config import SyncSection, TransportSection
+from ltps.simulation import Simulation, generate_scenario
+from ltps.simulation.scenario import FaultKind
+
+SEEDS = range(200)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_seed_keeps_the_promises(seed):
+    result = Simulation(generate_scenario(seed), keeps_records=False).run()
+    assert not result.violations, f"python -m ltps.simulation {seed} --trace"
+
+
+def test_seeds_cover_every_fault_kind_and_vary_every_data_plane_setting():
+    scenarios = [generate_scenario(seed) for seed in SEEDS]
+    assert {fault.kind for item in scenarios for fault in item.faults} == set(get_args(FaultKind))
+    for section, model in ("sync", SyncSection), ("transport", TransportSection):
+        for key in model.model_fields:
+            assert len({getattr(getattr(item.config, section), key) for item in scenarios}) > 1, key
+
+
+def test_trace_is_identical_in_separate_processes():
+    seed = max(SEEDS[:20], key=lambda seed: len(generate_scenario(seed).faults))
+
+    def read_trace(hash_seed):
+        output = subprocess.check_output(
+            [sys.executable, "-m", "ltps.simulation", str(seed), "--seed-count", "3", "--trace"],
+            env=os.environ | {"PYTHONHASHSEED": hash_seed},
+            text=True,
+        )
+        return [line for line in output.splitlines() if "cpu_ms=" not in line]
+
+    trace = read_trace("1")
+    assert trace[-1] == "0 of 3 seeds failed"
+    assert any("start of Fault" in line for line in trace)
+    assert trace == read_trace("2")
