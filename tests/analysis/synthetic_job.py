@@ -192,13 +192,13 @@ def summarize_records(records: Iterable[dict]) -> JobSummary:
     return summary
 
 
-def write_logs(output_directory: Path, records: Iterable[dict]) -> None:
+def write_logs(output_directory: Path, records: Iterable[dict], max_bytes: int = 2**30) -> None:
     """Append `records` to the logs below `output_directory`."""
     lines_by_log: dict[str, list[bytes]] = {}
     for record in records:
         name = f"{record['node'].partition(':')[0]}-{record['incarnation']}"
         lines_by_log.setdefault(name, []).append(msgspec.json.encode(record))
     for name, lines in lines_by_log.items():
-        writer = SegmentWriter(get_log_root(output_directory) / name, max_bytes=2**30)
+        writer = SegmentWriter(get_log_root(output_directory) / name, max_bytes)
         writer.append_lines(lines)
         writer.rotate_if_full()

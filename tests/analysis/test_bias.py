@@ -42,6 +42,13 @@ def test_socket_overflow_is_distinguished_from_network_loss():
     assert subjects == [("server:1", "network_loss"), ("server:4", "socket_overflow")]
 
 
+def test_uneven_socket_overflow_does_not_name_a_worker():
+    loss = create_loss_matrix(0.0, 0.3, shards=4)
+    loss[5, 4] = 0.9
+    subjects = find_subjects(SyntheticJob(get_loss=lambda step: loss, overflowing_server=4))
+    assert subjects == [("server:4", "socket_overflow")]
+
+
 @pytest.mark.parametrize(("workers", "subject"), [({7}, "worker:7"), ({0, 1, 2, 3}, "site:a")])
 def test_slow_workers_are_distinguished_from_network_loss(workers, subject):
     job = SyntheticJob(is_skipped=lambda worker, step: worker in workers and step % 3 == 0)

@@ -64,7 +64,8 @@ def test_status_lists_the_nodes(tmp_path):
 @pytest.mark.parametrize("command", ["status", "report", "verify"])
 def test_directory_without_logs_is_a_one_line_error(tmp_path, command):
     result = run_ltps(command, tmp_path, expected_exit_code=2)
-    assert result.stderr == f"error: {tmp_path} contains no event logs\n"
+    (line,) = result.stderr.splitlines()
+    assert line.startswith(f"error: {tmp_path} contains no event logs")
 
 
 def test_verify_exit_codes(tmp_path):
@@ -77,6 +78,16 @@ def test_verify_exit_codes(tmp_path):
     write_logs(tmp_path / "violated", records)
     result = run_ltps("verify", tmp_path / "violated", expected_exit_code=1)
     assert "1. At most once: violated" in result.stdout
+
+
+def test_verify_checks_all_checkpoints_of_a_rotated_log(tmp_path):
+    records = list(SyntheticJob(worker_count=1, shard_count=2, step_count=6000).generate_records())
+    for start in range(0, len(records), 1000):
+        write_logs(tmp_path, records[start : start + 1000], max_bytes=80_000)
+    result = json.loads(run_ltps("verify", tmp_path, "--json").stdout)
+    assert "rotated away" in result["gaps"][0]
+    assert result["promises"][3]["checked_event_count"] == 300
+    assert 0 < result["promises"][4]["checked_event_count"] < 12_000
 
 
 @pytest.mark.parametrize("is_terminal", [False, True])

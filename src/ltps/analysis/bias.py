@@ -88,6 +88,19 @@ def detect_bias(
         is_site_wide = slow_count == site_sizes[site] > 1
         groups[f"site:{site}" if is_site_wide else worker.name, "slow_worker"].append(worker)
 
+    # A full socket drops its senders' chunks unevenly, so it can explain one worker's loss.
+    overflow_counts: dict[str, float] = defaultdict(float)
+    for link in [link for link in links if _is_socket_overflow(series.sockets, link)]:
+        source, destination = parse_link(link.name)
+        groups[destination, "socket_overflow"].append(link)
+        overflow_counts[source] += link.excess_count
+        links.remove(link)
+    lossy_workers = [
+        worker
+        for worker in lossy_workers
+        if worker.excess_count > overflow_counts[f"site:{worker_sites[worker.name]}"]
+    ]
+
     # A lossy link raises the loss of its site's workers, and a lossy worker that of its links.
     for site, site_size in site_sizes.items():
         site_workers = [name for name in worker_sites if worker_sites[name] == site]
@@ -106,19 +119,19 @@ def detect_bias(
     outlier_counts = Counter(end for link in links for end in parse_link(link.name))
     for link in links:
         source, destination = parse_link(link.name)
-        samples = series.sockets.select_values(destination, link.steps)
-        overflow_fraction = statistics.median(
-            [divide_or_zero(*sample) for sample in samples] or [0]
-        )
-        if overflow_fraction >= MIN_OVERFLOW_SHARE * link.excess_fraction:
-            groups[destination, "socket_overflow"].append(link)
-            continue
         end = max(source, destination, key=lambda end: outlier_counts[end] / endpoint_sizes[end])
         is_shared = outlier_counts[end] > max(1, endpoint_sizes[end] / 2)
         groups[end if is_shared else link.name, "network_loss"].append(link)
 
     findings = [_merge_outliers(*key, outliers, step_count) for key, outliers in groups.items()]
     return sorted(findings, key=lambda finding: finding.applied_share)
+
+
+def _is_socket_overflow(sockets: StepSeries, link: _Outlier) -> bool:
+    """Return whether the destination's socket overflowed during most of the link's loss."""
+    samples = sockets.select_values(parse_link(link.name)[1], link.steps)
+    fraction = statistics.median([divide_or_zero(*sample) for sample in samples] or [0])
+    return fraction >= MIN_OVERFLOW_SHARE * link.excess_fraction
 
 
 def _select_individual_outliers(

@@ -28,7 +28,7 @@ if TYPE_CHECKING:
 
 MAX_READ_DURATION_S = 0.25
 """Limits one poll, so that a backlog of events does not make the status file stale."""
-MAX_TASK_CPU_SHARE = 0.02
+MAX_TASK_CPU_SHARE = 0.05
 """A periodic task runs less often when it would take more than this share of the time."""
 
 

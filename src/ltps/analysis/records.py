@@ -49,4 +49,6 @@ def require_logs(output_directory: Path) -> None:
     if not output_directory.is_dir():
         raise ConfigError(f"{output_directory} is not a directory")
     if not list_logs(output_directory):
-        raise ConfigError(f"{output_directory} contains no event logs")
+        raise ConfigError(
+            f"{output_directory} contains no event logs; use the coordinator's output directory"
+        )

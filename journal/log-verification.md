@@ -1,0 +1,39 @@
+# Verifying promises from logs
+
+## Order of events
+
+Merging hundreds of logs by time breaks on clock steps and offsets. Each check therefore reads one
+incarnation at a time and keeps a small state, indexed by generation and step, for the checks across
+logs. The only required order is coordinators first, because a rerun may change the settings.
+
+Measured on synthetic logs, on one core of a loaded machine: 60,000 events/s at 512 workers and 64 shards
+(41,000 including start-up and reading files), and 26 MB more memory after 72,000 steps of a small job.
+
+The cost: a planted bug that acknowledged requested copies went unnoticed when the late copies were all
+on other hosts. It is found when one is on the coordinator's host. The checker now counts the
+replicas whose order it cannot check.
+
+## When a deadline miss is a violation
+
+Trusting the shard's `delay_cause` would excuse every miss, since 10% loss delays most steps
+somewhere. The checker requires independent evidence instead: the worker's own compute time,
+`process_stalled`, and transport counters.
+
+The first rules raised false alarms in ten simulator seeds:
+
+- First and last steps wait for every worker, so one slow worker explains a miss there.
+- Workers whose data had ended were counted in their site's size.
+- The loss limit weighs workers by chunks, not equally.
+- With `loss_limit = 1`, no share of slow workers exceeded the limit.
+- A worker whose first step took 293 of 300 ms was healthy relative to itself.
+- A rollback can follow receipts for a step that never closes, so senders counted more than receivers.
+
+After these fixes, a planted 400 ms stall at 10% loss was a violation in 30 of 30 simulator seeds.
+On an overloaded machine, real `process_stalled` events can explain a miss that a bug also caused.
+
+## Planted bugs
+
+Five of the first eleven appeared to go unnoticed. One was the limit above. The other four never
+produced their violation: for example, with three chunks per message every loss exceeds the limit and is
+retransmitted, so there was no residual to drop. Each test now requires the specific violation with
+the bug, and a pass without it.
