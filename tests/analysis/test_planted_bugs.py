@@ -193,3 +193,25 @@ def test_checker_fails_only_with_the_bug(monkeypatch, bug, aggregation):
     assert not result.verification.is_passed
     violations = result.verification.promises[bug.promise_number - 1].violations
     assert any(bug.expected_text in violation for violation in violations), result.violations
+
+
+def test_checker_fails_if_shards_ignore_what_aggregators_discard(monkeypatch):
+    queue_message = sender.GradientSender.queue_message
+
+    def discard_sums(self, marker, parts):
+        queue_message(self, marker, parts)
+        while parts and marker.step % 2 and self._context.identity.role == "server":
+            self._discard_part(parts.pop(), "expired")
+
+    monkeypatch.setattr(sender.GradientSender, "queue_message", discard_sums)
+    config = create_config({"job.step_count": 70})
+    scenario = Scenario(seed=1, config=config, rules=[FaultRule(drop=0.1)])
+    assert run_scenario(scenario).verification.promises[4].status == "passed"
+
+    add_marker = inbox.Inbox.add_marker
+
+    def add_marker_without_discards(self, source, marker, now):
+        add_marker(self, source, msgspec.structs.replace(marker, discarded_fraction=0.0), now)
+
+    monkeypatch.setattr(inbox.Inbox, "add_marker", add_marker_without_discards)
+    assert "no delay was logged" in run_scenario(scenario).verification.promises[4].violations[0]

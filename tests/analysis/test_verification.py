@@ -127,6 +127,7 @@ VIOLATIONS = {
     "although step 45 was saved": (4, lambda log: log.add_rerun(2, 40)),
     "restored state differs": (4, restore_other_state),
     "from site a missing": (5, lose_chunks),
+    "end-to-end": (5, lambda log: log.find_closed_step().update(end_to_end_missing_fraction=0)),
     "without a step_delayed": (5, lambda log: log.find_closed_step().update(delay_cause="loss")),
 }
 

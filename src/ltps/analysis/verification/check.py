@@ -10,6 +10,8 @@ from ltps.events.base import Event
 from ltps.events.data_plane import StepClosed
 
 MAX_LISTED_VIOLATION_COUNT = 20
+FRACTION_TOLERANCE = 1e-4
+"""Logged fractions are rounded."""
 
 PromiseStatus = Literal["passed", "violated", "not configured", "not checkable"]
 

@@ -3,7 +3,12 @@
 from collections import Counter, defaultdict
 
 from ltps.analysis.verification.assumptions import AssumptionEvidence
-from ltps.analysis.verification.check import PromiseCheck, PromiseStatus, describe_step
+from ltps.analysis.verification.check import (
+    FRACTION_TOLERANCE,
+    PromiseCheck,
+    PromiseStatus,
+    describe_step,
+)
 from ltps.analysis.verification.history import History, ProcessLog, format_names
 from ltps.events.base import Event
 from ltps.events.data_plane import (
@@ -15,7 +20,6 @@ from ltps.events.data_plane import (
     WorkerStep,
 )
 
-FRACTION_TOLERANCE = 1e-4
 MAX_LISTED_MISS_COUNT = 5
 """For each kind of cause."""
 

@@ -1,9 +1,13 @@
 """Promise 5: no step is applied above the loss limit, and every delay is logged."""
 
-from ltps.analysis.verification.check import PromiseCheck, describe_step
+from collections import Counter
+
+from ltps.analysis.verification.check import FRACTION_TOLERANCE, PromiseCheck, describe_step
 from ltps.analysis.verification.history import History, ProcessLog
 from ltps.events.base import Event
-from ltps.events.data_plane import StepClosed, StepDelayed
+from ltps.events.data_plane import GradientDiscarded, GradientForwarded, StepClosed, StepDelayed
+
+DISCARD_WINDOW_STEP_COUNT = 64
 
 
 class LossLimitCheck(PromiseCheck):
@@ -13,14 +17,57 @@ class LossLimitCheck(PromiseCheck):
     def __init__(self, history: History) -> None:
         super().__init__(history)
         self._delayed_versions: dict[tuple[ProcessLog, int], tuple[int, int]] = {}
+        # Both are indexed by an aggregator's log, generation and shard.
+        self._expired_counts: Counter[tuple[ProcessLog, int, int | None]] = Counter()
+        self._computed_counts: Counter[tuple[ProcessLog, int, int | None]] = Counter()
+        # Both are indexed by generation, shard, site and window.
+        self._excess_discards: dict[tuple[int, int, str, int], float] = {}
+        self._delayed_windows: set[tuple[int, int, str, int]] = set()
 
     def check_event(self, log: ProcessLog, event: Event) -> None:
         if isinstance(event, StepDelayed):
             self._delayed_versions[log, event.shard] = (event.generation, event.step)
+            if event.cause == "discards":
+                window = event.step // DISCARD_WINDOW_STEP_COUNT
+                self._delayed_windows.add(
+                    (event.generation, event.shard, event.source_site, window)
+                )
+        elif isinstance(event, GradientDiscarded) and event.reason == "expired":
+            self._expired_counts[log, event.generation, event.shard] += event.block_count
+        elif isinstance(event, GradientForwarded):
+            self._close_discard_window(log, event)
         elif isinstance(event, StepClosed):
             self.checked_event_count += 1
             for problem in self._find_problems(log, event):
                 self.add_violation(f"{describe_step(log, event)}: {problem}")
+
+    def _close_discard_window(self, log: ProcessLog, event: GradientForwarded) -> None:
+        window, offset = divmod(event.step, DISCARD_WINDOW_STEP_COUNT)
+        if offset < DISCARD_WINDOW_STEP_COUNT - 1:
+            return
+        key = (log, event.generation, event.shard)
+        computed_count = event.account.computed - self._computed_counts[key]
+        self._computed_counts[key] = event.account.computed
+        fraction = self._expired_counts.pop(key, 0) / max(1, computed_count)
+        if fraction > self.history.get_settings(event.generation).sync.loss_limit:
+            self._excess_discards[event.generation, event.shard, log.header.site, window] = fraction
+
+    def check_across_logs(self) -> None:
+        """What an aggregator discards is in no hop's missing fraction, so it has its own limit."""
+        for key, fraction in self._excess_discards.items():
+            if key in self._delayed_windows:
+                continue
+            generation, shard, site, window = key
+            description = (
+                f"shard {shard}, generation {generation}: site {site} discarded {fraction:.1%} of "
+                f"its gradient in the {DISCARD_WINDOW_STEP_COUNT} steps from "
+                f"{window * DISCARD_WINDOW_STEP_COUNT}, and no delay was logged for it"
+            )
+            logs = self.history.list_logs("server", generation)
+            if all(log.has_end_of(generation) and not log.missing_event_count for log in logs):
+                self.add_violation(description)
+            else:
+                self.notes.append(f"not checkable, since a log is incomplete: {description}")
 
     def _find_problems(self, log: ProcessLog, event: StepClosed) -> list[str]:
         """Recompute each site's missing fraction from the receipts of the step's own messages.
@@ -44,6 +91,14 @@ class LossLimitCheck(PromiseCheck):
         for site in event.sites:
             if site.absent < len(site.absent_senders):
                 problems.append(f"did not count the absent senders of site {site.site} as missing")
+        hop_fraction = min(
+            (site.missing / max(1, site.expected) for site in event.sites), default=0
+        )
+        if (
+            event.worker_count
+            and event.end_to_end_missing_fraction < hop_fraction - FRACTION_TOLERANCE
+        ):
+            problems.append("logged an end-to-end missing fraction below that of its own hop")
         is_logged = self._delayed_versions.get((log, event.shard)) == (event.generation, event.step)
         if event.delay_cause and not is_logged and not log.missing_event_count:
             problems.append(f"was delayed ({event.delay_cause}) without a step_delayed event")

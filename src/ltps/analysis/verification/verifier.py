@@ -15,9 +15,15 @@ from ltps.analysis.verification.history import History
 from ltps.analysis.verification.loss_limit import LossLimitCheck
 from ltps.analysis.verification.versions import VersionCheck
 from ltps.events.control import CheckpointSaved
-from ltps.events.data_plane import GradientDiscarded, StepClosed, WorkerStep
+from ltps.events.data_plane import GradientDiscarded, GradientForwarded, StepClosed, WorkerStep
 
-_EVENTS_WITH_SETTINGS = (WorkerStep, StepClosed, GradientDiscarded, CheckpointSaved)
+_EVENTS_WITH_SETTINGS = (
+    WorkerStep,
+    StepClosed,
+    GradientDiscarded,
+    GradientForwarded,
+    CheckpointSaved,
+)
 
 
 class VerificationResult(msgspec.Struct):
