@@ -6,7 +6,8 @@ all use this one exchange.
 
 import hashlib
 import itertools
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from typing import Protocol
 
@@ -66,16 +67,21 @@ class PartSink(Protocol):
 
 class MemorySink:
     def __init__(self) -> None:
-        self.pieces: list[bytes] = []
+        self._pieces: deque[bytes] = deque()
 
     def append(self, data: bytes) -> None:
-        self.pieces.append(data)
+        self._pieces.append(data)
 
     def commit(self) -> None:
         """Memory needs no commit."""
 
     def discard(self) -> None:
-        self.pieces = []
+        self._pieces.clear()
+
+    def take_pieces(self) -> Iterator[bytes]:
+        """Yield the content, releasing each piece so that it is not in memory twice."""
+        while self._pieces:
+            yield self._pieces.popleft()
 
 
 class StoreSink:

@@ -56,6 +56,7 @@ class ReplicaSet:
         self._memory_holders: dict[str, Member] = {}
         self._copies: dict[str, dict[str, list[Member]]] = {}
         """By part and destination store: the destination, then the first source."""
+        self._copied_bytes: Counter[str] = Counter()
         self._failure_times: dict[str, float] = {}
 
     def add_part(self, member: Member, created: messages.PartCreated) -> None:
@@ -108,9 +109,6 @@ class ReplicaSet:
         if not parts:
             return
         listed = list_replicas(self._membership.get_members("server"), self.checkpoint_id)
-        loads = Counter(key for part in self.parts for key in self._get_planned_stores(part))
-        # A server's own parts are created at different times, so only copies count as its load.
-        loads.subtract(next(iter(stores)) for stores in self._verified.values())
         candidates = {
             store_id: member
             for store_id, member in get_active_stores(servers).items()
@@ -118,24 +116,30 @@ class ReplicaSet:
             or self._clock.has_elapsed(self._failure_times[store_id])
         }
         for part in parts:
-            self._copy_part(part, listed.get(part, {}), candidates, loads)
+            self._copy_part(part, listed.get(part, {}), candidates)
 
     def _get_planned_stores(self, part: str) -> Stores:
         copies = self._copies.get(part, {})
         return self.get_holders(part) | {key: members[0] for key, members in copies.items()}
 
-    def _copy_part(self, part: str, listed: Stores, candidates: Stores, loads: Counter) -> None:
+    def _copy_part(self, part: str, listed: Stores, candidates: Stores) -> None:
         planned = self._get_planned_stores(part)
         sources = self.get_holders(part) | listed
+        # Filling the site with the most idle stores first leaves a remote one for the last part.
+        idle_counts = Counter(
+            member.peer.site
+            for store_id, member in candidates.items()
+            if 2 * self._copied_bytes[store_id] < self.parts[part].size
+        )
 
-        def get_cost(store_id: str) -> tuple[bool, bool, int, int]:
+        def get_cost(store_id: str) -> tuple[int, ...]:
             member = candidates[store_id]
-            proximity = max((_get_proximity(member, peer) for peer in planned.values()), default=0)
             return (
                 store_id in self._failure_times,
                 store_id not in listed,
-                proximity,
-                loads[store_id],
+                max((_get_proximity(member, peer) for peer in planned.values()), default=0),
+                round(self._copied_bytes[store_id] / self.parts[part].size),
+                -idle_counts[member.peer.site],
             )
 
         holder = self._memory_holders.get(part)
@@ -145,7 +149,7 @@ class ReplicaSet:
             if store_id is None:
                 return
             member = planned[store_id] = candidates[store_id]
-            loads[store_id] += 1
+            self._copied_bytes[store_id] += self.parts[part].size
             others = {key: source for key, source in sources.items() if key != store_id}
             replicas = sort_replicas(others, member)
             if holder:

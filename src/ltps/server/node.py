@@ -158,9 +158,7 @@ class ServerNode(SessionNode):
             error = f"generation {self._fencing_generation} is already in use"
             self._send_to_leader(messages.RestoreEnded(request.generation, error))
             return
-        self._restore = ShardRestore(
-            self._context, self._stores.exchange, request, self._send_to_leader
-        )
+        self._restore = ShardRestore(self._context, self._stores, request, self._send_to_leader)
         self._restore.load_next_part()
 
     def _change_assignment(self, change: messages.AssignmentChanged) -> None:

@@ -1,7 +1,7 @@
 """Builds a server's shard states from a checkpoint or from initial values."""
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import Future
 
 from ltps.checkpoint.format import (
@@ -16,11 +16,12 @@ from ltps.checkpoint.parts import (
     get_source_shards,
     load_shard_part,
 )
-from ltps.checkpoint.replication import Download, MemorySink, PartExchange
+from ltps.checkpoint.replication import STORAGE_ERRORS, Download, MemorySink, PartLocation
 from ltps.control.messages import PartLoaded, RestoreEnded, RestoreShards, StopRequested
 from ltps.events.control import ShardRestored
 from ltps.protocol.assignment import ExitCode, Outcome, WorkerState
-from ltps.protocol.interfaces import Message, NodeContext
+from ltps.protocol.interfaces import Message, NodeContext, T
+from ltps.server.store_service import StoreService
 from ltps.tensors.initializers import InitialStateError, create_initial_state
 from ltps.tensors.layout import Layout
 from ltps.tensors.shard_state import ShardState
@@ -32,7 +33,7 @@ class ShardRestore:
     def __init__(
         self,
         context: NodeContext,
-        exchange: PartExchange,
+        stores: StoreService,
         request: RestoreShards,
         send_to_leader: Callable[[Message], None],
     ) -> None:
@@ -41,7 +42,7 @@ class ShardRestore:
         self.states: dict[int, ShardState] = {}
         self.worker_states: dict[int, WorkerState] = {}
         self._context = context
-        self._exchange = exchange
+        self._stores = stores
         self._send_to_leader = send_to_leader
         self._is_cancelled = False
         self._download: Download | None = None
@@ -52,6 +53,7 @@ class ShardRestore:
             for source in get_source_shards(source_count, self.layout.shard_count, shard):
                 self._targets.setdefault(source, []).append(shard)
         self._sources: deque[int | None] = deque(self._targets)
+        """The source shards that remain; None stands for the workers' part."""
         # When every server reads every part, different starting points spread the load.
         self._sources.rotate(-request.shards[0])
         if 0 in request.shards:
@@ -59,65 +61,91 @@ class ShardRestore:
 
     def load_next_part(self) -> None:
         if not self._sources:
-            self._run_in_background(self._log_checksums, lambda: self._report_result(None))
+            self._run_in_background(self._log_checksums, lambda _: self._report_result(None))
             return
         source = self._sources.popleft()
+        part = WORKERS_PART if source is None else get_shard_part_name(source)
+        location = self.request.locations[part]
+
+        def finish_local_read(is_loaded: bool) -> None:
+            if is_loaded:
+                self._finish_part()
+            else:
+                self._download_part(source, location)
+
+        self._run_in_background(lambda: self._load_local_part(source, location), finish_local_read)
+
+    def cancel(self) -> None:
+        self._is_cancelled = True
+        if self._download:
+            self._stores.exchange.cancel_download(self._download)
+        # The download's callback refers to this object, which would keep the states alive.
+        self._download = None
+
+    def _load_local_part(self, source: int | None, location: PartLocation) -> bool:
+        """Stream the part from a local store. A bad replica is left for the download to report."""
+        store = self._stores.find_store(location.replicas[0].store_id)
+        if store is None or location.info is None:
+            return False
+        try:
+            pieces = store.read_part(location.checkpoint_id, location.part, location.info)
+            self._decode_part(source, pieces)
+        except STORAGE_ERRORS:
+            return False
+        return True
+
+    def _download_part(self, source: int | None, location: PartLocation) -> None:
         sink = MemorySink()
 
         def load_part(error: str | None) -> None:
             if error:
                 self._report_result(error)
             else:
-                self._send_to_leader(PartLoaded(self.request.generation))
                 self._run_in_background(
-                    lambda: self._decode_part(source, sink), self.load_next_part
+                    lambda: self._decode_part(source, sink.take_pieces()),
+                    lambda _: self._finish_part(),
                 )
 
-        part = WORKERS_PART if source is None else get_shard_part_name(source)
-        self._download = Download(self.request.locations[part], sink, load_part)
-        self._exchange.start_download(self._download)
+        self._download = Download(location, sink, load_part)
+        self._stores.exchange.start_download(self._download)
 
-    def cancel(self) -> None:
-        self._is_cancelled = True
-        if self._download:
-            self._exchange.cancel_download(self._download)
-        # The download's callback refers to this object, which would keep the states alive.
-        self._download = None
+    def _finish_part(self) -> None:
+        self._send_to_leader(PartLoaded(self.request.generation))
+        self.load_next_part()
 
     def _report_result(self, error: str | None) -> None:
         self._send_to_leader(RestoreEnded(self.request.generation, error))
 
     def _run_in_background(
-        self, function: Callable[[], None], on_success: Callable[[], None]
+        self, function: Callable[[], T], on_success: Callable[[T], None]
     ) -> None:
-        def handle_result(future: Future[None], now: float) -> None:
+        def handle_result(future: Future[T], now: float) -> None:
             if self._is_cancelled:
                 return
             try:
-                future.result()
+                result = future.result()
             except (InitialStateError, CheckpointError) as error:
                 outcome = Outcome(ExitCode.INVALID_INPUT, str(error))
                 self._send_to_leader(StopRequested(outcome, should_save=False))
             else:
-                on_success()
+                on_success(result)
 
         self._context.executor.submit(function, handle_result)
 
-    def _decode_part(self, source: int | None, sink: MemorySink) -> None:
+    def _decode_part(self, source: int | None, pieces: Iterable[bytes]) -> None:
         if source is None:
-            self.worker_states = decode_workers_part(b"".join(sink.pieces))
+            self.worker_states = decode_workers_part(b"".join(pieces))
         elif self.request.source_shard_count is None:
             job = self._context.config.job
             self.states[source] = create_initial_state(
-                self.layout, source, job.seed, b"".join(sink.pieces), job.initial_state
+                self.layout, source, job.seed, b"".join(pieces), job.initial_state
             )
         else:
             for shard in self._targets[source]:
                 if shard not in self.states:
                     self.states[shard] = ShardState(self.layout, shard)
             states = [self.states[shard] for shard in self._targets[source]]
-            load_shard_part(states, source, self.request.source_shard_count, sink.pieces)
-        sink.discard()
+            load_shard_part(states, source, self.request.source_shard_count, pieces)
 
     def _log_checksums(self) -> None:
         request = self.request

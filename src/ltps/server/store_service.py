@@ -50,6 +50,9 @@ class StoreService:
         """Parts that the local disk refused. Other servers copy them from memory."""
         self._copies: dict[tuple[CheckpointId, str, str], Download] = {}
 
+    def find_store(self, store_id: str | None) -> CheckpointStore | None:
+        return None if store_id is None else self._stores.get(store_id)
+
     def read_reports(self, on_done: Callable[[list[messages.StoreReport]], None]) -> None:
         self._executor.submit(
             lambda: [_read_report(store) for store in self._stores.values()],
@@ -159,7 +162,7 @@ class StoreService:
 
     def _read_range(self, request: PartRangeRequest) -> tuple[int, bytes]:
         checkpoint_id, part = request.checkpoint_id, request.part
-        if store := self._stores.get(request.store_id or ""):
+        if store := self.find_store(request.store_id):
             data = store.read_part_range(checkpoint_id, part, request.offset, RANGE_SIZE)
             return store.get_part_size(checkpoint_id, part), data
         unwritten = self._unwritten_parts.get(part)
