@@ -32,11 +32,13 @@ def assert_finished(result):
 def write_checkpoint(simulation, step):
     """Put a checkpoint of zeros at `step` on every server's disk."""
     cluster = simulation.scenario.config.cluster
-    workload = CountingWorkload(simulation.scenario.config, simulation.scenario.workload)
+    workload = simulation.oracle.workload
     states = [ShardState(workload.layout, shard) for shard in range(cluster.shard_count)]
     contents = [b"".join(encode_shard_part(state.take_snapshot())) for state in states]
     contents.append(encode_workers_part({0: Oracle.create_worker_state(0, step)}))
     checkpoint_id = CheckpointId(1, step)
+    for state in states:
+        simulation.oracle.checkpoints.record_state(1, step, state)
     for slot in simulation.cluster.select_slots("server"):
         store = CheckpointStore(slot.disk, Path("/data/0"), f"store-{slot.index}")
         parts = {

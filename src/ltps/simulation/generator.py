@@ -30,7 +30,7 @@ FAULT_WEIGHTS: dict[FaultKind, int] = {
     "requeue": 1,
 }
 METADATA_LOSS_KINDS: list[FaultKind] = ["metadata_loss", "requeue"]
-TRIGGER_EVENTS = ("checkpoint_started", "part_stored", "checkpoint_saved")
+TRIGGER_EVENTS = ("checkpoint_started", "part_stored", "checkpoint_saved", "last_step")
 RECOVERY_EVENTS = ("node_joined", "shard_restored", "generation_started")
 
 
@@ -142,7 +142,7 @@ def _draw_faults(rng: random.Random, config: JobConfig, host_count: int) -> list
     if config.cluster.shard_count <= 2:
         # One of two stores is no majority, so the metadata must identify the failed one.
         _remove_kinds(weights, rng.choice([DATA_LOSS_KINDS, METADATA_LOSS_KINDS]))
-    for _ in range(rng.choice([0, 1, 2, 2, 3, 4, 6])):
+    for _ in range(rng.choice([0, 1, 2, 2, 3, 4, 8])):
         [kind] = rng.choices(list(weights), list(weights.values()))
         if kind in DATA_LOSS_KINDS:
             _remove_kinds(weights, DATA_LOSS_KINDS)

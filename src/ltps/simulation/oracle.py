@@ -142,9 +142,7 @@ class Oracle:
 
     def check_finished_job(self, saved_step: int, has_all_workers: bool) -> None:
         """`has_all_workers`: no recent fault can have kept the final parameters from a worker."""
-        step_limits = [self._config.job.step_count, max(self.workload.options.stop_steps or [0])]
-        final_step = min(limit for limit in step_limits if limit)
-        number = max(self._generations)
+        final_step, number = self.workload.final_step, max(self._generations)
         generation = self._generations[number]
         if saved_step < final_step or set(generation.versions.values()) != {saved_step}:
             self._report_violation(

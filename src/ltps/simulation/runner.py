@@ -78,7 +78,7 @@ class Simulation:
         self._violations: list[str] = []
         self._verifier = Verifier()
         workload = CountingWorkload(scenario.config, scenario.workload)
-        self._oracle = Oracle(scenario.config, workload, self._report_violation)
+        self.oracle = Oracle(scenario.config, workload, self._report_violation)
         injector = FaultInjector(FaultFile(seed=scenario.seed, rule=scenario.rules))
         self.network = SimulatedNetwork(self.scheduler, injector, scenario.inter_site_delay_s)
         self.network.inter_site_mtu = scenario.inter_site_mtu or scenario.config.transport.mtu
@@ -90,9 +90,9 @@ class Simulation:
             scenario.receive_capacity,
             scenario.task_duration_s,
             self._observe_event,
-            self._oracle.observe_shards,
+            self.oracle.observe_shards,
         )
-        self.cluster = Cluster(scenario, environment, self._oracle)
+        self.cluster = Cluster(scenario, environment, self.oracle)
         self.faults = FaultSchedule(scenario, environment, self.cluster, self._record_fault_change)
         self.cluster.launch_job()
         if scenario.has_start_up_faults:
@@ -109,7 +109,7 @@ class Simulation:
         verification = self._verifier.finish()
         log_violations = verification.violations
         for counter_name, text in EXPECTED_FINDINGS.items():
-            self._oracle.counts[counter_name] = any(text in item for item in log_violations)
+            self.oracle.counts[counter_name] = any(text in item for item in log_violations)
             log_violations = [item for item in log_violations if text not in item]
         return SimulationResult(
             self.outcome,
@@ -118,7 +118,7 @@ class Simulation:
             verification,
             self.records,
             self.faults.injected_faults,
-            self._oracle.counts + self.network.faults.counts,
+            self.oracle.counts + self.network.faults.counts,
             self.scheduler.now,
         )
 
@@ -153,7 +153,7 @@ class Simulation:
         if is_healthy and (names := [process.name for process in running if process.is_alive]):
             self._report_violation(f"{names} did not exit after the job ended")
         if outcome.exit_code == ExitCode.FINISHED:
-            self._oracle.check_finished_job(self._final_saved_step, has_all_workers=is_healthy)
+            self.oracle.check_finished_job(self._final_saved_step, has_all_workers=is_healthy)
         elif not self._is_expected_stop(outcome.exit_code):
             self._report_violation(f"the job ended with {outcome.exit_code.name}: {outcome.reason}")
         return outcome
@@ -164,7 +164,7 @@ class Simulation:
         disks = [slot.disk for slot in self.cluster.select_slots("server")]
         damaged_count = len(self.faults.damaged_disks.intersection(disks))
         return damaged_count == len(disks) or (
-            damaged_count >= 2 and self._oracle.checkpoints.is_newest_destroyed(disks)
+            damaged_count >= 2 and self.oracle.checkpoints.is_newest_destroyed(disks)
         )
 
     def _observe_event(
@@ -175,7 +175,7 @@ class Simulation:
         if self._keeps_records:
             self.records.append(record)
         self._verifier.observe(record)
-        self._oracle.observe_event(process, event)
+        self.oracle.observe_event(process, event)
         self.faults.observe_event(record["event"])
         if isinstance(event, WorkerStep) or (
             isinstance(event, StepClosed) and event.hop == "shard"
@@ -188,9 +188,11 @@ class Simulation:
                     if not self.scenario.has_start_up_faults:
                         self.faults.schedule_next_fault()
                 self.highest_version, self._progress_time = event.step + 1, self.scheduler.now
+                if self.highest_version >= self.oracle.workload.final_step - 1:
+                    self.faults.observe_event("last_step")
             case PartStored():
                 disk = next(slot.disk for slot in self.cluster.slots if slot.process is process)
-                self._oracle.checkpoints.check_stored_part(event, disk)
+                self.oracle.checkpoints.check_stored_part(event, disk)
             case JobEnded():
                 self.outcome = self.outcome or Outcome(ExitCode(event.exit_code), event.reason)
                 self._final_saved_step = event.saved_step or 0

@@ -65,7 +65,7 @@ class Fault:
     delay_s: float = 0.0
     """The time from the start of the previous fault, or from `trigger_event`."""
     trigger_event: str | None = None
-    """The tag of an event, such as "part_stored", to wait for after the previous fault."""
+    """What to wait for after the previous fault: an event's tag, or "last_step"."""
     peer: str = "*"
     """The other side of a partition."""
 

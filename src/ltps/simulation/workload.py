@@ -43,6 +43,8 @@ class WorkloadOptions:
 class CountingWorkload:
     def __init__(self, config: JobConfig, options: WorkloadOptions) -> None:
         self.options = options
+        step_limits = [config.job.step_count, max(options.stop_steps or [0])]
+        self.final_step = min(limit for limit in step_limits if limit)
         slot_count = config.cluster.worker_count * CELL_REUSE_PERIOD
         counter_shape = (slot_count * options.counter_rows_per_step, options.counter_width)
         embedding_shape = (options.embedding_row_count, options.embedding_width)
