@@ -78,7 +78,7 @@ def test_collector_keeps_each_chunk_once():
     collector = ChunkCollector()
     assert collector.add_chunks(chunks[np.array([299, 3, 3, 299])]) == 2
     assert collector.add_chunks(chunks[1:]) == 297
-    assert collector.find_missing_indices(300).tolist() == [0]
+    assert collector.get_received_mask(300).tolist() == [False] + [True] * 299
     [part] = sum_chunks([(batch, 1.0) for batch in collector.batches], [64, 64], by_origin=False)
     assert np.array_equal(part.ids, np.arange(10, 3000))
     assert (part.values == 1).all()

@@ -30,7 +30,7 @@ class Shard(ShardService):
         self._hyperparameters = [group.options for group in context.layout.model.groups]
         self._dense_ids = np.arange(len(list_dense_rows(context.layout, shard)))
         self._snapshot_request: tuple[int, SnapshotCallback] | None = None
-        self._publish_dense(state.parameters[DENSE_SEGMENT].copy(), is_exact=False)
+        self._publish_dense(state.parameters[DENSE_SEGMENT].copy(), is_exact=True)
 
     def get_version(self) -> int:
         return self.receiver.open_step
@@ -84,7 +84,7 @@ class Shard(ShardService):
         return segment.join_blocks(part.ids, part.values)
 
     def _publish_dense(self, values: Values, is_exact: bool) -> None:
-        """Publish `values`. The last version is exact, since scripts keep it after training."""
+        """Publish `values`. A version that may be the last is exact: scripts keep it."""
         context, version, ids = self.context, self.get_version(), self._dense_ids
         key = MessageKey(ChunkKind.DENSE, context.generation, self.shard, version)
 

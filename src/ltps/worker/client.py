@@ -35,6 +35,7 @@ class WorkerClient:
     def __init__(self, node: WorkerNode, loop: Scheduler) -> None:
         self._node = node
         self._loop = loop
+        self._start: StepStart | None = None
         self.config = node.context.config
         self.events = node.context.events
 
@@ -81,7 +82,8 @@ class WorkerClient:
 
     def begin_step(self) -> StepStart | None:
         """Wait until parameters are fresh enough. Return None if no step is left."""
-        return self._run_operation(lambda set_result, _: self._node.begin_step(set_result))
+        self._start = self._run_operation(lambda set_result, _: self._node.begin_step(set_result))
+        return self._start
 
     def get_partition(self, step: int) -> int:
         return self._node.get_partition(step)
@@ -91,7 +93,11 @@ class WorkerClient:
         self._loop.call_soon(lambda _: self._node.prefetch_rows(step, table, ids))
 
     def pull_rows(self, table: str, ids: Ids) -> Values:
-        """Return the rows with ascending `ids` for the current step."""
+        """Return the rows with ascending `ids` for the current step, for reading only."""
+        rows = self._start and self._start.prefetched_rows.get(table)
+        # The node's thread is busy sending the previous gradient, so avoid waiting for it.
+        if rows and (values := rows.gather_rows(ids)) is not None:
+            return values
         return self._run_operation(
             lambda set_result, _: self._node.pull_rows(table, ids, set_result)
         )
@@ -100,11 +106,11 @@ class WorkerClient:
         self, gradient: Gradient, hyperparameters: Hyperparameters, is_last: bool = False
     ) -> bool:
         """Copy and queue `gradient`. Return False if it is refused as non-finite."""
-        return self._run_operation(
-            lambda set_result, now: set_result(
-                self._node.push_gradient(gradient, hyperparameters, is_last, now)
-            )
+        sharded = self._node.split_gradient(gradient)
+        self._loop.call_soon(
+            functools.partial(self._node.push_sharded_gradient, sharded, hyperparameters, is_last)
         )
+        return sharded.is_finite
 
     def submit_state(self, state: WorkerState) -> None:
         self._loop.call_soon(lambda _: self._node.submit_state(state))

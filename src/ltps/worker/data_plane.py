@@ -25,7 +25,7 @@ from ltps.protocol.data.messages import EndMarker, Join, Leave
 from ltps.protocol.interfaces import ChunkBatch, DataPlaneMessage
 from ltps.tensors.layout import Ids, Values
 from ltps.tensors.model import Hyperparameters
-from ltps.worker.gradient import Gradient, split_gradient
+from ltps.worker.gradient import ShardedGradient
 from ltps.worker.rows import StepRows
 
 FALLBACK_DEADLINE_FRACTION = 0.85
@@ -126,6 +126,9 @@ class WorkerDataPlane:
         for client in self._clients:
             client.dense.decode_rows(dense, self._get_target_version())
 
+    def copy_step_rows(self) -> dict[str, StepRows]:
+        return {table: copy.copy(rows) for table, rows in self._rows.get(self.step, {}).items()}
+
     def request_rows(self, step: int, table: str, ids: Ids) -> StepRows:
         tables = self._rows.setdefault(step, {})
         if table not in tables:
@@ -136,18 +139,17 @@ class WorkerDataPlane:
 
     def push_gradient(
         self,
-        gradient: Gradient,
+        sharded: ShardedGradient,
         hyperparameters: Hyperparameters,
         is_last: bool,
         partition: int,
         now: float,
-    ) -> bool:
-        """Queue the current step's gradient. Return False if it is refused as non-finite."""
+    ) -> None:
+        """Queue the current step's gradient, or an empty one if it is not finite."""
         context, step = self.context, self.step
         self.step += 1
         if is_last or not self.has_steps_left:
             self.leave()
-        sharded = split_gradient(context.layout, gradient, step)
         if not sharded.is_finite:
             block_count = sum(len(part.ids) for parts in sharded.parts_by_shard for part in parts)
             self._account.computed += block_count
@@ -162,7 +164,6 @@ class WorkerDataPlane:
             self._clients[shard].sender.queue_message(marker, parts if sharded.is_finite else [])
         self._unsent_shards.extend(self._push_order)
         self._record_step(step, partition, now)
-        return sharded.is_finite
 
     def _record_step(self, step: int, partition: int, now: float) -> None:
         context = self.context

@@ -24,8 +24,9 @@ from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, ModelSpec
 from ltps.worker.control import WorkerControl
 from ltps.worker.data_plane import WorkerDataPlane
-from ltps.worker.gradient import Gradient
+from ltps.worker.gradient import Gradient, ShardedGradient, split_gradient
 from ltps.worker.partitions import PartitionRotation
+from ltps.worker.rows import StepRows
 
 
 @dataclass(frozen=True)
@@ -39,6 +40,8 @@ class StepStart:
     restored_states: dict[int, WorkerState]
     needs_state: bool
     """Whether a checkpoint needs `submit_state` for this step."""
+    prefetched_rows: dict[str, StepRows]
+    """By table: copies that another thread may gather from."""
 
 
 class WorkerNode:
@@ -111,7 +114,7 @@ class WorkerNode:
     def _start_step(self, plane: WorkerDataPlane) -> StepStart:
         generation, checkpoint_step = plane.context.generation, self.control.checkpoint_step
         plane.read_dense(self.dense)
-        self.control.step = plane.step
+        self.control.step = self._caller_step = plane.step
         needs_state = False
         if checkpoint_step is not None and plane.step >= checkpoint_step:
             needs_state = self._captured_checkpoint != (generation, checkpoint_step)
@@ -123,7 +126,15 @@ class WorkerNode:
             if step >= plane.step and not is_restore
         }
         states = self.control.restored_states if is_restore else {}
-        return StepStart(generation, plane.step, self.dense, is_restore, states, needs_state)
+        return StepStart(
+            generation,
+            plane.step,
+            self.dense,
+            is_restore,
+            states,
+            needs_state,
+            plane.copy_step_rows(),
+        )
 
     def get_partition(self, step: int) -> int:
         """Return the partition to read for `step`; a membership change does not alter an answer."""
@@ -142,10 +153,10 @@ class WorkerNode:
             if not rows or plane is not self._data_plane:
                 width = self._layout.segments[self._layout.table_segments[table]].row_width
                 on_ready(np.zeros((len(ids), width), np.float32))
-            elif rows.pending_fetch_count:
+            elif (values := rows.gather_rows(ids)) is None:
                 return math.inf
             else:
-                on_ready(rows.gather_rows(ids))
+                on_ready(values)
             return None
 
         self._operation = try_gather
@@ -154,10 +165,20 @@ class WorkerNode:
         self, gradient: Gradient, hyperparameters: Hyperparameters, is_last: bool, now: float
     ) -> bool:
         """Return False if the gradient is refused as non-finite."""
-        if (plane := self._get_caller_data_plane()) is None:
-            return True
-        partition = self.get_partition(plane.step)
-        return plane.push_gradient(gradient, hyperparameters, is_last, partition, now)
+        sharded = self.split_gradient(gradient)
+        self.push_sharded_gradient(sharded, hyperparameters, is_last, now)
+        return sharded.is_finite
+
+    def split_gradient(self, gradient: Gradient) -> ShardedGradient:
+        """The first half of `push_gradient`; safe on the caller's thread."""
+        return split_gradient(self._layout, gradient, self._caller_step)
+
+    def push_sharded_gradient(
+        self, sharded: ShardedGradient, hyperparameters: Hyperparameters, is_last: bool, now: float
+    ) -> None:
+        if plane := self._get_caller_data_plane():
+            partition = self.get_partition(plane.step)
+            plane.push_gradient(sharded, hyperparameters, is_last, partition, now)
 
     def submit_state(self, state: WorkerState) -> None:
         if self._get_caller_data_plane():

@@ -19,7 +19,7 @@ from ltps.worker.gradient import group_rows_by_shard
 @dataclass(slots=True)
 class _RowSet:
     ids: Ids
-    blocks: Values
+    rows: Values
 
 
 class StepRows:
@@ -28,21 +28,20 @@ class StepRows:
         self._segment_index = layout.table_segments[table]
         self._segment = layout.segments[self._segment_index]
         self._clients = clients
-        self._row_sets: list[_RowSet] = []
+        self._row_sets: tuple[_RowSet, ...] = ()
         self.pending_fetch_count = 0
         self.versions: set[int] = set()
 
     def request_rows(self, ids: Ids, minimum_version: int) -> None:
         """Pull those of ascending `ids` that have not been requested for this step."""
+        if self._find_row_set(ids):
+            return
         for row_set in self._row_sets:
-            if np.array_equal(row_set.ids, ids):
-                return
             ids = ids[~locate_ids(row_set.ids, ids)[1]]
         if not len(ids):
             return
         segment = self._segment
         blocks = np.zeros((len(ids) * segment.blocks_per_row, segment.block_width), np.float32)
-        self._row_sets.append(_RowSet(ids, blocks))
         for shard, positions, local_rows in group_rows_by_shard(self._layout, ids):
             block_ids = segment.get_block_ids(local_rows)
             self.pending_fetch_count += 1
@@ -54,6 +53,8 @@ class StepRows:
                     self._store_blocks, blocks, block_ids, segment.get_block_ids(positions)
                 ),
             )
+        rows = blocks.reshape(len(ids), -1)[:, : segment.row_width]
+        self._row_sets += (_RowSet(ids, rows),)
 
     def _store_blocks(
         self, blocks: Values, block_ids: Ids, positions: Ids, chunks: ChunkBatch
@@ -64,14 +65,19 @@ class StepRows:
         self.versions.add(int(read_field(chunks, OLDEST_STEP).min()))
         self.pending_fetch_count -= 1
 
-    def gather_rows(self, ids: Ids) -> Values:
-        """Return a copy of requested rows. No fetch may be pending."""
-        width = self._segment.row_width
-        values = np.empty((len(ids), width), np.float32)
+    def _find_row_set(self, ids: Ids) -> _RowSet | None:
+        return next((item for item in self._row_sets if np.array_equal(item.ids, ids)), None)
+
+    def gather_rows(self, ids: Ids) -> Values | None:
+        """Return the rows, for reading only, or None if any is pending or was not requested."""
+        if self.pending_fetch_count:
+            return None
+        if matching_set := self._find_row_set(ids):
+            return matching_set.rows
+        values = np.empty((len(ids), self._segment.row_width), np.float32)
+        found_count = 0
         for row_set in self._row_sets:
-            rows = row_set.blocks.reshape(len(row_set.ids), -1)[:, :width]
-            if np.array_equal(row_set.ids, ids):
-                return rows.copy()
             positions, is_present = locate_ids(row_set.ids, ids)
-            values[is_present] = rows[positions[is_present]]
-        return values
+            values[is_present] = row_set.rows[positions[is_present]]
+            found_count += int(np.count_nonzero(is_present))
+        return values if found_count == len(ids) else None

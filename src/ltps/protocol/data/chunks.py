@@ -31,6 +31,7 @@ BLOCK_COUNT = (19, 2)
 OLDEST_STEP = (21, 4)  # The oldest origin step of a gradient, or the oldest parameter version.
 FIRST_ID = (25, 4)
 HEADER_SIZE = 29
+NO_STEP = 2**32
 
 Payloads = NDArray[np.uint8]
 Lengths = NDArray[np.int32]
@@ -279,36 +280,43 @@ def concatenate_chunks(batches: list[ChunkBatch]) -> ChunkBatch:
         return batches[0]
     lengths = np.concatenate([batch.lengths for batch in batches])
     width = max(batch.payloads.shape[1] for batch in batches)
-    payloads = np.zeros((len(lengths), width), np.uint8)
+    payloads = np.empty((len(lengths), width), np.uint8)
     start = 0
     for batch in batches:
-        payloads[start : start + len(batch), : batch.payloads.shape[1]] = batch.payloads
-        start += len(batch)
+        row_count, column_count = batch.payloads.shape
+        payloads[start : start + row_count, :column_count] = batch.payloads
+        start += row_count
     return ChunkBatch(payloads, lengths)
 
 
-@njit("Tuple((u1[::1], i8[::1], i8, i8))(u1[:, ::1], u1[::1])", cache=True)
-def _mark_chunks(payloads: Payloads, marks: Payloads) -> tuple[Payloads, Ids, int, int]:
+@njit("Tuple((u1[::1], u1[:, ::1], i4[::1], i8, i8, i8))(u1[:, ::1], i4[::1], u1[::1])", cache=True)
+def _copy_new_chunks(
+    payloads: Payloads, lengths: Lengths, marks: Payloads
+) -> tuple[Payloads, Payloads, Lengths, int, int, int]:
     """Set bit 0 of `marks[chunk index]` for a first transmission and bit 1 for a retransmission.
 
-    Return `marks` (grown if necessary), the positions of previously unmarked chunks, their block
-    count, and the number of new first transmissions.
+    Return `marks` (grown if necessary); the payloads, lengths, block count and oldest step of
+    the previously unmarked chunks; and the number of new first transmissions.
     """
     indices = _read_column(payloads, *CHUNK_INDEX)
     if indices.max() >= len(marks):
         marks = np.concatenate((marks, np.zeros(indices.max() + 1, np.uint8)))
-    positions = np.empty(len(payloads), np.int64)
-    new_count = block_count = first_transmission_count = 0
+    new_payloads, new_lengths = np.empty_like(payloads), np.empty_like(lengths)
+    count = block_count = first_transmission_count = 0
+    oldest_step = NO_STEP
     for chunk, index in enumerate(indices):
         bit = 2 if _read(payloads, chunk, IS_RETRANSMISSION) else 1
         if marks[index] == 0:
-            positions[new_count] = chunk
-            new_count += 1
+            _copy_bytes(new_payloads[count], payloads[chunk], payloads.shape[1])
+            new_lengths[count] = lengths[chunk]
+            count += 1
             block_count += _read(payloads, chunk, BLOCK_COUNT)
+            oldest_step = min(oldest_step, _read(payloads, chunk, OLDEST_STEP))
         if bit == 1 and not marks[index] & 1:
             first_transmission_count += 1
         marks[index] |= bit
-    return marks, positions[:new_count], block_count, first_transmission_count
+    new_payloads, new_lengths = new_payloads[:count], new_lengths[:count]
+    return marks, new_payloads, new_lengths, block_count, oldest_step, first_transmission_count
 
 
 class ChunkCollector:
@@ -319,21 +327,23 @@ class ChunkCollector:
         self.chunk_count = 0
         self.block_count = 0
         self.first_transmission_count = 0
+        self.oldest_step = NO_STEP
         self._marks = np.zeros(64, np.uint8)
 
     def add_chunks(self, chunks: ChunkBatch) -> int:
         """Copy the chunks that are new, and return how many there are."""
-        self._marks, positions, block_count, first_transmission_count = _mark_chunks(
-            chunks.payloads, self._marks
+        self._marks, payloads, lengths, block_count, oldest_step, first_transmission_count = (
+            _copy_new_chunks(chunks.payloads, chunks.lengths, self._marks)
         )
-        if len(positions):
-            self.batches.append(chunks[positions])
-        self.chunk_count += len(positions)
+        if len(lengths):
+            self.batches.append(ChunkBatch(payloads, lengths))
+        self.chunk_count += len(lengths)
         self.block_count += block_count
         self.first_transmission_count += first_transmission_count
-        return len(positions)
+        self.oldest_step = min(self.oldest_step, oldest_step)
+        return len(lengths)
 
-    def find_missing_indices(self, chunk_count: int) -> Ids:
-        is_missing = np.ones(chunk_count, np.bool_)
-        is_missing[: len(self._marks)] = self._marks[:chunk_count] == 0
-        return np.flatnonzero(is_missing)
+    def get_received_mask(self, chunk_count: int) -> NDArray[np.bool_]:
+        is_received = np.zeros(chunk_count, np.bool_)
+        is_received[: len(self._marks)] = self._marks[:chunk_count]
+        return is_received

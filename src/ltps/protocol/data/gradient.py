@@ -1,10 +1,12 @@
 """Gradients as sets of blocks, and their conversion to and from chunks."""
 
+import itertools
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 
 import numpy as np
+from numba import njit
 
 from ltps.protocol.data import chunks as chunk_format
 from ltps.protocol.data.chunks import MessageKey
@@ -42,6 +44,35 @@ def merge_ids(id_arrays: list[Ids]) -> Ids:
     is_first = np.ones(len(ids), np.bool_)
     np.not_equal(ids[1:], ids[:-1], out=is_first[1:])
     return ids[is_first]
+
+
+@njit("UniTuple(i8[::1], 2)(i8[::1])", cache=True, nogil=True)
+def _index_ids(ids: Ids) -> tuple[Ids, Ids]:
+    """Return the distinct `ids` in order of appearance, and the index of each id among them."""
+    bit_count = int(np.log2(len(ids) + 1)) + 2
+    slots = np.full(1 << bit_count, -1, np.int32)
+    distinct_ids, indices = np.empty_like(ids), np.empty_like(ids)
+    count = 0
+    for position, value in enumerate(ids):
+        slot = value * 0x61C8864680B583EB >> 64 - bit_count & len(slots) - 1
+        while slots[slot] >= 0 and distinct_ids[slots[slot]] != value:
+            slot = slot + 1 & len(slots) - 1
+        if slots[slot] < 0:
+            slots[slot], distinct_ids[count] = count, value
+            count += 1
+        indices[position] = slots[slot]
+    return distinct_ids[:count], indices
+
+
+def _merge_and_locate_ids(id_arrays: list[Ids]) -> tuple[Ids, list[Ids]]:
+    """Return the ascending union, and the positions of each array's ids in it."""
+    distinct_ids, indices = _index_ids(np.concatenate(id_arrays))
+    order = distinct_ids.argsort()
+    ranks = np.empty_like(order)
+    ranks[order] = np.arange(len(order))
+    offsets = itertools.accumulate(map(len, id_arrays), initial=0)
+    positions = [ranks[indices[start:stop]] for start, stop in itertools.pairwise(offsets)]
+    return distinct_ids[order], positions
 
 
 def locate_ids(sorted_ids: Ids, ids: Ids) -> tuple[Ids, np.ndarray]:
@@ -144,11 +175,11 @@ def sum_chunks(
     parts = []
     for key, members in groups.items():
         segment = key >> 32
-        ids = merge_ids([block_ids for _, _, block_ids in members])
+        ids, member_positions = _merge_and_locate_ids([block_ids for _, _, block_ids in members])
         sums = np.zeros((len(ids), block_widths[segment]), np.float32)
         origin_steps = []
-        for group, scale, block_ids in members:
-            chunk_format.add_values(group.payloads, scale, sums, ids.searchsorted(block_ids))
+        for (group, scale, _), positions in zip(members, member_positions, strict=True):
+            chunk_format.add_values(group.payloads, scale, sums, positions)
             origin_steps.append(chunk_format.read_field(group, chunk_format.OLDEST_STEP).min())
         parts.append(GradientPart(segment, int(min(origin_steps)), ids, sums))
     return parts

@@ -11,7 +11,13 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from ltps.protocol.data.chunks import CHUNK_INDEX, OLDEST_STEP, ChunkCollector, read_field
+from ltps.protocol.data.chunks import (
+    CHUNK_INDEX,
+    OLDEST_STEP,
+    ChunkCollector,
+    concatenate_chunks,
+    read_field,
+)
 from ltps.protocol.data.context import DataContext
 from ltps.protocol.data.messages import EndMarker, Receipt, RetransmitRequest
 from ltps.protocol.interfaces import ChunkBatch, Peer
@@ -48,7 +54,7 @@ class IncomingMessage:
         return self.marker.chunk_count - self.collector.chunk_count
 
     def find_unrequested_indices(self) -> list[int]:
-        missing = self.collector.find_missing_indices(self.marker.chunk_count).tolist()
+        missing = (~self.collector.get_received_mask(self.marker.chunk_count)).nonzero()[0].tolist()
         return [index for index in missing if index not in self.requested_indices]
 
 
@@ -141,18 +147,15 @@ class Inbox:
         """Accept the chunks that are fresh enough for `open_step`, and send the receipt."""
         context, collector, marker = self._context, message.collector, message.marker
         del message.sender.messages[message.step]
-        is_accepted = np.zeros(marker.chunk_count, np.bool_)
+        is_accepted = collector.get_received_mask(marker.chunk_count)
+        batches, collector.batches = collector.batches, []
         oldest_step = open_step - context.config.sync.staleness_bound
-        batches = []
-        for batch in collector.batches:
-            fresh_positions = (read_field(batch, OLDEST_STEP) >= oldest_step).nonzero()[0]
-            if stale_count := len(batch) - len(fresh_positions):
-                self.refused_count += stale_count
-                batch = batch[fresh_positions]
-            if len(batch):
-                is_accepted[read_field(batch, CHUNK_INDEX)] = True
-                batches.append(batch)
-        collector.batches = []
+        if collector.oldest_step < oldest_step:
+            chunks = concatenate_chunks(batches)
+            is_stale = read_field(chunks, OLDEST_STEP) < oldest_step
+            is_accepted[read_field(chunks, CHUNK_INDEX)[is_stale]] = False
+            self.refused_count += int(is_stale.sum())
+            batches = [] if is_stale.all() else [chunks[~is_stale]]
         peer = message.sender.peer
         bitmap = np.packbits(is_accepted).tobytes()
         context.network.send_message(

@@ -34,7 +34,7 @@ from ltps.protocol.data.sender import log_discard
 from ltps.protocol.data.step_timer import StepTimer
 from ltps.protocol.interfaces import ChunkBatch, Peer, PeerId
 
-EVALUATION_INTERVAL_PER_SENDER_S = 2e-5
+EVALUATION_INTERVAL_PER_SENDER_S = 4e-5
 """Bounds the share of time spent on evaluating a delayed step, which is linear in senders."""
 
 
