@@ -1,12 +1,9 @@
 """Messages, chunks and a recording node for the transport tests."""
 
 import math
-from pathlib import Path
-from typing import Any
 
 import numpy as np
 
-from ltps.config import ClusterSection, JobConfig, JobSection, TransportSection
 from ltps.events.base import Event
 from ltps.protocol.interfaces import ChunkBatch, Message, PeerId
 
@@ -40,14 +37,6 @@ class Recorder:
 
     def set_node_name(self, name: str) -> None:
         pass
-
-
-def create_config(**transport_options: Any) -> JobConfig:
-    return JobConfig(
-        job=JobSection(script=Path(__file__)),
-        cluster=ClusterSection(worker_count=2, shard_count=2, sites=["a", "b"]),
-        transport=TransportSection(**transport_options),
-    )
 
 
 def create_chunks(count: int, min_size: int = 1400, max_size: int = 1400) -> ChunkBatch:

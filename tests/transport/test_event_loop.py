@@ -9,35 +9,35 @@ from concurrent.futures import Future
 import numpy as np
 import pytest
 
+from benchmarks.transport.processes import STOCK_BUFFER_SIZE
+from benchmarks.transport.traffic import create_config
 from ltps.events.transport import ProcessStalled, TransportCounters
 from ltps.protocol.interfaces import Peer, Priority
 from ltps.transport.event_loop import EventLoop
 from ltps.transport.faults import FaultInjector
-from ltps.transport.faults_file import FaultFile, FaultRule
+from ltps.transport.faults_file import FaultRule
 from tests.transport.support import (
     NumberedMessage,
     Recorder,
     create_chunks,
-    create_config,
     list_chunks,
 )
 
-STOCK_BUFFER_SIZE = 212992
-
 
 class Host:
-    def __init__(self, index, secret=b"secret", mtu=1500, rule=None):
+    def __init__(self, index, role, secret=b"secret", mtu=1500, rule=None):
         self.node = Recorder()
-        faults = FaultInjector(FaultFile(rule=[rule]), str(index)) if rule else None
+        faults = FaultInjector(stream_name=str(index))
         config, address = create_config(mtu=mtu), ("127.0.0.1", 0)
         self.loop = EventLoop(
             config, secret, address, self.node, faults, buffer_size=STOCK_BUFFER_SIZE
         )
         self.network = self.loop.network
-        self.peer = Peer(self.network.peer_id, self.loop.address, "server", index, "a")
+        self.peer = Peer(self.network.peer_id, self.loop.address, role, index, "a")
         self.network.set_identity(self.peer)
         self.thread = threading.Thread(target=self.loop.run, args=(self.node,))
         self.thread.start()
+        self.call_in_loop(faults.set_rules, [rule] if rule else [])
 
     def call_in_loop(self, function, *arguments, **options):
         future = Future()
@@ -61,12 +61,13 @@ class Host:
         self.loop.close()
 
 
-@pytest.fixture
-def create_host():
+@pytest.fixture(params=["worker", "server"])
+def create_host(request):
+    """A server uses I/O threads and a worker does not."""
     hosts = []
 
     def create(**options):
-        hosts.append(Host(len(hosts), **options))
+        hosts.append(Host(len(hosts), request.param, **options))
         return hosts[-1]
 
     yield create

@@ -1,10 +1,8 @@
 """A UDP socket that carries encrypted bursts."""
 
 import contextlib
-import os
 import socket
 import struct
-import weakref
 
 from ltps.protocol.interfaces import Address, PeerId
 from ltps.protocol.link.burst import PACKET_OVERHEAD
@@ -41,20 +39,15 @@ class DatagramSocket:
         charged_size = 2 ** (mtu + 384).bit_length() + 256
         granted_size = self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
         self.receive_capacity = granted_size // charged_size
-        # Other threads may call `wake` after `close`, so the eventfd lives as long as `self`.
-        self._wakeup_descriptor = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
-        weakref.finalize(self, os.close, self._wakeup_descriptor).atexit = False
         descriptor, payload_size = self._socket.fileno(), mtu - PACKET_OVERHEAD
         key_context = create_key_context(secret, peer_id)
         uses_gso = self._try_option(abi.SOL_UDP, abi.UDP_SEGMENT, 0)
         self.sender = DatagramSender(descriptor, key_context, payload_size, uses_gso)
-        self.receiver = DatagramReceiver(
-            descriptor, self._wakeup_descriptor, key_context.copy(), payload_size
-        )
+        self.receiver = DatagramReceiver(descriptor, key_context, payload_size)
 
     def wake(self) -> None:
         """End the current or next wait of `receiver`. Thread-safe."""
-        os.eventfd_write(self._wakeup_descriptor, 1)
+        self.receiver.wakeup.add_count(1)
 
     def get_overflow_count(self) -> int:
         """Return the number of packets that the kernel dropped at the full receive buffer."""
@@ -63,7 +56,16 @@ class DatagramSocket:
             return _MEMORY_INFO.unpack(data)[-1]
         return 0
 
+    def start_threads(self) -> None:
+        """Move encryption and system calls to one thread per direction."""
+        self.sender.start_thread()
+        self.receiver.start_thread()
+
     def close(self) -> None:
+        self.sender.close()
+        with contextlib.suppress(OSError):  # Fails with ENOTCONN, but wakes the reader thread.
+            self._socket.shutdown(socket.SHUT_RD)
+        self.receiver.close()
         self._socket.close()
 
     def _configure_socket(self, buffer_size: int) -> None:

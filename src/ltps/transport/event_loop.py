@@ -25,6 +25,13 @@ _COUNTER_INTERVAL_S = 2.0
 _MAX_WAIT_S = 0.25
 """Bounds the delay of a signal handler when the kernel delivers the signal to another thread."""
 _LINGER_S = 0.3
+_MIN_IO_THREAD_CPU_COUNT = 3
+_MAX_UNSENT_COUNT = 768
+"""While the sender thread is this many datagrams behind, data stays in its priority queue."""
+_BATCH_INTERVAL_PER_PEER_S = 6e-6
+_MAX_BATCH_INTERVAL_S = 0.001
+_MIN_PAUSE_S = 0.0002
+_MAX_OUTPUT_DELAY_S = 0.001
 _STALL_THRESHOLD_S = 0.02
 _GIL_SWITCH_INTERVAL_S = 0.0005
 """Python's default of 5 ms would delay every acknowledgment while the script runs bytecode."""
@@ -73,7 +80,9 @@ class EventLoop:
         faults: FaultInjector | None = None,
         *,
         buffer_size: int = DEFAULT_BUFFER_SIZE,
+        allows_io_threads: bool = True,
     ) -> None:
+        """With `allows_io_threads`, a server with enough CPUs does its I/O in two threads."""
         peer_id = os.urandom(16)
         mtu = config.transport.mtu
         self._socket = DatagramSocket(secret, peer_id, bind_address, mtu, buffer_size)
@@ -84,6 +93,9 @@ class EventLoop:
         self._events = events
         self._callbacks: deque[Callable[[float], object]] = deque()
         self._is_stopping = False
+        has_enough_cpus = len(os.sched_getaffinity(0)) >= _MIN_IO_THREAD_CPU_COUNT
+        self._can_start_threads = allows_io_threads and has_enough_cpus
+        self._input_time = self._output_time = self._network_timer = 0.0
 
     def call_soon(self, callback: Callable[[float], object]) -> None:
         """Run `callback(now)` on the loop's thread. Safe in other threads and signal handlers."""
@@ -116,6 +128,7 @@ class EventLoop:
             while self.network.has_undelivered_messages() and time.monotonic() < end_time:
                 timer = self._run_iteration(_DiscardingNode(), min(timer, end_time))
         finally:
+            self._socket.sender.drain()
             self._is_stopping = False
             self._events.emit(self.collect_counters())
 
@@ -132,18 +145,27 @@ class EventLoop:
         """Wait for input until `timer`, process it, and return the next timer."""
         network = self.network
         start_time, start_cpu_time = time.monotonic(), time.thread_time()
-        ready_time = max(start_time, min(timer, start_time + _MAX_WAIT_S))
-        bursts = self._socket.receiver.receive_bursts(ready_time - start_time)
-        input_time = time.monotonic()
-        ready_time = min(ready_time, input_time)
+        if self._can_start_threads:
+            self._start_threads_if_server()
+        # With many peers, a minimum interval between iterations makes their batches larger.
+        interval = network.get_peer_count() * _BATCH_INTERVAL_PER_PEER_S
+        pause = self._input_time + min(interval, _MAX_BATCH_INTERVAL_S) - start_time
+        pause = pause if pause > _MIN_PAUSE_S else 0.0
+        timeout = min(max(timer - start_time - pause, 0.0), _MAX_WAIT_S)
+        bursts = self._socket.receiver.receive_bursts(timeout, pause)
+        self._input_time = self._output_time = now = time.monotonic()
+        ready_time = min(start_time + pause + timeout, now)
         for burst in bursts:
             ready_time = min(ready_time, burst.arrival_time)
-            network.receive_burst(burst, node, time.monotonic())
+            network.receive_burst(burst, node, now)
+            now = time.monotonic()
+            if now > self._output_time + _MAX_OUTPUT_DELAY_S and now >= self._network_timer:
+                self._send_output(input_time=-math.inf)
         # The node may compute for a long time; its peers should not wait for acknowledgments.
-        self._send_output(input_time)
+        self._send_output(self._input_time)
         for _ in range(len(self._callbacks)):
             self._callbacks.popleft()(time.monotonic())
-        timer = min(node.poll(time.monotonic()), self._send_output(input_time))
+        timer = min(node.poll(time.monotonic()), self._send_output(self._input_time))
         elapsed = time.monotonic() - max(ready_time, start_time)
         if elapsed >= _STALL_THRESHOLD_S:
             stall = elapsed - (time.thread_time() - start_cpu_time)
@@ -151,10 +173,20 @@ class EventLoop:
                 self._events.emit(ProcessStalled(stall * 1e3))
         return timer
 
+    def _start_threads_if_server(self) -> None:
+        # Fault injection encrypts on this thread, so it leaves little to offload.
+        identity, has_faults = self.network.identity, self.faults and self.faults.has_rules()
+        if identity is not None and identity.role == "server" and not has_faults:
+            self._can_start_threads = False
+            self._socket.start_threads()
+
     def _send_output(self, input_time: float) -> float:
-        now = time.monotonic()
-        timer = self.network.poll(now, input_time)
+        self._output_time = now = time.monotonic()
         sender, faults = self._socket.sender, self.faults
+        can_send_data = sender.count_unsent_rows() < _MAX_UNSENT_COUNT
+        timer = self.network.poll(now, input_time, can_send_data)
+        if not can_send_data:
+            timer = min(timer, now + _MAX_OUTPUT_DELAY_S)
         for burst in self.network.take_bursts():
             if faults is not None and faults.has_rules():
                 self._send_with_faults(burst, faults, now)
@@ -165,6 +197,7 @@ class EventLoop:
                 sender.add_datagrams(address, datagrams)
             timer = min(timer, faults.get_next_release_time())
         sender.flush()
+        self._network_timer = timer
         return timer
 
     def _send_with_faults(self, burst: Burst, faults: FaultInjector, now: float) -> None:

@@ -34,6 +34,7 @@ def _bind_symbol(
 clock_gettime = _bind_symbol(_libc, "clock_gettime", "ip")
 errno_location = _bind_symbol(_libc, "__errno_location", "", "p")
 eventfd_read = _bind_symbol(_libc, "eventfd_read", "ip")
+eventfd_write = _bind_symbol(_libc, "eventfd_write", "ip")
 mempcpy = _bind_symbol(_libc, "mempcpy", "ppp", "p")
 ppoll = _bind_symbol(_libc, "ppoll", "pppp")
 recvmmsg = _bind_symbol(_libc, "recvmmsg", "ipiip")

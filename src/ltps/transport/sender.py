@@ -12,11 +12,12 @@ from numpy.typing import NDArray
 
 from ltps.protocol.interfaces import Address, ChunkBatch, PeerId
 from ltps.protocol.link.burst import HEADER_SIZE, TAG_SIZE, Burst, get_row_size
-from ltps.transport import cipher, native
+from ltps.transport import cipher, io_thread, native
 from ltps.transport import socket_abi as abi
 from ltps.transport.native import get_pointer
 
-_ROW_COUNT = 512
+_RING_SIZE = 2048
+_MAX_BURST_SIZE = 256
 _MAX_PADDING_SIZE = 64
 """GSO needs equal sizes, so a payload that is at most this much shorter than others is padded."""
 _MIN_SYSCALL_ROW_COUNT = 16
@@ -30,6 +31,7 @@ _Bytes = NDArray[np.uint8]
 _Words = NDArray[np.int64]
 _BUFFER_TYPES = (types.uint8[:, ::1], types.int32[::1], types.int64[:, ::1])
 _CIPHER_TYPES = (types.int64[::1], types.int64[::1])
+_TRANSMIT_TYPE = types.Tuple((*_BUFFER_TYPES, *_CIPHER_TYPES, *[types.int64[:, ::1]] * 4))
 
 
 @njit(
@@ -62,8 +64,8 @@ def _stage_payloads(
     max_length = lengths.max()
     offset = 0
     for index, length in enumerate(lengths):
-        row = first_row + index
-        if not 0 <= length <= max_payload_size or offset + length > len(data) or row >= len(rows):
+        row = (first_row + index) % len(rows)
+        if not 0 <= length <= max_payload_size or offset + length > len(data):
             raise ValueError("a payload length exceeds its array or transport.mtu")
         native.mempcpy(get_pointer(rows[row]) + HEADER_SIZE, get_pointer(data) + offset, length)
         offset += stride if stride else length
@@ -117,47 +119,26 @@ def _count_segments(sizes: NDArray[np.int32], routes: _Words, start: int, end: i
     return max_count
 
 
-@njit(
-    types.boolean(
-        *_BUFFER_TYPES,
-        *_CIPHER_TYPES,
-        *[types.int64[:, ::1]] * 4,
-        types.int64,
-        types.int64,
-        types.boolean,
-    ),
-    cache=True,
-    nogil=True,
-)
+@njit(types.boolean(_TRANSMIT_TYPE, *[types.int64] * 3, types.boolean), cache=True, nogil=True)
 def _transmit_rows(
-    rows: _Bytes,
-    sizes: NDArray[np.int32],
-    routes: _Words,
-    key_context: _Words,
-    scratch: _Words,
-    headers: _Words,
-    names: _Words,
-    controls: _Words,
-    iovecs: _Words,
-    descriptor: int,
-    row_count: int,
-    uses_gso: bool,
+    buffers: tuple[np.ndarray, ...], descriptor: int, start: int, stop: int, uses_gso: bool
 ) -> bool:
     """Send the rows, dropping those that the kernel refuses. Return whether GSO still works."""
-    start = unsegmented_end = 0
-    while start < row_count:
+    rows, sizes, routes, key_context, scratch, headers, names, controls, iovecs = buffers
+    unsegmented_end = 0
+    while start < stop:
         end, message_count = start, 0
-        while end < min(row_count, start + _MIN_SYSCALL_ROW_COUNT):
+        while end < min(stop, start + _MIN_SYSCALL_ROW_COUNT):
             count = 1
             if uses_gso and end >= unsegmented_end:
-                count = _count_segments(sizes, routes, end, row_count)
+                count = _count_segments(sizes, routes, end, stop)
             for row in range(end, end + count):
                 iovecs[row, 1] = sizes[row]
             names[message_count, 0] = routes[end, _ADDRESS]
             controls[message_count, 2] = sizes[end]
             headers[message_count, abi.IOVECS] = get_pointer(iovecs[end])
             headers[message_count, abi.IOVEC_COUNT] = count
-            headers[message_count, abi.CONTROL_SIZE] = 24 if count > 1 else 0
+            headers[message_count, abi.CONTROL_SIZE] = abi.SEGMENT_CONTROL_SIZE if count > 1 else 0
             message_count += 1
             end += count
         _encrypt_rows(rows, sizes, routes, key_context, scratch, start, end)
@@ -179,35 +160,44 @@ def _transmit_rows(
     return uses_gso
 
 
+@njit(types.void(_TRANSMIT_TYPE, types.boolean, *[types.int64] * 3), cache=True, nogil=True)
+def _run_sender(
+    buffers: tuple[np.ndarray, ...],
+    uses_gso: bool,
+    descriptor: int,
+    filled_descriptor: int,
+    freed_descriptor: int,
+) -> None:
+    """The kernel of an `IoThread`."""
+    poll_entries = io_thread.create_poll_entries(filled_descriptor, -1)
+    start = is_stopping = 0
+    while not is_stopping:
+        filled_count = io_thread.wait_for_input(poll_entries, io_thread.TIMEOUT_NS)[0]
+        is_stopping, filled_count = divmod(filled_count, io_thread.STOP_COUNT)
+        while filled_count:
+            count = min(filled_count, _RING_SIZE - start, _MAX_BURST_SIZE)
+            uses_gso = _transmit_rows(buffers, descriptor, start, start + count, uses_gso)
+            io_thread.add_count(freed_descriptor, count)
+            start, filled_count = (start + count) % _RING_SIZE, filled_count - count
+
+
 @functools.lru_cache(maxsize=16384)
 def _pack_route(address: Address, peer_id: PeerId) -> tuple[int, ...]:
     return abi.pack_address(address), *np.frombuffer(peer_id, np.int64).tolist()
 
 
-class DatagramSender:
-    """Collects datagrams in a buffer until `flush`. Drops those to unresolvable hosts."""
-
-    def __init__(
-        self, descriptor: int, key_context: _Words, max_payload_size: int, uses_gso: bool
-    ) -> None:
-        self._descriptor = descriptor
+class _RowBuffer:
+    def __init__(self, row_count: int, key_context: _Words, max_payload_size: int) -> None:
         self._max_payload_size = max_payload_size
-        self._uses_gso = uses_gso
         row_size = get_row_size(HEADER_SIZE + max_payload_size + TAG_SIZE)
-        self._rows = np.empty((_ROW_COUNT, row_size), np.uint8)
-        self._sizes = np.zeros(_ROW_COUNT, np.int32)
-        self._routes = np.zeros((_ROW_COUNT, 4), np.int64)
-        self._row_count = 0
-        messages = abi.MessageHeaders(_MIN_SYSCALL_ROW_COUNT)
-        messages.controls[:, :2] = 18, abi.SEGMENT_CONTROL_TYPE
-        iovecs = np.zeros((_ROW_COUNT, 2), np.int64)
-        iovecs[:, 0] = abi.get_row_pointers(self._rows)
-        self._buffers = (self._rows, self._sizes, self._routes)
-        self._cipher_state = (key_context, np.zeros(_KEY_WORD + 2, np.int64))
-        self._syscall_state = (messages.headers, messages.names, messages.controls, iovecs)
+        self.rows = np.empty((row_count, row_size), np.uint8)
+        self.sizes = np.zeros(row_count, np.int32)
+        self.routes = np.zeros((row_count, 4), np.int64)
+        scratch = np.zeros(_KEY_WORD + 2, np.int64)
+        self.arrays = (self.rows, self.sizes, self.routes, key_context.copy(), scratch)
 
-    def add_burst(self, burst: Burst) -> int:
-        """Buffer `burst` and return the number of datagrams added."""
+    def stage_burst(self, burst: Burst, first_row: int) -> int:
+        """Return the number of rows written, which is 0 if the host name does not resolve."""
         try:
             route = _pack_route(burst.address, burst.peer_id)
         except OSError:
@@ -219,11 +209,11 @@ class DatagramSender:
         else:
             data, stride = np.frombuffer(b"".join(payloads), np.uint8), 0
             lengths = np.array(burst.get_payload_sizes(), np.int32)
-        if self._row_count + len(lengths) > _ROW_COUNT:
-            self.flush()
         _stage_payloads(
-            *self._buffers,
-            self._row_count,
+            self.rows,
+            self.sizes,
+            self.routes,
+            first_row,
             data,
             stride,
             lengths,
@@ -232,40 +222,94 @@ class DatagramSender:
             burst.packet_numbers[0],
             *route,
         )
-        self._row_count += len(lengths)
         return len(lengths)
+
+
+class DatagramSender:
+    """Collects datagrams in a ring until `flush`."""
+
+    def __init__(
+        self, descriptor: int, key_context: _Words, max_payload_size: int, uses_gso: bool
+    ) -> None:
+        self._descriptor = descriptor
+        self._uses_gso = uses_gso
+        self._ring = _RowBuffer(_RING_SIZE, key_context, max_payload_size)
+        self._encrypted = _RowBuffer(_MAX_BURST_SIZE, key_context, max_payload_size)
+        self._thread: io_thread.IoThread | None = None
+        self._next_row = self._unflushed_count = self._flushed_count = 0
+        messages = abi.MessageHeaders(_MIN_SYSCALL_ROW_COUNT)
+        messages.controls[:, :2] = abi.SEGMENT_CONTROL_SIZE, abi.SEGMENT_CONTROL_TYPE
+        iovecs = np.zeros((_RING_SIZE, 2), np.int64)
+        iovecs[:, 0] = abi.get_row_pointers(self._ring.rows)
+        syscall_arrays = (messages.headers, messages.names, messages.controls, iovecs)
+        self._buffers = self._ring.arrays + syscall_arrays
+
+    def start_thread(self) -> None:
+        """Encrypt and send in a background thread from now on."""
+        self.flush()
+        arguments = (self._buffers, self._uses_gso, self._descriptor)
+        self._thread = io_thread.IoThread("ltps-sender", _run_sender, arguments)
+
+    def close(self) -> None:
+        if self._thread is not None:
+            self._thread.stop(self._thread.filled_rows)
+
+    def add_burst(self, burst: Burst) -> None:
+        self._reserve_rows(len(burst.packet_numbers))
+        self._commit_rows(self._ring.stage_burst(burst, self._next_row))
 
     def encrypt_burst(self, burst: Burst) -> ChunkBatch:
         """Return the datagrams of `burst` without sending them; valid until the next call."""
-        count = self.add_burst(burst)
-        end = self._row_count
-        self._row_count = start = end - count
-        _encrypt_rows(*self._buffers, *self._cipher_state, start, end)
-        return ChunkBatch(self._rows[start:end], self._sizes[start:end])
+        if self._flushed_count + self._unflushed_count >= _MIN_SYSCALL_ROW_COUNT:
+            self.drain()  # Otherwise the time in the ring would appear as network delay.
+        buffer = self._encrypted
+        count = buffer.stage_burst(burst, 0)
+        _encrypt_rows(*buffer.arrays, 0, min(count, _MAX_BURST_SIZE))
+        return ChunkBatch(buffer.rows[:count], buffer.sizes[:count])
 
     def add_datagrams(self, address: Address, datagrams: ChunkBatch) -> None:
         """Buffer rows that `encrypt_burst` returned."""
-        packed_address = _pack_route(address, b"")[0]
+        packed_address, ring = _pack_route(address, b"")[0], self._ring
         while len(datagrams):
-            if self._row_count == _ROW_COUNT:
-                self.flush()
-            start = self._row_count
-            self._row_count = end = min(start + len(datagrams), _ROW_COUNT)
-            self._rows[start:end] = datagrams.payloads[: end - start]
-            self._sizes[start:end] = datagrams.lengths[: end - start]
-            self._routes[start:end] = packed_address, 0, 0, _ENCRYPTED
-            datagrams = datagrams[end - start :]
-        if self._row_count >= _MIN_SYSCALL_ROW_COUNT:  # These rows have their timestamps.
-            self.flush()
+            self._reserve_rows(_MAX_BURST_SIZE)
+            count = min(len(datagrams), _MAX_BURST_SIZE, _RING_SIZE - self._next_row)
+            rows = slice(self._next_row, self._next_row + count)
+            ring.rows[rows] = datagrams.payloads[:count]
+            ring.sizes[rows] = datagrams.lengths[:count]
+            ring.routes[rows] = packed_address, 0, 0, _ENCRYPTED
+            self._commit_rows(count)
+            datagrams = datagrams[count:]
 
     def flush(self) -> None:
-        row_count, self._row_count = self._row_count, 0
-        if row_count:
+        count, self._unflushed_count = self._unflushed_count, 0
+        if not count:
+            return
+        if self._thread is None:
+            self._next_row = 0
             self._uses_gso = _transmit_rows(
-                *self._buffers,
-                *self._cipher_state,
-                *self._syscall_state,
-                self._descriptor,
-                row_count,
-                self._uses_gso,
+                self._buffers, self._descriptor, 0, count, self._uses_gso
             )
+        else:
+            self._flushed_count += count
+            self._thread.filled_rows.add_count(count)
+
+    def count_unsent_rows(self) -> int:
+        """Return how many flushed datagrams the thread has yet to send."""
+        if self._thread is not None and self._flushed_count:
+            self._flushed_count -= self._thread.freed_rows.take_count()
+        return self._flushed_count
+
+    def drain(self) -> None:
+        """Return once the kernel has every buffered datagram."""
+        self._reserve_rows(_RING_SIZE)
+
+    def _reserve_rows(self, count: int) -> None:
+        if self._flushed_count + self._unflushed_count + count > _RING_SIZE:
+            self.flush()
+            while self._thread is not None and self.count_unsent_rows() + count > _RING_SIZE:
+                entries = io_thread.create_poll_entries(-1, self._thread.freed_rows.descriptor)
+                io_thread.wait_for_input(entries, io_thread.TIMEOUT_NS)
+
+    def _commit_rows(self, count: int) -> None:
+        self._next_row = (self._next_row + count) % _RING_SIZE
+        self._unflushed_count += count

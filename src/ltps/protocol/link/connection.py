@@ -1,72 +1,47 @@
-"""The state that two incarnations share. There is no handshake: keys derive from both ids.
+"""The exchange of statuses between two incarnations. Keys derive from their ids: no handshake.
 
-Liveness invariant: after the last datagram of a priority, after the last datagram that credit
-allows, and whenever a backlog exceeds the credit, an ack-eliciting status follows, and it is
-repeated until one is acknowledged. Its acknowledgment reveals lost tails and renews the credit.
+Liveness invariant: an ack-eliciting status is repeated until one is acknowledged. One is sent
+- after the last datagram of a priority or of the credit, which reveals a lost tail;
+- when the backlog exceeds the credit;
+- when new credit unblocks the peer.
 """
 
 import math
 from collections import defaultdict
-from collections.abc import Sequence
-from dataclasses import dataclass, field
 
-from ltps.events.base import EventSink
 from ltps.events.transport import PathMtuReduced, PeerUnresponsive
-from ltps.protocol.interfaces import Address, ChunkBatch, Peer, PeerId, Priority
-from ltps.protocol.link.burst import PACKET_OVERHEAD, Burst, Kind
-from ltps.protocol.link.congestion import LossCounter
-from ltps.protocol.link.credit import CreditAccount, CreditPool
+from ltps.protocol.interfaces import Address, Peer, PeerId
+from ltps.protocol.link.burst import PACKET_OVERHEAD, Burst
+from ltps.protocol.link.credit import CreditAccount
 from ltps.protocol.link.frames import (
     STATUS_OVERHEAD,
     Acknowledgment,
     ProtocolError,
     Segment,
     Status,
+    UnreliableMessage,
+    decode_frame,
     encode,
-    encode_padding,
 )
-from ltps.protocol.link.path_mtu import MIN_PAYLOAD_SIZE, PathMtu
 from ltps.protocol.link.receive_history import (
     ReceiveHistory,
     ReplayWindow,
     convert_timestamp_difference,
 )
-from ltps.protocol.link.recovery import LossRecovery, SentBurst
-from ltps.protocol.link.scheduler import Scheduler
-from ltps.protocol.link.send_queue import ChunkTransfer, SendQueue
-from ltps.protocol.link.stream import ReceiveStream
+from ltps.protocol.link.recovery import SentBurst
+from ltps.protocol.link.shared_state import EndpointState, Path
+from ltps.protocol.link.stream import ReceiveStream, Record
+from ltps.protocol.link.transmitter import Transmitter
 
-_CONTROL = int(Priority.CONTROL)
-_ACKNOWLEDGMENT_PACKET_COUNT = 32
-_ACKNOWLEDGMENT_INTERVAL_S = 0.0015
-_MAX_REPEATED_TAIL_COUNT = 3
+_FEEDBACK_PACKET_COUNT = 48
+_FEEDBACK_INTERVAL_S = 0.0015
+_IDLE_TIMEOUT_S = 0.01
+# Each status costs CPU time, so a process with many peers delays those that nothing waits for.
+_UNDELAYED_PEER_COUNT = 32
+_ACK_DELAY_PER_PEER_S = 100e-6
+_MAX_ACK_DELAY_S = 0.025
 _UNRESPONSIVE_PROBE_COUNT = 6
 _UNRESPONSIVE_DURATION_S = 0.1
-
-
-@dataclass(eq=False)
-class Path:
-    """What the connections to one site share."""
-
-    send_scheduler: "Scheduler[Connection]"
-    grant_scheduler: Scheduler[CreditAccount]
-    sent_bytes: int = 0
-    acknowledged_count: int = 0
-    lost_count: int = 0
-
-
-@dataclass
-class EndpointState:
-    """What all connections of an endpoint share."""
-
-    events: EventSink
-    credit_pool: CreditPool
-    max_payload_size: int
-    bursts: list[Burst] = field(default_factory=list)
-    pending_connections: "dict[Connection, None]" = field(default_factory=dict)
-    """Connections that may have a status to send or a new timer."""
-    sent_transfers: list[ChunkTransfer] = field(default_factory=list)
-    max_rtt: float = 0.0
 
 
 class Connection:
@@ -74,116 +49,209 @@ class Connection:
         self.peer_id = peer_id
         self.address = address
         self.peer: Peer | None = None
-        self.path = path
         self.is_closed = False
-        self.timer = math.inf
+        self.armed_time = math.inf
         """The time of this connection's live entry in the endpoint's timer heap."""
-        self._shared = shared
-
+        self.transmitter = Transmitter(shared, path, peer_id, address, self._request_flush)
         self.history = ReceiveHistory()
         self.discovery_window = ReplayWindow()
         self.unverified_message: bytes | None = None
-        self.receive_streams: defaultdict[int, ReceiveStream] = defaultdict(ReceiveStream)
-        self.credit_account = CreditAccount(path.grant_scheduler, self.request_status)
-        self.last_status_payload: bytes | None = None
-        self._received_serial = 0
-
-        self.recovery = LossRecovery()
-        self.path_mtu = PathMtu(shared.max_payload_size)
-        self._queues: dict[int, SendQueue] = {}
-        self._last_number = 0
-        self._sent_count = 0
-        self._credit_limit = 0
+        self._shared = shared
+        self._streams: dict[int, ReceiveStream] = defaultdict(ReceiveStream)
+        self._account = CreditAccount(path.grant_scheduler, self._request_status)
+        self._last_status_payload: bytes | None = None
+        self._sent_serial = self._received_serial = 0
+        self._acknowledged_largest = self._acknowledged_count = 0
         self._announced_demand = 0
-        self._loss = LossCounter(300)
-        self._acknowledged_largest = 0
-        self._acknowledged_count = 0
+        self._ack_delay = 0.0
+        self._feedback_time = self._data_time = -math.inf
+        self._status_due_time = math.inf
+        self._owes_acknowledgment = False
 
-        self._serial = 0
-        self._status_time = -math.inf
-        self._needs_status = False
-        self._needs_acknowledgment = False
-        self._needs_copies = False
-
-    def get_name(self) -> str:
-        return self.peer.name if self.peer else f"{self.address[0]}:{self.address[1]}"
-
-    def get_queue(self, priority: int) -> SendQueue:
-        if priority not in self._queues:
-            self._queues[priority] = SendQueue(int(priority))
-        return self._queues[priority]
-
-    def schedule_queue(self, priority: int) -> None:
-        """Arrange to send what was added to the queue of `priority`."""
-        self._shared.pending_connections[self] = None
-        if priority != _CONTROL:  # `flush` decides whether control data fits in a status.
-            self.path.send_scheduler.add_item(self, priority)
+    def set_peer(self, peer: Peer, path: Path) -> None:
+        self.peer = peer
+        self.unverified_message = None
+        self.transmitter.path = path
+        self._account.scheduler = path.grant_scheduler
 
     def close(self) -> None:
         self.is_closed = True
-        self._queues.clear()
-        self._shared.credit_pool.release_account(self.credit_account)
+        self.transmitter.queues.clear()
+        self._shared.credit_pool.release_account(self._account)
 
-    def has_undelivered_messages(self) -> bool:
-        size = self.path_mtu.payload_size
-        return any(queue.stream.count_segments(size) for queue in self._queues.values()) or any(
-            burst.transfer is None and any(burst.get_pending_items())
-            for burst in self.recovery.sent_bursts
-        )
-
-    def request_status(self, is_ack_eliciting: bool) -> None:
-        self._needs_status = True
-        self._needs_acknowledgment |= is_ack_eliciting
-        self._shared.pending_connections[self] = None
+    def get_timer(self) -> float:
+        return min(self._status_due_time, self.transmitter.recovery.get_timer())
 
     def record_burst(self, burst: Burst, advance: int, now: float) -> None:
         """Record new datagrams that raised the largest packet number by `advance`."""
-        history = self.history
-        history.record_burst(burst)
+        history, transmitter = self.history, self.transmitter
+        previous_time = history.arrival_time
+        history.record_burst(burst, now)
         lost_count = advance - len(burst.packet_numbers)
-        self._loss.add_packets(advance, lost_count)
-        if not self._shared.credit_pool.allowance:
-            min_rtt = min(self.recovery.min_rtt, self.recovery.smoothed_rtt)
-            controller = self.path.grant_scheduler.controller
-            controller.add_sample(history.queue_delay, advance, lost_count, min_rtt, now)
+        transmitter.loss.add_packets(advance, lost_count)
+        account = self._account
+        if (
+            not self._shared.credit_pool.allowance
+            and account.granted_count > account.reported_count
+        ):
+            min_rtt = min(transmitter.recovery.min_rtt, transmitter.path.rtt)
+            controller = account.scheduler.controller
+            send_time = max(previous_time, account.grant_time)
+            controller.add_loss_sample(history.peak_queue_delay, advance, lost_count, send_time)
+            controller.add_delay_sample(history.queue_delay, min_rtt, now)
 
     def consume_credit(self, count: int, now: float) -> None:
-        self._shared.credit_pool.consume_credit(self.credit_account, count)
-        if (
-            self.history.count_unacknowledged_packets() >= _ACKNOWLEDGMENT_PACKET_COUNT
-            or now - self._status_time >= _ACKNOWLEDGMENT_INTERVAL_S
-        ):
-            self.request_status(False)
+        """Account for `count` data datagrams, and send feedback during a long transfer."""
+        pool = self._shared.credit_pool
+        pool.consume_credit(self._account, count)
+        if now - self._data_time > _IDLE_TIMEOUT_S:
+            self._feedback_time = now
+        self._data_time = now
+        max_count = max(pool.allowance * 3 // 4, _FEEDBACK_PACKET_COUNT)
+        is_due = (
+            self.history.count_unacknowledged_packets() >= max_count
+            or now - self._feedback_time >= _FEEDBACK_INTERVAL_S + self._ack_delay / 2
+        )
+        # Without an allowance, grants are the feedback.
+        if (is_due and pool.allowance) or self._account.is_sender_blocked():
+            self._request_status()
 
-    def handle_status(self, status: Status, burst: Burst, now: float) -> None:
-        acknowledgment = status.acknowledgment
-        if not acknowledgment.received_count <= acknowledgment.largest <= self._last_number:
-            raise ProtocolError(f"acknowledgment of unsent packet {acknowledgment.largest}")
-        self._shared.pending_connections[self] = None
+    def handle_frames(self, burst: Burst, payloads: list[bytes], now: float) -> list[Record]:
+        """Return the messages and chunks that `payloads` complete."""
+        records: list[Record] = []
+        segment_count = 0
+        for payload in payloads:
+            if payload == self._last_status_payload:
+                continue
+            try:
+                frame = decode_frame(payload)
+                if isinstance(frame, Segment):
+                    segment_count += 1
+                    records += self._streams[frame.priority].add_segment(frame)
+                elif isinstance(frame, Status):
+                    self._handle_status(frame, burst, now)
+                    self._last_status_payload = payload
+                    segment_count = 0  # `frame.sent_count` includes the preceding segments.
+                    for segment in frame.segments:
+                        records += self._streams[segment.priority].add_segment(segment)
+                elif isinstance(frame, UnreliableMessage):
+                    records.append((frame.data, False))
+            except ProtocolError:
+                self._shared.rejected_count += 1
+        if segment_count:
+            self.consume_credit(segment_count, now)
+        return records
+
+    def handle_timer(self, now: float, input_time: float) -> None:
+        """Handle the timeouts up to `input_time`, when the socket was last read."""
+        transmitter, recovery = self.transmitter, self.transmitter.recovery
+        self._request_flush()
+        transmitter.requeue_bursts(recovery.take_lost_bursts(input_time))
+        was_unresponsive = self._is_unresponsive()
+        statuses = recovery.take_timed_out_statuses(input_time)
+        if statuses is None or self.unverified_message is not None:
+            return
+        transmitter.requeue_bursts(statuses)
+        transmitter.request_acknowledgment()
+        if self._is_unresponsive() and not was_unresponsive:
+            duration_ms = (now - recovery.wait_start_time) * 1e3
+            self._shared.events.emit(PeerUnresponsive(self._get_name(), duration_ms))
+
+    def flush(self, now: float) -> None:
+        """Send a status if one is due, with the control messages that fit in it."""
+        transmitter = self.transmitter
+        if transmitter.path_mtu.probe_size:
+            transmitter.send_mtu_probe()
+        segments: list[Segment] = []
+        backlog_count, backlog_priority = transmitter.count_backlog()
+        if not backlog_priority:
+            status_size = STATUS_OVERHEAD + self.history.get_bitmap_size()
+            segments = transmitter.take_control_segments(status_size)
+            backlog_count, backlog_priority = transmitter.count_backlog()
+        demand = transmitter.sent_count + backlog_count
+        if demand != self._announced_demand:
+            self._announced_demand = -1
+            if backlog_count and demand > transmitter.credit_limit:
+                transmitter.needs_acknowledgment = True
+        if segments or transmitter.needs_acknowledgment or now >= self._status_due_time:
+            self._send_status(backlog_count, backlog_priority, segments, now)
+
+    def _send_status(
+        self, backlog_count: int, backlog_priority: int, segments: list[Segment], now: float
+    ) -> None:
+        pool, account, transmitter = self._shared.credit_pool, self._account, self.transmitter
+        was_blocked = account.is_sender_blocked()
+        if self.history.received_count:
+            account.advertised_limit = pool.get_limit(account)
+        unblocks_sender = was_blocked and not account.is_sender_blocked()
+        is_ack_eliciting = transmitter.needs_acknowledgment or unblocks_sender or bool(segments)
+        self._sent_serial += 1
+        status = Status(
+            self._sent_serial,
+            is_ack_eliciting,
+            transmitter.is_feedback_urgent,
+            pool.peer_count,
+            self.history.build_acknowledgment(pool.peer_count, now),
+            account.advertised_limit,
+            transmitter.sent_count,
+            backlog_count,
+            backlog_priority,
+            segments,
+        )
+        copy_count = 1
+        if is_ack_eliciting or self._owes_acknowledgment:
+            loss_rate = transmitter.loss.get_rate()
+            copy_count += (loss_rate > 0.005) + (loss_rate > 0.08)
+        first_number = transmitter.last_number + 1
+        transmitter.send_payloads([encode(status)] * copy_count)
+        if is_ack_eliciting:
+            recovery = transmitter.recovery
+            burst = SentBurst(transmitter.last_number, (segments,), copy_count, is_status=True)
+            recovery.record_burst(burst)
+            ack_delay = 0.0 if transmitter.is_feedback_urgent else self._ack_delay
+            recovery.await_status(first_number, ack_delay, transmitter.path.rtt, now)
+            transmitter.needs_acknowledgment = transmitter.is_feedback_urgent = False
+            self._announced_demand = transmitter.sent_count + backlog_count
+        self._feedback_time, self._status_due_time = now, math.inf
+        self._owes_acknowledgment = False
+
+    def _handle_status(self, status: Status, burst: Burst, now: float) -> None:
+        acknowledgment, pool, account = (
+            status.acknowledgment,
+            self._shared.credit_pool,
+            self._account,
+        )
+        largest = acknowledgment.largest
+        if not acknowledgment.received_count <= largest <= self.transmitter.last_number:
+            raise ProtocolError(f"acknowledgment of unsent packet {largest}")
+        self._request_flush()
+        excess_count = max(pool.peer_count, status.peer_count) - _UNDELAYED_PEER_COUNT
+        self._ack_delay = min(max(excess_count, 0) * _ACK_DELAY_PER_PEER_S, _MAX_ACK_DELAY_S)
         if status.is_ack_eliciting:
-            self._needs_status = self._needs_copies = True
+            self._owes_acknowledgment = True
+            is_prompt = status.is_feedback_urgent or not self._ack_delay
+            due_time = now if is_prompt else burst.arrival_time + self._ack_delay
+            self._status_due_time = min(self._status_due_time, due_time)
         if status.serial <= self._received_serial:
             return
         self._received_serial = status.serial
         later_count = self.history.window.largest - max(burst.packet_numbers)
-        self._shared.credit_pool.handle_status(self.credit_account, status, later_count)
+        pool.handle_status(account, status, later_count)
+        if account.advertised_limit < min(account.demand_count, pool.get_limit(account)):
+            self._status_due_time = now
         if acknowledgment.received_count > self._acknowledged_count:
             self._handle_acknowledgment(acknowledgment, burst.transit_us, now)
-        was_blocked = self._credit_limit <= self._sent_count
-        self._credit_limit = status.credit_limit
-        for priority, queue in self._queues.items():
-            is_blocked = self._credit_limit <= self._sent_count
-            if was_blocked != is_blocked and queue.count_datagrams(self.path_mtu.payload_size):
-                self.schedule_queue(priority)
-                self._needs_acknowledgment |= is_blocked
+        self.transmitter.set_credit_limit(status.credit_limit)
 
     def _handle_acknowledgment(
         self, acknowledgment: Acknowledgment, transit_us: int, now: float
     ) -> None:
-        recovery, path = self.recovery, self.path
+        transmitter = self.transmitter
+        recovery, path = transmitter.recovery, transmitter.path
         rtt = convert_timestamp_difference(acknowledgment.transit_us + transit_us)
         recovery.record_rtt(max(rtt, 0.0))
-        self._shared.max_rtt = max(self._shared.max_rtt, recovery.smoothed_rtt)
+        path.rtt = recovery.smoothed_rtt
+        self._shared.max_rtt = max(self._shared.max_rtt, path.rtt)
         packet_count = max(acknowledgment.largest - self._acknowledged_largest, 0)
         received_count = acknowledgment.received_count - self._acknowledged_count
         lost_count = packet_count - received_count  # Negative after reordering.
@@ -191,179 +259,30 @@ class Connection:
         self._acknowledged_count += received_count
         path.acknowledged_count += received_count
         path.lost_count += lost_count
-        self._loss.add_packets(packet_count, lost_count)
-        path.send_scheduler.controller.add_sample(
-            acknowledgment.queue_delay_us * 1e-6, packet_count, lost_count, recovery.min_rtt, now
-        )
+        transmitter.loss.add_packets(packet_count, lost_count)
+        controller = path.send_scheduler.controller
+        peak_delay = acknowledgment.peak_queue_delay_us * 1e-6
+        controller.add_loss_sample(peak_delay, packet_count, lost_count, transmitter.send_time)
+        controller.add_delay_sample(acknowledgment.queue_delay_us * 1e-6, recovery.min_rtt, now)
         recovery.handle_acknowledgment(acknowledgment, now)
-        self._requeue_bursts(recovery.take_lost_bursts(now))
-        if self.path_mtu.handle_acknowledgment(acknowledgment, now):
-            mtu = self.path_mtu.payload_size + PACKET_OVERHEAD
-            self._shared.events.emit(PathMtuReduced(self.get_name(), mtu))
+        transmitter.requeue_bursts(recovery.take_lost_bursts(now))
+        if transmitter.path_mtu.handle_acknowledgment(acknowledgment, now):
+            mtu = transmitter.path_mtu.payload_size + PACKET_OVERHEAD
+            self._shared.events.emit(PathMtuReduced(self._get_name(), mtu))
 
-    def handle_timer(self, now: float) -> None:
-        recovery = self.recovery
+    def _request_flush(self) -> None:
         self._shared.pending_connections[self] = None
-        self._requeue_bursts(recovery.take_lost_bursts(now))
-        was_unresponsive = self._is_unresponsive(recovery.last_probe_time)
-        statuses = recovery.take_timed_out_statuses(now)
-        if statuses is None or self.unverified_message is not None:
-            return
-        self._requeue_bursts(statuses)
-        self.request_status(True)
-        if self._is_unresponsive(now) and not was_unresponsive:
-            duration_ms = (now - recovery.wait_start_time) * 1e3
-            self._shared.events.emit(PeerUnresponsive(self.get_name(), duration_ms))
 
-    def _is_unresponsive(self, time: float) -> bool:
+    def _request_status(self) -> None:
+        self._status_due_time = -math.inf
+        self._request_flush()
+
+    def _is_unresponsive(self) -> bool:
+        recovery = self.transmitter.recovery
         return (
-            self.recovery.probe_count >= _UNRESPONSIVE_PROBE_COUNT
-            and time - self.recovery.wait_start_time >= _UNRESPONSIVE_DURATION_S
+            recovery.probe_count >= _UNRESPONSIVE_PROBE_COUNT
+            and recovery.last_probe_time - recovery.wait_start_time >= _UNRESPONSIVE_DURATION_S
         )
 
-    def _requeue_bursts(self, bursts: list[SentBurst]) -> None:
-        for burst in bursts:
-            if burst.transfer is not None:
-                burst.transfer.queue.requeue_chunks(burst.transfer, burst.get_pending_items())
-                self.schedule_queue(burst.transfer.queue.priority)
-                continue
-            for segments in burst.get_pending_items():
-                for segment in segments:
-                    self._queues[segment.priority].stream.requeue_segment(segment)
-                    self.schedule_queue(segment.priority)
-            if self.recovery.is_newest_status(burst):
-                self.request_status(True)
-
-    def send_queued(self, priority: int, max_count: int) -> int:
-        """Send up to `max_count` datagrams of `priority` and return their size on the wire."""
-        queue = self._queues.get(priority)
-        payload_size = self.path_mtu.payload_size
-        max_count = min(max_count, self._credit_limit - self._sent_count)
-        if queue is None or max_count <= 0:
-            return 0
-        if queue.stream.count_segments(payload_size):
-            size = self._send_segments(queue, max_count)
-        else:
-            size = self._send_chunks(queue, max_count) if queue.chunk_count else 0
-        if queue.sent_transfers and not queue.stream.count_segments(payload_size):
-            self._shared.sent_transfers += queue.sent_transfers
-            queue.sent_transfers.clear()
-        if self._sent_count < self._credit_limit and queue.count_datagrams(payload_size):
-            self.path.send_scheduler.add_item(self, priority)
-        else:
-            self.request_status(True)
-        return size
-
-    def _send_segments(self, queue: SendQueue, max_count: int) -> int:
-        segments = queue.stream.take_segments(max_count, self.path_mtu.payload_size)
-        copy_count = self._get_tail_copy_count(queue, len(segments))
-        size = self.send_payloads(list(map(encode, segments)) * copy_count)
-        items = [(segment,) for segment in segments]
-        self.recovery.record_burst(SentBurst(self._last_number, items, copy_count))
-        self._sent_count += len(segments)
-        return size
-
-    def _send_chunks(self, queue: SendQueue, max_count: int) -> int:
-        transfer, indices = queue.take_chunks(max_count)
-        is_repair = not isinstance(indices, range)
-        copy_count = self._get_tail_copy_count(queue, len(indices)) if is_repair else 1
-        chunks = transfer.get_chunks(indices, copy_count)
-        payload_size = self.path_mtu.payload_size
-        if chunks.payloads.shape[1] > payload_size and chunks.lengths.max() > payload_size:
-            for payload, length in zip(chunks.payloads, chunks.lengths, strict=True):
-                queue.stream.write_record(payload[:length].tobytes(), is_chunk=True)
-            return self._send_segments(queue, max_count)
-        size = self.send_payloads(chunks)
-        if transfer.needs_repair:
-            self.recovery.record_burst(SentBurst(self._last_number, indices, copy_count, transfer))
-        self._sent_count += len(indices)
-        return size
-
-    def send_payloads(self, payloads: ChunkBatch | list[bytes]) -> int:
-        """Send one datagram per payload at once and return their size on the wire."""
-        kind = Kind.CHUNK if isinstance(payloads, ChunkBatch) else Kind.FRAME
-        count = len(payloads)
-        packet_numbers = range(self._last_number + 1, self._last_number + 1 + count)
-        self._last_number += count
-        burst = Burst(kind, self.peer_id, self.address, packet_numbers, payloads)
-        self._shared.bursts.append(burst)
-        payload_sizes = burst.get_payload_sizes()
-        self.path_mtu.record_sent(max(payload_sizes), self._last_number)
-        size = sum(payload_sizes) + count * PACKET_OVERHEAD
-        self.path.sent_bytes += size
-        return size
-
-    def _get_tail_copy_count(self, queue: SendQueue, count: int) -> int:
-        """Repeat a short tail on a lossy path: losing it would cost a whole round trip."""
-        if count > _MAX_REPEATED_TAIL_COUNT or queue.priority == Priority.BULK:
-            return 1
-        is_tail = not queue.count_datagrams(self.path_mtu.payload_size)
-        return 2 if is_tail and self._loss.get_rate() > 0.05 else 1
-
-    def flush(self, now: float) -> None:
-        """Send a status if one is due, with the control messages that fit in it."""
-        if self.path_mtu.probe_size:
-            self.send_payloads([encode_padding(self.path_mtu.probe_size)] * 2)
-            self.path_mtu.probe_size = 0
-            self._needs_acknowledgment = True
-        segments = self._take_control_segments()
-        backlog_count, backlog_priority = 0, int(Priority.BULK)
-        for priority, queue in self._queues.items():
-            if count := queue.count_datagrams(self.path_mtu.payload_size):
-                backlog_count += count
-                backlog_priority = min(backlog_priority, priority)
-        demand = self._sent_count + backlog_count
-        if demand != self._announced_demand:
-            self._announced_demand = -1
-            self._needs_acknowledgment |= backlog_count > 0 and demand > self._credit_limit
-        if segments or self._needs_acknowledgment:
-            self._announced_demand = demand
-            self._send_status(True, backlog_count, backlog_priority, segments, now)
-        elif self._needs_status:
-            self._send_status(False, backlog_count, backlog_priority, segments, now)
-
-    def _take_control_segments(self) -> list[Segment]:
-        """Take all control data if it fits in a status; otherwise leave it to the scheduler."""
-        queue = self._queues.get(_CONTROL)
-        payload_size = self.path_mtu.payload_size
-        if queue is None or not (count := queue.count_datagrams(payload_size)):
-            return []
-        # Repeated probes are small, so that they pass a path MTU black hole.
-        status_size = MIN_PAYLOAD_SIZE if self.recovery.probe_count > 2 else payload_size
-        free_size = status_size - STATUS_OVERHEAD - self.history.get_bitmap_size()
-        if not (queue.chunk_count or queue.sent_transfers) and queue.stream.fits_in(free_size):
-            return queue.stream.take_segments(count, payload_size)
-        if self._sent_count < self._credit_limit:
-            self.path.send_scheduler.add_item(self, _CONTROL)
-        return []
-
-    def _send_status(
-        self,
-        is_ack_eliciting: bool,
-        backlog_count: int,
-        backlog_priority: int,
-        segments: list[Segment],
-        now: float,
-    ) -> None:
-        self._serial += 1
-        status = Status(
-            self._serial,
-            is_ack_eliciting,
-            self.history.build_acknowledgment(now),
-            self._shared.credit_pool.get_limit(self.credit_account),
-            self._sent_count,
-            backlog_count,
-            backlog_priority,
-            segments,
-        )
-        copy_count = 1
-        if is_ack_eliciting or self._needs_copies:
-            loss_rate = self._loss.get_rate()
-            copy_count += (loss_rate > 0.005 or not self._acknowledged_count) + (loss_rate > 0.08)
-        self.send_payloads([encode(status)] * copy_count)
-        if is_ack_eliciting:
-            items: Sequence[list[Segment]] = (segments,)
-            self.recovery.record_burst(SentBurst(self._last_number, items, copy_count, None, True))
-            self.recovery.start_probe_timer(self._last_number - copy_count + 1, now)
-        self._status_time = now
-        self._needs_status = self._needs_acknowledgment = self._needs_copies = False
+    def _get_name(self) -> str:
+        return self.peer.name if self.peer else f"{self.address[0]}:{self.address[1]}"

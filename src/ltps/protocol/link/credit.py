@@ -13,7 +13,7 @@ from ltps.protocol.link.scheduler import Scheduler
 
 _UNLIMITED_ALLOWANCE = 2**30
 _MAX_ALLOWANCE = 512
-_INCAST_PEER_COUNT = 180
+INCAST_PEER_COUNT = 170
 """With more peers, one unscheduled datagram from each would overflow a 256 KiB port queue."""
 _MIN_GRANT = 16
 _MAX_RESERVATION = 1024
@@ -23,15 +23,21 @@ _RESERVATION_TIMEOUT_S = 0.05
 class CreditAccount:
     """One sender's credit. All counts are cumulative, as `Status.sent_count` is."""
 
-    def __init__(self, scheduler: "Scheduler[CreditAccount]", on_grant: Callable[[bool], None]):
+    def __init__(self, scheduler: "Scheduler[CreditAccount]", on_grant: Callable[[], None]):
         self.scheduler = scheduler
         self.on_grant = on_grant
-        """Called with True if the sender is blocked, so that the grant must be acknowledged."""
+        self.reported_count = 0
+        """The sender's own count; `consumed_count` adds an estimate of later datagrams."""
+        self.advertised_limit = 0
         self.consumed_count = 0
         self.granted_count = 0
+        self.grant_time = -math.inf
         self.demand_count = 0
         self.priority = 0
         self.is_progressing = False
+
+    def is_sender_blocked(self) -> bool:
+        return self.advertised_limit <= self.reported_count < self.demand_count
 
 
 class CreditPool:
@@ -47,10 +53,10 @@ class CreditPool:
         self.set_peer_count(1)
 
     def set_peer_count(self, peer_count: int) -> None:
-        peer_count = max(peer_count, 1)
+        self.peer_count = peer_count = max(peer_count, 1)
         allowance = min(
             self._capacity // (3 * peer_count),
-            _INCAST_PEER_COUNT**2 // peer_count**2,
+            INCAST_PEER_COUNT**2 // peer_count**2,
             _MAX_ALLOWANCE,
         )
         # The remaining 15% of the buffer is for statuses, which need no credit.
@@ -62,7 +68,7 @@ class CreditPool:
 
     def handle_status(self, account: CreditAccount, status: Status, later_count: int) -> None:
         """Apply `status`, which `later_count` received packets have overtaken."""
-        account.consumed_count = status.sent_count
+        account.consumed_count = account.reported_count = status.sent_count
         account.demand_count = status.sent_count + status.backlog_count
         account.granted_count = min(account.granted_count, account.demand_count)
         account.priority = status.backlog_priority
@@ -90,7 +96,9 @@ class CreditPool:
     def get_timer(self) -> float:
         return self._expiry_time if self._reservations else math.inf
 
-    def grant_credit(self, account: CreditAccount, _priority: int, max_count: int) -> int | None:
+    def grant_credit(
+        self, account: CreditAccount, _priority: int, max_count: int, now: float
+    ) -> int | None:
         """The `serve` function of the grant schedulers."""
         limit = self.get_limit(account)
         share = min(max(self._size // (len(self._reservations) + 1), _MIN_GRANT), _MAX_RESERVATION)
@@ -98,6 +106,8 @@ class CreditPool:
         required_count = account.demand_count - limit
         min_count = min(required_count, _MIN_GRANT, self._size)
         if required_count <= 0 or unused_share < min_count:
+            if account.is_sender_blocked():  # The allowance has grown.
+                account.on_grant()
             return 0
         free_count = self._size - self._reserved_count
         if free_count < min_count:
@@ -105,7 +115,8 @@ class CreditPool:
         count = min(required_count, unused_share, free_count, max(max_count, _MIN_GRANT))
         account.granted_count = limit + count
         account.is_progressing = True
-        account.on_grant(limit <= account.consumed_count)
+        account.grant_time = now
+        account.on_grant()
         self._update_account(account)
         return count * self._mtu
 

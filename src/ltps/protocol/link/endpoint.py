@@ -24,20 +24,19 @@ from ltps.protocol.interfaces import (
 )
 from ltps.protocol.link.burst import PACKET_OVERHEAD, UNKNOWN_PEER_ID, Burst, Kind, get_row_size
 from ltps.protocol.link.congestion import RateController
-from ltps.protocol.link.connection import Connection, EndpointState, Path
-from ltps.protocol.link.credit import CreditPool
+from ltps.protocol.link.connection import Connection
+from ltps.protocol.link.credit import INCAST_PEER_COUNT, CreditPool
 from ltps.protocol.link.frames import (
     MAX_MESSAGE_SIZE,
     ProtocolError,
-    Segment,
-    Status,
     UnreliableMessage,
-    decode_frame,
     decode_message,
     encode,
 )
 from ltps.protocol.link.scheduler import Scheduler
 from ltps.protocol.link.send_queue import ChunkTransfer, SendQueue
+from ltps.protocol.link.shared_state import EndpointState, Path
+from ltps.protocol.link.transmitter import Transmitter
 
 STOCK_RECEIVE_CAPACITY = 184
 """Datagrams of 1,500 bytes that a socket holds with Linux's default `net.core.rmem_max`."""
@@ -58,7 +57,6 @@ class Endpoint:
     ) -> None:
         self.peer_id = peer_id
         self.identity: Peer | None = None
-        self.rejected_count = 0
         self._config = config
         transport = config.transport
         credit_pool = CreditPool(receive_capacity, transport.mtu, transport.congestion_control)
@@ -84,10 +82,7 @@ class Endpoint:
         connection = self._connections.get(peer.peer_id)
         if connection is None:
             connection = self._create_connection(peer.peer_id, peer.address)
-        connection.peer = peer
-        connection.unverified_message = None
-        connection.path = self._get_path(peer.site)
-        connection.credit_account.scheduler = connection.path.grant_scheduler
+        connection.set_peer(peer, self._get_path(peer.site))
 
     def remove_peer(self, peer_id: PeerId) -> None:
         connection = self._connections.pop(peer_id, None)
@@ -106,8 +101,12 @@ class Endpoint:
         return self._removed_addresses.get(peer_id) or self._connections[peer_id].address
 
     def get_chunk_size(self) -> int:
-        sizes = (connection.path_mtu.payload_size for connection in self._connections.values())
+        sizes = (transmitter.path_mtu.payload_size for transmitter in self._list_transmitters())
         return min(sizes, default=self._shared.max_payload_size)
+
+    def get_peer_count(self) -> int:
+        """Return the number of peers that share this process's receive capacity."""
+        return self._shared.credit_pool.peer_count
 
     def send_unreliable(self, destination: PeerId | Address, message: Message) -> None:
         data = encode(message)
@@ -118,17 +117,17 @@ class Endpoint:
             numbers = [self._discovery_number]
             burst = Burst(Kind.DISCOVERY, UNKNOWN_PEER_ID, destination, numbers, [data])
             self._shared.bursts.append(burst)
-        elif connection := self._find_connection(destination):
-            connection.send_payloads([frame])
+        elif transmitter := self._find_transmitter(destination):
+            transmitter.send_payloads([frame])
 
     def send_message(
         self, peer_id: PeerId, message: Message, priority: Priority = Priority.CONTROL
     ) -> None:
-        if connection := self._find_connection(peer_id):
+        if transmitter := self._find_transmitter(peer_id):
             data = encode(message)
             _check_message_size(message, len(data), MAX_MESSAGE_SIZE)
-            connection.get_queue(priority).stream.write_record(data)
-            connection.schedule_queue(priority)
+            transmitter.get_queue(priority).stream.write_record(data)
+            transmitter.schedule_queue(priority)
 
     def send_chunks(
         self,
@@ -139,12 +138,12 @@ class Endpoint:
         repair: bool = False,
         on_sent: Callable[[], None] | None = None,
     ) -> Transfer:
-        connection = self._find_connection(peer_id)
-        queue = connection.get_queue(priority) if connection else SendQueue(priority)
+        transmitter = self._find_transmitter(peer_id)
+        queue = transmitter.get_queue(priority) if transmitter else SendQueue(priority)
         transfer = ChunkTransfer(queue, chunks, repair, on_sent)
-        if connection and len(chunks):
+        if transmitter and len(chunks):
             queue.add_transfer(transfer)
-            connection.schedule_queue(priority)
+            transmitter.schedule_queue(priority)
         else:
             self._shared.sent_transfers.append(transfer)
         return transfer
@@ -179,27 +178,31 @@ class Endpoint:
             for payload in burst.payloads:
                 self._handle_discovery(connection, payload, node, now)
         else:
-            self._handle_frames(connection, burst, burst.payloads, node, now)
+            for data, is_chunk in connection.handle_frames(burst, burst.payloads, now):
+                deliver = self._deliver_chunk if is_chunk else self._deliver_message
+                deliver(connection, data, node, now)
 
-    def poll(self, now: float, input_time: float = math.inf) -> float:
+    def poll(self, now: float, input_time: float = math.inf, can_send_data: bool = True) -> float:
         """Run timers, queue what may be sent now and return the time of the next call.
 
         The result is `now` after an `on_sent` callback, so that the node is polled again.
         Timeouts after `input_time`, when the socket was last read, wait for the next call.
+        Without `can_send_data`, only statuses are sent.
         """
         shared, timers = self._shared, self._timers
-        while timers and timers[0][0] <= min(now, input_time):
+        input_time = min(now, input_time)
+        while timers and timers[0][0] <= input_time:
             time, peer_id = heapq.heappop(timers)
             connection = self._connections.get(peer_id)
-            if connection is not None and connection.timer == time:
-                connection.timer = math.inf
-                connection.handle_timer(now)
+            if connection is not None and connection.armed_time == time:
+                connection.armed_time = math.inf
+                connection.handle_timer(now, input_time)
         next_time = self._grant_credit(now)
         while True:
             send_time = math.inf
             for path in self._paths.values():
-                if path.send_scheduler.has_items():
-                    release_time = path.send_scheduler.serve_items(Connection.send_queued, now)
+                if can_send_data and path.send_scheduler.has_items():
+                    release_time = path.send_scheduler.serve_items(Transmitter.send_queued, now)
                     send_time = min(send_time, release_time)
             if shared.sent_transfers:
                 next_time = now
@@ -219,7 +222,7 @@ class Endpoint:
         return bursts
 
     def has_undelivered_messages(self) -> bool:
-        return any(map(Connection.has_undelivered_messages, self._connections.values()))
+        return any(map(Transmitter.has_undelivered_messages, self._list_transmitters()))
 
     def collect_counters(self) -> TransportCounters:
         """Return the counters, with zero for those of the socket and the process."""
@@ -229,7 +232,7 @@ class Endpoint:
             sent_datagram_count=self._sent_count,
             received_datagram_count=self._received_count,
             sent_bytes_by_site={site: path.sent_bytes for site, path in paths.items()},
-            rejected_datagram_count=self.rejected_count,
+            rejected_datagram_count=self._shared.rejected_count,
             socket_overflow_count=0,
             fault_counts={},
             cpu_s=0.0,
@@ -245,20 +248,29 @@ class Endpoint:
             ),
         )
 
-    def _find_connection(self, peer_id: PeerId) -> Connection | None:
+    def _list_transmitters(self) -> list[Transmitter]:
+        return [connection.transmitter for connection in self._connections.values()]
+
+    def _find_transmitter(self, peer_id: PeerId) -> Transmitter | None:
         connection = self._connections.get(peer_id)
         if connection is None and peer_id not in self._removed_addresses:
             raise KeyError(f"peer_id {peer_id.hex()} is unknown: add_peer was not called")
-        return connection
+        return connection.transmitter if connection else None
 
     def _create_connection(self, peer_id: PeerId, address: Address) -> Connection:
         connection = Connection(self._shared, self._get_path(_UNKNOWN_SITE), peer_id, address)
         self._connections[peer_id] = connection
+        self._change_active_peer_count(0)
         return connection
 
     def _change_active_peer_count(self, change: int) -> None:
         self._active_peer_count += change
-        self._shared.credit_pool.set_peer_count(self._active_peer_count)
+        # Peers that have been silent so far count only where they could cause incast.
+        known_count = len(self._connections)
+        is_incast = known_count > INCAST_PEER_COUNT
+        self._shared.credit_pool.set_peer_count(
+            known_count if is_incast else self._active_peer_count
+        )
 
     def _get_path(self, site: str) -> Path:
         if site not in self._paths:
@@ -271,8 +283,12 @@ class Endpoint:
     def _configure_path(self, site: str, path: Path) -> None:
         path.send_scheduler.is_controlled = self._config.transport.congestion_control
         if self.identity is not None and site not in (self.identity.site, _UNKNOWN_SITE):
-            path.send_scheduler.controller = RateController(_INITIAL_INTER_SITE_RATE)
-            path.send_scheduler.max_rate = _compute_site_rate_share(self._config)
+            path.is_inter_site = True
+            sender_count = _count_site_link_senders(self._config)
+            path.send_scheduler.controller = RateController(_INITIAL_INTER_SITE_RATE, sender_count)
+            path.grant_scheduler.controller = RateController(2 * _INITIAL_INTER_SITE_RATE)
+            if rate_mbit := self._config.transport.site_rate_mbit:
+                path.send_scheduler.max_rate = rate_mbit * 125e3 / sender_count
 
     def _grant_credit(self, now: float) -> float:
         pool = self._shared.credit_pool
@@ -293,9 +309,9 @@ class Endpoint:
                 self._arm_timer(connection)
 
     def _arm_timer(self, connection: Connection) -> None:
-        time = connection.recovery.get_timer()
-        if time < connection.timer:
-            connection.timer = time
+        time = connection.get_timer()
+        if time < connection.armed_time:
+            connection.armed_time = time
             heapq.heappush(self._timers, (time, connection.peer_id))
 
     def _get_next_timer(self) -> float:
@@ -303,11 +319,11 @@ class Endpoint:
         while self._timers:
             time, peer_id = self._timers[0]
             connection = self._connections.get(peer_id)
-            if connection is not None and connection.recovery.get_timer() == time:
+            if connection is not None and connection.get_timer() == time:
                 return time
             heapq.heappop(self._timers)
-            if connection is not None and connection.timer == time:
-                connection.timer = math.inf
+            if connection is not None and connection.armed_time == time:
+                connection.armed_time = math.inf
                 self._arm_timer(connection)
         return math.inf
 
@@ -320,45 +336,13 @@ class Endpoint:
             # The datagram is not bound to this incarnation, so it may be a recording of an
             # earlier run. Only a live sender can answer a status.
             connection.unverified_message = payload
-            connection.request_status(True)
+            connection.transmitter.request_acknowledgment()
 
     def _handle_first_contact(self, connection: Connection, node: Node, now: float) -> None:
         self._change_active_peer_count(1)
         payload, connection.unverified_message = connection.unverified_message, None
         if payload is not None:
             self._deliver_message(connection, payload, node, now)
-
-    def _handle_frames(
-        self, connection: Connection, burst: Burst, payloads: list[bytes], node: Node, now: float
-    ) -> None:
-        records: list[tuple[bytes | bytearray, bool]] = []
-        streams = connection.receive_streams
-        segment_count = 0
-        for payload in payloads:
-            if payload == connection.last_status_payload:
-                continue
-            try:
-                frame = decode_frame(payload)
-                if isinstance(frame, Segment):
-                    segment_count += 1
-                    records += streams[frame.priority].add_segment(frame)
-                elif isinstance(frame, Status):
-                    connection.handle_status(frame, burst, now)
-                    connection.last_status_payload = payload
-                    segment_count = 0  # `frame.sent_count` includes the preceding segments.
-                    for segment in frame.segments:
-                        records += streams[segment.priority].add_segment(segment)
-                elif isinstance(frame, UnreliableMessage):
-                    records.append((frame.data, False))
-            except ProtocolError:
-                self.rejected_count += 1
-        if segment_count:
-            connection.consume_credit(segment_count, now)
-        for data, is_chunk in records:
-            if is_chunk:
-                self._deliver_chunk(connection, data, node, now)
-            else:
-                self._deliver_message(connection, data, node, now)
 
     def _deliver_chunk(
         self, connection: Connection, data: bytes | bytearray, node: Node, now: float
@@ -375,7 +359,7 @@ class Endpoint:
         try:
             message = decode_message(data)
         except ProtocolError:
-            self.rejected_count += 1
+            self._shared.rejected_count += 1
             return
         if not connection.is_closed:
             node.handle_message(connection.peer_id, message, now)
@@ -386,10 +370,7 @@ def _check_message_size(message: Message, size: int, max_size: int) -> None:
         raise ValueError(f"{type(message).__name__} has {size} bytes; the limit is {max_size}")
 
 
-def _compute_site_rate_share(config: JobConfig) -> float:
-    """Return one process's equal share of `transport.site_rate_mbit`, in bytes per second."""
-    if config.transport.site_rate_mbit is None:
-        return math.inf
+def _count_site_link_senders(config: JobConfig) -> int:
     cluster = config.cluster
     sender_count = cluster.shard_count + (0 if config.sync.aggregation else cluster.worker_count)
-    return config.transport.site_rate_mbit * 125e3 / math.ceil(sender_count / len(cluster.sites))
+    return math.ceil(sender_count / len(cluster.sites))

@@ -46,8 +46,10 @@ class Acknowledgment(msgspec.Struct, array_like=True, gc=False):
     transit_us: Unsigned
     """`Burst.transit_us` of the newest datagram. Both directions add up to the network RTT."""
     queue_delay_us: Unsigned
+    peak_queue_delay_us: Unsigned
+    """The maximum since the previous acknowledgment."""
     host_delay_us: Unsigned
-    """Time from the arrival of the newest datagram to this acknowledgment."""
+    """How long the recipient should expect its datagrams to wait in this process."""
     has_reordering: bool
 
 
@@ -56,6 +58,9 @@ class Status(Frame, tag=1):
 
     serial: Unsigned
     is_ack_eliciting: bool
+    is_feedback_urgent: bool
+    """Whether the recipient must not delay its acknowledgment."""
+    peer_count: Unsigned
     acknowledgment: Acknowledgment
     credit_limit: Unsigned
     """The value that the recipient's `sent_count` may reach."""

@@ -29,16 +29,17 @@ class PathMtu:
 
     def record_sent(self, size: int, packet_number: int) -> None:
         """Record a burst that ends at `packet_number` and whose largest payload has `size`."""
-        if size > self._confirmed_size and size > self._tested_size:
+        if size > MIN_PAYLOAD_SIZE and size > self._tested_size:
             self._tested_size, self._tested_number = size, packet_number
 
     def handle_acknowledgment(self, acknowledgment: Acknowledgment, now: float) -> bool:
         """Return whether `payload_size` was reduced."""
-        if not self._tested_size:
-            if now > self._confirmation_expiry:
-                self._confirmed_size = MIN_PAYLOAD_SIZE
-            if now > self._reduction_expiry:
-                self.payload_size, self._reduction_expiry = self._max_payload_size, math.inf
+        if now > self._confirmation_expiry:
+            self._confirmed_size = MIN_PAYLOAD_SIZE
+        if now > self._reduction_expiry:
+            self.payload_size, self._reduction_expiry = self._max_payload_size, math.inf
+        if self._tested_size <= self._confirmed_size:
+            self._tested_size = 0
         elif acknowledgment.max_payload_size >= self._tested_size:
             self._confirmed_size, self._tested_size = self._tested_size, 0
             self._confirmation_expiry = now + _CONFIRMATION_LIFETIME_S
@@ -50,7 +51,8 @@ class PathMtu:
                 self.probe_size = failed_size
                 return False
             self._failure_count = 0
-            self.payload_size = max(size for size in _PAYLOAD_SIZES if size < failed_size)
+            smaller_size = max(size for size in _PAYLOAD_SIZES if size < failed_size)
+            self.payload_size = min(self.payload_size, smaller_size)
             self.probe_size = self.payload_size
             self._confirmed_size = MIN_PAYLOAD_SIZE
             self._reduction_expiry = now + _REDUCTION_LIFETIME_S

@@ -15,6 +15,9 @@ _REORDERING_MEMORY_S = 2.0
 _MAX_CLOCK_DRIFT = 50e-6
 _BASE_DELAY_INTERVAL_S = 1.0
 _ROUTE_CHANGE_DELAY_S = 0.002
+# Spurious probes from a few peers are cheap, and from hundreds they overload the process.
+_MIN_HOST_DELAY_PER_PEER_S = 40e-6
+_MAX_HOST_DELAY_PER_PEER_S = 400e-6
 
 
 def convert_timestamp_difference(difference_us: int) -> float:
@@ -87,17 +90,18 @@ class ReceiveHistory:
     def __init__(self) -> None:
         self.window = ReplayWindow()
         self.received_count = 0
-        self.queue_delay = 0.0
+        self.queue_delay = self.peak_queue_delay = 0.0
         self.arrival_time = -math.inf
         self._delay_estimator = QueueDelayEstimator()
         self._transit_us = 0
+        self._host_delay = 0.0
         self._reordering_time = -math.inf
         # One entry per recent acknowledgment; the last one collects for the next acknowledgment.
         self._lowest_numbers = deque([0], _ACKNOWLEDGMENT_REPEAT_COUNT)
-        self._payload_sizes = deque([0], _ACKNOWLEDGMENT_REPEAT_COUNT)
+        self._payload_sizes = deque([0], 2)
         self._acknowledged_largest = 0
 
-    def record_burst(self, burst: Burst) -> None:
+    def record_burst(self, burst: Burst, now: float) -> None:
         """Record datagrams that `window` has accepted."""
         self.received_count += len(burst.packet_numbers)
         lowest = min(burst.packet_numbers)
@@ -106,9 +110,11 @@ class ReceiveHistory:
             self._lowest_numbers[-1] = min(self._lowest_numbers[-1], lowest)
         self._payload_sizes[-1] = max(self._payload_sizes[-1], *burst.get_payload_sizes())
         queue_delay = self._delay_estimator.estimate_delay(burst.transit_us, burst.arrival_time)
+        self.peak_queue_delay = max(self.peak_queue_delay, queue_delay)
         if burst.arrival_time >= self.arrival_time:
             self.arrival_time = burst.arrival_time
             self.queue_delay = queue_delay
+            self._host_delay = now - burst.arrival_time
             self._transit_us = burst.transit_us % TIMESTAMP_MODULUS
 
     def count_unacknowledged_packets(self) -> int:
@@ -117,9 +123,11 @@ class ReceiveHistory:
     def get_bitmap_size(self) -> int:
         return min((self.window.largest - min(self._lowest_numbers)) // 8 + 2, MAX_BITMAP_SIZE)
 
-    def build_acknowledgment(self, now: float) -> Acknowledgment:
+    def build_acknowledgment(self, peer_count: int, now: float) -> Acknowledgment:
         largest = self.window.largest
         size = self.get_bitmap_size()
+        host_delay = max(self._host_delay, peer_count * _MIN_HOST_DELAY_PER_PEER_S)
+        host_delay = min(host_delay, peer_count * _MAX_HOST_DELAY_PER_PEER_S)
         acknowledgment = Acknowledgment(
             largest,
             (self.window.bits & ((1 << 8 * size) - 1)).to_bytes(size, "little"),
@@ -127,11 +135,13 @@ class ReceiveHistory:
             max(self._payload_sizes),
             self._transit_us,
             int(self.queue_delay * 1e6),
-            int(min(max(now - self.arrival_time, 0.0), 1.0) * 1e6),
+            int(self.peak_queue_delay * 1e6),
+            int(host_delay * 1e6),
             now - self._reordering_time < _REORDERING_MEMORY_S,
         )
         if largest > self._acknowledged_largest:
             self._acknowledged_largest = largest
             self._lowest_numbers.append(largest)
             self._payload_sizes.append(0)
+            self.peak_queue_delay = 0.0
         return acknowledgment

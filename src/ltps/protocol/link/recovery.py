@@ -9,10 +9,10 @@ from typing import Any
 from ltps.protocol.link.frames import Acknowledgment
 from ltps.protocol.link.send_queue import ChunkTransfer
 
-_INITIAL_RTT_S = 0.01
-_TIMER_GRANULARITY_S = 0.002
+_TIMER_GRANULARITY_S = 0.0015
 _MAX_PROBE_TIMEOUT_S = 0.25
-_MAX_HOST_DELAY_S = 0.05
+_BACKOFF_FRACTION = 0.75
+_MAX_HOST_DELAY_S = 0.25
 
 
 @dataclass(slots=True)
@@ -36,7 +36,7 @@ class SentBurst:
 
 class LossRecovery:
     def __init__(self) -> None:
-        self.smoothed_rtt = _INITIAL_RTT_S
+        self.smoothed_rtt = 0.0
         """Excludes the time that datagrams wait in either host."""
         self.min_rtt = math.inf
         self.probe_count = 0
@@ -44,8 +44,8 @@ class LossRecovery:
         self.wait_start_time = 0.0
         self.last_probe_time = 0.0
         self.sent_bursts: deque[SentBurst] = deque()
-        self._rtt_variation = _INITIAL_RTT_S / 2
-        self._host_delay = 0.0
+        self._rtt_variation = 0.0
+        self._host_delay = self._ack_delay = 0.0
         self._probe_time = math.inf
         self._awaited_number = 0
 
@@ -58,16 +58,22 @@ class LossRecovery:
         burst.pending_bits = (1 << len(burst.items)) - 1
         self.sent_bursts.append(burst)
 
-    def start_probe_timer(self, packet_number: int, now: float) -> None:
+    def await_status(
+        self, packet_number: int, ack_delay: float, default_rtt: float, now: float
+    ) -> None:
         """Expect an acknowledgment for the status whose first copy is `packet_number`."""
-        self._awaited_number = packet_number
-        if self._probe_time != math.inf:
-            return
+        self._awaited_number, self._ack_delay = packet_number, ack_delay
+        if self.min_rtt == math.inf:
+            self.smoothed_rtt = self._rtt_variation = max(default_rtt, _TIMER_GRANULARITY_S)
+        if self._probe_time == math.inf:
+            self._start_probe_timer(now)
+
+    def _start_probe_timer(self, now: float) -> None:
         if not self.probe_count:
             self.wait_start_time = now
         timeout = self.smoothed_rtt + 2 * (self._rtt_variation + self._host_delay)
-        backoff = min((now - self.wait_start_time) / 2, _MAX_PROBE_TIMEOUT_S)
-        self._probe_time = now + max(timeout + _TIMER_GRANULARITY_S, backoff)
+        backoff = min((now - self.wait_start_time) * _BACKOFF_FRACTION, _MAX_PROBE_TIMEOUT_S)
+        self._probe_time = now + max(timeout + self._ack_delay + _TIMER_GRANULARITY_S, backoff)
 
     def record_rtt(self, rtt: float) -> None:
         if self.min_rtt == math.inf:
@@ -79,13 +85,12 @@ class LossRecovery:
     def handle_acknowledgment(self, acknowledgment: Acknowledgment, now: float) -> None:
         largest = acknowledgment.largest
         self.probe_count = 0
+        change = min(acknowledgment.host_delay_us * 1e-6, _MAX_HOST_DELAY_S) - self._host_delay
+        self._host_delay += change if change > 0 else change / 4
         if self._probe_time != math.inf:
             self._probe_time = math.inf
             if largest < self._awaited_number:
-                self.start_probe_timer(self._awaited_number, now)
-            else:
-                host_delay = min(acknowledgment.host_delay_us * 1e-6, _MAX_HOST_DELAY_S)
-                self._host_delay += (host_delay - self._host_delay) / 8
+                self._start_probe_timer(now)
         loss_time = now
         if acknowledgment.has_reordering:
             loss_time += self.smoothed_rtt / 4 + 2 * self._rtt_variation + _TIMER_GRANULARITY_S

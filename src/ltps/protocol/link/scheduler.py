@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import Generic, TypeVar
 
 from ltps.protocol.interfaces import Priority
-from ltps.protocol.link.congestion import RateController
+from ltps.protocol.link.congestion import TARGET_DELAY_S, RateController
 
 T = TypeVar("T")
 
@@ -30,42 +30,51 @@ class Scheduler(Generic[T]):
         self._queues: list[OrderedDict[T, None]] = [OrderedDict() for _ in Priority]
         self._release_time = -math.inf
         self._bulk_due_time = -math.inf
+        self._is_waiting = False
 
     def add_item(self, item: T, priority: int) -> None:
         """Queue `item` for one quantum. An item that is already queued keeps its position."""
         self._queues[priority][item] = None
 
-    def serve_items(self, serve: Callable[[T, int, int], int | None], now: float) -> float:
+    def serve_items(self, serve: Callable[[T, int, int, float], int | None], now: float) -> float:
         """Serve items until the pacer blocks, and return when to continue.
 
-        `serve(item, priority, max_datagram_count)` returns the bytes to charge, or None to keep
+        `serve(item, priority, max_count, now)` returns the bytes to charge, or None to keep
         the item's position and stop.
         """
         controller = self.controller
-        rate = min(controller.rate if self.is_controlled else math.inf, self.max_rate)
+        rate = min(controller.get_rate(now) if self.is_controlled else math.inf, self.max_rate)
         quantum = int(
             min(max(rate * _QUANTUM_S / self._mtu, _MIN_QUANTUM_COUNT), _MAX_QUANTUM_COUNT)
         )
         start_time = max(self._release_time, now)
+        if not self._is_waiting:  # Only a late wake-up may catch up, not the end of an idle period.
+            self._release_time = start_time
+        elif (lateness := now - controller.get_max_burst_duration() - self._release_time) > 0:
+            self._release_time += lateness
+            controller.unused_duration += lateness
+        self._is_waiting = False
         while (priority := self._select_priority(now)) is not None:
             if self._release_time > now:
                 if rate < self.max_rate:
                     controller.limited_time = now
                 if priority != _BULK:
                     self.limited_duration += self._release_time - start_time
+                self._is_waiting = True
                 return self._release_time
             # Beyond its minimum share, bulk data also yields to other hosts' traffic.
-            is_congested = controller.queue_delay > controller.target_delay / 2
+            is_congested = controller.queue_delay > TARGET_DELAY_S / 4
             if priority == _BULK and is_congested and now < self._bulk_due_time:
                 return self._bulk_due_time
             queue = self._queues[priority]
             item, _ = queue.popitem(last=False)
-            size = serve(item, priority, quantum)
+            size = serve(item, priority, quantum, now)
             if size is None:
                 queue[item] = None
                 queue.move_to_end(item, last=False)
                 break
-            self._release_time = max(self._release_time, now - _QUANTUM_S) + size / rate
+            self._release_time += size / rate
+            controller.sent_size += size
             if priority == _BULK:
                 self._bulk_due_time = now + size / rate / _MIN_BULK_SHARE
         return math.inf

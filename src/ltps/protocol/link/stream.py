@@ -6,8 +6,9 @@ from collections import deque
 
 from ltps.protocol.link.frames import MAX_MESSAGE_SIZE, SEGMENT_OVERHEAD, ProtocolError, Segment
 
+Record = tuple[bytes | bytearray, bool]
+"""The data, and whether it is a chunk that exceeded the path MTU instead of a message."""
 _RECORD_HEADER = struct.Struct("<I?")
-"""The record's size, and whether it is a chunk that exceeds the path MTU or a message."""
 
 
 class SendStream:
@@ -68,8 +69,8 @@ class ReceiveStream:
         self._offset = 0
         self._out_of_order: list[tuple[int, bytes]] = []
 
-    def add_segment(self, segment: Segment) -> list[tuple[bytearray, bool]]:
-        """Return the `(data, is_chunk)` records that `segment` completes."""
+    def add_segment(self, segment: Segment) -> list[Record]:
+        """Return the records that `segment` completes."""
         heap, buffer = self._out_of_order, self._buffer
         heapq.heappush(heap, (segment.offset, segment.data))
         while heap and heap[0][0] <= self._offset:
@@ -77,7 +78,7 @@ class ReceiveStream:
             new_data = data[self._offset - offset :]
             buffer += new_data
             self._offset += len(new_data)
-        records = []
+        records: list[Record] = []
         while len(buffer) >= _RECORD_HEADER.size:
             size, is_chunk = _RECORD_HEADER.unpack_from(buffer)
             if size > MAX_MESSAGE_SIZE:

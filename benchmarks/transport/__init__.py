@@ -1,0 +1,1 @@
+"""Benchmarks of the datagram layer alone; see docs/transport-benchmarks.md."""

@@ -1,0 +1,171 @@
+"""Synthetic periodic traffic, without I/O, for the benchmarks and the tests."""
+
+import math
+import random
+from collections import Counter, defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from ltps.config import ClusterSection, JobConfig, JobSection, TransportSection
+from ltps.events.base import Event
+from ltps.events.transport import TransportCounters
+from ltps.protocol.interfaces import ChunkBatch, Message, Network, Peer, PeerId, Priority
+
+FRAME_BITS = 1514 * 8
+"""A full chunk datagram in an Ethernet frame."""
+
+
+def create_config(sender_count: int = 1, **transport_options: Any) -> JobConfig:
+    return JobConfig(
+        job=JobSection(script=Path(__file__)),
+        cluster=ClusterSection(worker_count=2, shard_count=2 * sender_count, sites=["a", "b"]),
+        transport=TransportSection(**transport_options),
+    )
+
+
+class EndOfRound(Message, frozen=True):
+    round_index: int
+    send_time: float
+
+
+@dataclass(frozen=True)
+class ProcessSpec:
+    """A process that sends `chunk_count` chunks to each destination in every round."""
+
+    host: int
+    destinations: tuple[int, ...] = ()
+    chunk_count: int = 0
+    priority: Priority = Priority.GRADIENTS
+    blocking_s: float = 0.0
+    """The event loop blocks for this long once per round, at a random time."""
+
+
+INCAST_PROCESSES = [ProcessSpec(0), *(ProcessSpec(1 + n % 32, (0,), 34) for n in range(512))]
+SATURATING_PROCESSES = [ProcessSpec(0, (2, 3), 500)] * 2 + [ProcessSpec(1)] * 2
+BULK_PROCESSES = [ProcessSpec(0, (5,), 2000, Priority.BULK), ProcessSpec(1)]
+"""To append to `create_site_link_processes`."""
+
+
+def create_site_link_processes(blocking_s: float = 0.0) -> list[ProcessSpec]:
+    return [
+        ProcessSpec(host, (1 - host % 2, 3 - host % 2), 264, blocking_s=blocking_s)
+        for host in range(4)
+    ]
+
+
+@dataclass(frozen=True)
+class Traffic:
+    processes: list[ProcessSpec]
+    period_s: float
+    round_count: int
+    congestion_control: bool = True
+
+    def create_config(self) -> JobConfig:
+        """Return a job with as many servers per site as a receiver has senders."""
+        destinations = Counter(index for spec in self.processes for index in spec.destinations)
+        return create_config(max(destinations.values()), congestion_control=self.congestion_control)
+
+    def list_neighbors(self, index: int) -> list[int]:
+        sources = [other for other, spec in enumerate(self.processes) if index in spec.destinations]
+        return sorted({*sources, *self.processes[index].destinations})
+
+
+@dataclass
+class ProcessResult:
+    """Times are relative to the start of round 0."""
+
+    arrivals: list[tuple[float, int]] = field(default_factory=list)
+    """(time, chunk count)"""
+    round_ends: list[tuple[int, float, float]] = field(default_factory=list)
+    """(round index, send time, arrival time) of each end-of-round message."""
+    sent_chunk_count: int = 0
+    counters: TransportCounters | None = None
+
+    def emit(self, event: Event) -> None:
+        if isinstance(event, TransportCounters):
+            self.counters = event
+
+    def set_node_name(self, name: str) -> None:
+        pass
+
+
+class TrafficNode:
+    def __init__(
+        self,
+        traffic: Traffic,
+        index: int,
+        network: Network,
+        peers: list[Peer],
+        start_time: float,
+        result: ProcessResult,
+    ) -> None:
+        self.result = result
+        self.block: Callable[[float], None] = lambda duration_s: None
+        self.stop: Callable[[], None] = lambda: None
+        self._traffic, self._spec, self._network = traffic, traffic.processes[index], network
+        count, size = self._spec.chunk_count, network.get_chunk_size()
+        self._chunks = ChunkBatch(np.ones((count, size), np.uint8), np.full(count, size, np.int32))
+        for peer in peers:
+            network.add_peer(peer)
+        self._destinations = [p.peer_id for p in peers if p.index in self._spec.destinations]
+        self._random = random.Random(index)
+        self._random.shuffle(self._destinations)
+        self._start_time = self._now = start_time
+        self._blocking_time = math.inf
+        self._round_index = 0
+
+    def handle_message(self, source: PeerId, message: Message, now: float) -> None:
+        if isinstance(message, EndOfRound):
+            times = message.send_time - self._start_time, now - self._start_time
+            self.result.round_ends.append((message.round_index, *times))
+
+    def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
+        self.result.arrivals.append((now - self._start_time, len(chunks)))
+
+    def poll(self, now: float) -> float:
+        self._now, period_s = now, self._traffic.period_s
+        if now >= self._blocking_time:
+            self._blocking_time = math.inf
+            self.block(self._spec.blocking_s)
+        if now >= self._start_time + self._round_index * period_s:
+            if self._round_index == self._traffic.round_count:
+                self.stop()
+                return math.inf
+            for peer_id in self._destinations:
+                self._send_round(peer_id, self._round_index)
+            self._round_index += 1
+            if self._spec.blocking_s:
+                self._blocking_time = now + self._random.uniform(0, period_s)
+        return min(self._start_time + self._round_index * period_s, self._blocking_time)
+
+    def _send_round(self, peer_id: PeerId, round_index: int) -> None:
+        def send_end() -> None:
+            self.result.sent_chunk_count += len(self._chunks)
+            if self._spec.priority != Priority.BULK:
+                self._network.send_message(peer_id, EndOfRound(round_index, self._now))
+
+        self._network.send_chunks(peer_id, self._chunks, self._spec.priority, on_sent=send_end)
+
+
+def summarize_rounds(results: list[ProcessResult], period_s: float) -> dict[str, float]:
+    """Time each round from its start to its last end-of-round message."""
+    durations: defaultdict[int, float] = defaultdict(float)
+    latencies = []
+    for result in results:
+        for index, send_time, arrival_time in result.round_ends:
+            durations[index] = max(durations[index], arrival_time - index * period_s)
+            latencies.append(arrival_time - send_time)
+    return {
+        f"{name}_p{percentile}_ms": 1e3 * float(np.percentile(values, percentile))
+        for name, values in (("round", list(durations.values())), ("message", latencies))
+        for percentile in (50, 99)
+    }
+
+
+def compute_rate_mbit(results: list[ProcessResult], start_s: float, end_s: float) -> float:
+    count = sum(n for result in results for t, n in result.arrivals if start_s <= t < end_s)
+    return count * FRAME_BITS / (end_s - start_s) / 1e6

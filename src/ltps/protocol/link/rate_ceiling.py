@@ -1,0 +1,97 @@
+"""A rate limit for bottlenecks whose buffer overflows before the delay reaches its target.
+
+It reacts only to loss that correlates with queueing delay, which random loss does not.
+"""
+
+import math
+
+NOISE_DELAY_S = 0.0003
+"""Shorter queueing delays count as an empty queue."""
+_GAIN = 0.04
+_BETA = 0.9
+_FILL = 0.62
+_MIN_HEADROOM = -0.5
+_MAX_MARGIN_S = 0.0008
+
+
+def compute_fairness_factor(rate: float) -> float:
+    """Scale a delay target: a slower sender tolerates a longer queue, so rates converge."""
+    return min(max((12.5e6 / rate) ** 0.5, 0.65), 1.6)
+
+
+class LossCounter:
+    """A loss rate over approximately the last `memory` packets."""
+
+    __slots__ = ("_memory", "lost_count", "packet_count")
+
+    def __init__(self, memory: float = math.inf) -> None:
+        self._memory = memory
+        self.packet_count = self.lost_count = 0.0
+
+    def add_packets(self, packet_count: int, lost_count: int) -> None:
+        self.packet_count += packet_count
+        self.lost_count += lost_count
+        if self.packet_count > self._memory:
+            self.scale_counts(self._memory / self.packet_count)
+
+    def scale_counts(self, factor: float) -> None:
+        self.packet_count *= factor
+        self.lost_count *= factor
+
+    def get_rate(self) -> float:
+        return max(self.lost_count, 0.0) / max(self.packet_count, 1.0)
+
+
+class RateCeiling:
+    def __init__(self) -> None:
+        self.rate = math.inf
+        self._short_queue = LossCounter(2000)
+        self._long_queue = LossCounter(1000)
+        self._late_packets = LossCounter(2000)
+        self._mean_delay = self._peak_delay = 0.0
+        self.buffer_delay = math.inf
+        """The queueing delay at which the buffer last overflowed."""
+        self._overflow_time = -math.inf
+        self._min_rate = 0.0
+
+    def add_sample(
+        self, delay: float, packet_count: int, lost_count: int, send_time: float
+    ) -> None:
+        is_long = delay > max(0.8 * self._mean_delay, NOISE_DELAY_S)
+        if lost_count > 8 and lost_count > 0.75 * packet_count:
+            is_long = True  # A whole burst was dropped, so `delay` is that of a later probe.
+        else:
+            self._mean_delay += (delay - self._mean_delay) * min(packet_count / 200, 1.0)
+        self._peak_delay = max(self._peak_delay, delay)
+        self._late_packets.add_packets(packet_count, max(-lost_count, 0))
+        if send_time >= self._overflow_time:
+            counter = self._long_queue if is_long else self._short_queue
+            counter.add_packets(packet_count, lost_count)
+
+    def update_rate(self, delivery_rate: float, is_limiting: bool, now: float) -> None:
+        """Adapt `rate` once per feedback interval. `delivery_rate` is the recent maximum."""
+        if self._detect_overflow():
+            # The rate before random loss is this sender's share of the bottleneck.
+            share = delivery_rate / (1 - min(self._short_queue.get_rate(), 0.3))
+            self.rate = _BETA * max(min(self.rate, 1.1 * share), 0.85 * share)
+            self._min_rate = 0.8 * self.rate
+            self.buffer_delay = max(self._peak_delay, 2 * NOISE_DELAY_S)
+            self._overflow_time = now
+            self._long_queue.scale_counts(0.0)
+        elif is_limiting:
+            target = max(_FILL * self.buffer_delay, self.buffer_delay - _MAX_MARGIN_S)
+            target *= compute_fairness_factor(self.rate)
+            headroom = max(1 - self._mean_delay / target, _MIN_HEADROOM)
+            self.rate = max(self.rate * (1 + _GAIN * headroom), self._min_rate)
+            self.buffer_delay *= 1.001
+        self._peak_delay *= 0.9
+
+    def _detect_overflow(self) -> bool:
+        """Test, at 3 standard deviations, whether a long queue has the higher loss rate."""
+        short, long = self._short_queue, self._long_queue
+        if min(short.packet_count, long.packet_count) < 10:
+            return False
+        lost_count = max(short.lost_count + long.lost_count, 0.0)
+        deviation = math.sqrt(lost_count / (short.packet_count * long.packet_count))
+        reordering_margin = 2 * self._late_packets.get_rate()
+        return long.get_rate() - short.get_rate() > 0.002 + 3 * deviation + reordering_margin

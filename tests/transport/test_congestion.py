@@ -1,0 +1,82 @@
+"""Rate control and credit against finite queues, on a virtual clock."""
+
+import pytest
+
+from benchmarks.transport.traffic import (
+    BULK_PROCESSES,
+    INCAST_PROCESSES,
+    SATURATING_PROCESSES,
+    Traffic,
+    compute_rate_mbit,
+    create_site_link_processes,
+    summarize_rounds,
+)
+from ltps.protocol.interfaces import Priority
+from tests.transport.support import create_chunks
+from tests.transport.virtual_network import Conditions, VirtualNetwork
+
+
+@pytest.mark.parametrize("receive_capacity", [184, 3640])
+@pytest.mark.parametrize("loss", [0, 0.2])
+def test_bursts_fill_a_site_link_despite_random_loss(loss, receive_capacity):
+    network = VirtualNetwork(Conditions(loss, site_mbit=200, receive_capacity=receive_capacity))
+    results = network.start_traffic(Traffic(create_site_link_processes(), 0.1, 30), site_count=2)
+    network.run_for(3)
+    assert sum(len(result.round_ends) for result in results) == 30 * 8
+    assert summarize_rounds(results, 0.1)["round_p50_ms"] < 64 / 0.9
+    assert network.get_overflow_fraction() < 0.005
+
+
+def test_the_rate_follows_the_capacity():
+    network = VirtualNetwork(Conditions(0.02))
+    results = network.start_traffic(Traffic(SATURATING_PROCESSES, 0.1, 120), site_count=2)
+    for rate_mbit in (200, 100, 200):
+        network.conditions.site_mbit = rate_mbit
+        network.run_for(4)
+        now = network.scheduler.now
+        assert compute_rate_mbit(results, now - 4, now) > 0.9 * rate_mbit
+    assert network.get_overflow_fraction() < 0.005
+
+
+@pytest.mark.parametrize("change", [{"delay_s": 0.02}, {"jitter_s": 0.005}, {"loss": 0.4}])
+def test_delay_and_loss_that_senders_did_not_cause_leave_the_rate_high(change):
+    network = VirtualNetwork(Conditions(site_mbit=200))
+    results = network.start_traffic(Traffic(SATURATING_PROCESSES, 0.1, 80), site_count=2)
+    network.run_for(1)
+    network.conditions = Conditions(site_mbit=200, **change)
+    network.run_for(7)
+    assert compute_rate_mbit(results, 5, 8) > 150 * (1 - network.conditions.loss)
+
+
+def test_bulk_data_progresses_and_yields():
+    network = VirtualNetwork(Conditions(0.02, site_mbit=200))
+    traffic = Traffic(create_site_link_processes() + BULK_PROCESSES, 0.1, 30)
+    results = network.start_traffic(traffic, site_count=2)
+    network.run_for(3)
+    assert summarize_rounds(results, 0.1)["round_p50_ms"] < 64 / 0.8
+    assert compute_rate_mbit(results[5:], 0, 3) > 10
+
+
+def test_site_rate_cap():
+    network = VirtualNetwork()
+    sender, receiver = network.add_pair(site_rate_mbit=12)
+    sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(3000), Priority.GRADIENTS)
+    network.run_for(2)
+    assert len(receiver.node.chunks) == pytest.approx(2000, 0.02)
+
+
+@pytest.mark.parametrize("receive_capacity", [184, 3640])
+def test_incast_of_512_senders(receive_capacity):
+    network = VirtualNetwork(Conditions(port_mbit=1000, receive_capacity=receive_capacity))
+    results = network.start_traffic(Traffic(INCAST_PROCESSES, 0.4, 10), site_count=3)
+    network.run_for(4)
+    received_count = sum(count for time, count in results[0].arrivals if time >= 0.8)
+    assert 0.99 < received_count / (8 * 512 * 34) <= 1
+    assert summarize_rounds(results, 0.4)["round_p50_ms"] < 211 / 0.85
+
+
+def test_incast_collapses_without_credit_and_pacing():
+    network = VirtualNetwork(Conditions(port_mbit=1000))
+    network.start_traffic(Traffic(INCAST_PROCESSES, 0.4, 2, congestion_control=False), site_count=3)
+    network.run_for(1)
+    assert network.get_overflow_fraction() > 0.5

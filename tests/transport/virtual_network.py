@@ -1,0 +1,171 @@
+"""Endpoints on a virtual clock, behind one tail-drop queue per site pair and one per host port."""
+
+import math
+import random
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from benchmarks.transport.traffic import ProcessResult, Traffic, TrafficNode, create_config
+from ltps.config import JobConfig
+from ltps.protocol.interfaces import Peer
+from ltps.protocol.link.burst import PACKET_OVERHEAD, TIMESTAMP_MODULUS, Burst
+from ltps.protocol.link.endpoint import Endpoint
+from ltps.simulation.scheduler import Scheduler
+from tests.transport.support import Recorder
+
+ETHERNET_HEADER_SIZE = 14
+TIME_RESOLUTION_S = 250e-6
+
+
+@dataclass
+class Conditions:
+    """Mutable while the network runs."""
+
+    loss: float = 0.0
+    duplication: float = 0.0
+    delay_s: float = 50e-6
+    jitter_s: float = 0.0
+    site_mbit: float = math.inf
+    port_mbit: float = math.inf
+    queue_size: int = 256 * 1024
+    mtu: float = math.inf
+    wake_latency_s: float = 200e-6
+    """The mean of an exponential distribution."""
+    receive_capacity: int = 3640
+
+
+class VirtualProcess:
+    def __init__(self, network: "VirtualNetwork", index: int, site: str, config: JobConfig):
+        self.node = Recorder()
+        self.peer = Peer(network.random.randbytes(16), ("192.0.2.1", index), "server", index, site)
+        capacity = network.conditions.receive_capacity
+        self.endpoint = Endpoint(config, self.peer.peer_id, self.node, capacity)
+        self.endpoint.set_identity(self.peer)
+        self.iteration_count = 0
+        self.clock_offset_us = network.random.randrange(TIMESTAMP_MODULUS)
+        self._network, self._scheduler = network, network.scheduler
+        self._bursts: list[Burst] = []
+        self._queued_count = 0
+        self._wake_time, self._resume_time = math.inf, 0.0
+
+    def block(self, duration_s: float) -> None:
+        self._resume_time = self._scheduler.now + duration_s
+
+    def enqueue_burst(self, burst: Burst) -> None:
+        # Linux charges 832 bytes for a small datagram and 2,304 for a large one.
+        count = sum(1 if size > 200 else 0.36 for size in burst.get_payload_sizes())
+        if self._queued_count + count > self._network.conditions.receive_capacity:
+            self._network.overflow_count += len(burst)
+            return
+        self._bursts.append(burst)
+        self._queued_count += count
+        if len(self._bursts) == 1:
+            self.wake_at(self._scheduler.now)
+
+    def wake_at(self, time: float) -> None:
+        latency_s = self._network.random.expovariate(1 / self._network.conditions.wake_latency_s)
+        time = max(time, self._scheduler.now, self._resume_time) + latency_s
+        if time < self._wake_time:
+            self._wake_time = time
+            self._scheduler.call_later(time - self._scheduler.now, self._run_iteration, time)
+
+    def _run_iteration(self, now: float) -> None:
+        if now != self._wake_time:
+            return
+        self._wake_time, timer = math.inf, now
+        if now >= self._resume_time:
+            self.iteration_count += 1
+            bursts, self._bursts, self._queued_count = self._bursts, [], 0
+            for burst in bursts:
+                self.endpoint.receive_burst(burst, self.node, now)
+            timer = min(self.node.poll(now), self.endpoint.poll(now))
+            for burst in self.endpoint.take_bursts():
+                self._network.send_burst(self, burst)
+        self.wake_at(timer)
+
+
+class VirtualNetwork:
+    def __init__(self, conditions: Conditions | None = None, seed: int = 0) -> None:
+        self.conditions = conditions or Conditions()
+        self.scheduler = Scheduler()
+        self.random = random.Random(seed)
+        self.processes: list[VirtualProcess] = []
+        self.sent_count = self.overflow_count = 0
+        self._idle_times: defaultdict[object, float] = defaultdict(float)
+
+    def add_process(self, site: str, config: JobConfig) -> VirtualProcess:
+        self.processes.append(VirtualProcess(self, len(self.processes), site, config))
+        return self.processes[-1]
+
+    def add_pair(self, **transport_options) -> tuple[VirtualProcess, VirtualProcess]:
+        first, second = (
+            self.add_process(site, create_config(**transport_options)) for site in "ab"
+        )
+        first.endpoint.add_peer(second.peer)
+        second.endpoint.add_peer(first.peer)
+        return first, second
+
+    def run_until(self, is_done: Callable[[], object], timeout_s: float = 60) -> bool:
+        for process in self.processes:
+            process.wake_at(self.scheduler.now)
+        return self.scheduler.run_until(is_done, timeout_s)
+
+    def run_for(self, duration_s: float) -> None:
+        self.run_until(lambda: False, duration_s)
+
+    def start_traffic(self, traffic: Traffic, site_count: int) -> list[ProcessResult]:
+        for spec in traffic.processes:
+            site = str(spec.host % site_count)
+            self.add_process(site, traffic.create_config())
+        results = [ProcessResult() for _ in self.processes]
+        for index, process in enumerate(self.processes):
+            peers = [self.processes[other].peer for other in traffic.list_neighbors(index)]
+            process.node = TrafficNode(traffic, index, process.endpoint, peers, 0, results[index])
+            process.node.block = process.block
+        return results
+
+    def get_overflow_fraction(self) -> float:
+        return self.overflow_count / self.sent_count
+
+    def send_burst(self, source: VirtualProcess, burst: Burst) -> None:
+        conditions, now, draw = self.conditions, self.scheduler.now, self.random.random
+        destination = self.processes[burst.address[1]]
+        deliveries = defaultdict(list)
+        for index, size in enumerate(burst.get_payload_sizes()):
+            self.sent_count += 1
+            size += PACKET_OVERHEAD
+            assert size <= 1500
+            delay_s = self._enqueue_packet(source.peer, destination.peer, size)
+            if delay_s is None or size > conditions.mtu or draw() < conditions.loss:
+                continue
+            for _ in range(1 + (draw() < conditions.duplication)):
+                total_s = delay_s + conditions.delay_s + conditions.jitter_s * draw()
+                deliveries[total_s // TIME_RESOLUTION_S].append((total_s, index))
+        for entries in deliveries.values():
+            entries.sort()
+            delay_s = entries[-1][0]
+            part = burst.select_datagrams([index for _, index in entries])
+            part.peer_id, part.address = source.peer.peer_id, source.peer.address
+            offset_us = destination.clock_offset_us - source.clock_offset_us
+            part.arrival_time = now + delay_s
+            part.transit_us = (int(delay_s * 1e6) + offset_us) % TIMESTAMP_MODULUS
+            self.scheduler.call_later(delay_s, destination.enqueue_burst, part)
+
+    def _enqueue_packet(self, source: Peer, destination: Peer, size: int) -> float | None:
+        """Return the delay in the path's longest queue, or None if a queue is full."""
+        conditions, now = self.conditions, self.scheduler.now
+        queues = [(("egress", source.index), conditions.port_mbit)]
+        if source.site != destination.site:
+            queues.append(((source.site, destination.site), conditions.site_mbit))
+        queues.append((("ingress", destination.index), conditions.port_mbit))
+        max_delay_s = 0.0
+        for queue, rate_mbit in queues:
+            rate = rate_mbit * 125e3
+            delay_s = max(self._idle_times[queue] - now, 0) + (size + ETHERNET_HEADER_SIZE) / rate
+            if delay_s > conditions.queue_size / rate:
+                self.overflow_count += 1
+                return None
+            self._idle_times[queue] = now + delay_s
+            max_delay_s = max(max_delay_s, delay_s)
+        return max_delay_s
