@@ -209,18 +209,7 @@ class HostLauncher:
         self._supervisor.cancel_starts()
         self._stop_processes("evaluation", timeout_s=0)
         shutil.rmtree(self._evaluation_directory, ignore_errors=True)
-        has_model = self._has_coordinator and outcome.exit_code in _EXPORTING_EXIT_CODES
-        failure = None
-        try:
-            self._download_checkpoint()
-            if has_model:
-                self._export_model()
-        except (CheckpointError, OSError) as error:
-            reason = f"cannot collect the final model: {error}"
-            if has_model and not (isinstance(error, NoCheckpointError) and outcome.exit_code):
-                failure = Outcome(ExitCode.FAILED, reason)
-            else:
-                print_error(f"warning: {reason}")
+        failure = self._collect_model(outcome)
         exit_timeout_s = PROCESS_EXIT_TIMEOUT_S if self._client.job_outcome else 0
         self._stop_processes("coordinator", "server", timeout_s=exit_timeout_s)
         # After a finished job, scripts run to their end.
@@ -230,18 +219,38 @@ class HostLauncher:
         self._stop_processes("evaluation", timeout_s=math.inf)
         return failure or (outcome if outcome.exit_code else self._script_failure or outcome)
 
-    def _download_checkpoint(self) -> None:
+    def _collect_model(self, outcome: Outcome) -> Outcome | None:
+        """Download, export and start evaluating; return a failure that replaces `outcome`."""
+        has_model = self._has_coordinator and outcome.exit_code in _EXPORTING_EXIT_CODES
         try:
-            if (
-                self._launch.is_collector
-                and self._client.job_outcome
-                and self._client.saved_step is not None
-            ):
-                download = start_download(self._loop, self._client, self._launch.store_root)
-                self._wait_until(download.done)
-                download.result()
+            try:
+                has_checkpoint = self._client.job_outcome and self._client.saved_step is not None
+                if self._launch.is_collector and (has_model or has_checkpoint):
+                    self._download_checkpoint()
+            finally:
+                self._loop.call_soon(lambda _: self._client.release())
+            if has_model:
+                self._export_model()
+        except (CheckpointError, OSError) as error:
+            reason = f"cannot collect the final model: {error}"
+            if has_model and not (isinstance(error, NoCheckpointError) and outcome.exit_code):
+                return Outcome(ExitCode.FAILED, reason)
+            print_error(f"warning: {reason}")
+        return None
+
+    def _download_checkpoint(self) -> None:
+        """Replace the checkpoint that an earlier launch collected, once the new one is complete."""
+        directory = self._launch.store_root
+        partial_directory = directory.with_suffix(".partial")
+        shutil.rmtree(partial_directory, ignore_errors=True)
+        try:
+            download = start_download(self._loop, self._client, partial_directory)
+            self._wait_until(download.done)
+            download.result()
+            shutil.rmtree(directory, ignore_errors=True)
+            partial_directory.rename(directory)
         finally:
-            self._loop.call_soon(lambda _: self._client.release())
+            shutil.rmtree(partial_directory, ignore_errors=True)
 
     def _export_model(self) -> None:
         path = self._launch.output_directory / MODEL_FILE_NAME

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from concurrent.futures import Future
 from pathlib import Path
 
-from ltps.checkpoint.export import export_checkpoint, find_newest_checkpoint
+from ltps.checkpoint.export import NoCheckpointError, export_checkpoint, find_newest_checkpoint
 from ltps.checkpoint.file_system import LocalFileSystem
 from ltps.checkpoint.format import CheckpointError, Manifest
 from ltps.checkpoint.store import CheckpointStore
@@ -37,11 +37,13 @@ def start_download(loop: EventLoop, client: CoordinatorClient, directory: Path) 
     store = CheckpointStore(LocalFileSystem(), directory)
     result: Future[Manifest] = Future()
 
-    def set_result(manifest: Manifest | None, error: object) -> None:
+    def set_result(manifest: Manifest | None, error: str | None) -> None:
         if manifest:
             result.set_result(manifest)
+        elif error:
+            result.set_exception(CheckpointError(error))
         else:
-            result.set_exception(CheckpointError(str(error or "no checkpoint is saved yet")))
+            result.set_exception(NoCheckpointError("no checkpoint is saved yet"))
 
     loop.call_soon(lambda _: client.download_checkpoint(store, set_result))
     return result

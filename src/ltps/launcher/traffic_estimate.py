@@ -76,7 +76,7 @@ class _DryRunClient(WorkerClient):
         if (step >= MIN_STEP_COUNT and has_enough_steps) or step == self.config.job.step_count:
             raise SystemExit
         self._start_time = time.monotonic()
-        return StepStart(1, step, self._dense, step == 0, {}, needs_state=False)
+        return StepStart(1, step, self._dense, step == 0, {}, needs_state=False, prefetched_rows={})
 
     def get_partition(self, step: int) -> int:
         return step % self.site_worker_count if self.config.data.scope == "global" else 0
