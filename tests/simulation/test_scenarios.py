@@ -105,3 +105,13 @@ def test_job_stops_when_both_replicas_are_lost(kind):
     )
     assert not result.violations
     assert result.outcome.exit_code == ExitCode.CHECKPOINT_LOST
+
+
+def test_job_reaches_its_step_count_when_all_workers_rejoin_after_the_last_step():
+    settings = {"job.step_count": 12, "sync.staleness_bound": 12, "sync.pipeline_depth": 0}
+    config = create_config(settings | {"cluster.worker_count": 1})
+    fault = Fault("kill", "worker", duration_s=0.5, trigger_event="checkpoint_saved")
+    result = run_scenario(Scenario(0, config, WorkloadOptions(compute_s=0.2), faults=[fault]))
+    assert_finished(result)
+    assert result.injected_faults == [fault]
+    assert result.get_records("job_ended")[0]["saved_step"] == 12
