@@ -43,6 +43,7 @@ class CheckpointScheduler:
         self._step_samples: deque[tuple[float, int]] = deque(maxlen=_RATE_WINDOW_TICK_COUNT)
         self._highest_step = generation.placement.first_step
         self._lead_tick_count = _MIN_LEAD_TICK_COUNT
+        self._unfinished_time = cluster.clock.now
         self._knows_all_manifests = not generation.is_adopted
         """False while a store may hold an earlier leader's manifest that is newer than `saved`."""
 
@@ -71,6 +72,16 @@ class CheckpointScheduler:
     def get_final_step(self) -> int | None:
         step = self._generation.get_final_step()
         return None if step is None else max(step, self._highest_step)
+
+    def has_saved_final_step(self) -> bool:
+        step, saved = self.get_final_step(), self._catalog.saved
+        if step is None or saved is None or saved.checkpoint_id.step < step:
+            self._unfinished_time = self._clock.now
+            return False
+        if saved.is_final and saved.checkpoint_id.generation == self._generation.number:
+            return True
+        # No server has confirmed `step`, and an old heartbeat may hide a later shard version.
+        return all(member.last_echo > self._unfinished_time for member in self._generation.servers)
 
     def update(self, is_urgent: bool) -> bool:
         """Advance the pending checkpoint, and return whether it has just been saved."""

@@ -257,10 +257,9 @@ class JobController:
 
     def _check_end(self) -> None:
         saved_step = -1 if self.saved_step is None else self.saved_step
-        final_step = self._checkpoints.get_final_step() if self._checkpoints else None
         timeout_s = self.cluster.config.cluster.stall_timeout_s
-        if final_step is not None and saved_step >= final_step:
-            self._end_job(Outcome(ExitCode.FINISHED, f"finished at step {final_step}"))
+        if self._checkpoints and self._checkpoints.has_saved_final_step():
+            self._end_job(Outcome(ExitCode.FINISHED, f"finished at step {saved_step}"))
         elif self._stop:
             self._check_stop(*self._stop, saved_step)
         elif self._clock.now - self._progress_time > timeout_s:

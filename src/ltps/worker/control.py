@@ -90,7 +90,9 @@ class WorkerControl(SessionNode):
         if self.assignment:
             self._has_finished = True
             self._send_state(state, is_final=True)
-            self._send_persistent(messages.WorkerFinished(self.assignment.generation, state.step))
+            # A worker that joins after the last step has only its restored, older state.
+            step = max(state.step, self.step or 0)
+            self._send_persistent(messages.WorkerFinished(self.assignment.generation, step))
 
     def report_failure(self, exit_code: ExitCode, reason: str) -> None:
         should_save = exit_code in (ExitCode.STOP_TIME, ExitCode.TERMINATED)

@@ -1,0 +1,67 @@
+# Control plane
+
+## Where the coordinator's state lives
+
+A restarted coordinator must adopt the running generation without a rollback, even with an empty
+disk.
+
+- Persisting membership in the metadata store was rejected on paper: it needs a write per worker
+  change, and it still needs a second path for lost metadata.
+- Chosen: nodes register again with each leader, and servers report the assignment and the fenced
+  incarnations. The metadata store is only a lease and a second copy. There is one start path, so
+  every job start tests the failover path.
+
+The first version began a recovery as soon as one worker had found the new leader. The bit-exact
+test caught a generation that ran its first step with 1 of 3 workers. A new leader now waits one
+failure timeout for the others.
+
+## Voter set
+
+- Voters = the live servers: with 3 servers, losing c and then b blocks the job although c is back
+  and a holds everything.
+- Voters = every store ever seen: replacing 3 hosts in turn leaves 3 live voters of 6.
+- Chosen: an absent voter stays until a new store replaces it, under a joint majority. Both cases
+  above are tests.
+
+## One exchange for all part transfers
+
+Receivers pull 256 KiB ranges with a 4 MiB window. Second replicas, repair, restore, initial values
+and the launcher's download all use it, and one reconciler ("two verified replicas") serves both the
+pending and the saved checkpoint. A full disk needs no special path: the part stays in memory as one
+more source.
+
+On 12 machines with 400 MB parts, most copies ran at about 60 MB/s, limited by CPU and not by the
+window (280 MB/s at 15 ms). Balancing copies by count gave one store two large parts because the tiny
+workers' part counted as one: its second ended at 16.8 s instead of about 11 s. Copies are now balanced
+by bytes. Three other copies took 23 to 29 s for a reason that was not established.
+
+## Failure detection
+
+A heartbeat every *T*/15 makes a false timeout at 20% independent loss less likely than 3e-11 per
+heartbeat. Three things were wrong in the first version:
+
+| Problem | Evidence | Change |
+|---|---|---|
+| 576 nodes sent 2,900 heartbeats/s, half a core of the coordinator | 170 µs each, with transport | Workers skip two ticks after an answered heartbeat: 1,170/s (calculated), with the same number of attempts before a timeout |
+| A starved coordinator read 3 s old echoes and declared every node cut off | 6,870 false `node_lost` events on a saturated machine | An echo is compared with the other members' newest echo, not with the clock |
+| Every worker probed every server, 4 probes per tick | 9 cores for an idle 576-process cluster, heartbeats included | One probe per tick, only to servers in use; a first failure triggers a full round |
+
+Servers that time out are not evicted, because generations already fence them. That saves a restart,
+and lets a generation continue when a partition ends before a majority could replace it.
+
+## Bugs that the simulator and a review found
+
+- Rebalancing directly after a checkpoint used store listings from before it, and ended a healthy job
+  as "checkpoint lost" (1 of 500 seeds).
+- A rejoining worker received a state later than its first step, so its scheduler ran ahead.
+- The job finished on a periodic checkpoint because a 0.2 s old heartbeat hid five later steps (1 of
+  700 seeds).
+- Old metadata overruled corrupt manifests, which resumed silently from an older checkpoint.
+- A store from another run whose grant file was corrupt injected its manifest. Manifests now carry a
+  history id.
+
+## Testing bit-exact recovery
+
+Comparing a restored shard with its own saved checksum would miss a snapshot taken at the wrong step.
+`tests/recovery/workload.py` uses integer gradients, whose sums are exact in any order, so every stored
+and restored part is compared with a single-process run at the same step.
