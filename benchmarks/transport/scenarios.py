@@ -12,7 +12,12 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from benchmarks.testbed import Testbed
-from benchmarks.transport.processes import STOCK_BUFFER_SIZE, enter_namespace, run_traffic
+from benchmarks.transport.processes import (
+    STOCK_BUFFER_SIZE,
+    enter_namespace,
+    plan_traffic,
+    run_processes,
+)
 from benchmarks.transport.traffic import (
     BULK_PROCESSES,
     FRAME_BITS,
@@ -46,7 +51,7 @@ def measure_traffic(
     traffic = Traffic(processes, period_s, round_count, not options.uncontrolled)
     with testbed:
         testbed.set_loss(options.loss_percent)
-        results = run_traffic(testbed, traffic, buffer_size, on_start)
+        results = run_processes(testbed, plan_traffic(traffic, buffer_size), on_start)
         kernel_counters = testbed.read_counters()
     counters = [result.counters for result in results if result.counters]
     sent_count = sum(counter.sent_datagram_count for counter in counters)
@@ -90,7 +95,7 @@ def run_incast(options: argparse.Namespace) -> Figures:
     results, figures = measure_traffic(options, testbed, INCAST_PROCESSES, 0.4)
     figures = summarize_rounds(results, 0.4) | figures
     received_count = sum(count for _, count in results[0].arrivals)
-    received_fraction = received_count / sum(result.sent_chunk_count for result in results)
+    received_fraction = received_count / (512 * 34 * round(options.duration_s / 0.4))
     figures["chunk_loss_percent"] = 100 * (1 - received_fraction)
     round_bits = received_fraction * 512 * 34 * FRAME_BITS
     figures["rate_mbit"] = round_bits / figures["round_p50_ms"] / 1e3

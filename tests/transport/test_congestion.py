@@ -38,7 +38,15 @@ def test_the_rate_follows_the_capacity():
     assert network.get_overflow_fraction() < 0.005
 
 
-@pytest.mark.parametrize("change", [{"delay_s": 0.02}, {"jitter_s": 0.005}, {"loss": 0.4}])
+@pytest.mark.parametrize(
+    "change",
+    [
+        {"delay_s": 0.02},
+        {"jitter_s": 0.005},
+        {"loss": 0.4},
+        {"loss": 0.1, "duplication": 0.2, "duplicate_delay_s": 0.7},
+    ],
+)
 def test_delay_and_loss_that_senders_did_not_cause_leave_the_rate_high(change):
     network = VirtualNetwork(Conditions(site_mbit=200))
     results = network.start_traffic(Traffic(SATURATING_PROCESSES, 0.1, 80), site_count=2)

@@ -19,6 +19,7 @@ CONDITIONS = st.builds(
     Conditions,
     loss=st.sampled_from([0, 0.02, 0.2, 0.5]),
     duplication=st.sampled_from([0, 0.3]),
+    duplicate_delay_s=st.sampled_from([0, 3]),
     jitter_s=st.sampled_from([0, 0.001, 0.05]),
     port_mbit=st.sampled_from([math.inf, 50]),
     queue_size=st.sampled_from([256_000, 30_000]),
@@ -89,10 +90,11 @@ def test_chunks_without_repair_are_sent_once():
     sender, receiver = network.add_pair()
     sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(5000), Priority.GRADIENTS)
     network.run_for(5)
-    assert len(receiver.node.chunks) == len(set(receiver.node.chunks)) == pytest.approx(4000, 0.03)
+    # A datagram is missing if it and any duplicate are lost: 0.2 * (0.5 + 0.5 * 0.2) = 0.12.
+    assert len(receiver.node.chunks) == len(set(receiver.node.chunks)) == pytest.approx(4400, 0.03)
     counters = sender.endpoint.collect_counters()
     lost_fraction = counters.lost_datagrams_by_site["b"] / counters.sent_datagram_count
-    assert lost_fraction == pytest.approx(0.2, abs=0.03)
+    assert lost_fraction == pytest.approx(0.12, abs=0.03)
     assert counters.sent_bytes_by_site["b"] == pytest.approx(5000 * (1400 + PACKET_OVERHEAD), 0.02)
 
 
@@ -194,8 +196,11 @@ def test_a_new_black_hole_reduces_the_chunk_size_and_still_carries_large_chunks(
 
 
 @pytest.mark.parametrize(("size", "max_round_trip_count"), [(100, 4), (10_000, 8)])
-def test_control_messages_have_a_short_tail_at_20_percent_loss(size, max_round_trip_count):
-    network = VirtualNetwork(Conditions(loss=0.2, delay_s=0.001))
+@pytest.mark.parametrize("duplication", [0, 0.2])
+def test_control_messages_have_a_short_tail_at_20_percent_loss(
+    size, max_round_trip_count, duplication
+):
+    network = VirtualNetwork(Conditions(0.2, duplication, duplicate_delay_s=3, delay_s=0.001))
     sender, receiver = network.add_pair()
     latencies = []
     for number in range(2000):

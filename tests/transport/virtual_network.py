@@ -24,6 +24,7 @@ class Conditions:
 
     loss: float = 0.0
     duplication: float = 0.0
+    duplicate_delay_s: float = 0.0
     delay_s: float = 50e-6
     jitter_s: float = 0.0
     site_mbit: float = math.inf
@@ -137,10 +138,13 @@ class VirtualNetwork:
             size += PACKET_OVERHEAD
             assert size <= 1500
             delay_s = self._enqueue_packet(source.peer, destination.peer, size)
-            if delay_s is None or size > conditions.mtu or draw() < conditions.loss:
+            if delay_s is None or size > conditions.mtu:
                 continue
-            for _ in range(1 + (draw() < conditions.duplication)):
+            for copy in range(1 + (draw() < conditions.duplication)):
+                if draw() < conditions.loss:
+                    continue
                 total_s = delay_s + conditions.delay_s + conditions.jitter_s * draw()
+                total_s += copy * conditions.duplicate_delay_s
                 deliveries[total_s // TIME_RESOLUTION_S].append((total_s, index))
         for entries in deliveries.values():
             entries.sort()

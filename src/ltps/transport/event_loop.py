@@ -80,9 +80,7 @@ class EventLoop:
         faults: FaultInjector | None = None,
         *,
         buffer_size: int = DEFAULT_BUFFER_SIZE,
-        allows_io_threads: bool = True,
     ) -> None:
-        """With `allows_io_threads`, a server with enough CPUs does its I/O in two threads."""
         peer_id = os.urandom(16)
         mtu = config.transport.mtu
         self._socket = DatagramSocket(secret, peer_id, bind_address, mtu, buffer_size)
@@ -93,8 +91,7 @@ class EventLoop:
         self._events = events
         self._callbacks: deque[Callable[[float], object]] = deque()
         self._is_stopping = False
-        has_enough_cpus = len(os.sched_getaffinity(0)) >= _MIN_IO_THREAD_CPU_COUNT
-        self._can_start_threads = allows_io_threads and has_enough_cpus
+        self._has_chosen_threads = False
         self._input_time = self._output_time = self._network_timer = 0.0
 
     def call_soon(self, callback: Callable[[float], object]) -> None:
@@ -145,8 +142,8 @@ class EventLoop:
         """Wait for input until `timer`, process it, and return the next timer."""
         network = self.network
         start_time, start_cpu_time = time.monotonic(), time.thread_time()
-        if self._can_start_threads:
-            self._start_threads_if_server()
+        if not self._has_chosen_threads and network.identity is not None:
+            self._choose_threads(network.identity)
         # With many peers, a minimum interval between iterations makes their batches larger.
         interval = network.get_peer_count() * _BATCH_INTERVAL_PER_PEER_S
         pause = self._input_time + min(interval, _MAX_BATCH_INTERVAL_S) - start_time
@@ -173,11 +170,13 @@ class EventLoop:
                 self._events.emit(ProcessStalled(stall * 1e3))
         return timer
 
-    def _start_threads_if_server(self) -> None:
+    def _choose_threads(self, identity: Peer) -> None:
+        """Offload a server's I/O. A worker computes in another thread already."""
+        self._has_chosen_threads = True
+        has_enough_cpus = len(os.sched_getaffinity(0)) >= _MIN_IO_THREAD_CPU_COUNT
         # Fault injection encrypts on this thread, so it leaves little to offload.
-        identity, has_faults = self.network.identity, self.faults and self.faults.has_rules()
-        if identity is not None and identity.role == "server" and not has_faults:
-            self._can_start_threads = False
+        has_faults = self.faults is not None and self.faults.has_rules()
+        if identity.role == "server" and has_enough_cpus and not has_faults:
             self._socket.start_threads()
 
     def _send_output(self, input_time: float) -> float:

@@ -16,7 +16,7 @@ from ltps.transport.socket_reader import DESCRIPTOR, ENTRY_SIZE, SOURCE_HIGH, SO
 
 _BATCH_SIZE = 1024
 _CHUNK = int(Kind.CHUNK)
-# A group, the datagrams of one kind from one source, is its last entry and these columns.
+# A group, the datagrams of one kind from one source, is its newest entry and these columns.
 _KIND, _END, _COUNT = range(ENTRY_SIZE, ENTRY_SIZE + 3)
 
 _Bytes = NDArray[np.uint8]
@@ -51,12 +51,13 @@ def _group_rows(
     group_indices = np.empty(row_count, np.int64)
     for offset in range(row_count):
         entry = entries[(first_row + offset) % len(entries)]
-        kind = cipher.unpack_descriptor(entry[DESCRIPTOR])[2]
+        number, _, kind = cipher.unpack_descriptor(entry[DESCRIPTOR])
         group_indices[offset] = index = _find_group(groups[:group_count], entry, kind)
         if index == group_count:
-            groups[index, _KIND], groups[index, _COUNT] = kind, 0
+            groups[index, _KIND], groups[index, _COUNT], groups[index, DESCRIPTOR] = kind, 0, 0
             group_count += 1
-        native.mempcpy(get_pointer(groups[index]), get_pointer(entry), entry.nbytes)
+        if number >= cipher.unpack_descriptor(groups[index, DESCRIPTOR])[0]:
+            native.mempcpy(get_pointer(groups[index]), get_pointer(entry), entry.nbytes)
         groups[index, _COUNT] += 1
     start = 0
     for index in range(group_count):

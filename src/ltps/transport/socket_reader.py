@@ -1,6 +1,5 @@
 """Kernels that read datagrams with `recvmmsg` and GRO, and decrypt them into a ring."""
 
-
 import numpy as np
 from numba import njit
 from numpy.typing import NDArray

@@ -43,7 +43,7 @@ class Burst:
     packet_numbers: Sequence[int]
     payloads: ChunkBatch | list[bytes]
     arrival_time: float = 0.0
-    """When the last datagram reached the receiver's socket."""
+    """When the datagram with the largest packet number reached the receiver's socket."""
     transit_us: int = 0
     """Its arrival time minus its send time on the sender's clock, modulo `TIMESTAMP_MODULUS`."""
 

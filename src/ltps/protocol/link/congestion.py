@@ -33,6 +33,8 @@ class RateController:
     def __init__(self, initial_rate: float, sender_count: int = 1) -> None:
         """`sender_count` is the expected number of controllers that share the bottleneck."""
         self.queue_delay = 0.0
+        self.has_overflowed = False
+        """Set at each buffer overflow, until a reader clears it."""
         self.limited_time = -math.inf
         """When data last waited for the pacer. Only a rate that limits the sender adapts."""
         self.sent_size = 0
@@ -47,6 +49,7 @@ class RateController:
         self._interval_min_delay = math.inf
         self._interval_sample_count = self._interval_packet_count = self._interval_lost_count = 0
         self._empty_interval_count = 0
+        self._newest_send_time = self._increase_time = -math.inf
         self._empty_queue_time = 0.0
         self._drain_end_time = -math.inf
 
@@ -67,7 +70,8 @@ class RateController:
         self._interval_lost_count += lost_count
         self._ceiling.add_sample(peak_delay, packet_count, lost_count, send_time)
 
-    def add_delay_sample(self, delay: float, min_rtt: float, now: float) -> None:
+    def add_delay_sample(self, delay: float, send_time: float, min_rtt: float, now: float) -> None:
+        """Record the queueing delay of a packet that was sent at about `send_time`."""
         horizon = _HORIZON_S + min_rtt
         weight = min((now - self._sample_time) / (2 * horizon), 1.0)
         self.queue_delay = delay
@@ -76,6 +80,7 @@ class RateController:
         self._feedback_expiry = now + 2 * horizon
         self._interval_min_delay = min(self._interval_min_delay, delay)
         self._interval_sample_count += 1
+        self._newest_send_time = max(self._newest_send_time, send_time)
         if (
             now - self._interval_start >= horizon + TARGET_DELAY_S
             and self._interval_sample_count >= _MIN_SAMPLE_COUNT
@@ -90,6 +95,8 @@ class RateController:
     def _finish_interval(self, horizon: float, now: float) -> None:
         delay = self._interval_min_delay
         is_limited = self.limited_time >= self._interval_start - horizon
+        has_overflowed = self._ceiling.detect_overflow(now)
+        self.has_overflowed |= has_overflowed
         if is_limited:
             loss_rate = max(self._interval_lost_count, 0) / max(self._interval_packet_count, 1)
             duration = max(now - self._interval_start - self.unused_duration, horizon)
@@ -98,8 +105,17 @@ class RateController:
                 self._delivery_rate * _DELIVERY_RATE_DECAY,
                 _MIN_RATE,
             )
-            self._ceiling.update_rate(self._delivery_rate, self._rate >= self._ceiling.rate, now)
-            self._adapt_base_rate((delay + min(self._smoothed_delay, 2 * delay)) / 2)
+            # An increase waits until feedback shows the effect of the previous one.
+            can_increase = self._newest_send_time >= self._increase_time
+            if can_increase:
+                self._increase_time = now
+            if has_overflowed:
+                self._ceiling.reduce_rate(self._delivery_rate)
+            elif can_increase and self._rate >= self._ceiling.rate:
+                self._ceiling.regulate_rate()
+            # Nor does the rate grow far beyond what the path has delivered.
+            can_increase &= self._base_rate < 1.5 * self._delivery_rate
+            self._adapt_base_rate((delay + min(self._smoothed_delay, 2 * delay)) / 2, can_increase)
         if delay < NOISE_DELAY_S or not is_limited:
             self._empty_queue_time = now
         elif now - self._empty_queue_time > _DRAIN_PERIOD_S:
@@ -111,14 +127,14 @@ class RateController:
         self._interval_sample_count = self._interval_packet_count = self._interval_lost_count = 0
         self.sent_size, self.unused_duration = 0, 0.0
 
-    def _adapt_base_rate(self, delay: float) -> None:
+    def _adapt_base_rate(self, delay: float, can_increase: bool) -> None:
         target = TARGET_DELAY_S * compute_fairness_factor(self._base_rate)
         target = max(target, self._min_queue_size / self._base_rate)
         self._empty_interval_count = self._empty_interval_count + 1 if delay < target / 8 else 0
         factor = max(1 + _INTEGRAL_GAIN * (1 - delay / target), 0.7)
         if self._empty_interval_count > 4:
             factor = _RAMP_FACTOR
-        if self._base_rate > 1.5 * self._delivery_rate:
-            factor = min(factor, 1.0)  # The path has not shown that it carries this rate.
+        if not can_increase:
+            factor = min(factor, 1.0)
         base_rate = max(self._base_rate * factor, _MIN_RATE)
         self._base_rate = min(base_rate, 1.25 * self._ceiling.rate, _MAX_RATE)

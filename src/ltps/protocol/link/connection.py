@@ -98,7 +98,9 @@ class Connection:
             controller = account.scheduler.controller
             send_time = max(previous_time, account.grant_time)
             controller.add_loss_sample(history.peak_queue_delay, advance, lost_count, send_time)
-            controller.add_delay_sample(history.queue_delay, min_rtt, now)
+            controller.add_delay_sample(
+                history.queue_delay, min(account.grant_time, burst.arrival_time), min_rtt, now
+            )
 
     def consume_credit(self, count: int, now: float) -> None:
         """Account for `count` data datagrams, and send feedback during a long transfer."""
@@ -240,15 +242,15 @@ class Connection:
         if account.advertised_limit < min(account.demand_count, pool.get_limit(account)):
             self._status_due_time = now
         if acknowledgment.received_count > self._acknowledged_count:
-            self._handle_acknowledgment(acknowledgment, burst.transit_us, now)
+            self._handle_acknowledgment(acknowledgment, burst, now)
         self.transmitter.set_credit_limit(status.credit_limit)
 
     def _handle_acknowledgment(
-        self, acknowledgment: Acknowledgment, transit_us: int, now: float
+        self, acknowledgment: Acknowledgment, burst: Burst, now: float
     ) -> None:
         transmitter = self.transmitter
         recovery, path = transmitter.recovery, transmitter.path
-        rtt = convert_timestamp_difference(acknowledgment.transit_us + transit_us)
+        rtt = convert_timestamp_difference(acknowledgment.transit_us + burst.transit_us)
         recovery.record_rtt(max(rtt, 0.0))
         path.rtt = recovery.smoothed_rtt
         self._shared.max_rtt = max(self._shared.max_rtt, path.rtt)
@@ -263,7 +265,10 @@ class Connection:
         controller = path.send_scheduler.controller
         peak_delay = acknowledgment.peak_queue_delay_us * 1e-6
         controller.add_loss_sample(peak_delay, packet_count, lost_count, transmitter.send_time)
-        controller.add_delay_sample(acknowledgment.queue_delay_us * 1e-6, recovery.min_rtt, now)
+        send_time = min(transmitter.send_time, burst.arrival_time - rtt)
+        controller.add_delay_sample(
+            acknowledgment.queue_delay_us * 1e-6, send_time, recovery.min_rtt, now
+        )
         recovery.handle_acknowledgment(acknowledgment, now)
         transmitter.requeue_bursts(recovery.take_lost_bursts(now))
         if transmitter.path_mtu.handle_acknowledgment(acknowledgment, now):

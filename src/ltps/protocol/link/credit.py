@@ -15,7 +15,12 @@ _UNLIMITED_ALLOWANCE = 2**30
 _MAX_ALLOWANCE = 512
 INCAST_PEER_COUNT = 170
 """With more peers, one unscheduled datagram from each would overflow a 256 KiB port queue."""
-_MIN_GRANT = 16
+_MIN_POOL_SIZE = 256
+_MIN_QUANTUM = 44
+"""One full GSO packet."""
+_MIN_WINDOW = 128
+_WINDOW_BACKOFF = 0.7
+_WINDOW_GROWTH = 0.02
 _MAX_RESERVATION = 1024
 _RESERVATION_TIMEOUT_S = 0.05
 
@@ -47,6 +52,7 @@ class CreditPool:
         self._mtu = mtu
         self._is_enabled = is_enabled
         self._size = 0
+        self._window = math.inf
         self._reservations: dict[CreditAccount, int] = {}
         self._reserved_count = 0
         self._expiry_time = -math.inf
@@ -55,7 +61,7 @@ class CreditPool:
     def set_peer_count(self, peer_count: int) -> None:
         self.peer_count = peer_count = max(peer_count, 1)
         allowance = min(
-            self._capacity // (3 * peer_count),
+            max(self._capacity // 3, self._capacity * 3 // 4 - _MIN_POOL_SIZE) // peer_count,
             INCAST_PEER_COUNT**2 // peer_count**2,
             _MAX_ALLOWANCE,
         )
@@ -100,22 +106,30 @@ class CreditPool:
         self, account: CreditAccount, _priority: int, max_count: int, now: float
     ) -> int | None:
         """The `serve` function of the grant schedulers."""
+        controller = account.scheduler.controller
+        if controller.has_overflowed:
+            # Senders that were late used their grants together, which pacing cannot prevent.
+            controller.has_overflowed = False
+            self._window = max(_WINDOW_BACKOFF * min(self._window, self._size), _MIN_WINDOW)
         limit = self.get_limit(account)
-        share = min(max(self._size // (len(self._reservations) + 1), _MIN_GRANT), _MAX_RESERVATION)
+        share = min(
+            max(self._size // (len(self._reservations) + 1), _MIN_QUANTUM), _MAX_RESERVATION
+        )
         unused_share = share - self._reservations.get(account, 0)
         required_count = account.demand_count - limit
-        min_count = min(required_count, _MIN_GRANT, self._size)
+        min_count = min(required_count, max(self._size // 4, 1), _MIN_QUANTUM)
         if required_count <= 0 or unused_share < min_count:
             if account.is_sender_blocked():  # The allowance has grown.
                 account.on_grant()
             return 0
-        free_count = self._size - self._reserved_count
+        free_count = int(min(self._size, self._window)) - self._reserved_count
         if free_count < min_count:
             return None
-        count = min(required_count, unused_share, free_count, max(max_count, _MIN_GRANT))
+        count = min(required_count, unused_share, free_count, max(max_count, _MIN_QUANTUM))
         account.granted_count = limit + count
         account.is_progressing = True
         account.grant_time = now
+        self._window += _WINDOW_GROWTH * count
         account.on_grant()
         self._update_account(account)
         return count * self._mtu

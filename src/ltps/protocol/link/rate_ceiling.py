@@ -8,9 +8,11 @@ import math
 NOISE_DELAY_S = 0.0003
 """Shorter queueing delays count as an empty queue."""
 _GAIN = 0.04
-_BETA = 0.9
-_FILL = 0.62
-_MIN_HEADROOM = -0.5
+_BACKOFF_FACTOR = 0.9
+_PEAK_DELAY_DECAY = 0.95
+_BUFFER_DELAY_GROWTH = 1.001
+"""Lets the ceiling recover from a wrong or outdated estimate."""
+_TARGET_FILL = 0.62
 _MAX_MARGIN_S = 0.0008
 
 
@@ -68,30 +70,35 @@ class RateCeiling:
             counter = self._long_queue if is_long else self._short_queue
             counter.add_packets(packet_count, lost_count)
 
-    def update_rate(self, delivery_rate: float, is_limiting: bool, now: float) -> None:
-        """Adapt `rate` once per feedback interval. `delivery_rate` is the recent maximum."""
-        if self._detect_overflow():
-            # The rate before random loss is this sender's share of the bottleneck.
-            share = delivery_rate / (1 - min(self._short_queue.get_rate(), 0.3))
-            self.rate = _BETA * max(min(self.rate, 1.1 * share), 0.85 * share)
-            self._min_rate = 0.8 * self.rate
-            self.buffer_delay = max(self._peak_delay, 2 * NOISE_DELAY_S)
-            self._overflow_time = now
-            self._long_queue.scale_counts(0.0)
-        elif is_limiting:
-            target = max(_FILL * self.buffer_delay, self.buffer_delay - _MAX_MARGIN_S)
-            target *= compute_fairness_factor(self.rate)
-            headroom = max(1 - self._mean_delay / target, _MIN_HEADROOM)
-            self.rate = max(self.rate * (1 + _GAIN * headroom), self._min_rate)
-            self.buffer_delay *= 1.001
-        self._peak_delay *= 0.9
-
-    def _detect_overflow(self) -> bool:
-        """Test, at 3 standard deviations, whether a long queue has the higher loss rate."""
+    def detect_overflow(self, now: float) -> bool:
+        """Test whether packets that saw a long queue were lost significantly more often."""
         short, long = self._short_queue, self._long_queue
         if min(short.packet_count, long.packet_count) < 10:
             return False
         lost_count = max(short.lost_count + long.lost_count, 0.0)
         deviation = math.sqrt(lost_count / (short.packet_count * long.packet_count))
-        reordering_margin = 2 * self._late_packets.get_rate()
-        return long.get_rate() - short.get_rate() > 0.002 + 3 * deviation + reordering_margin
+        # A queue that stays at its maximum yields few short samples, and is evidence itself.
+        is_saturated = self.rate == math.inf and self._mean_delay > 0.7 * self._peak_delay
+        margin = 0.002 + (1 if is_saturated else 3) * deviation + 2 * self._late_packets.get_rate()
+        if long.get_rate() - short.get_rate() <= margin:
+            self._peak_delay *= _PEAK_DELAY_DECAY
+            return False
+        self.buffer_delay = max(self._peak_delay, 2 * NOISE_DELAY_S)
+        self._overflow_time = now
+        long.scale_counts(0.0)
+        return True
+
+    def reduce_rate(self, delivery_rate: float) -> None:
+        """React to an overflow. `delivery_rate` is the recent maximum."""
+        # The rate before random loss is this sender's share of the bottleneck.
+        share = delivery_rate / (1 - min(self._short_queue.get_rate(), 0.3))
+        self.rate = _BACKOFF_FACTOR * max(min(self.rate, 1.1 * share), 0.85 * share)
+        self._min_rate = 0.8 * self.rate
+
+    def regulate_rate(self) -> None:
+        """Steer the mean delay towards a level that leaves room for bursts."""
+        target = max(_TARGET_FILL * self.buffer_delay, self.buffer_delay - _MAX_MARGIN_S)
+        target *= compute_fairness_factor(self.rate)
+        headroom = max(1 - self._mean_delay / target, -0.5)
+        self.rate = max(self.rate * (1 + _GAIN * headroom), self._min_rate)
+        self.buffer_delay *= _BUFFER_DELAY_GROWTH

@@ -12,6 +12,7 @@ _WINDOW_MASK = (1 << WINDOW_SIZE) - 1
 _ACKNOWLEDGMENT_REPEAT_COUNT = 5
 """Each packet is reported in this many consecutive acknowledgments."""
 _REORDERING_MEMORY_S = 2.0
+_OUTLIER_DELAY_S = 0.025
 _MAX_CLOCK_DRIFT = 50e-6
 _BASE_DELAY_INTERVAL_S = 1.0
 _ROUTE_CHANGE_DELAY_S = 0.002
@@ -62,10 +63,11 @@ class ReplayWindow:
 class QueueDelayEstimator:
     """Subtracts the base delay, which includes the clock offset, from one-way transit times."""
 
-    __slots__ = ("_base", "_interval_minimum", "_interval_start", "_origin_us")
+    __slots__ = ("_base", "_interval_minimum", "_interval_start", "_origin_us", "_sample_count")
 
     def __init__(self) -> None:
         self._origin_us: int | None = None
+        self._sample_count = 0
         self._base = self._interval_minimum = self._interval_start = 0.0
 
     def estimate_delay(self, transit_us: int, now: float) -> float:
@@ -76,7 +78,9 @@ class QueueDelayEstimator:
             self._interval_minimum = transit
             self._base = min(self._base, transit)
         elapsed = now - self._interval_start
-        if elapsed > _BASE_DELAY_INTERVAL_S:
+        self._sample_count += 1
+        if elapsed > _BASE_DELAY_INTERVAL_S and self._sample_count >= 4:
+            self._sample_count = 0
             # Senders drain their own queue in every interval, so a delay that persists is not
             # theirs to remove: it is a longer route or another protocol's standing queue.
             excess = self._interval_minimum - self._base
@@ -93,6 +97,7 @@ class ReceiveHistory:
         self.queue_delay = self.peak_queue_delay = 0.0
         self.arrival_time = -math.inf
         self._delay_estimator = QueueDelayEstimator()
+        self._recent_delays = deque([0.0], 3)
         self._transit_us = 0
         self._host_delay = 0.0
         self._reordering_time = -math.inf
@@ -104,16 +109,21 @@ class ReceiveHistory:
     def record_burst(self, burst: Burst, now: float) -> None:
         """Record datagrams that `window` has accepted."""
         self.received_count += len(burst.packet_numbers)
-        lowest = min(burst.packet_numbers)
-        if lowest < self._acknowledged_largest:
-            self._reordering_time = burst.arrival_time
-            self._lowest_numbers[-1] = min(self._lowest_numbers[-1], lowest)
         self._payload_sizes[-1] = max(self._payload_sizes[-1], *burst.get_payload_sizes())
         queue_delay = self._delay_estimator.estimate_delay(burst.transit_us, burst.arrival_time)
-        self.peak_queue_delay = max(self.peak_queue_delay, queue_delay)
-        if burst.arrival_time >= self.arrival_time:
+        # The delayed duplicate of a lost datagram is new here, but says nothing about the path.
+        is_outlier = queue_delay > 2 * min(self._recent_delays) + _OUTLIER_DELAY_S
+        lowest = min(burst.packet_numbers)
+        if lowest < self._acknowledged_largest and not is_outlier:
+            self._reordering_time = burst.arrival_time
+            self._lowest_numbers[-1] = min(self._lowest_numbers[-1], lowest)
+        if max(burst.packet_numbers) < self.window.largest:
+            return
+        self._recent_delays.append(queue_delay)
+        if not is_outlier:
             self.arrival_time = burst.arrival_time
             self.queue_delay = queue_delay
+            self.peak_queue_delay = max(self.peak_queue_delay, queue_delay)
             self._host_delay = now - burst.arrival_time
             self._transit_us = burst.transit_us % TIMESTAMP_MODULUS
 

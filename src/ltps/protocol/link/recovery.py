@@ -12,6 +12,7 @@ from ltps.protocol.link.send_queue import ChunkTransfer
 _TIMER_GRANULARITY_S = 0.0015
 _MAX_PROBE_TIMEOUT_S = 0.25
 _BACKOFF_FRACTION = 0.75
+_MAX_REORDERING_WINDOW_S = 0.025
 _MAX_HOST_DELAY_S = 0.25
 
 
@@ -72,8 +73,10 @@ class LossRecovery:
         if not self.probe_count:
             self.wait_start_time = now
         timeout = self.smoothed_rtt + 2 * (self._rtt_variation + self._host_delay)
-        backoff = min((now - self.wait_start_time) * _BACKOFF_FRACTION, _MAX_PROBE_TIMEOUT_S)
-        self._probe_time = now + max(timeout + self._ack_delay + _TIMER_GRANULARITY_S, backoff)
+        timeout += self._ack_delay + _TIMER_GRANULARITY_S
+        backoff = (now - self.wait_start_time) * _BACKOFF_FRACTION
+        max_timeout = _MAX_PROBE_TIMEOUT_S + 2 * self._host_delay
+        self._probe_time = now + min(max(timeout, backoff), max_timeout)
 
     def record_rtt(self, rtt: float) -> None:
         if self.min_rtt == math.inf:
@@ -93,7 +96,8 @@ class LossRecovery:
                 self._start_probe_timer(now)
         loss_time = now
         if acknowledgment.has_reordering:
-            loss_time += self.smoothed_rtt / 4 + 2 * self._rtt_variation + _TIMER_GRANULARITY_S
+            window = self.smoothed_rtt / 4 + 2 * self._rtt_variation + _TIMER_GRANULARITY_S
+            loss_time += min(window, _MAX_REORDERING_WINDOW_S)
         bitmap = int.from_bytes(acknowledgment.bitmap, "little")
         for burst in self.sent_bursts:
             age, item_count = largest - burst.last_number, len(burst.items)

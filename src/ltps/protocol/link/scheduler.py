@@ -72,6 +72,7 @@ class Scheduler(Generic[T]):
             if size is None:
                 queue[item] = None
                 queue.move_to_end(item, last=False)
+                controller.limited_time = -math.inf
                 break
             self._release_time += size / rate
             controller.sent_size += size
