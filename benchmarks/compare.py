@@ -11,8 +11,10 @@ import signal
 import tempfile
 from pathlib import Path
 
+from benchmarks import quality
 from benchmarks.cluster import run_system
-from benchmarks.results import append_result
+from benchmarks.comparison_report import group_results, plot_comparison, print_comparison
+from benchmarks.results import append_result, read_results
 from benchmarks.scenarios import CONDITIONS, SYSTEMS, System
 
 COLUMNS = (
@@ -47,6 +49,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--job", default="reference")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     parser.add_argument("--timeout-s", type=float, default=150, help="training time per run")
+    parser.add_argument(
+        "--no-calibration",
+        action="store_true",
+        help="omit time to quality and the lossless runs that it needs; implied by --job and --set",
+    )
     parser.add_argument("--output-directory", type=Path, default=Path("runs/benchmarks"))
     return parser.parse_args()
 
@@ -70,6 +77,14 @@ def main() -> None:
         append_result(
             results_path, COLUMNS, {"condition": condition, "system": label, "seed": seed, **result}
         )
+    reference = None
+    if arguments.job == quality.JOB and not arguments.set and not arguments.no_calibration:
+        quality_path = arguments.output_directory / "quality.csv"
+        quality.run_missing_scenarios(quality_path, quality.CALIBRATION_SCENARIOS, arguments.seeds)
+        reference = quality.LosslessReference(read_results(quality_path))
+    samples = group_results(read_results(results_path), reference)
+    print_comparison(samples)
+    plot_comparison(samples, results_path.with_suffix(".png"))
 
 
 if __name__ == "__main__":

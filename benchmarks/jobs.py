@@ -5,8 +5,7 @@ import json
 import os
 import subprocess
 import sys
-import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import psutil
@@ -14,7 +13,6 @@ import safetensors.torch
 import torch
 
 from ltps.config import JobConfig
-from ltps.event_log import EventFollower
 from ltps.workloads.evaluate import evaluate_state
 from ltps.workloads.options import parse_options
 
@@ -72,13 +70,6 @@ def start_local_job(
         fault_path.write_text(f"seed = {fault_seed}\nrule = [{fault_rules}]\n")
         command.append(f"--faults={fault_path}")
     return LoggedProcess([*command, *format_overrides(overrides)], directory / "output.txt")
-
-
-def follow_events(process: LoggedProcess, follower: EventFollower) -> Iterator[dict]:
-    """Yield events as they are written, until `process` exits."""
-    while process.is_running():
-        yield from follower.poll()
-        time.sleep(0.05)
 
 
 def query_job(command: str, directory: Path) -> dict:

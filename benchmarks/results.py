@@ -6,8 +6,6 @@ import sys
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
-RESULTS_DIRECTORY = Path(__file__).parent / "data"
-
 
 def append_result(path: Path, columns: Sequence[str], result: Mapping[str, object]) -> None:
     """Append `result` to the file and print it."""
