@@ -21,6 +21,7 @@ from benchmarks.testbed import Testbed, run_command
 from benchmarks.transport.processes import ProcessPlan, run_processes
 from benchmarks.transport.traffic import ProcessResult
 from ltps.config import ClusterSection, JobConfig, JobSection
+from ltps.launcher.runtime import configure_allocator
 from ltps.protocol.assignment import Assignment
 from ltps.protocol.data.chunks import MESSAGE_ID, OLDEST_STEP, ChunkKind, MessageKey, write_field
 from ltps.protocol.data.gradient import GradientPart, encode_gradient
@@ -157,6 +158,7 @@ def main() -> None:
     parser.add_argument("--run-count", type=int, default=3)
     parser.add_argument("--cpu", type=int, choices=range(32), default=0, metavar="0..31")
     options = parser.parse_args()
+    configure_allocator()
     count = options.worker_count
     cluster = ClusterSection(worker_count=count, shard_count=1)
     config = JobConfig(job=JobSection(script=Path(__file__)), cluster=cluster)

@@ -176,9 +176,16 @@ def test_a_partition_is_reported_once_and_delivery_resumes_quickly():
     sender.endpoint.send_message(receiver.peer.peer_id, NumberedMessage(0))
     network.run_for(100)
     assert [type(event) for event in sender.node.events] == [PeerUnresponsive]
-    assert network.sent_count < 1000
+    assert sender.iteration_count < 100 / 0.25 + 20
     network.conditions.loss = 0
     assert network.run_until(lambda: receiver.node.messages, timeout_s=0.3)
+
+
+def test_probes_outlast_a_burst_of_loss():
+    network = VirtualNetwork(Conditions(burst_length=100))
+    sender, receiver = network.add_pair()
+    sender.endpoint.send_message(receiver.peer.peer_id, NumberedMessage(0))
+    assert network.run_until(lambda: receiver.node.messages, timeout_s=0.12)
 
 
 def test_a_new_black_hole_reduces_the_chunk_size_and_still_carries_large_chunks():

@@ -25,6 +25,8 @@ class Conditions:
     loss: float = 0.0
     duplication: float = 0.0
     duplicate_delay_s: float = 0.0
+    burst_length: int = 0
+    """This many of the next datagrams are lost."""
     delay_s: float = 50e-6
     jitter_s: float = 0.0
     site_mbit: float = math.inf
@@ -138,6 +140,9 @@ class VirtualNetwork:
             size += PACKET_OVERHEAD
             assert size <= 1500
             delay_s = self._enqueue_packet(source.peer, destination.peer, size)
+            if conditions.burst_length:
+                conditions.burst_length -= 1
+                continue
             if delay_s is None or size > conditions.mtu:
                 continue
             for copy in range(1 + (draw() < conditions.duplication)):

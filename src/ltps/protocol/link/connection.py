@@ -14,6 +14,7 @@ from ltps.protocol.interfaces import Address, Peer, PeerId
 from ltps.protocol.link.burst import PACKET_OVERHEAD, Burst
 from ltps.protocol.link.credit import CreditAccount
 from ltps.protocol.link.frames import (
+    MAX_COPY_COUNT,
     STATUS_OVERHEAD,
     Acknowledgment,
     ProtocolError,
@@ -40,6 +41,10 @@ _IDLE_TIMEOUT_S = 0.01
 _UNDELAYED_PEER_COUNT = 32
 _ACK_DELAY_PER_PEER_S = 100e-6
 _MAX_ACK_DELAY_S = 0.025
+_LOSSY_DOUBLING_S = 0.008
+_CLEAN_DOUBLING_S = 0.04
+_PROBE_DATAGRAM_BUDGET = 640
+"""The most copies that all peers of a stalled process send in one round of probes."""
 _UNRESPONSIVE_PROBE_COUNT = 6
 _UNRESPONSIVE_DURATION_S = 0.1
 
@@ -64,9 +69,11 @@ class Connection:
         self._acknowledged_largest = self._acknowledged_count = 0
         self._announced_demand = 0
         self._ack_delay = 0.0
+        self._max_peer_count = shared.process_count
+        self._unanswered_count = 0
         self._feedback_time = self._data_time = -math.inf
         self._status_due_time = math.inf
-        self._owes_acknowledgment = False
+        self._requested_copy_count = 0
 
     def set_peer(self, peer: Peer, path: Path) -> None:
         self.peer = peer
@@ -85,6 +92,7 @@ class Connection:
     def record_burst(self, burst: Burst, advance: int, now: float) -> None:
         """Record new datagrams that raised the largest packet number by `advance`."""
         history, transmitter = self.history, self.transmitter
+        self._unanswered_count = 0
         previous_time = history.arrival_time
         history.record_burst(burst, now)
         lost_count = advance - len(burst.packet_numbers)
@@ -144,6 +152,13 @@ class Connection:
             self.consume_credit(segment_count, now)
         return records
 
+    def send_unreliable(self, frame: bytes) -> None:
+        self.transmitter.send_payloads([frame])
+        self._unanswered_count += 1
+        # After two unanswered heartbeats, probes find out whether the path still works.
+        if self._unanswered_count == 3:
+            self.transmitter.request_acknowledgment()
+
     def handle_timer(self, now: float, input_time: float) -> None:
         """Handle the timeouts up to `input_time`, when the socket was last read."""
         transmitter, recovery = self.transmitter, self.transmitter.recovery
@@ -187,11 +202,14 @@ class Connection:
             account.advertised_limit = pool.get_limit(account)
         unblocks_sender = was_blocked and not account.is_sender_blocked()
         is_ack_eliciting = transmitter.needs_acknowledgment or unblocks_sender or bool(segments)
+        needs_copies = is_ack_eliciting or self._requested_copy_count
+        copy_count = self._choose_copy_count(now) if needs_copies else 1
         self._sent_serial += 1
         status = Status(
             self._sent_serial,
             is_ack_eliciting,
             transmitter.is_feedback_urgent,
+            copy_count,
             pool.peer_count,
             self.history.build_acknowledgment(pool.peer_count, now),
             account.advertised_limit,
@@ -200,10 +218,6 @@ class Connection:
             backlog_priority,
             segments,
         )
-        copy_count = 1
-        if is_ack_eliciting or self._owes_acknowledgment:
-            loss_rate = transmitter.loss.get_rate()
-            copy_count += (loss_rate > 0.005) + (loss_rate > 0.08)
         first_number = transmitter.last_number + 1
         transmitter.send_payloads([encode(status)] * copy_count)
         if is_ack_eliciting:
@@ -215,7 +229,18 @@ class Connection:
             transmitter.needs_acknowledgment = transmitter.is_feedback_urgent = False
             self._announced_demand = transmitter.sent_count + backlog_count
         self._feedback_time, self._status_due_time = now, math.inf
-        self._owes_acknowledgment = False
+        self._requested_copy_count = 0
+
+    def _choose_copy_count(self, now: float) -> int:
+        recovery, loss_rate = self.transmitter.recovery, self.transmitter.loss.get_rate()
+        count = 1 + (loss_rate > 0.005) + (loss_rate > 0.08)
+        if recovery.probe_count:
+            # More copies outlast a burst of loss. On a clean path the peer is probably just busy.
+            doubling_s = _LOSSY_DOUBLING_S if loss_rate > 0.002 else _CLEAN_DOUBLING_S
+            exponent = min((now - recovery.wait_start_time) / doubling_s, MAX_COPY_COUNT)
+            max_count = min(_PROBE_DATAGRAM_BUDGET // self._max_peer_count, MAX_COPY_COUNT)
+            count = max(count, min(int(2**exponent), max_count))
+        return max(count, self._requested_copy_count)
 
     def _handle_status(self, status: Status, burst: Burst, now: float) -> None:
         acknowledgment, pool, account = (
@@ -227,10 +252,11 @@ class Connection:
         if not acknowledgment.received_count <= largest <= self.transmitter.last_number:
             raise ProtocolError(f"acknowledgment of unsent packet {largest}")
         self._request_flush()
-        excess_count = max(pool.peer_count, status.peer_count) - _UNDELAYED_PEER_COUNT
+        self._max_peer_count = max(pool.peer_count, status.peer_count)
+        excess_count = self._max_peer_count - _UNDELAYED_PEER_COUNT
         self._ack_delay = min(max(excess_count, 0) * _ACK_DELAY_PER_PEER_S, _MAX_ACK_DELAY_S)
         if status.is_ack_eliciting:
-            self._owes_acknowledgment = True
+            self._requested_copy_count = status.copy_count
             is_prompt = status.is_feedback_urgent or not self._ack_delay
             due_time = now if is_prompt else burst.arrival_time + self._ack_delay
             self._status_due_time = min(self._status_due_time, due_time)

@@ -60,7 +60,9 @@ class Endpoint:
         self._config = config
         transport = config.transport
         credit_pool = CreditPool(receive_capacity, transport.mtu, transport.congestion_control)
-        self._shared = EndpointState(events, credit_pool, transport.mtu - PACKET_OVERHEAD)
+        process_count = config.cluster.worker_count + config.cluster.shard_count
+        payload_size = transport.mtu - PACKET_OVERHEAD
+        self._shared = EndpointState(events, credit_pool, payload_size, process_count)
         self._connections: dict[PeerId, Connection] = {}
         self._removed_addresses: dict[PeerId, Address | None] = {}
         self._paths: dict[str, Path] = {}
@@ -117,8 +119,8 @@ class Endpoint:
             numbers = [self._discovery_number]
             burst = Burst(Kind.DISCOVERY, UNKNOWN_PEER_ID, destination, numbers, [data])
             self._shared.bursts.append(burst)
-        elif transmitter := self._find_transmitter(destination):
-            transmitter.send_payloads([frame])
+        elif self._find_transmitter(destination):
+            self._connections[destination].send_unreliable(frame)
 
     def send_message(
         self, peer_id: PeerId, message: Message, priority: Priority = Priority.CONTROL

@@ -13,6 +13,7 @@ PriorityValue = Annotated[int, msgspec.Meta(ge=0, lt=len(Priority))]
 MAX_MESSAGE_SIZE = 65 * 2**20
 """64 MiB of data and the fields around it."""
 MAX_BITMAP_SIZE = 256
+MAX_COPY_COUNT = 32
 SEGMENT_OVERHEAD = 16
 """Upper bound of the encoded size of a `Segment` without its data."""
 STATUS_OVERHEAD = 96
@@ -60,6 +61,8 @@ class Status(Frame, tag=1):
     is_ack_eliciting: bool
     is_feedback_urgent: bool
     """Whether the recipient must not delay its acknowledgment."""
+    copy_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_COPY_COUNT)]
+    """How many datagrams carry this status. Its acknowledgment gets at least as many."""
     peer_count: Unsigned
     acknowledgment: Acknowledgment
     credit_limit: Unsigned

@@ -11,7 +11,9 @@ from ltps.protocol.link.send_queue import ChunkTransfer
 
 _TIMER_GRANULARITY_S = 0.0015
 _MAX_PROBE_TIMEOUT_S = 0.25
-_BACKOFF_FRACTION = 0.75
+_BACKOFF_FRACTION = 0.35
+_FAST_PROBING_S = 0.1
+"""After about this much silence, the time between probes doubles."""
 _MAX_REORDERING_WINDOW_S = 0.025
 _MAX_HOST_DELAY_S = 0.25
 
@@ -74,7 +76,8 @@ class LossRecovery:
             self.wait_start_time = now
         timeout = self.smoothed_rtt + 2 * (self._rtt_variation + self._host_delay)
         timeout += self._ack_delay + _TIMER_GRANULARITY_S
-        backoff = (now - self.wait_start_time) * _BACKOFF_FRACTION
+        silence = now - self.wait_start_time
+        backoff = max(silence * _BACKOFF_FRACTION, silence - _FAST_PROBING_S)
         max_timeout = _MAX_PROBE_TIMEOUT_S + 2 * self._host_delay
         self._probe_time = now + min(max(timeout, backoff), max_timeout)
 

@@ -34,6 +34,7 @@ class EndpointState:
     events: EventSink
     credit_pool: CreditPool
     max_payload_size: int
+    process_count: int
     bursts: list[Burst] = field(default_factory=list)
     pending_connections: dict[Connection, None] = field(default_factory=dict)
     """Connections that may have a status to send or a new timer."""

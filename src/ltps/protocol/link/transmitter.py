@@ -105,8 +105,8 @@ class Transmitter:
         payload_size = self.path_mtu.payload_size
         if queue is None or not (count := queue.count_datagrams(payload_size)):
             return []
-        # Every fourth probe is small, so that it passes a path MTU black hole.
-        max_size = MIN_PAYLOAD_SIZE if self.recovery.probe_count % 4 == 3 else payload_size
+        # Later probes are small: they have many copies and must pass a path MTU black hole.
+        max_size = MIN_PAYLOAD_SIZE if self.recovery.probe_count > 3 else payload_size
         has_transfers = queue.chunk_count or queue.sent_transfers
         if not has_transfers and queue.stream.fits_in(max_size - status_size):
             return queue.stream.take_segments(count, payload_size)
