@@ -96,11 +96,17 @@ class Catalog:
         """Raise unless the stores of `servers` show which checkpoint was saved last."""
         absent = self.take_census(servers).absent
         names = format_names(map(self._get_slot_name, absent.values()))
+        manifest = self.manifest
         if not self.has_majority(servers):
-            raise RecoveryBlockedError(
+            reason = (
                 f"no majority of the checkpoint stores is reachable (missing: {names or 'all'})"
             )
-        manifest = self.manifest
+            if manifest is None or self._membership.has_job_started:
+                raise RecoveryBlockedError(reason)
+            raise RecoveryBlockedError(
+                f"the saved checkpoint at {manifest.checkpoint_id} cannot be restored: {reason}",
+                ExitCode.CHECKPOINT_LOST,
+            )
         newest_id = manifest.checkpoint_id if manifest else CheckpointId(0, 0)
         reports = [report for member in servers for report in member.stores]
         corrupt = {

@@ -94,7 +94,8 @@ class JobController:
             self._check_end()
         if self.job_outcome:
             self.may_exit = self._shutdown.advance(self.job_outcome)
-        metadata, indexes = self._leadership.metadata, self._membership.indexes.records
+        metadata, records = self._leadership.metadata, self._membership.indexes.records
+        indexes = [record for record in records if record.slot.role != "launcher"]
         if metadata.indexes != indexes:
             self._leadership.metadata = msgspec.structs.replace(metadata, indexes=indexes)
 
@@ -151,9 +152,9 @@ class JobController:
 
     def _mark_corrupt(self, report: messages.ReplicaCorrupt) -> None:
         reason = f"{report.part} of {report.checkpoint_id} is unreadable: {report.error}"
-        self.cluster.events.emit(StoreFailed(report.store_id, reason))
         for member in self._membership.members.values():
             if any(store.store_id == report.store_id for store in member.stores):
+                self.cluster.events.emit(StoreFailed(report.store_id, reason, member.peer.name))
                 member.corrupt_replicas.add((report.checkpoint_id, report.part, report.store_id))
 
     def _locate_checkpoint(self, member: Member, number: int) -> None:

@@ -176,7 +176,7 @@ class Membership:
             del self.eviction_reasons[oldest]
             self._network.remove_peer(oldest)
         if member := self.members.get(peer_id):
-            if member.is_responsive:
+            if member.is_responsive and member.peer.role != "launcher":
                 self._context.events.emit(NodeLost(member.peer.name, reason))
             self._fenced_slots[member.slot] = peer_id
             self._remove_member(member)
@@ -220,7 +220,7 @@ class Membership:
         member.responsive_since = self._clock.now
         if member.is_responsive:
             self._log_join(member)
-        elif should_log:
+        elif should_log and member.peer.role != "launcher":
             cause = "sent no heartbeat" if is_silent else "received nothing from the coordinator"
             reason = f"{cause} within cluster.failure_timeout_s={timeout_s:g}"
             self._context.events.emit(NodeLost(member.peer.name, reason))
@@ -307,7 +307,8 @@ class Membership:
 
     def _log_join(self, member: Member) -> None:
         peer = member.peer
-        self._context.events.emit(NodeJoined(peer.name, peer.site, member.slot.host_id))
+        if peer.role != "launcher":
+            self._context.events.emit(NodeJoined(peer.name, peer.site, member.slot.host_id))
 
     def _send_peer_lists(self) -> None:
         servers = {member.peer.peer_id: member.peer for member in self._by_role["server"].values()}

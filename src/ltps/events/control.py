@@ -95,6 +95,8 @@ class StoreFailed(Event, tag="store_failed"):
 
     store_id: str
     reason: str
+    server: str | None = None
+    """The store's server, if it is not the node that logged this event."""
 
 
 class RecoveryBlocked(Event, tag="recovery_blocked"):

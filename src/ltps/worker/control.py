@@ -58,6 +58,10 @@ class WorkerControl(SessionNode):
         """Set by the owner: the step that the script is computing."""
         self.has_final_parameters: Callable[[int], bool] = lambda step: True
         """Set by the owner: whether the worker holds the dense parameters of a version."""
+        self.needs_shards = False
+        """Set by the owner: whether the script may pull rows after the job has finished."""
+        self.is_retaining_shards = False
+        """Whether the job has finished, and servers keep running because of `needs_shards`."""
         self._assignments = AssignmentDecoder()
         self._next_assignment: Assignment | None = None
         """Becomes `assignment` when its restored states arrive."""
@@ -79,6 +83,9 @@ class WorkerControl(SessionNode):
         if self.saved_step is None:
             layout = Layout(model, self._context.config.cluster.shard_count)
             self._initial_values = InitialValueSource(layout, initial_values, initial_state)
+        self._send_persistent(messages.ModelDeclared(model, data_scope))
+
+    def restrict_data_scope(self, model: ModelSpec, data_scope: DataScope) -> None:
         self._send_persistent(messages.ModelDeclared(model, data_scope))
 
     def submit_state(self, state: WorkerState) -> None:
@@ -104,7 +111,11 @@ class WorkerControl(SessionNode):
         timer = super().poll(now)
         if self._deferred_outcome and self.outcome is None:
             outcome, deadline = self._deferred_outcome
-            if self._clock.now > deadline or (self.job_outcome and not self._needs_parameters()):
+            is_ready = self.job_outcome is not None and not self._needs_parameters()
+            self.is_retaining_shards = (
+                is_ready and self.needs_shards and outcome.exit_code == ExitCode.FINISHED
+            )
+            if (is_ready or self._clock.now > deadline) and not self.is_retaining_shards:
                 self._send_persistent(messages.EndAcknowledged())
                 self._set_outcome(outcome)
         return timer
