@@ -276,6 +276,22 @@ def test_slow_worker_within_the_loss_limit_does_not_explain_a_deadline_miss():
     assert log.verify_promises().promises[2].status == "violated"
 
 
+@pytest.mark.parametrize(("wait_ms", "is_excused"), [(0, True), (290, False)])
+def test_skipped_step_explains_a_miss_only_if_the_worker_was_slow(wait_ms, is_excused):
+    log = EditableLog(is_skipped=lambda worker, step: (step, worker) == (29, 3))
+    log.find_worker_step().update(interval_ms=300, wait_ms=wait_ms)
+    log.find_closed_step()["interval_ms"] = 300
+    assert log.find_record("steps_skipped", node="worker:3")["first_step"] == 29
+    assert (log.verify_promises().promises[2].status == "passed") == is_excused
+
+
+def test_rerun_that_repeats_a_generation_must_resume_from_the_saved_step():
+    log = EditableLog()
+    started = GenerationStarted(1, 0, None, "start", list(range(6)))
+    log.insert_event(log.find_record("job_ended"), started)
+    assert "resumed from step 0" in log.verify_promises().promises[3].violations[0]
+
+
 def test_checker_imports_no_code_that_it_checks():
     code = "import sys, ltps.analysis.verification; print(*sys.modules)"
     modules = subprocess.check_output([sys.executable, "-c", code], text=True).split()

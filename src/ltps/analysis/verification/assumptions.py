@@ -34,6 +34,7 @@ class _StepEvidence:
     sent_count: int = 0
     slow_workers: int = 0
     """A bit mask of worker indices."""
+    unresponsive_workers: int = 0
     awaited_workers: int = 0
     """The absent senders that `step_delayed` events name."""
     server_stall: tuple[float, str] = (0.0, "")
@@ -49,6 +50,7 @@ class _Participation:
     missing_event_count: int = -1
     has_closed_account: bool = False
     stalled_ms: float = 0.0
+    unhealthy_step: float = -math.inf
     compute_times_ms: deque[float] = field(default_factory=lambda: deque(maxlen=9))
     link_counts: dict[tuple[int, str], tuple[float, float]] = field(default_factory=dict)
     counters_step: int = 0
@@ -102,9 +104,13 @@ class AssumptionEvidence:
                 MAX_COMPUTE_DEADLINE_FRACTION * deadline_ms, (usual_ms + deadline_ms) / 2
             )
             is_healthy = max(compute_ms, usual_ms + stalled_ms) <= limit_ms
-        # The steps from first_step to event.step - 1 were skipped.
-        for step in range(first_step, event.step + (not is_healthy)):
-            self._steps[event.generation][step].slow_workers |= _get_bit(log.node)
+        if not is_healthy:
+            participation.unhealthy_step = event.step
+        # The steps from first_step to event.step - 1 were skipped. That is no evidence if the
+        # worker only waited for the network.
+        if participation.unhealthy_step >= first_step - MAX_CAUSE_DISTANCE:
+            for step in range(first_step, event.step + (not is_healthy)):
+                self._steps[event.generation][step].slow_workers |= _get_bit(log.node)
         return is_healthy
 
     def add_closed_step(self, log: ProcessLog, event: StepClosed) -> None:
@@ -147,7 +153,7 @@ class AssumptionEvidence:
         elif isinstance(event, PeerUnresponsive) and event.peer.startswith(("server", "worker")):
             evidence = self._steps[generation][step + 1]
             if event.peer.startswith("worker"):
-                evidence.slow_workers |= _get_bit(event.peer)
+                evidence.unresponsive_workers |= _get_bit(event.peer)
             else:
                 evidence.network_fault = f"outage: {event.peer} did not answer {log.node}"
 
@@ -214,9 +220,10 @@ class AssumptionEvidence:
         if servers := [node for node in absent_nodes if node.startswith("server")]:
             return f"lost server: the log of {format_names(servers)} ends"
 
-        slow_workers = awaited_workers = 0
+        slow_workers = impaired_workers = awaited_workers = 0
         for evidence in window:
             slow_workers |= evidence.slow_workers
+            impaired_workers |= evidence.slow_workers | evidence.unresponsive_workers
             awaited_workers |= evidence.awaited_workers
         site_workers = defaultdict(list)
         for node in sorted(present_nodes | absent_nodes):
@@ -224,12 +231,14 @@ class AssumptionEvidence:
                 site_workers[sites[node]].append(node)
         limit = 0 if needs_all_workers else self._history.get_settings(generation).sync.loss_limit
         for site, workers in site_workers.items():
-            impaired = [w for w in workers if w in absent_nodes or slow_workers & _get_bit(w)]
+            impaired = [w for w in workers if w in absent_nodes or impaired_workers & _get_bit(w)]
             # The limit counts chunks, so a worker that delayed a step may weigh more than others.
             weight = sum(
                 MAX_WORKER_WEIGHT if awaited_workers & _get_bit(w) else 1 for w in impaired
             )
             if weight > limit * len(workers) or impaired == workers:
+                if not any(w in absent_nodes or slow_workers & _get_bit(w) for w in impaired):
+                    return f"outage: {format_names(impaired)} in site {site} did not answer"
                 return (
                     f"slow, starting or absent workers: {format_names(impaired)} "
                     f"({len(impaired)} of {len(workers)} in site {site})"

@@ -6,7 +6,13 @@ from typing import NamedTuple
 from ltps.analysis.verification.check import PromiseCheck
 from ltps.analysis.verification.history import History, ProcessLog
 from ltps.events.base import Event
-from ltps.events.control import CheckpointSaved, JobEnded, PartStored, ShardRestored
+from ltps.events.control import (
+    CheckpointSaved,
+    GenerationStarted,
+    JobEnded,
+    PartStored,
+    ShardRestored,
+)
 
 REPLICA_COUNT = 2
 CLOCK_TOLERANCE_S = 0.001
@@ -26,6 +32,9 @@ class _Timestamp(NamedTuple):
             and abs(offset_difference) < CLOCK_TOLERANCE_S
         )
 
+    def is_before(self, other: "_Timestamp") -> bool:
+        return self.shares_clock(other) and self.monotonic < other.monotonic
+
 
 class CheckpointCheck(PromiseCheck):
     number = 4
@@ -38,6 +47,7 @@ class CheckpointCheck(PromiseCheck):
             dict
         )
         """The checksum and the first write, by (generation, step, part) and store id."""
+        self._starts: list[tuple[GenerationStarted, _Timestamp]] = []
         self._store_nodes: dict[str, str] = {}
         self._restored: list[ShardRestored] = []
         self._saved_steps: dict[ProcessLog, int] = {}
@@ -52,6 +62,8 @@ class CheckpointCheck(PromiseCheck):
         elif isinstance(event, CheckpointSaved):
             self._saved.append((event, _Timestamp(log, log.header.time, log.header.monotonic)))
             self._saved_steps[log] = event.step
+        elif isinstance(event, GenerationStarted):
+            self._starts.append((event, _Timestamp(log, log.header.time, log.header.monotonic)))
         elif isinstance(event, ShardRestored):
             self._restored.append(event)
         elif isinstance(event, JobEnded):
@@ -113,9 +125,15 @@ class CheckpointCheck(PromiseCheck):
             )
 
     def _check_resumed_steps(self) -> None:
-        for generation, started in sorted(self.history.generations.items()):
+        for started, start_time in self._starts:
+            generation = started.generation
+            # A launch that has lost all state repeats generations, so time is compared too.
+            saved_steps = [
+                saved.step
+                for saved, save_time in self._saved
+                if saved.generation < generation or save_time.is_before(start_time)
+            ]
             # An earlier generation's first step was saved, even if that event is missing.
-            saved_steps = [saved.step for saved, _ in self._saved if saved.generation < generation]
             saved_steps += [
                 earlier.first_step
                 for earlier in self.history.generations.values()
