@@ -1,0 +1,121 @@
+"""Checks the promises on the values that training scripts send and read.
+
+To run other seeds: `PROMISE_SEEDS="$(seq 100 139)" pytest tests/promises -k random -n 4`.
+"""
+
+import copy
+import os
+import random
+
+import pytest
+
+from tests.promises import record
+from tests.promises.cluster import DISK_FAILURES, HOST_FAILURES, PROCESS_FAILURES, TracedCluster
+from tests.support.jobs import JobRunner
+
+ONE_ROW_PER_CHUNK = {
+    "transport.encoding": "fp32",
+    "transport.mtu": 576,
+    "sync.extrapolation": False,
+}
+LOSSY_NETWORK = [
+    {"drop": 0.1, "duplicate": 0.1, "reorder": 0.1},
+    {"duplicate": 0.05, "duplicate_delay_ms": 700},
+]
+DEADLINE_MS = 10_000
+"""Long enough for a loaded machine, so it detects only stalls. Benchmarks measure step times."""
+
+
+@pytest.fixture(scope="module")
+def lossy_checker(tmp_path_factory):
+    settings = {**ONE_ROW_PER_CHUNK, "job.step_count": 100, "sync.step_deadline_ms": DEADLINE_MS}
+    with JobRunner(tmp_path_factory.mktemp("lossy")) as jobs:
+        cluster = TracedCluster(jobs, settings, LOSSY_NETWORK)
+        cluster.run_job()
+    return cluster.create_checker()
+
+
+def test_sustained_loss_is_compensated_without_a_stall(lossy_checker):
+    assert lossy_checker.find_violations() == []
+    assert lossy_checker.measure_unapplied_fraction() < 0.01
+    assert lossy_checker.measure_step_times_ms().max() < DEADLINE_MS
+
+
+def test_checker_detects_planted_violations(lossy_checker):
+    def find_names(checker):
+        return {violation.partition(":")[0] for violation in checker.find_violations()}
+
+    generation = lossy_checker.history.checkpoints[-1].generation
+    updates = [
+        record.get_gradient(generation) * record.get_learning_rate(step) / record.WORKER_COUNT
+        for step in range(100)
+    ]
+    for name, value in {
+        "overweight": 2 * updates[55],
+        "not a single update": updates[55] + updates[58],
+        "changed twice": updates[59],
+        "stale gradient": updates[60],
+        "applied before its step": updates[54],
+        "inexact checkpoint": 0,
+    }.items():
+        checker = copy.deepcopy(lossy_checker)
+        checker.settings["sync.extrapolation"] = name not in ("changed twice", "inexact checkpoint")
+        checker.history.checkpoints[-1].values[55, 0] = value
+        assert name in find_names(checker)
+
+    checker = copy.deepcopy(lossy_checker)
+    checker.history.reads[300].values[:] = 0
+    checker.saved_steps.append((0.0, 10))
+    checker.loss_limit = 0.01
+    assert find_names(checker) >= {"stale read", "saved step lost", "over the loss limit"}
+
+
+def test_flaky_link_causes_no_bias_and_is_reported(jobs):
+    rules = [{"source": "site:a", "destination": "server:2", "drop": 0.5}]
+    cluster = TracedCluster(jobs, {**ONE_ROW_PER_CHUNK, "job.step_count": 100}, rules)
+    report = cluster.run_job().get_report()
+    checker = cluster.create_checker()
+    assert checker.find_violations() == []
+    assert checker.measure_unapplied_fraction() < 0.01
+    links = [(link["source"], link["destination"]) for link in report["degraded_links"]]
+    assert links == [("site:a", "server:2")]
+    assert report["shards"][2]["delayed_step_count"] > 0
+
+
+@pytest.mark.parametrize(
+    ("failures", "settings", "is_multi_host"),
+    [
+        pytest.param(PROCESS_FAILURES, ONE_ROW_PER_CHUNK, False, id="processes"),
+        pytest.param(DISK_FAILURES, {}, False, id="disks"),
+        pytest.param(HOST_FAILURES, {}, True, id="hosts"),
+    ],
+)
+def test_promises_hold_through_failures(jobs, failures, settings, is_multi_host):
+    settings = {**settings, "job.step_count": 250}
+    cluster = TracedCluster(jobs, settings, LOSSY_NETWORK, is_multi_host=is_multi_host)
+    job = cluster.run_job(failures)
+    assert cluster.create_checker().find_violations() == []
+    job.verify_logs()
+
+
+@pytest.mark.parametrize("seed", [int(seed) for seed in os.getenv("PROMISE_SEEDS", "0").split()])
+def test_promises_hold_in_random_scenario(jobs, seed):
+    generator = random.Random(seed)
+    bound = generator.choice([0, 1, 2, 4, 4])
+    settings = {
+        **generator.choice([{}, ONE_ROW_PER_CHUNK]),
+        "job.step_count": 250,
+        "cluster.shard_count": generator.choice([3, 6]),
+        "sync.staleness_bound": bound,
+        # Rescaled values cannot be decoded, so synchronous jobs wait for every chunk.
+        "sync.loss_limit": generator.choice([0.125, 0.6]) if bound else 0,
+        "sync.pipeline_depth": generator.randint(0, min(bound, 2)),
+        "sync.prefetch_depth": generator.randint(0, 4),
+        "sync.aggregation": generator.random() < 0.7,
+        "checkpoint.retention_count": generator.randint(1, 2),
+    }
+    cluster = TracedCluster(jobs, settings, LOSSY_NETWORK, seed, generator.random() < 0.5)
+    failures = generator.choices(PROCESS_FAILURES + HOST_FAILURES + DISK_FAILURES, k=8)
+    job = cluster.run_job(failures)
+    assert cluster.create_checker().find_violations() == []
+    job.verify_logs()
