@@ -22,6 +22,8 @@ class Assignment(msgspec.Struct, frozen=True):
     """Workers that take part from `first_step`; any other worker negotiates its first step."""
     partition_sites: list[str]
     """The site of each worker index, live or not."""
+    spare_servers: list[Peer] = []
+    """Servers without a shard. They host their site's aggregators before other servers do."""
 
 
 class WorkerState(msgspec.Struct, frozen=True):

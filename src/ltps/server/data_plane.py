@@ -39,7 +39,8 @@ class ServerDataPlane:
         self.failure: str | None = None
         self._shards = {shard: Shard(context, shard, state) for shard, state in states.items()}
         self._services: dict[int, ShardService] = dict(self._shards)
-        for site in dict.fromkeys(server.site for server in assignment.shard_servers):
+        servers = assignment.shard_servers + assignment.spare_servers
+        for site in dict.fromkeys(server.site for server in servers):
             for shard, server in enumerate(context.compute_routes(site)):
                 if server == assignment.shard_servers[shard]:
                     continue
@@ -100,12 +101,17 @@ class ServerDataPlane:
                 service.handle_chunks(source, key, run, now)
 
     def poll(self, now: float) -> float:
-        if self.failure is None and self._services:
-            try:
-                return max(now, min([service.poll(now) for service in self._services.values()]))
-            except HyperparameterMismatchError as error:
-                self.failure = str(error)
-        return math.inf
+        """Do at most one long task, because the pacer sends nothing during this call."""
+        timer = math.inf
+        try:
+            for shard, service in self._services.items() if self.failure is None else ():
+                timer = min(timer, service.poll(now))
+                if timer <= now:
+                    self._services[shard] = self._services.pop(shard)  # Round-robin.
+                    return now
+        except HyperparameterMismatchError as error:
+            self.failure = str(error)
+        return timer
 
     def close(self, reason: DiscardReason) -> None:
         for service in self._services.values():

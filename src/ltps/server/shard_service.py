@@ -1,6 +1,7 @@
 """What a shard and an aggregator have in common: the service that they offer to clients."""
 
 import abc
+from collections import deque
 
 from ltps.events.data_plane import DiscardReason
 from ltps.protocol.data.chunks import ChunkKind, MessageKey, pack_chunks
@@ -13,6 +14,8 @@ from ltps.protocol.interfaces import ChunkBatch, DataPlaneMessage, Peer, PeerId,
 from ltps.tensors.codec import Records
 from ltps.tensors.layout import Ids
 
+MAX_BLOCK_COUNT_PER_POLL = 4096
+
 
 class ShardService(abc.ABC):
     def __init__(self, context: DataContext, shard: int, is_aggregator: bool) -> None:
@@ -21,7 +24,7 @@ class ShardService(abc.ABC):
         self.receiver = GradientReceiver(context, shard, is_aggregator)
         self.publisher = DensePublisher(context)
         self._early_subscribers: set[PeerId] = set()
-        self._deferred_requests: dict[int, list[tuple[Peer, RowRequest]]] = {}
+        self._deferred_requests: dict[int, deque[tuple[Peer, RowRequest]]] = {}
 
     @abc.abstractmethod
     def get_version(self) -> int:
@@ -67,7 +70,7 @@ class ShardService(abc.ABC):
             if isinstance(message, Join):
                 self.handle_join(message.first_step)
         elif isinstance(message, RowRequest):
-            requests = self._deferred_requests.setdefault(message.minimum_version, [])
+            requests = self._deferred_requests.setdefault(message.minimum_version, deque())
             requests.append((sender.peer, message))
         elif isinstance(message, Subscribe):
             self._subscribe_client(sender.peer)
@@ -79,11 +82,20 @@ class ShardService(abc.ABC):
             self.receiver.handle_chunks(source, key.message_id, chunks, now)
 
     def poll(self, now: float) -> float:
-        while closed := self.receiver.poll(now):
+        """Close one step or serve some rows. Return `now` if more work may be pending."""
+        if closed := self.receiver.poll(now):
             self.handle_closed_step(closed)
+            return now
+        block_count = 0
         while self._deferred_requests and min(self._deferred_requests) <= self.get_version():
-            for client, request in self._deferred_requests.pop(min(self._deferred_requests)):
-                self.serve_rows(client, request)
+            requests = self._deferred_requests[min(self._deferred_requests)]
+            client, request = requests.popleft()
+            if not requests:
+                del self._deferred_requests[request.minimum_version]
+            self.serve_rows(client, request)
+            block_count += len(request.deltas) // request.delta_size
+            if block_count >= MAX_BLOCK_COUNT_PER_POLL:
+                return now
         return self.receiver.get_timer()
 
     def send_rows(

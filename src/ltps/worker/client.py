@@ -1,9 +1,10 @@
 """The blocking interface between a training script's thread and its WorkerNode."""
 
+import contextlib
 import functools
 from collections.abc import Callable
 from concurrent.futures import Future
-from typing import Any, Protocol
+from typing import Any, NoReturn, Protocol
 
 import numpy as np
 
@@ -31,7 +32,14 @@ class JobEndedError(SystemExit):
         self.outcome = outcome
 
 
+class ScriptRestart(BaseException):
+    """Unwinds the script, which the launcher then runs again in the same process."""
+
+
 class WorkerClient:
+    is_restarting = False
+    """True from `restart_script` until the next run of the script has joined the job."""
+
     def __init__(self, node: WorkerNode, loop: Scheduler) -> None:
         self._node = node
         self._loop = loop
@@ -67,11 +75,24 @@ class WorkerClient:
         data_scope: DataScope,
         initial_state: WorkerState | None = None,
     ) -> Layout:
-        return self._run_operation(
-            lambda set_result, _: set_result(
-                self._node.declare_model(model, initial_values, data_scope, initial_state)
+        if not self.is_restarting:
+            self._layout: Layout = self._run_operation(
+                lambda set_result, _: set_result(
+                    self._node.declare_model(model, initial_values, data_scope, initial_state)
+                )
             )
-        )
+        elif model != self._layout.model:
+            raise ValueError("the restarted script built a different model")
+        return self._layout
+
+    def restart_script(self) -> NoReturn:
+        """Run the script again without leaving the job; it repeats the latest `begin_step`."""
+        self.is_restarting = True
+        raise ScriptRestart
+
+    def restrict_data_scope(self, data_scope: DataScope) -> None:
+        """Replace the `data_scope` of `declare_model` with a narrower one."""
+        self._loop.call_soon(lambda _: self._node.restrict_data_scope(data_scope))
 
     def get_dense(self) -> Values:
         """Return the array that every StepStart refers to."""
@@ -82,6 +103,9 @@ class WorkerClient:
 
     def begin_step(self) -> StepStart | None:
         """Wait until parameters are fresh enough. Return None if no step is left."""
+        if self.is_restarting:
+            self.is_restarting = False
+            return self._start
         self._start = self._run_operation(lambda set_result, _: self._node.begin_step(set_result))
         return self._start
 
@@ -102,29 +126,51 @@ class WorkerClient:
             lambda set_result, _: self._node.pull_rows(table, ids, set_result)
         )
 
+    def pull_final_rows(self, table: str, ids: Ids) -> Values:
+        """Like `pull_rows`, between `finish(retain_shards=True)` and `release_shards`."""
+        return self._run_operation(functools.partial(self._node.pull_final_rows, table, ids))
+
     def push_gradient(
-        self, gradient: Gradient, hyperparameters: Hyperparameters, is_last: bool = False
+        self,
+        gradient: Gradient,
+        hyperparameters: Hyperparameters,
+        is_last: bool = False,
+        is_flush: bool = False,
     ) -> bool:
-        """Copy and queue `gradient`. Return False if it is refused as non-finite."""
+        """Copy and queue `gradient`. Return False if it is refused as non-finite.
+
+        `is_flush` marks a step that may be the last, so that it leaves no residual.
+        """
         sharded = self._node.split_gradient(gradient)
         self._loop.call_soon(
-            functools.partial(self._node.push_sharded_gradient, sharded, hyperparameters, is_last)
+            functools.partial(
+                self._node.push_sharded_gradient, sharded, hyperparameters, is_last, is_flush
+            )
         )
         return sharded.is_finite
 
     def submit_state(self, state: WorkerState) -> None:
         self._loop.call_soon(lambda _: self._node.submit_state(state))
 
-    def finish(self, state: WorkerState) -> bool:
+    def finish(self, state: WorkerState, retain_shards: bool = False) -> bool:
         """Return True once the job has finished and is saved, or False after a rollback."""
         try:
             return self._run_operation(
-                lambda set_result, _: self._node.finish(state, functools.partial(set_result, False))
+                lambda set_result, _: self._node.finish(
+                    state,
+                    functools.partial(set_result, False),
+                    functools.partial(set_result, True) if retain_shards else None,
+                )
             )
         except JobEndedError as error:
             if error.outcome.exit_code != ExitCode.FINISHED:
                 raise
             return True
+
+    def release_shards(self) -> None:
+        """After `finish` has returned True, let the servers exit and wait for the node to close."""
+        with contextlib.suppress(JobEndedError):
+            self._run_operation(lambda *_: self._node.release_shards())
 
     def fail(self, exit_code: ExitCode, reason: str) -> None:
         """End the job."""

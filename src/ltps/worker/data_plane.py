@@ -21,11 +21,13 @@ from ltps.events.data_plane import (
 from ltps.protocol.data.chunks import ChunkParser
 from ltps.protocol.data.client import ShardClient
 from ltps.protocol.data.context import DataContext
+from ltps.protocol.data.gradient import GradientPart
 from ltps.protocol.data.messages import EndMarker, Join, Leave
 from ltps.protocol.interfaces import ChunkBatch, DataPlaneMessage
-from ltps.tensors.layout import Ids, Values
+from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
 from ltps.tensors.model import Hyperparameters
 from ltps.worker.gradient import ShardedGradient
+from ltps.worker.lookahead import Lookahead
 from ltps.worker.rows import StepRows
 
 FALLBACK_DEADLINE_FRACTION = 0.85
@@ -59,6 +61,9 @@ class WorkerDataPlane:
         self._has_left = False
         self._rows: dict[int, dict[str, StepRows]] = {}
         self._dense_version = 0
+        self._lookahead = Lookahead(context.layout)
+        self._dense_parts: dict[int, GradientPart] = {}
+        """By shard: the last pushed dense gradient, for the lookahead."""
         self._push_time: float | None = None
         self._fallback_time = math.inf
         self.wait_s = 0.0
@@ -123,8 +128,12 @@ class WorkerDataPlane:
 
     def read_dense(self, dense: Values) -> None:
         self._dense_version = self.get_oldest_version()
-        for client in self._clients:
-            client.dense.decode_rows(dense, self._get_target_version())
+        for shard, client in enumerate(self._clients):
+            cache = client.dense
+            cache.decode_rows(dense, self._get_target_version())
+            part = self._dense_parts.pop(shard, None)
+            if part and cache.complete_version <= part.origin_step:
+                self._lookahead.subtract_update(dense, cache.global_rows[part.ids], part.values)
 
     def copy_step_rows(self) -> dict[str, StepRows]:
         return {table: copy.copy(rows) for table, rows in self._rows.get(self.step, {}).items()}
@@ -137,11 +146,18 @@ class WorkerDataPlane:
         tables[table].request_rows(ids, minimum_version)
         return tables[table]
 
+    def request_final_rows(self, table: str, ids: Ids) -> StepRows:
+        """Request rows of the finished job's last version."""
+        rows = StepRows(self.context.layout, table, self._clients)
+        rows.request_rows(ids, self.get_oldest_version())
+        return rows
+
     def push_gradient(
         self,
         sharded: ShardedGradient,
         hyperparameters: Hyperparameters,
         is_last: bool,
+        is_flush: bool,
         partition: int,
         now: float,
     ) -> None:
@@ -150,6 +166,7 @@ class WorkerDataPlane:
         self.step += 1
         if is_last or not self.has_steps_left:
             self.leave()
+            is_flush = True
         if not sharded.is_finite:
             block_count = sum(len(part.ids) for parts in sharded.parts_by_shard for part in parts)
             self._account.computed += block_count
@@ -160,9 +177,17 @@ class WorkerDataPlane:
         encoded = msgspec.msgpack.encode(hyperparameters, order="sorted")
         segments = sharded.segments if sharded.is_finite else []
         for shard, parts in enumerate(sharded.parts_by_shard):
-            marker = EndMarker(context.generation, shard, step, encoded, segments, self._has_left)
+            marker = EndMarker(context.generation, shard, step, encoded, segments, is_flush)
             self._clients[shard].sender.queue_message(marker, parts if sharded.is_finite else [])
         self._unsent_shards.extend(self._push_order)
+        if sharded.is_finite and context.config.sync.extrapolation:
+            self._lookahead.set_hyperparameters(hyperparameters, step)
+            self._dense_parts = {
+                shard: part
+                for shard, parts in enumerate(sharded.parts_by_shard)
+                for part in parts
+                if part.segment == DENSE_SEGMENT
+            }
         self._record_step(step, partition, now)
 
     def _record_step(self, step: int, partition: int, now: float) -> None:

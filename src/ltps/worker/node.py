@@ -28,6 +28,9 @@ from ltps.worker.gradient import Gradient, ShardedGradient, split_gradient
 from ltps.worker.partitions import PartitionRotation
 from ltps.worker.rows import StepRows
 
+FINAL_PULL_TIMEOUT_COUNT = 10
+"""In failure timeouts. No recovery replaces a server that is lost after the job has finished."""
+
 
 @dataclass(frozen=True)
 class StepStart:
@@ -90,6 +93,12 @@ class WorkerNode:
         self.dense = np.zeros((row_count, DENSE_WIDTH), np.float32)
         self.control.declare_model(model, initial_values, data_scope, initial_state)
         return self._layout
+
+    def restrict_data_scope(self, data_scope: DataScope) -> None:
+        self._data_scope = data_scope
+        self.control.restrict_data_scope(self._layout.model, data_scope)
+        if self._assignment and self.control.identity:
+            self._rotation = PartitionRotation(self.control.identity, self._assignment, data_scope)
 
     def _get_caller_data_plane(self) -> WorkerDataPlane | None:
         plane = self._data_plane
@@ -161,12 +170,33 @@ class WorkerNode:
 
         self._operation = try_gather
 
+    def pull_final_rows(
+        self, table: str, ids: Ids, on_ready: Callable[[Values], None], now: float
+    ) -> None:
+        """Like `pull_rows`, after `on_finished`. A timeout closes this node."""
+        rows = self._data_plane and self._data_plane.request_final_rows(table, ids)
+        deadline = now + FINAL_PULL_TIMEOUT_COUNT * self.context.config.cluster.failure_timeout_s
+
+        def try_gather(now: float) -> float | None:
+            if rows and (values := rows.gather_rows(ids)) is not None:
+                on_ready(values)
+            elif now < deadline:
+                return deadline
+            else:
+                self.release_shards()
+            return None
+
+        self._operation = try_gather
+
+    def release_shards(self) -> None:
+        self.control.needs_shards = False
+
     def push_gradient(
         self, gradient: Gradient, hyperparameters: Hyperparameters, is_last: bool, now: float
     ) -> bool:
         """Return False if the gradient is refused as non-finite."""
         sharded = self.split_gradient(gradient)
-        self.push_sharded_gradient(sharded, hyperparameters, is_last, now)
+        self.push_sharded_gradient(sharded, hyperparameters, is_last, is_last, now)
         return sharded.is_finite
 
     def split_gradient(self, gradient: Gradient) -> ShardedGradient:
@@ -174,29 +204,49 @@ class WorkerNode:
         return split_gradient(self._layout, gradient, self._caller_step)
 
     def push_sharded_gradient(
-        self, sharded: ShardedGradient, hyperparameters: Hyperparameters, is_last: bool, now: float
+        self,
+        sharded: ShardedGradient,
+        hyperparameters: Hyperparameters,
+        is_last: bool,
+        is_flush: bool,
+        now: float,
     ) -> None:
         if plane := self._get_caller_data_plane():
             partition = self.get_partition(plane.step)
-            plane.push_gradient(sharded, hyperparameters, is_last, partition, now)
+            plane.push_gradient(sharded, hyperparameters, is_last, is_flush, partition, now)
 
     def submit_state(self, state: WorkerState) -> None:
         if self._get_caller_data_plane():
             self.control.submit_state(state)
 
-    def finish(self, state: WorkerState, on_rollback: Callable[[], None]) -> None:
-        """Report the end of this worker's steps, then wait for the outcome or a new generation."""
+    def finish(
+        self,
+        state: WorkerState,
+        on_rollback: Callable[[], None],
+        on_finished: Callable[[], None] | None = None,
+    ) -> None:
+        """Report the end of this worker's steps, then wait for the outcome or a new generation.
+
+        With `on_finished`, the shards of a finished job serve rows until `release_shards`.
+        """
+        self.control.needs_shards = on_finished is not None
         plane = self._get_caller_data_plane()
         has_reported = False
 
         def try_report(now: float) -> float | None:
             nonlocal has_reported
             if plane is None or plane is not self._data_plane:
+                self.release_shards()
                 on_rollback()
+                return None
+            if on_finished and self.control.is_retaining_shards:
+                plane.read_dense(self.dense)
+                on_finished()
                 return None
             plane.leave()
             if not has_reported and plane.is_drained:
                 has_reported = True
+                self.control.step = plane.step
                 self.control.report_finished(state)
             return math.inf
 

@@ -1,7 +1,7 @@
 """What all data plane components of one process share during one generation."""
 
-from collections import defaultdict
-from dataclasses import dataclass
+from collections import Counter
+from dataclasses import dataclass, field
 
 from ltps.config import JobConfig
 from ltps.events.base import EventSink
@@ -22,6 +22,7 @@ class DataContext:
     first_step: int
     chunk_size: int
     shard_servers: list[Peer]
+    spare_servers: list[Peer] = field(default_factory=list)
 
     @classmethod
     def from_assignment(
@@ -37,6 +38,7 @@ class DataContext:
             assignment.first_step,
             assignment.chunk_size,
             assignment.shard_servers,
+            assignment.spare_servers,
         )
 
     def get_encoding(self, peer: Peer) -> int:
@@ -51,7 +53,7 @@ class DataContext:
         The site's servers take turns as the aggregators of remote shards. Workers in a site
         without a server use the shards directly.
         """
-        shard_counts: dict[Peer, int] = defaultdict(int)
+        shard_counts = Counter({server: 0 for server in self.spare_servers if server.site == site})
         for server in self.shard_servers:
             if server.site == site:
                 shard_counts[server] += 1

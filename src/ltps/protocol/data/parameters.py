@@ -77,7 +77,7 @@ class DenseCache:
     """Holds the newest complete version, and the chunks of newer ones."""
 
     def __init__(self, layout: Layout, shard: int) -> None:
-        self._global_rows = list_dense_rows(layout, shard)
+        self.global_rows = list_dense_rows(layout, shard)
         self._collectors: dict[int, ChunkCollector] = {}
         self.complete_version = -1
         self.newest_version = -1
@@ -91,7 +91,7 @@ class DenseCache:
             self._collectors[version] = ChunkCollector()
         collector = self._collectors[version]
         collector.add_chunks(chunks)
-        if collector.block_count == len(self._global_rows):
+        if collector.block_count == len(self.global_rows):
             self.complete_version = version
             self._collectors = {
                 key: value for key, value in self._collectors.items() if key >= version
@@ -105,6 +105,6 @@ class DenseCache:
         for version, collector in sorted(self._collectors.items()):
             if version <= max(target_version, self.complete_version):
                 for batch in collector.batches:
-                    rows = self._global_rows[read_ids(batch)]
+                    rows = self.global_rows[read_ids(batch)]
                     dense[rows] = 0
                     add_values(batch.payloads, 1.0, dense, rows)
