@@ -24,7 +24,7 @@ class TransportCounters(Event, tag="transport_counters"):
     lost_datagrams_by_site: dict[str, int] = msgspec.field(default_factory=dict)
     """By destination site, from acknowledgments. A late arrival decrements the count."""
     max_rtt_ms: float = 0.0
-    """The largest smoothed network RTT since the previous event."""
+    """The maximum over peers of their minimum network RTT since the previous event."""
     rate_limited_s: float = 0.0
     """Time that step traffic waited for the pacer, to the site for which it is longest."""
 

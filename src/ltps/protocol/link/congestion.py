@@ -12,9 +12,10 @@ import math
 
 from ltps.protocol.link.rate_ceiling import NOISE_DELAY_S, RateCeiling, compute_fairness_factor
 
-TARGET_DELAY_S = 0.0022
+_TARGET_DELAY_S = 0.0022
 _HORIZON_S = 0.003
 """The queueing delay that halves the rate, on a path without propagation delay."""
+_MAX_JITTER_S = 0.03
 _DERIVATIVE_GAIN = 0.5
 _INTEGRAL_GAIN = 0.05
 _RAMP_FACTOR = 1.2
@@ -43,7 +44,7 @@ class RateController:
         self._rate = self._base_rate = self._delivery_rate = initial_rate
         self._ceiling = RateCeiling()
         self._min_queue_size = _MIN_QUEUE_BYTES / sender_count
-        self._smoothed_delay = 0.0
+        self._smoothed_delay = self._jitter = 0.0
         self._sample_time = self._feedback_expiry = -math.inf
         self._interval_start = -math.inf
         self._interval_min_delay = math.inf
@@ -62,6 +63,9 @@ class RateController:
         """Return how much time a sender that wakes late may make up for at once."""
         return min(_HORIZON_S, self._ceiling.buffer_delay / 2)
 
+    def is_queue_short(self) -> bool:
+        return self.queue_delay <= min(_TARGET_DELAY_S, self._ceiling.buffer_delay) / 4
+
     def add_loss_sample(
         self, peak_delay: float, packet_count: int, lost_count: int, send_time: float
     ) -> None:
@@ -72,7 +76,10 @@ class RateController:
 
     def add_delay_sample(self, delay: float, send_time: float, min_rtt: float, now: float) -> None:
         """Record the queueing delay of a packet that was sent at about `send_time`."""
-        horizon = _HORIZON_S + min_rtt
+        # A shared queue changes slowly. Delay that jumps between samples comes from the hosts,
+        # so it lowers the gain and lengthens the interval whose minimum delay counts.
+        self._jitter += (min(abs(delay - self.queue_delay), _MAX_JITTER_S) - self._jitter) / 128
+        horizon = max(_HORIZON_S, 2 * self._jitter) + min_rtt
         weight = min((now - self._sample_time) / (2 * horizon), 1.0)
         self.queue_delay = delay
         self._smoothed_delay += (delay - self._smoothed_delay) * weight
@@ -82,12 +89,12 @@ class RateController:
         self._interval_sample_count += 1
         self._newest_send_time = max(self._newest_send_time, send_time)
         if (
-            now - self._interval_start >= horizon + TARGET_DELAY_S
+            now - self._interval_start >= horizon + _TARGET_DELAY_S
             and self._interval_sample_count >= _MIN_SAMPLE_COUNT
         ):
             self._finish_interval(horizon, now)
         predicted_delay = max(delay + _DERIVATIVE_GAIN * (delay - self._smoothed_delay), 0.0)
-        self._rate = self._base_rate * (TARGET_DELAY_S + horizon) / (predicted_delay + horizon)
+        self._rate = self._base_rate * (_TARGET_DELAY_S + horizon) / (predicted_delay + horizon)
         if now < self._drain_end_time and delay > NOISE_DELAY_S:
             self._rate /= 4
         self._rate = max(self._rate, self._base_rate / 8)
@@ -128,7 +135,7 @@ class RateController:
         self.sent_size, self.unused_duration = 0, 0.0
 
     def _adapt_base_rate(self, delay: float, can_increase: bool) -> None:
-        target = TARGET_DELAY_S * compute_fairness_factor(self._base_rate)
+        target = _TARGET_DELAY_S * compute_fairness_factor(self._base_rate)
         target = max(target, self._min_queue_size / self._base_rate)
         self._empty_interval_count = self._empty_interval_count + 1 if delay < target / 8 else 0
         factor = max(1 + _INTEGRAL_GAIN * (1 - delay / target), 0.7)

@@ -279,7 +279,8 @@ class Connection:
         rtt = convert_timestamp_difference(acknowledgment.transit_us + burst.transit_us)
         recovery.record_rtt(max(rtt, 0.0))
         path.rtt = recovery.smoothed_rtt
-        self._shared.max_rtt = max(self._shared.max_rtt, path.rtt)
+        min_rtts = self._shared.min_rtts
+        min_rtts[self.peer_id] = min(rtt, min_rtts.get(self.peer_id, rtt))
         packet_count = max(acknowledgment.largest - self._acknowledged_largest, 0)
         received_count = acknowledgment.received_count - self._acknowledged_count
         lost_count = packet_count - received_count  # Negative after reordering.

@@ -20,7 +20,8 @@ _MIN_QUANTUM = 44
 """One full GSO packet."""
 _MIN_WINDOW = 128
 _WINDOW_BACKOFF = 0.7
-_WINDOW_GROWTH = 0.02
+_WINDOW_GROWTH = 0.01
+_IDLE_WINDOW_GROWTH = 0.1
 _MAX_RESERVATION = 1024
 _RESERVATION_TIMEOUT_S = 0.05
 
@@ -129,7 +130,9 @@ class CreditPool:
         account.granted_count = limit + count
         account.is_progressing = True
         account.grant_time = now
-        self._window += _WINDOW_GROWTH * count
+        self._window += count * (
+            _IDLE_WINDOW_GROWTH if controller.is_queue_short() else _WINDOW_GROWTH
+        )
         account.on_grant()
         self._update_account(account)
         return count * self._mtu

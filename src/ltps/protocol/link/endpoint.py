@@ -229,7 +229,8 @@ class Endpoint:
     def collect_counters(self) -> TransportCounters:
         """Return the counters, with zero for those of the socket and the process."""
         paths = {site: path for site, path in self._paths.items() if site != _UNKNOWN_SITE}
-        max_rtt, self._shared.max_rtt = self._shared.max_rtt, 0.0
+        max_rtt = max([0.0, *self._shared.min_rtts.values()])
+        self._shared.min_rtts.clear()
         return TransportCounters(
             sent_datagram_count=self._sent_count,
             received_datagram_count=self._received_count,

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import Generic, TypeVar
 
 from ltps.protocol.interfaces import Priority
-from ltps.protocol.link.congestion import TARGET_DELAY_S, RateController
+from ltps.protocol.link.congestion import RateController
 
 T = TypeVar("T")
 
@@ -63,8 +63,7 @@ class Scheduler(Generic[T]):
                 self._is_waiting = True
                 return self._release_time
             # Beyond its minimum share, bulk data also yields to other hosts' traffic.
-            is_congested = controller.queue_delay > TARGET_DELAY_S / 4
-            if priority == _BULK and is_congested and now < self._bulk_due_time:
+            if priority == _BULK and now < self._bulk_due_time and not controller.is_queue_short():
                 return self._bulk_due_time
             queue = self._queues[priority]
             item, _ = queue.popitem(last=False)

@@ -39,5 +39,6 @@ class EndpointState:
     pending_connections: dict[Connection, None] = field(default_factory=dict)
     """Connections that may have a status to send or a new timer."""
     sent_transfers: list[ChunkTransfer] = field(default_factory=list)
-    max_rtt: float = 0.0
+    min_rtts: dict[bytes, float] = field(default_factory=dict)
+    """By peer id, since the counters were last collected."""
     rejected_count: int = 0
