@@ -59,6 +59,7 @@ class DataSection(Section):
 class ClusterSection(Section):
     worker_count: int = Field(ge=1, le=65535)
     shard_count: int = Field(ge=1, le=65535)
+    server_count: int | None = Field(default=None, ge=1, le=65535)
     sites: list[str] = ["main"]
     failure_timeout_s: float = Field(default=3, gt=0)
     stall_timeout_s: float = Field(default=300, gt=0)
@@ -72,6 +73,9 @@ class ClusterSection(Section):
             if not site.isprintable() or not 1 <= len(site.encode()) <= 32:
                 raise ValueError(f"a name has 1 to 32 bytes of printable text, got {site!r}")
         return sites
+
+    def get_server_count(self) -> int:
+        return self.server_count or self.shard_count
 
 
 class SyncSection(Section):

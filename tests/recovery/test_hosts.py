@@ -130,3 +130,32 @@ def test_standby_coordinators_take_over_through_etcd(jobs):
         for host in hosts.values():
             host.wait_for_exit(ExitCode.TERMINATED)
         assert_no_saved_step_lost(job)
+
+
+def test_requeued_job_with_empty_data_directories_never_restarts_from_step_zero(jobs):
+    def run_hosts(name: str, step_count: int, expected_exit_code: int) -> Job:
+        timeout_s = 45 if expected_exit_code else 300
+        write_job(
+            jobs, {**EXACT, "job.step_count": step_count, "cluster.stall_timeout_s": timeout_s}
+        )
+        hosts = [
+            start_host(
+                jobs,
+                "shared",
+                site,
+                run_coordinator=site == "a",
+                environment={"LTPS_DATA_DIRECTORY": str(jobs.directory / f"{name}-{site}")},
+            )
+            for site in SITES
+        ]
+        for host in hosts:
+            host.wait_for_exit(expected_exit_code)
+        return hosts[0]
+
+    run_hosts("first", 10, 0)
+    job = run_hosts("second", 20, 0)
+    assert_states_match_reference(job)
+    shutil.rmtree(job.output_directory / "collected-checkpoint")
+    job = run_hosts("third", 30, ExitCode.CHECKPOINT_LOST)
+    assert "step 20 " in job.read_events("job_ended")[-1]["reason"]
+    assert [record["first_step"] for record in job.read_events("generation_started")] == [0, 10]

@@ -148,3 +148,20 @@ def test_loss_of_a_majority_stops_the_job_and_names_the_servers(jobs):
     job.wait_for_exit(ExitCode.STALLED)
     assert all(text in ended["reason"] for text in ("no majority", "server:1", "server:2"))
     assert len(job.read_events("generation_started")) == 1
+
+
+def test_spare_servers_aggregate_and_are_replaced_like_shard_servers(jobs):
+    job = jobs.start_job(write_job(jobs, {**EXACT, "cluster.server_count": 6}))
+    wait_for_next_checkpoint(job)
+    aggregators = {record["node"] for record in job.read_events("step_closed", hop="aggregator")}
+    assert aggregators == {"server:1", "server:3", "server:5"}
+    job.signal_node("coordinator:0")
+    start = wait_for_next_checkpoint(job)["time"]
+    assert len(job.read_events("generation_started")) == 1
+    pid = job.signal_node("server:3", signal.SIGSTOP)
+    wait_for_generation(job, {0, 2, 4}, start)
+    os.kill(pid, signal.SIGCONT)
+    started = wait_for_generation(job, {0, 2, 4}, time.time())
+    job.wait_for_event("step_closed", node="server:3", generation=started["generation"])
+    stop_job(job)
+    assert_states_match_reference(job)

@@ -81,3 +81,13 @@ def test_returning_voter_forms_a_majority_after_a_second_server_is_lost():
     result = simulate_job({"job.step_count": 100}, 0.1, drop=0.02, faults=faults)
     servers = [set(record["shard_servers"]) for record in result.get_records("generation_started")]
     assert servers == [{0, 1, 2}, {0, 1}, {0, 2}]
+
+
+@pytest.mark.parametrize("kind", ["kill", "pause"])
+def test_one_lost_worker_of_48_causes_no_deadline_miss(kind):
+    settings = {"cluster.worker_count": 48, "job.step_count": 60, "sync.step_deadline_ms": 200}
+    fault = Fault(kind, "worker:20", duration_s=5, delay_s=0.5)
+    result = simulate_job(settings, 0.1, drop=0.02, faults=[fault], receive_capacity=4096)
+    steps = result.get_records("worker_step") + result.get_records("step_closed")
+    assert [record["name"] for record in result.get_records("node_lost")] == ["worker:20"]
+    assert max(item["interval_ms"] or 0 for item in steps if item["node"] != "worker:20") <= 200

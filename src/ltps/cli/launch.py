@@ -58,7 +58,7 @@ def run_job(
         output_directory or Path("runs", Path(job).stem),
         data_directory=None,
         worker_count=config.cluster.worker_count,
-        server_count=config.cluster.shard_count,
+        server_count=config.cluster.get_server_count(),
         coordinator_address=coordinator_address,
     )
 
@@ -222,6 +222,9 @@ def _launch_host(
         has_servers=server_count > 0,
         adoption_delay_s=0 if is_whole_cluster else directories.ADOPTION_DELAY_S,
     )
+    if coordinator_address and server_count:
+        with print_if_slow("copying the collected checkpoint to the data directory"):
+            host_directory.import_store(output_directory / directories.COLLECTED_STORE_NAME)
 
     # These imports load or compile every Numba kernel, so they follow the validation.
     with print_if_slow("loading kernels; the first run after an installation compiles them"):
@@ -232,7 +235,6 @@ def _launch_host(
     launch = Launch(
         Connection(record),
         output_directory,
-        data_directory,
         host_directory,
         worker_count,
         server_count,

@@ -28,6 +28,11 @@ class Placement(msgspec.Struct, frozen=True):
     chunk_size: int
     shard_servers: list[Peer]
     partition_sites: list[str]
+    spare_servers: list[Peer]
+
+    @property
+    def servers(self) -> list[Peer]:
+        return list(dict.fromkeys(self.shard_servers + self.spare_servers))
 
 
 class PeerDelta(msgspec.Struct, frozen=True):

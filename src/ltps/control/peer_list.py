@@ -57,4 +57,5 @@ class AssignmentDecoder:
             workers=sorted(self.workers.values(), key=lambda peer: peer.index),
             founding_workers=frozenset(self.founding_workers),
             partition_sites=self.placement.partition_sites,
+            spare_servers=self.placement.spare_servers,
         )

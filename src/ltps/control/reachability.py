@@ -24,7 +24,11 @@ class ReachabilityMonitor:
         self._suspects: set[PeerId] = set()
         self._tick_count = network.peer_id[0]
 
-    def set_servers(self, servers: PeerList) -> None:
+    def set_servers(self, selected: PeerList, registered: PeerList) -> None:
+        """Probe `selected`, and any `registered` server until its failed path works again."""
+        servers = selected | {
+            key: peer for key, peer in registered.items() if key in self._suspects
+        }
         for peer_id in servers:
             if peer_id not in self._servers and peer_id != self._network.peer_id:
                 self._unanswered_since[peer_id] = self._clock.now

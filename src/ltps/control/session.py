@@ -88,8 +88,10 @@ class SessionNode:
     def _get_steps(self) -> tuple[int, int] | None:
         return None
 
-    def _select_probed_servers(self) -> PeerList:
-        return {}
+    def _select_probed_servers(self) -> list[Peer]:
+        """Return the servers in use. A node that is about to join a running job probes all."""
+        is_joining = self.job_step is not None and self._slot.role != "launcher"
+        return list(self._peers.values()) if is_joining else []
 
     def _set_outcome(self, outcome: Outcome) -> None:
         self.outcome = self.outcome or outcome
@@ -205,7 +207,12 @@ class SessionNode:
             if peer.peer_id != self._network.peer_id:
                 self._network.add_peer(peer)
         self._fence_peers(delta.removed)
-        self._reachability.set_servers(self._select_probed_servers())
+        self._update_probed_servers()
+
+    def _update_probed_servers(self) -> None:
+        selected_ids = (peer.peer_id for peer in self._select_probed_servers())
+        selected = {key: self._peers[key] for key in selected_ids if key in self._peers}
+        self._reachability.set_servers(selected, self._peers)
 
     def _check_leader_timeout(self) -> None:
         timeout_s = self._context.config.cluster.stall_timeout_s

@@ -9,6 +9,8 @@ Invariants:
 import itertools
 from dataclasses import dataclass
 
+import msgspec
+
 from ltps.checkpoint.format import CheckpointId, Manifest
 from ltps.control import messages
 from ltps.control.clock import ActiveClock
@@ -94,6 +96,8 @@ class Catalog:
 
     def check_quorum(self, servers: list[Member]) -> None:
         """Raise unless the stores of `servers` show which checkpoint was saved last."""
+        if self.record and not self.has_majority(servers) and self._has_imported_copy(servers):
+            self.record = msgspec.structs.replace(self.record, voter_sets=[])
         absent = self.take_census(servers).absent
         names = format_names(map(self._get_slot_name, absent.values()))
         manifest = self.manifest
@@ -119,10 +123,11 @@ class Catalog:
             is_known = not corrupt and not any(report.error for report in reports)
         else:
             stored = self._leadership.metadata.record
+            has_never_started = self.record.base_generation == 0
             is_known = (self.record.base is None or self.record.base <= newest_id) and (
                 self._has_committed
                 or quorum.intersects_every_quorum(self.record.voter_sets, intact)
-                or (not absent and not corrupt and stored == self.record)
+                or (not absent and not corrupt and (stored == self.record or has_never_started))
             )
         if not is_known:
             reason = (
@@ -211,6 +216,19 @@ class Catalog:
         known = previous.keep if previous else sorted(reported)
         older = [key for key in known if manifest and key < manifest.checkpoint_id]
         self._retention = messages.Retention([*older, *newest][-self._retention_count :], limit)
+
+    def _has_imported_copy(self, servers: list[Member]) -> bool:
+        """Return whether a new launch has brought a whole copy of the last saved checkpoint."""
+        manifest = self._leadership.metadata.manifest
+        if self._membership.has_job_started or manifest is None or manifest != self.manifest:
+            return False
+        return any(
+            (manifest.checkpoint_id, set(manifest.parts)) == (checkpoint_id, set(parts))
+            for member in servers
+            for report in member.stores
+            if report.record is None
+            for checkpoint_id, parts in report.parts
+        )
 
     def _is_valid(self, checkpoint_id: CheckpointId) -> bool:
         return self.record is None or not self.record.is_abandoned(checkpoint_id)

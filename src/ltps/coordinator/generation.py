@@ -1,5 +1,6 @@
 """A running generation: its workers, and the failures that end it."""
 
+import itertools
 from collections import Counter
 
 from ltps.control import messages
@@ -7,6 +8,7 @@ from ltps.control.peer_list import DeltaEncoder, PeerList
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.errors import JobError, format_names
 from ltps.coordinator.membership import Member
+from ltps.coordinator.placement import select_servers
 from ltps.events.control import NodeLost
 from ltps.protocol.assignment import ExitCode
 from ltps.protocol.interfaces import Peer, PeerId
@@ -22,11 +24,12 @@ class RunningGeneration:
         self.placement = placement
         self.number = placement.generation
         self.servers: list[Member] = []
-        """The servers that host shards; empty while any of them is not registered."""
+        """The servers with shards or aggregators; empty while any of them is not registered."""
+        self.shard_servers: list[Member] = []
         self.is_adopted = True
         self._cluster = cluster
         self._membership = cluster.membership
-        self._server_ids = list(dict.fromkeys(peer.peer_id for peer in placement.shard_servers))
+        self._server_peers = placement.servers
         self._workers: DeltaEncoder | None = None
         self._founding_workers: set[PeerId] = set()
         self._change_number = 0
@@ -41,9 +44,9 @@ class RunningGeneration:
     def workers(self) -> PeerList:
         return self._workers.peers if self._workers else {}
 
-    def start(self, shard_servers: list[Member], workers: list[Member]) -> None:
+    def start(self, servers: list[Member], workers: list[Member]) -> None:
         self.is_adopted = False
-        self.servers = list(dict.fromkeys(shard_servers))
+        self.servers = list(dict.fromkeys(servers))
         self._workers = DeltaEncoder({member.peer.peer_id: member.peer for member in workers})
         self._founding_workers = set(self.workers)
         self._send_changes(self.servers, self._workers)
@@ -53,7 +56,8 @@ class RunningGeneration:
             self._applied_numbers[member] = applied.number
 
     def has_step_reports(self) -> bool:
-        return bool(self.servers) and all(item.get_steps(self.number) for item in self.servers)
+        servers = self.shard_servers
+        return bool(servers) and all(member.get_steps(self.number) for member in servers)
 
     def get_worker_members(self) -> list[Member]:
         members = self._membership.members
@@ -70,7 +74,7 @@ class RunningGeneration:
         if self._cluster.catalog.generation > self.number:
             return f"a store has granted generation {self._cluster.catalog.generation}"
         connectivity = self._cluster.connectivity
-        lost = [peer for peer in self.placement.shard_servers if self._has_lost_shards(peer)]
+        lost = [peer for peer in self._server_peers if self._is_server_lost(peer)]
         if lost:
             return f"lost {format_names(peer.name for peer in lost)}"
         if self.servers and self._cluster.catalog.needs_new_voters(self._cluster.servers):
@@ -85,19 +89,27 @@ class RunningGeneration:
         for member in self.servers + self.get_worker_members():
             if member.is_responsive and member.chunk_size < self.placement.chunk_size:
                 return f"a path of {member.peer.name} limits chunks to {member.chunk_size} bytes"
-        if len(self._server_ids) < len(self.placement.shard_servers):
-            for member in self._cluster.connectivity.usable_servers:
-                if member.peer.peer_id not in self._server_ids and self._cluster.clock.has_elapsed(
-                    member.responsive_since, _REBALANCE_TIMEOUT_COUNT
-                ):
-                    return f"moving shards to {member.peer.name}"
-        return None
+        cluster = self._cluster
+        stable = [
+            member
+            for member in cluster.connectivity.usable_servers
+            if member.generation == self.number
+            or cluster.clock.has_elapsed(member.responsive_since, _REBALANCE_TIMEOUT_COUNT)
+        ]
+        if not self.servers or len(stable) <= len(self.servers):
+            return None
+        selected = list(itertools.chain(*select_servers(stable, cluster.config)))
+        if _count_sites_and_servers(selected) <= _count_sites_and_servers(self.servers):
+            return None
+        names = (member.peer.name for member in selected if member.generation != self.number)
+        return f"moving shards and aggregators to {format_names(names)}"
 
     def update(self) -> None:
         """Evict and admit workers. Servers learn of a change before any worker does."""
-        members = [self._membership.members.get(peer_id) for peer_id in self._server_ids]
+        members = [self._membership.members.get(peer.peer_id) for peer in self._server_peers]
         servers = [member for member in members if member and member.generation == self.number]
         self.servers = servers if len(servers) == len(members) else []
+        self.shard_servers = self.servers[: len(members) - len(self.placement.spare_servers)]
         if not self.servers:
             return
         for member in self._membership.members.values():
@@ -131,7 +143,7 @@ class RunningGeneration:
 
     def describe_stall(self) -> str:
         members = self._membership.members
-        peers = [*self.placement.shard_servers, *self.workers.values()]
+        peers = [*self._server_peers, *self.workers.values()]
         if names := [
             peer.name
             for peer in peers
@@ -147,17 +159,19 @@ class RunningGeneration:
         step = self.get_step_range()[0]
         steps = {
             member.peer.name: (member.get_steps(self.number) or (-1,))[0]
-            for member in self.servers + self.get_worker_members()
+            for member in self.shard_servers + self.get_worker_members()
             if member.peer.role == "server" or member.peer.index not in self._finish_steps
         }
-        servers = [item.peer.name for item in self.servers if steps.pop(item.peer.name) <= step]
+        servers = [
+            item.peer.name for item in self.shard_servers if steps.pop(item.peer.name) <= step
+        ]
         lowest = min(steps.values(), default=0)
         return (
             f"step {step} does not close on {format_names(servers)} (see the step_delayed events); "
             f"the slowest workers are {format_names(key for key in steps if steps[key] == lowest)}"
         )
 
-    def _has_lost_shards(self, peer: Peer) -> bool:
+    def _is_server_lost(self, peer: Peer) -> bool:
         member = self._membership.members.get(peer.peer_id)
         if member is None and any(item.peer.index == peer.index for item in self._cluster.servers):
             return True
@@ -261,3 +275,7 @@ class RunningGeneration:
                 f"no worker has read {names} for data.max_partition_absence_s={limit_s:g}",
                 should_save=True,
             )
+
+
+def _count_sites_and_servers(servers: list[Member]) -> tuple[int, int]:
+    return len({member.peer.site for member in servers}), len(servers)

@@ -1,9 +1,9 @@
 """Chooses the servers and workers that can all reach each other, and places shards on servers."""
 
-import itertools
 from collections import Counter
 
 from ltps.checkpoint.format import get_shard_part_name
+from ltps.config import JobConfig
 from ltps.control.clock import ActiveClock
 from ltps.control.messages import Slot
 from ltps.control.reachability import UNREACHABLE_TIMEOUT_COUNT
@@ -81,16 +81,32 @@ class Connectivity:
         )
 
 
+def select_servers(servers: list[Member], config: JobConfig) -> tuple[list[Member], list[Member]]:
+    """Return the servers for shards, spread over hosts and sites, and those for aggregators."""
+    host_counts: Counter[tuple[str, str]] = Counter()
+    site_counts: Counter[tuple[str, int]] = Counter()
+    ranks = {}
+    for member in servers:
+        site = member.peer.site
+        host_counts[site, member.slot.host_id] += 1
+        host_rank = host_counts[site, member.slot.host_id]
+        site_counts[site, host_rank] += 1
+        ranks[member] = (host_rank, site_counts[site, host_rank])
+    ordered, shard_count = sorted(servers, key=ranks.__getitem__), config.cluster.shard_count
+    # A site has one shard or one aggregator for each shard; further servers would have no work.
+    used_counts = Counter(member.peer.site for member in ordered[:shard_count])
+    spare_servers = []
+    for member in ordered[shard_count:]:
+        used_counts[member.peer.site] += 1
+        if config.sync.aggregation and used_counts[member.peer.site] <= shard_count:
+            spare_servers.append(member)
+    return ordered[:shard_count], spare_servers
+
+
 def place_shards(
     servers: list[Member], shard_count: int, replicas: dict[str, Stores]
 ) -> list[Member]:
     """Return each shard's server: evenly, on its own index or else on a replica if possible."""
-    if len(servers) > shard_count:
-        sites: dict[str, list[Member]] = {}
-        for member in servers:
-            sites.setdefault(member.peer.site, []).append(member)
-        interleaved = itertools.chain.from_iterable(itertools.zip_longest(*sites.values()))
-        servers = [member for member in interleaved if member][:shard_count]
     placement = {member.peer.index: member for member in servers if member.peer.index < shard_count}
     loads = Counter(placement.values())
     for shard in range(shard_count):

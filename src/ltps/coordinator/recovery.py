@@ -20,7 +20,7 @@ from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.errors import JobError, RecoveryBlockedError, format_names
 from ltps.coordinator.generation import RunningGeneration
 from ltps.coordinator.membership import Member
-from ltps.coordinator.placement import place_shards
+from ltps.coordinator.placement import place_shards, select_servers
 from ltps.coordinator.replicas import (
     REPLICA_COUNT,
     Stores,
@@ -47,6 +47,7 @@ class RecoveryAttempt:
         self._servers = cluster.servers
         self._participants = list(cluster.servers)
         self._shard_servers: list[Member] = []
+        self._spare_servers: list[Member] = []
         self._restoring: list[Member] = []
         self._error: str | None = None
         self._start_time = cluster.clock.now
@@ -112,9 +113,11 @@ class RecoveryAttempt:
             )
             last_arrival = max(membership.server_change_time, cluster.declaration_time)
             is_server_wait_over = clock.now - last_arrival > server_timeout_s
-        if len(self._servers) < settings.shard_count and not (is_server_wait_over and usable):
+        if len(self._servers) < settings.get_server_count() and not (
+            is_server_wait_over and usable
+        ):
             raise RecoveryBlockedError(
-                f"{len(self._servers)} of {settings.shard_count} servers are running"
+                f"{len(self._servers)} of {settings.get_server_count()} servers are running"
             )
         is_worker_wait_over = ready and clock.now - cluster.declaration_time >= worker_timeout_s
         if cluster.model is None or not (
@@ -167,8 +170,9 @@ class RecoveryAttempt:
     def _start_restore(self, servers: list[Member]) -> None:
         replicas, manifest = self._find_replicas(), self._catalog.manifest
         shard_count = self._cluster.config.cluster.shard_count
-        self._shard_servers = place_shards(servers, shard_count, replicas)
-        self._restoring = list(dict.fromkeys(self._shard_servers))
+        hosts, self._spare_servers = select_servers(servers, self._cluster.config)
+        self._shard_servers = place_shards(hosts, shard_count, replicas)
+        self._restoring = hosts + self._spare_servers
         worker = self._get_workers()[0]
         if manifest is None:
             self._participants.append(worker)
@@ -207,19 +211,21 @@ class RecoveryAttempt:
             self._cluster.membership.send(member, request)
 
     def _get_workers(self) -> list[Member]:
-        workers = self._cluster.get_ready_workers(self._shard_servers)
+        workers = self._cluster.get_ready_workers(self._shard_servers + self._spare_servers)
         if not workers:
             raise RecoveryBlockedError("no worker is running")
         return workers
 
     def _start_generation(self) -> RunningGeneration:
         workers, base = self._get_workers(), self._record.base
+        servers = self._shard_servers + self._spare_servers
         placement = messages.Placement(
             generation=self._record.generation,
             first_step=base.step if base else 0,
-            chunk_size=min(member.chunk_size for member in self._shard_servers + workers),
+            chunk_size=min(member.chunk_size for member in servers + workers),
             shard_servers=[member.peer for member in self._shard_servers],
             partition_sites=self._cluster.membership.indexes.get_partition_sites(),
+            spare_servers=[member.peer for member in self._spare_servers],
         )
         self._cluster.events.emit(
             GenerationStarted(
@@ -231,5 +237,5 @@ class RecoveryAttempt:
             )
         )
         generation = RunningGeneration(self._cluster, placement)
-        generation.start(self._shard_servers, workers)
+        generation.start(servers, workers)
         return generation

@@ -132,6 +132,10 @@ class ReplicaSet:
             if 2 * self._copied_bytes[store_id] < self.parts[part].size
         )
 
+        host_loads: Counter[str] = Counter()
+        for key, server in candidates.items():
+            host_loads[server.slot.host_id] += self._copied_bytes[key]
+
         def get_cost(store_id: str) -> tuple[int, ...]:
             member = candidates[store_id]
             return (
@@ -139,6 +143,7 @@ class ReplicaSet:
                 store_id not in listed,
                 max((_get_proximity(member, peer) for peer in planned.values()), default=0),
                 round(self._copied_bytes[store_id] / self.parts[part].size),
+                round(host_loads[member.slot.host_id] / self.parts[part].size),
                 -idle_counts[member.peer.site],
             )
 

@@ -6,6 +6,7 @@ claims whichever host directory is unlocked: stores are not tied to the machine 
 
 import fcntl
 import os
+import shutil
 import time
 from dataclasses import dataclass
 from pathlib import Path
@@ -14,6 +15,7 @@ from urllib.parse import quote
 from ltps.config_loading import ConfigError
 
 MODEL_FILE_NAME = "model.safetensors"
+COLLECTED_STORE_NAME = "collected-checkpoint"
 LOCK_TIMEOUT_S = 3.0
 """Covers the time that the processes of a killed launcher need to exit."""
 ADOPTION_DELAY_S = 5.0
@@ -67,6 +69,15 @@ class HostDirectory:
     @property
     def host_id(self) -> str:
         return self.path.name
+
+    def import_store(self, source: Path) -> None:
+        """Copy the store `source`, if it exists and this host has no store of an earlier launch."""
+        if source.is_dir() and not _list_stores(self.path):
+            temporary_path = self.path / "import"
+            # Without store.json, the copy gets a store id of its own.
+            ignore = shutil.ignore_patterns("store.json")
+            shutil.copytree(source, temporary_path, ignore=ignore, dirs_exist_ok=True)
+            temporary_path.rename(self.path / "server-imported")
 
     def assign_stores(self, server_count: int) -> list[list[Path]]:
         """Return each server's own store directory, followed by those that it serves as well."""

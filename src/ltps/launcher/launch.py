@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from ltps.launcher.connection import Connection
-from ltps.launcher.directories import HostDirectory
+from ltps.launcher.directories import COLLECTED_STORE_NAME, HostDirectory
 from ltps.launcher.fault_state import FaultState
 from ltps.launcher.process_messages import ProcessSpec, ReportChannel
 from ltps.protocol.interfaces import Address
@@ -16,7 +16,6 @@ class Launch:
 
     connection: Connection
     output_directory: Path
-    data_directory: Path
     host_directory: HostDirectory
     worker_count: int
     server_count: int
@@ -41,12 +40,12 @@ class Launch:
         """The directory that holds all parts of the last checkpoint when the job has ended."""
         if self.is_whole_cluster:
             return self.host_directory.path.parent
-        return self.output_directory / "collected-checkpoint"
+        return self.output_directory / COLLECTED_STORE_NAME
 
     def plan_processes(self) -> list[ProcessSpec]:
         specs = []
         if self.coordinator_address:
-            directory = str(self.data_directory / "coordinator")
+            directory = str(self.output_directory / "coordinator")
             site = self.connection.site
             index = self.connection.coordinator_addresses.index(self.coordinator_address)
             specs.append(ProcessSpec("coordinator", 0, site, directory, index))

@@ -6,10 +6,17 @@ from collections.abc import Sequence
 
 from ltps.checkpoint.store import CheckpointStore
 from ltps.control import messages
-from ltps.control.peer_list import AssignmentDecoder, PeerList
+from ltps.control.peer_list import AssignmentDecoder
 from ltps.control.session import SessionNode
 from ltps.protocol.assignment import Assignment, ExitCode, Outcome
-from ltps.protocol.interfaces import ChunkBatch, DataPlaneMessage, Message, NodeContext, PeerId
+from ltps.protocol.interfaces import (
+    ChunkBatch,
+    DataPlaneMessage,
+    Message,
+    NodeContext,
+    Peer,
+    PeerId,
+)
 from ltps.server.checkpointing import PartCreator, WorkerStateTable
 from ltps.server.data_plane import ServerDataPlane
 from ltps.server.restore import ShardRestore
@@ -67,10 +74,12 @@ class ServerNode(SessionNode):
         if self.data_plane is None:
             return None
         steps = self.data_plane.get_steps().values()
-        return min(steps), max(steps)
+        return (min(steps), max(steps)) if steps else None
 
-    def _select_probed_servers(self) -> PeerList:
-        return self._peers
+    def _select_probed_servers(self) -> list[Peer]:
+        if self.data_plane:
+            return self.data_plane.assignment.shard_servers
+        return super()._select_probed_servers()
 
     def _handle_tick(self) -> None:
         timeout_s = _DOWNLOAD_TIMEOUT_COUNT * self._clock.failure_timeout_s
@@ -167,6 +176,7 @@ class ServerNode(SessionNode):
         if self._restore and self._restore.request.generation == assignment.generation:
             self._fence_peers(change.workers.removed)
             self._start_data_plane(assignment, self._restore)
+            self._update_probed_servers()
         elif self.data_plane and assignment.generation == self._generation:
             self.data_plane.update_workers(assignment.workers)
             self._fenced.extend(

@@ -55,7 +55,7 @@ class ShardRestore:
         self._sources: deque[int | None] = deque(self._targets)
         """The source shards that remain; None stands for the workers' part."""
         # When every server reads every part, different starting points spread the load.
-        self._sources.rotate(-request.shards[0])
+        self._sources.rotate(-min(request.shards, default=0))
         if 0 in request.shards:
             self._sources.append(None)
 

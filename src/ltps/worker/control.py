@@ -9,10 +9,10 @@ from ltps.checkpoint.parts import encode_workers_part
 from ltps.checkpoint.replication import RANGE_SIZE, PartExchange, PartRangeRequest, slice_range
 from ltps.config import DataScope
 from ltps.control import messages
-from ltps.control.peer_list import AssignmentDecoder, PeerList
+from ltps.control.peer_list import AssignmentDecoder
 from ltps.control.session import SessionNode
 from ltps.protocol.assignment import Assignment, ExitCode, Outcome, WorkerState
-from ltps.protocol.interfaces import Message, NodeContext, PeerId, Priority
+from ltps.protocol.interfaces import Message, NodeContext, Peer, PeerId, Priority
 from ltps.tensors.initializers import encode_initial_rows
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import ModelSpec
@@ -134,16 +134,13 @@ class WorkerControl(SessionNode):
     def _get_steps(self) -> tuple[int, int] | None:
         return None if self.step is None else (self.step, self.step)
 
-    def _select_probed_servers(self) -> PeerList:
-        """Return the servers that this worker uses, or all before it joins a running job."""
-        placement, site = self._assignments.placement, self._context.site
-        if placement is None:
-            return {} if self.job_step is None else self._peers
-        servers = placement.shard_servers
-        local_servers = [peer for peer in servers if peer.site == site]
+    def _select_probed_servers(self) -> list[Peer]:
+        if (placement := self._assignments.placement) is None:
+            return super()._select_probed_servers()
+        local_servers = [peer for peer in placement.servers if peer.site == self._context.site]
         if local_servers and self._context.config.sync.aggregation:
-            servers = [servers[0], *local_servers]
-        return {peer.peer_id: peer for peer in servers if peer.peer_id in self._peers}
+            return [placement.shard_servers[0], *local_servers]
+        return placement.shard_servers
 
     def _handle_tick(self) -> None:
         if self.saved_step is not None:
@@ -153,7 +150,7 @@ class WorkerControl(SessionNode):
         match message:
             case messages.AssignmentChanged():
                 self._change_assignment(self._assignments.apply_change(message))
-                self._reachability.set_servers(self._select_probed_servers())
+                self._update_probed_servers()
             case messages.CheckpointAnnounced() if self._next_assignment:
                 self._announced_step = message.checkpoint_id.step
             case messages.CheckpointAnnounced():
