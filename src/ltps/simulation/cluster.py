@@ -65,7 +65,7 @@ class Cluster:
         self.hosts = [self._create_host(index, site) for index, site in enumerate(sites)]
         self.slots: list[Slot] = []
         self._add_slots("coordinator", scenario.coordinator_count)
-        self._add_slots("server", cluster.shard_count)
+        self._add_slots("server", cluster.get_server_count())
         self._add_slots("worker", cluster.worker_count)
         self._add_slots("launcher", len(self.hosts) if scenario.has_launchers else 0)
 
@@ -140,7 +140,7 @@ class Cluster:
         elif slot.role == "server":
             store, *extra_stores = (
                 CheckpointStore(slot.disk, Path(f"/data/{index}"), self._rng.randbytes(4).hex())
-                for index in range(2 if context.config.cluster.shard_count == 1 else 1)
+                for index in range(2 if context.config.cluster.get_server_count() == 1 else 1)
             )
             process.node = ServerNode(context, store, extra_stores)
         elif slot.role == "worker":

@@ -75,7 +75,7 @@ def generate_scenario(seed: int) -> Scenario:
         task_duration_s=rng.choice([0.001, 0.005, 0.02]),
     )
     can_lose_site = (
-        min(len(config.cluster.sites), config.cluster.shard_count, worker_count) >= 3
+        min(len(config.cluster.sites), config.cluster.get_server_count(), worker_count) >= 3
         and config.data.scope == "global"
         and stop_steps is None
     )
@@ -87,9 +87,10 @@ def _add_site_loss(rng: random.Random, scenario: Scenario) -> Scenario:
     kinds: list[FaultKind] = ["power_loss", "partition", "outbound_partition", "inbound_partition"]
     cluster = scenario.config.cluster
     # The first site has 2 of 4 servers, and the other 2 are no majority.
-    site = rng.choice(cluster.sites[1:] if cluster.shard_count == 4 else cluster.sites)
+    site = rng.choice(cluster.sites[1:] if cluster.get_server_count() == 4 else cluster.sites)
     site_loss = Fault(rng.choice(kinds), f"site:{site}", math.inf, round(rng.random(), 4))
-    faults = [fault for fault in scenario.faults if fault.kind not in DATA_LOSS_KINDS]
+    # A requeue may move a second store to the lost site.
+    faults = [fault for fault in scenario.faults if fault.kind not in [*DATA_LOSS_KINDS, "requeue"]]
     faults.insert(rng.randint(0, len(faults)), site_loss)
     return dataclasses.replace(scenario, faults=faults, coordinator_count=3)
 
@@ -101,6 +102,7 @@ def _draw_settings(rng: random.Random) -> dict[str, Any]:
         "data.scope": rng.choice(["global", "global", "site", "worker"]),
         "cluster.worker_count": rng.choice([1, 2, 2, 3, 3, 4, 6, 9]),
         "cluster.shard_count": rng.choice([1, 2, 2, 3, 3, 3, 4, 5]),
+        "cluster.server_count": rng.choice([1, 2, 3, 6]) if rng.random() < 0.25 else None,
         "cluster.sites": ["a", "b", "c"][: rng.choice([1, 2, 3, 3])],
         "sync.staleness_bound": bound,
         "sync.step_deadline_ms": rng.choice([None, 300, 300, 600]),
@@ -139,7 +141,9 @@ def _draw_faults(rng: random.Random, config: JobConfig, host_count: int) -> list
     """Draw faults that a job can survive. Checkpoints have two replicas, so one disk may fail."""
     faults: list[Fault] = []
     weights = dict(FAULT_WEIGHTS)
-    if config.cluster.shard_count <= 2:
+    if config.cluster.get_server_count() == 1:
+        _remove_kinds(weights, DATA_LOSS_KINDS)
+    elif config.cluster.get_server_count() == 2:
         # One of two stores is no majority, so the metadata must identify the failed one.
         _remove_kinds(weights, rng.choice([DATA_LOSS_KINDS, METADATA_LOSS_KINDS]))
     for _ in range(rng.choice([0, 1, 2, 2, 3, 4, 8])):
@@ -174,10 +178,10 @@ def _remove_kinds(weights: dict[FaultKind, int], kinds: list[FaultKind]) -> None
 
 def _draw_target(rng: random.Random, kind: FaultKind, config: JobConfig, host_count: int) -> str:
     cluster = config.cluster
-    server_index = rng.randrange(cluster.shard_count)
+    server_index = rng.randrange(cluster.get_server_count())
     server, worker = f"server:{server_index}", f"worker:{rng.randrange(cluster.worker_count)}"
-    host = f"host:{server_index * host_count // cluster.shard_count}"
-    site = f"site:{cluster.sites[server_index * len(cluster.sites) // cluster.shard_count]}"
+    host = f"host:{server_index * host_count // cluster.get_server_count()}"
+    site = f"site:{cluster.sites[server_index * len(cluster.sites) // cluster.get_server_count()]}"
     if kind in ("kill", "pause"):
         return rng.choice(
             [server, server, worker, worker, "coordinator:0", "coordinator", "worker", host]

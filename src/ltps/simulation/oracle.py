@@ -21,6 +21,8 @@ from ltps.simulation.workload import EMBEDDING_SEGMENT, Cell, CountingWorkload
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
 from ltps.worker.node import StepStart, WorkerNode
 
+MAX_LOOKAHEAD = 2
+"""Two learning rates; the workload's learning rate and gradient magnitudes are 1."""
 EXACT_TOLERANCE = 1e-5
 QUANTIZED_TOLERANCE = 0.01
 
@@ -110,15 +112,25 @@ class Oracle:
         self._get_generation(start.generation).counters.record_push(worker, start.step, cells)
 
     def check_pull(
-        self, worker: Peer, start: StepStart, segment: int, rows: Ids, values: Values
+        self,
+        worker: Peer,
+        start: StepStart,
+        segment: int,
+        rows: Ids,
+        values: Values,
+        last_gradient: Values | None = None,
     ) -> None:
+        """With extrapolation, a worker may move dense rows against its `last_gradient`."""
         history = self._get_generation(start.generation).histories[segment]
         minimum_version = start.step - self._config.sync.staleness_bound
         if history.has_evicted(minimum_version):
             return
         self.counts["pulled_rows"] += len(rows)
+        max_offsets = None
+        if last_gradient is not None and self._config.sync.extrapolation:
+            max_offsets = -MAX_LOOKAHEAD * last_gradient[rows]
         if stale_rows := history.find_unmatched_rows(
-            rows, values, minimum_version, self._tolerance
+            rows, values, minimum_version, self._tolerance, max_offsets
         ):
             self._report_violation(
                 f"{worker.name} computed step {start.step} of generation {start.generation} with "

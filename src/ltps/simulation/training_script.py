@@ -29,6 +29,7 @@ class TrainingScript:
         self._config = node.context.config
         self._rng = np.random.default_rng(list(node.context.network.peer_id))
         self._next_step = 0
+        self._last_gradient: Values | None = None
         node.await_identity(self._declare_model)
 
     def _declare_model(self, identity: Peer) -> None:
@@ -57,9 +58,12 @@ class TrainingScript:
             node.finish(self._capture_state(), self._begin_step)
             return
         if start.is_restore:
+            self._last_gradient = None
             self._oracle.check_restored_states(self._identity, start)
         rows = np.arange(workload.options.weight_row_count)
-        self._oracle.check_pull(self._identity, start, DENSE_SEGMENT, rows, start.dense[rows])
+        self._oracle.check_pull(
+            self._identity, start, DENSE_SEGMENT, rows, start.dense[rows], self._last_gradient
+        )
         if start.needs_state:
             node.submit_state(self._capture_state())
         ids = workload.select_lookup_ids(node.get_partition(start.step), start.step)
@@ -91,6 +95,7 @@ class TrainingScript:
             gradient.dense_values[0, 0] = np.nan
         else:
             self._oracle.record_push(self._identity, start, cells)
+            self._last_gradient = gradient.dense_values
         self._next_step = start.step + 1
         is_last = self._next_step >= self._stop_step
         self._node.push_gradient(gradient, workload.hyperparameters, is_last, now)

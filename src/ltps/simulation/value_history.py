@@ -35,20 +35,29 @@ class ValueHistory:
         return version <= self._newest_version - VERSION_CAPACITY + 1
 
     def find_unmatched_rows(
-        self, rows: Ids, values: Values, minimum_version: int, tolerance: float
+        self,
+        rows: Ids,
+        values: Values,
+        minimum_version: int,
+        tolerance: float,
+        max_offsets: Values | None = None,
     ) -> list[int]:
         """Return those of `rows` whose `values` equal no version from `minimum_version` on.
 
-        `tolerance` is relative to the largest magnitude in the row.
+        `tolerance` is relative to the largest magnitude in the row. A row may also be displaced
+        by between 0 and 1 times its row of `max_offsets`.
         """
         versions = np.arange(max(0, minimum_version), self._newest_version + 1)[:, None]
-        candidates = self._values[versions % VERSION_CAPACITY, rows]
-        differences = values - candidates
-        errors = np.abs(differences).max(axis=2)
+        candidates = self._values[versions % VERSION_CAPACITY, rows][None]
         if self._extrapolation_age:
             updates = candidates - self._values[(versions - 1) % VERSION_CAPACITY, rows]
-            differences -= self._extrapolation_age * updates
-            errors = np.minimum(errors, np.abs(differences).max(axis=2))
-        is_match = errors <= tolerance * np.abs(values).max(axis=1)
+            candidates = np.concatenate(
+                [candidates, candidates + self._extrapolation_age * updates]
+            )
+        differences = values - candidates
+        if max_offsets is not None:
+            factors = np.vecdot(differences, max_offsets) / np.vecdot(max_offsets, max_offsets)
+            differences -= factors.clip(0, 1)[..., None] * max_offsets
+        is_match = np.abs(differences).max(axis=3) <= tolerance * np.abs(candidates).max(axis=3)
         is_match &= self._versions[versions % VERSION_CAPACITY, rows] == versions
-        return rows[~is_match.any(axis=0)].tolist()
+        return rows[~is_match.any(axis=(0, 1))].tolist()

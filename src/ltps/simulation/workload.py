@@ -103,4 +103,5 @@ class CountingWorkload:
 
 
 def _draw_rows(rng: np.random.Generator, row_count: int, width: int) -> np.ndarray:
-    return rng.random((row_count, width), np.float32) - np.float32(0.5)
+    """Return random values of -1 and 1."""
+    return np.copysign(np.float32(1), rng.random((row_count, width), np.float32) - np.float32(0.5))
