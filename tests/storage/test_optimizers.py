@@ -107,6 +107,9 @@ def test_momentum_enabled_during_training_matches_pytorch():
     [
         ("sgd", {}),
         ("sgd", {"maximize": True}),
+        ("sgd", {"momentum": 0.9, "dampening": 0.3}),
+        ("sgd", {"momentum": 0.8, "nesterov": True, "maximize": True}),
+        ("sgd", {"momentum": 0.001}),  # Decays to a negligible value between a row's gradients.
         ("adagrad", {}),
         ("adagrad", ADAGRAD_OPTIONS),
         ("sparse_adam", {}),
@@ -151,7 +154,7 @@ def test_rowwise_adagrad_accumulates_the_mean_square_of_each_row():
         ("adam", {}, True, "sparse gradients"),
         ("adamw", {}, True, "sparse gradients"),
         ("rmsprop", {}, True, "sparse gradients"),
-        ("sgd", {"momentum": 0.9}, True, "momentum=0.9"),
+        ("sgd", {"weight_decay": 0.1}, True, "weight_decay=0.1"),
         ("adagrad", {"weight_decay": 0.1}, True, "weight_decay=0.1"),
         ("sparse_adam", {}, False, "sparse=True"),
         ("rowwise_adagrad", {}, False, "sparse=True"),

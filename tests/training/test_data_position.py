@@ -3,37 +3,47 @@
 import numpy as np
 import pytest
 
-from tests.training.scripts.count_items import BATCHES_PER_STEP, DECAY, EPOCH_COUNT, PATH
+from ltps.analysis.status import read_status
+from tests.training.scripts.count_items import (
+    BATCHES_PER_STEP,
+    DECAY,
+    EPOCH_COUNT,
+    LOOP_STYLES,
+    PATH,
+)
 from tests.training.settings import EXACT_MODE
 
 PARTITION_SIZE = 120
 STEP_COUNT = PARTITION_SIZE * EPOCH_COUNT // BATCHES_PER_STEP
 
 
-def start_counting_job(jobs, partition_sizes):
+def start_counting_job(jobs, loop_style, partition_sizes):
     settings = {
         **EXACT_MODE,
-        "job.arguments": list(map(str, partition_sizes)),
+        "job.arguments": [loop_style, *map(str, partition_sizes)],
         "cluster.worker_count": len(partition_sizes),
         "checkpoint.interval_s": 1,
     }
     return jobs.start_job(jobs.write_job(PATH, settings))
 
 
-def run_job_with_kill(jobs, node):
+def run_job_with_kill(jobs, loop_style, node):
     """Kill `node` a few steps after a checkpoint of the second epoch."""
-    job = start_counting_job(jobs, [PARTITION_SIZE] * 2)
+    job = start_counting_job(jobs, loop_style, [PARTITION_SIZE] * 2)
     saved = job.wait_for_event("checkpoint_saved", lambda event: event["step"] > STEP_COUNT / 3)
     job.wait_for_step(saved["step"] + 3)
+    status = read_status(job.output_directory)
     job.signal_node(node)
+    assert status.target_step_count == (STEP_COUNT if loop_style == "single_loop" else None)
     job.wait_for_exit()
     expected_rate_sum = sum(DECAY**step for step in range(job.get_status()["saved_step"]))
     assert job.load_model()["rate_sum"] == pytest.approx(expected_rate_sum, rel=1e-5)
     return job
 
 
-def test_rollback_restores_position_schedule_buffers_and_state(jobs):
-    job = run_job_with_kill(jobs, "server:1")
+@pytest.mark.parametrize("loop_style", LOOP_STYLES)
+def test_rollback_restores_position_schedule_buffers_and_state(jobs, loop_style):
+    job = run_job_with_kill(jobs, loop_style, "server:1")
     assert STEP_COUNT / 3 < job.read_events("generation_started")[-1]["first_step"] < STEP_COUNT
     model = job.load_model()
     np.testing.assert_array_equal(model["counts.weight"], EPOCH_COUNT / 2)
@@ -42,8 +52,9 @@ def test_rollback_restores_position_schedule_buffers_and_state(jobs):
     assert sum(item_sums) == EPOCH_COUNT * sum(range(2 * PARTITION_SIZE))
 
 
-def test_restarted_worker_continues_at_the_current_step(jobs):
-    job = run_job_with_kill(jobs, "worker:1")
+@pytest.mark.parametrize("loop_style", LOOP_STYLES)
+def test_restarted_worker_continues_at_the_current_step(jobs, loop_style):
+    job = run_job_with_kill(jobs, loop_style, "worker:1")
     assert len(job.read_events("generation_started")) == 1
     steps = job.read_events("worker_step", node="worker:1")
     assert len({event["incarnation"] for event in steps}) == 2
@@ -54,8 +65,9 @@ def test_restarted_worker_continues_at_the_current_step(jobs):
     assert len(new_steps) == STEP_COUNT - new_steps[0]
 
 
-def test_finished_workers_leave_the_mean_and_are_not_missing(jobs):
-    job = start_counting_job(jobs, [4, 0, 12])
+@pytest.mark.parametrize("loop_style", LOOP_STYLES)
+def test_finished_workers_leave_the_mean_and_are_not_missing(jobs, loop_style):
+    job = start_counting_job(jobs, loop_style, [4, 0, 12])
     job.wait_for_exit()
     # Worker 0's three epochs coincide with worker 2's first, so those items have weight 1/2.
     assert job.load_model()["counts.weight"].ravel().tolist() == [1.5] * 4 + [2.5] * 12
@@ -85,28 +97,3 @@ def test_function_source_without_step_count(jobs, ending):
     job = jobs.run_job(jobs.write_job(script, {**EXACT_MODE, "job.arguments": [ending]}))
     assert job.load_model()["weight"].tolist() == [[-4], [-4]]
     assert job.read_events("checkpoint_saved")[-1]["step"] == 5
-
-
-def test_rollback_reaches_workers_that_have_left_the_loop(jobs):
-    script = """
-        import time, torch, ltps
-
-        model = torch.nn.Embedding.from_pretrained(torch.zeros(3, 1), freeze=False, sparse=True)
-        with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), lr=3)) as trainer:
-            batches = [torch.tensor(trainer.worker_index)] * (100 if trainer.worker_index else 5)
-            for ids in trainer.iterate_batches(batches):
-                (-model(ids)).sum().backward()
-                time.sleep(0.05)
-                trainer.step()
-                if trainer.worker_index == 1 and trainer.step_index >= 4:
-                    break
-    """
-    settings = {**EXACT_MODE, "cluster.worker_count": 3, "checkpoint.interval_s": 3600}
-    job = jobs.start_job(jobs.write_job(script, settings))
-    job.wait_for_step(10)
-    job.signal_node("server:0")
-    job.wait_for_exit()
-    assert job.read_events("generation_started")[1]["first_step"] == 0
-    assert len(job.read_events("worker_step", node="worker:0")) == 10
-    assert len(job.read_events("process_started", node="worker:1")) == 2
-    assert job.read_events("worker_step", node="worker:1")[-1]["generation"] > 1

@@ -54,3 +54,11 @@ def test_parquet_ranker_learns(jobs, tmp_path):
     evaluation = job.read_events("metrics", source="evaluation")[-1]
     assert evaluation["step"] == job.read_events("checkpoint_saved")[-1]["step"]
     assert evaluation["values"]["accuracy"] > 0.7  # Chance is 0.25.
+
+
+def test_session_recommender_learns(jobs):
+    job = jobs.run_job(EXAMPLES_DIRECTORY / "session_recommender" / "job.toml")
+    metrics = [event["values"] for event in job.read_events("metrics", node="worker:0")]
+    assert sum("validation_hit_rate" in values for values in metrics) == 3
+    evaluation = job.read_events("metrics", source="evaluation")[-1]
+    assert evaluation["values"]["hit_rate"] > 0.5  # Chance is 0.1.

@@ -1,3 +1,5 @@
+import math
+
 import pytest
 import torch
 from torch.utils.data import DataLoader, DistributedSampler
@@ -48,7 +50,9 @@ LOADERS = {
 
 
 def open_source(loader, epoch_count=3, worker_count=2):
-    return LoaderSource(loader, epoch_count, worker_index=0, worker_count=worker_count, seed=0)
+    source = LoaderSource(worker_index=0, worker_count=worker_count, seed=0)
+    source.open_epochs(loader, epoch_count)
+    return source
 
 
 def read_steps(source):
@@ -79,6 +83,23 @@ def test_every_position_is_restored(name):
     assert read_steps(source)[0] == batches
 
 
+@pytest.mark.parametrize("name", LOADERS)
+@pytest.mark.parametrize(
+    ("index", "skip_count"), [(0, 0), (5, 0), (12, 0), (3, 2), (3, 9), (15, 0)]
+)
+def test_separately_opened_epochs_continue_at_the_position(name, index, skip_count):
+    expected, positions = read_steps(open_source(LOADERS[name]()))
+    loader, batches = LOADERS[name](), []
+    source = open_source(loader, epoch_count=1)
+    assert source.restore_position(positions[index], skip_count)
+    for epoch in range(3):
+        assert bool(source.skipped_sample) == (epoch < (index + skip_count) // 5)
+        batches += read_steps(source)[0]
+        source.open_epochs(loader, 1)
+    assert batches == expected[index + skip_count :]
+    assert not source.restore_position(positions[14], skipped_step_count=0)
+
+
 @pytest.mark.parametrize("reader", [StatefulReader(), CountingDataset()])
 def test_restore_does_not_load_consumed_batches(reader):
     source = open_source(reader if isinstance(reader, StatefulReader) else DataLoader(reader), 1)
@@ -96,7 +117,7 @@ def test_another_worker_count_keeps_the_consumed_fraction():
 
 
 def test_empty_partition_ends_unlimited_epochs():
-    assert read_steps(open_source([], epoch_count=None))[0] == []
+    assert read_steps(open_source([], epoch_count=math.inf))[0] == []
 
 
 def test_generator_is_refused():

@@ -18,7 +18,7 @@ from ltps.torch.schedule import Schedule
 @pytest.mark.parametrize(
     ("module", "optimizer_class", "message"),
     [
-        (nn.Embedding(9, 3, max_norm=1), optim.SGD, "'item': max_norm"),
+        (nn.Embedding(9, 3, max_norm=1), optim.SGD, "'item.weight': max_norm"),
         (nn.EmbeddingBag(9, 3, mode="max", sparse=True), optim.SGD, "'item': mode='max'"),
         (nn.Embedding(9, 3, scale_grad_by_freq=True, sparse=True), optim.SGD, "'item': scale_grad"),
         (nn.Embedding(9, 3, sparse=True, device="meta"), optim.SGD, "'item.weight' is on the meta"),

@@ -50,3 +50,13 @@ def test_local_updates_are_refused(name, misuse, message):
     with pytest.raises(RuntimeError, match=message):
         misuse(scheduler)
         schedule.get_hyperparameters()
+
+
+def test_one_cycle_holds_its_last_value():
+    optimizer = torch.optim.SGD([torch.ones(1)])
+    schedule = Schedule([optimizer], [optim.lr_scheduler.OneCycleLR(optimizer, 1, total_steps=10)])
+    schedule.disable_local_updates()
+    schedule.seek_step(9)
+    expected = schedule.get_hyperparameters()
+    schedule.seek_step(15)
+    assert schedule.get_hyperparameters() == expected

@@ -177,6 +177,9 @@ def _build_verdict(
     notes = describe_degraded_links(link for link in links if link not in faulty_links)
     problems = [finding.format_message() for finding in findings]
     problems += describe_degraded_links(faulty_links) + _list_training_problems(summary)
+    if state != "failed":
+        processes = [p for p in summary.processes.values() if not p.is_from_earlier_run]
+        problems += [p.script_failure for p in processes if p.script_failure][-1:]
     step = summary.get_step()
     saved = "nothing is" if summary.saved_step is None else f"step {summary.saved_step} is"
     # A script's failure has a traceback as its reason; the last line names the exception.
@@ -219,7 +222,7 @@ def _list_training_problems(summary: JobSummary) -> list[str]:
     batch_count = sum(summary.dense_staleness_counts.values()) + summary.skipped_batch_count
     skipped_fraction = divide_or_zero(summary.skipped_batch_count, batch_count)
     if skipped_fraction > MAX_HEALTHY_SKIPPED_FRACTION:
-        problems.append(f"lagging workers skipped {skipped_fraction:.1%} of the batches")
+        problems.append(f"lagging workers skipped {skipped_fraction:.1%} of their steps")
     if summary.evaluations:
         values = summary.evaluations[max(summary.evaluations)]
         if names := [name for name, value in values.items() if value is None]:

@@ -132,9 +132,17 @@ def _list_nodes(summary: JobSummary, is_active: bool) -> list[NodeStatus]:
     return [nodes[key] for key in sorted(nodes)]
 
 
+def _estimate_step_count(summary: JobSummary) -> int | None:
+    """Return `job.step_count` or the end of the largest partition, whichever is lower."""
+    processes = [p for p in summary.processes.values() if not p.is_from_earlier_run]
+    data_step_count = max((process.estimated_step_count for process in processes), default=0)
+    limits = (summary.get_setting("job", "step_count"), data_step_count)
+    return min(filter(None, limits), default=None)
+
+
 def build_status(summary: JobSummary, findings: list[BiasFinding], is_alive: bool) -> JobStatus:
     state, step, now = get_job_state(summary, is_alive), summary.get_step(), time.time()
-    target_step_count = summary.get_setting("job", "step_count")
+    target_step_count = step if state == "finished" else _estimate_step_count(summary)
     totals = summary.recent_step_times.get_totals().get("shard")
     step_time_ms = totals[0] / totals[1] if totals else None
     projected_finish_time = None

@@ -21,7 +21,7 @@ from ltps.analysis.records import Header, parse_record
 from ltps.analysis.series import DurationHistogram, StepSeries, StepSet
 from ltps.events import control, data_plane
 from ltps.events.data_plane import GradientAccount
-from ltps.events.training import MetricsLogged
+from ltps.events.training import MetricsLogged, ScriptFailed, StepCountEstimated
 from ltps.events.transport import ProcessStalled, TransportCounters
 
 MAX_METRIC_NAME_COUNT = 256
@@ -38,6 +38,8 @@ class ProcessSummary(msgspec.Struct):
     is_from_earlier_run: bool = False
     generation: int = -1
     step: int = 0
+    estimated_step_count: int = 0
+    script_failure: str | None = None
     stalled_ms: float = 0.0
     """The time for which a worker process did not run since its last step."""
     accounts: dict[int, tuple[int, GradientAccount]] = {}
@@ -177,6 +179,10 @@ class JobSummary(msgspec.Struct):
                 self._add_skipped_steps(header.node, event)
             case data_plane.LinkEvent():
                 self._add_link_event(process, event)
+            case StepCountEstimated():
+                process.estimated_step_count = event.step_count
+            case ScriptFailed():
+                process.script_failure = event.reason
             case ProcessStalled():
                 process.stalled_ms += event.duration_ms
             case control.ProcessStarted():
@@ -211,7 +217,8 @@ class JobSummary(msgspec.Struct):
             case control.CheckpointDelayed():
                 self._add_incident(header, f"checkpoint {event.step} is delayed: {event.reason}")
             case control.StoreFailed():
-                self._add_incident(header, f"the store of {header.node} failed: {event.reason}")
+                server = event.server or header.node
+                self._add_incident(header, f"the store of {server} failed: {event.reason}")
 
     def _add_generation(self, header: Header, event: control.GenerationStarted) -> None:
         self._advance_generation(event.generation)

@@ -95,16 +95,17 @@ def render_status(status: JobStatus) -> RenderableType:
         for link in status.worst_links
         if link.loss_fraction
     ]
+    has_reason = status.reason and status.state != "finished"
     finish_time = status.projected_finish_time
     fields: list[tuple[str, RenderableType]] = [
-        ("State", f"{status.state}: {status.reason}" if status.reason else status.state),
+        ("State", f"{status.state}: {status.reason}" if has_reason else status.state),
         ("Progress", render_progress(status)),
         ("Projected finish", format_time(finish_time) if finish_time else ""),
         ("Checkpoint", checkpoint),
         ("Held-out", evaluation and f"{evaluation} (step {status.evaluation_step})"),
         ("Deadline misses", str(status.deadline_miss_count)),
         ("Delayed steps", str(status.delayed_step_count)),
-        ("Running nodes", ", ".join(nodes)),
+        ("Running nodes", ", ".join(nodes) if status.is_active else ""),
         ("Lost nodes", ", ".join(truncate_items(lost_nodes))),
         ("Worst links", "\n".join(links) or "no loss in the last 60 steps"),
     ]

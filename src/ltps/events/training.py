@@ -5,6 +5,18 @@ from typing import Literal
 from ltps.events.base import Event
 
 
+class StepCountEstimated(Event, tag="step_count_estimated"):
+    """The step at which a worker expects its data to end."""
+
+    step_count: int
+
+
+class ScriptFailed(Event, tag="script_failed"):
+    """A training or evaluation script raised an exception, possibly after the job finished."""
+
+    reason: str
+
+
 class MetricsLogged(Event, tag="metrics"):
     """Slices are named "metric/slice", as in "ndcg/site:a". Non-finite values become null."""
 

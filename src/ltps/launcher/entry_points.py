@@ -1,5 +1,6 @@
 """The main functions of forked processes."""
 
+import gc
 import hmac
 import os
 import shutil
@@ -17,6 +18,7 @@ from ltps.coordinator.metadata import MetadataStore
 from ltps.coordinator.metadata_sqlite import SqliteMetadataStore
 from ltps.coordinator.node import Coordinator
 from ltps.evaluation import Checkpoint, set_current_checkpoint
+from ltps.events.training import ScriptFailed
 from ltps.launcher import runtime
 from ltps.launcher.connection import Connection
 from ltps.launcher.directories import MODEL_FILE_NAME
@@ -32,7 +34,7 @@ from ltps.launcher.process_messages import (
 from ltps.launcher.scripts import describe_exception, finalize_script, run_script
 from ltps.protocol.assignment import ExitCode, Outcome
 from ltps.server.node import ServerNode
-from ltps.worker.client import JobEndedError, WorkerClient, set_current_client
+from ltps.worker.client import JobEndedError, ScriptRestart, WorkerClient, set_current_client
 from ltps.worker.node import WorkerNode
 
 SCRIPT_EXIT_TIMEOUT_S = 3.0
@@ -114,10 +116,13 @@ class ProcessMain:
                 os._exit(self._report_outcome(outcome))
 
         threading.Thread(target=run_loop, name="event-loop", daemon=True).start()
-        error = run_script(self._config.job.script, self._config.job.arguments)
+        job = self._config.job
+        while isinstance(error := run_script(job.script, job.arguments), ScriptRestart):
+            del error  # Its traceback holds the script's model and data.
+            gc.collect()
         if isinstance(error, JobEndedError) or (error is None and node.outcome):
             outcome = node_outcome.result()
-        elif isinstance(error, SystemExit) and error.code == ExitCode.EVICTED:
+        elif client.is_restarting:  # The script cannot run twice in one process.
             outcome = Outcome(ExitCode.EVICTED, "a rollback requires a restart of the script")
         else:
             identity = node.control.identity
@@ -133,7 +138,9 @@ class ProcessMain:
             return Outcome(ExitCode.FAILED, f"the script of {name} exited before training finished")
         if not isinstance(error, SystemExit):
             self._report_exception(error)
-        return Outcome(ExitCode.FAILED, f"{name} raised {describe_exception(error)}")
+        reason = f"{name} raised {describe_exception(error)}"
+        self._events.emit(ScriptFailed(reason))
+        return Outcome(ExitCode.FAILED, reason)
 
     def _run_evaluation(self) -> Outcome:
         launch, job = self._launch, self._config.job

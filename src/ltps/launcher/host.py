@@ -211,6 +211,8 @@ class HostLauncher:
         shutil.rmtree(self._evaluation_directory, ignore_errors=True)
         failure = self._collect_model(outcome)
         exit_timeout_s = PROCESS_EXIT_TIMEOUT_S if self._client.job_outcome else 0
+        if outcome.exit_code == ExitCode.FINISHED:
+            self._wait_for_final_lookups()
         self._stop_processes("coordinator", "server", timeout_s=exit_timeout_s)
         # After a finished job, scripts run to their end.
         self._stop_processes("worker", timeout_s=exit_timeout_s if outcome.exit_code else math.inf)
@@ -218,6 +220,19 @@ class HostLauncher:
         self._wait_until(lambda: self._client.are_logs_drained, LOG_DRAIN_TIMEOUT_S)
         self._stop_processes("evaluation", timeout_s=math.inf)
         return failure or (outcome if outcome.exit_code else self._script_failure or outcome)
+
+    def _wait_for_final_lookups(self) -> None:
+        """The leader and the servers run until every worker's script has left its Trainer."""
+        signal_count = len(self._signals)
+        self._wait_until(
+            lambda: (
+                not self._supervisor.has_processes("coordinator", "server")
+                or not self._client.is_leader_running
+                or len(self._signals) > signal_count
+            )
+        )
+        if len(self._signals) > signal_count:
+            self._supervisor.kill_processes("coordinator", "server", "worker")
 
     def _collect_model(self, outcome: Outcome) -> Outcome | None:
         """Download, export and start evaluating; return a failure that replaces `outcome`."""

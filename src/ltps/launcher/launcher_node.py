@@ -32,6 +32,10 @@ class LauncherNode(CoordinatorClient):
             )
         super()._complete_registration(identity)
 
+    @property
+    def is_leader_running(self) -> bool:
+        return not self._clock.has_elapsed(self._reply_time)
+
     def drain_logs(self, now: float) -> None:
         """Ship the remaining lines; all of this host's nodes have exited."""
         self._is_draining_logs = True

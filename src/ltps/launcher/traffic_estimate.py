@@ -67,6 +67,9 @@ class _DryRunClient(WorkerClient):
                 self._dense[rows.start :].reshape(-1)[: values.size] = values.reshape(-1)
         return self._layout
 
+    def restrict_data_scope(self, data_scope: DataScope) -> None:
+        pass
+
     def get_dense(self) -> Values:
         return self._dense
 
@@ -89,7 +92,11 @@ class _DryRunClient(WorkerClient):
         return np.zeros((len(ids), segment.row_width), np.float32)
 
     def push_gradient(
-        self, gradient: Gradient, hyperparameters: Hyperparameters, is_last: bool = False
+        self,
+        gradient: Gradient,
+        hyperparameters: Hyperparameters,
+        is_last: bool = False,
+        is_flush: bool = False,
     ) -> bool:
         self.durations.append(time.monotonic() - self._start_time)
         rows = {
@@ -116,7 +123,7 @@ class _DryRunClient(WorkerClient):
     def submit_state(self, state: WorkerState) -> None:
         pass
 
-    def finish(self, state: WorkerState) -> bool:
+    def finish(self, state: WorkerState, retain_shards: bool = False) -> bool:
         raise SystemExit
 
     def fail(self, exit_code: ExitCode, reason: str) -> None:

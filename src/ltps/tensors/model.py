@@ -32,6 +32,8 @@ class ParameterSpec(msgspec.Struct, frozen=True):
     initializer: Initializer | None = None
     aliases: tuple[str, ...] = ()
     """Other state_dict keys of a shared parameter."""
+    norm_limit: tuple[float, float] | None = None
+    """A table's `max_norm` and `norm_type`, as in `nn.Embedding`."""
 
 
 class GroupSpec(msgspec.Struct, frozen=True):

@@ -1,6 +1,6 @@
 """Numba kernels for the update rules of `torch.optim`, restricted to selected rows.
 
-Every kernel starts with (parameters, rows, gradient, sign, weight_decay): `gradient[i]` belongs to
+Every update starts with (parameters, rows, gradient, sign, weight_decay): `gradient[i]` belongs to
 `parameters[rows[i]]`, and `sign` is -1 to maximize. `counts[i]` is that row's update count,
 starting at 1. As in PyTorch, coefficients are computed in float64 and elements in float32.
 """
@@ -49,6 +49,16 @@ def update_sgd(
                 velocity[row, j] = average
                 value = value + momentum * average if nesterov else average
             parameters[row, j] -= learning_rate * value
+
+
+@numba.njit(numba.void(_MATRIX, _INDICES, float32, boolean[::1]), cache=True, nogil=True)
+def mark_large_rows(values: Values, rows: Ids, threshold: float, is_large: np.ndarray) -> None:
+    """Set `is_large` for those of `rows` that have a magnitude above `threshold`."""
+    for row in rows:
+        for j in range(values.shape[1]):
+            if abs(values[row, j]) > threshold:
+                is_large[row] = True
+                break
 
 
 @numba.njit(

@@ -125,6 +125,13 @@ def apply_update(
         kernels.update_adam(*operands, weight_decay, counts, *slots, *settings)
 
 
+def renormalize_rows(values: Values, rows: Ids, max_norm: float, norm_type: float) -> None:
+    """Scale `rows` in place to a norm of at most `max_norm`, as `torch.embedding_renorm_` does."""
+    norms = np.linalg.norm(values[rows], norm_type, axis=1)
+    is_over = norms > max_norm
+    values[rows[is_over]] *= (max_norm / (norms[is_over] + 1e-7))[:, None]
+
+
 def _find_restriction(group: GroupSpec, is_table: bool) -> str | None:
     for name, value in group.options.items():
         if name not in _DEFAULTS[group.optimizer]:
@@ -137,10 +144,9 @@ def _find_restriction(group: GroupSpec, is_table: bool) -> str | None:
         return None
     if group.optimizer in _DENSE_ONLY_KINDS:
         return "it does not support sparse gradients; use SparseAdam, Adagrad or SGD"
-    for name in ("weight_decay", "momentum"):
-        if value := group.options.get(name):
-            return (
-                f"{name}={value} would update rows of a sparse table that have no gradient; "
-                f"move the table to a parameter group with {name}=0"
-            )
+    if value := group.options.get("weight_decay"):
+        return (
+            f"weight_decay={value} does not support sparse gradients, as in PyTorch; "
+            "move the table to a parameter group with weight_decay=0"
+        )
     return None

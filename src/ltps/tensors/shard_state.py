@@ -9,6 +9,10 @@ from numpy.typing import NDArray
 from ltps.tensors import optimizers
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, OptimizerKind, ParameterSpec
+from ltps.tensors.optimizer_kernels import mark_large_rows
+
+_MIN_VELOCITY = 1e-20
+"""A table row whose momentum has decayed below this is no longer updated on every step."""
 
 
 class ShardState:
@@ -27,6 +31,13 @@ class ShardState:
         """PyTorch's `state["step"]`: one per dense row, and one for a whole table."""
         self.update_counts[DENSE_SEGMENT] = np.zeros(len(self.parameters[DENSE_SEGMENT]), np.int64)
         self._snapshots: list[weakref.ref[ShardSnapshot]] = []
+        self._moving_rows: dict[int, Ids] = {}
+        """By segment of a table with SGD momentum: the rows whose momentum is not negligible."""
+        self._norm_limits = {
+            layout.table_segments[parameter.name]: parameter.norm_limit
+            for parameter in layout.model.parameters
+            if parameter.norm_limit
+        }
         self.group_rows: list[list[tuple[int, range]]] = [[] for _ in layout.segments]
         """The trained local rows, as (parameter group index, consecutive rows)."""
         for parameter in layout.model.parameters:
@@ -47,9 +58,16 @@ class ShardState:
             raise IndexError(f"local_rows of segment {segment} must be below {len(parameters)}")
         local_rows = np.ascontiguousarray(local_rows, np.int64)
         gradient = np.ascontiguousarray(gradient, np.float32)
+        looked_up_rows = local_rows
+        if segment != DENSE_SEGMENT and any(
+            hyperparameters[index].get("momentum") for index, _ in self.group_rows[segment]
+        ):
+            local_rows, gradient = self._add_moving_rows(segment, local_rows, gradient)
         for reference in self._snapshots:
             if snapshot := reference():
                 snapshot.preserve_rows(segment, local_rows)
+        if segment in self._norm_limits:
+            optimizers.renormalize_rows(parameters, looked_up_rows, *self._norm_limits[segment])
         for group_index, rows in self.group_rows[segment]:
             kind = self.layout.model.groups[group_index].optimizer
             options = hyperparameters[group_index]
@@ -82,6 +100,20 @@ class ShardState:
                 width = 1
             # Unlike np.zeros, np.full takes the page faults now instead of during steps.
             slots.append(np.full((row_count, width), 0, np.float32))
+
+    def _add_moving_rows(self, segment: int, rows: Ids, gradient: Values) -> tuple[Ids, Values]:
+        """As in PyTorch, momentum also moves the rows that earlier gradients contained."""
+        self.allocate_slots(segment, 1)
+        velocity = self.slots[segment][0]
+        if (candidates := self._moving_rows.get(segment)) is None:
+            candidates = np.arange(len(velocity))
+        is_moving = np.zeros(len(velocity), np.bool_)
+        mark_large_rows(velocity, candidates, _MIN_VELOCITY, is_moving)
+        is_moving[rows] = True
+        moving_rows = self._moving_rows[segment] = np.flatnonzero(is_moving)
+        padded_gradient = np.zeros((len(moving_rows), gradient.shape[1]), np.float32)
+        padded_gradient[moving_rows.searchsorted(rows)] = gradient
+        return moving_rows, padded_gradient
 
     def _allocate_group_slots(
         self, segment: int, kind: OptimizerKind, options: dict[str, Any]

@@ -2,13 +2,14 @@
 
 from ltps.torch.initializers import constant_initializer, normal_initializer, uniform_initializer
 from ltps.torch.rowwise_adagrad import RowwiseAdagrad
-from ltps.torch.trainer import Trainer, get_job_config, get_worker_index
+from ltps.torch.trainer import Trainer, get_job_config, get_worker_count, get_worker_index
 
 __all__ = [
     "RowwiseAdagrad",
     "Trainer",
     "constant_initializer",
     "get_job_config",
+    "get_worker_count",
     "get_worker_index",
     "normal_initializer",
     "uniform_initializer",

@@ -23,6 +23,9 @@ class Batch:
 
 
 class BatchSource(Protocol):
+    skipped_sample: list[Batch] | None
+    """At most one batch of the open epochs if the restored position follows them; else None."""
+
     def take_batch(self, step: int) -> Batch | None:
         """Consume the next batch of `step`; None at the end of the data."""
 
@@ -35,12 +38,17 @@ class BatchSource(Protocol):
     def get_position(self) -> Any:
         """Return a serializable record of what was consumed."""
 
-    def restore_position(self, position: Any, skipped_step_count: int) -> None:
-        """Continue `skipped_step_count` steps after `position`; None is the start of the data."""
+    def restore_position(self, position: Any, skipped_step_count: int) -> bool:
+        """Continue `skipped_step_count` steps after `position`; None is the start of the data.
+
+        Return False if `position` belongs to an earlier loop of the script.
+        """
 
 
 class FunctionSource:
     """Batches from `load_batch(partition_index, step)`, which ends them with StopIteration."""
+
+    skipped_sample: list[Batch] | None = None
 
     def __init__(
         self, load_batch: Callable[[int, int], Any], client: WorkerClient, worker_index: int
@@ -73,9 +81,10 @@ class FunctionSource:
     def get_position(self) -> None:
         """The step is the position."""
 
-    def restore_position(self, position: Any, skipped_step_count: int) -> None:
+    def restore_position(self, position: Any, skipped_step_count: int) -> bool:
         self._batches.clear()
         self._is_batch_taken = False
+        return True
 
     def _get_batch(self, step: int) -> Batch | None:
         if self._step_count is not None and step >= self._step_count:

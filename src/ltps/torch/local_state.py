@@ -96,7 +96,11 @@ class LocalState:
                 f"and has the unexpected entries {sorted(buffers.keys() - names)}"
             )
         if buffers:
-            self._model.load_state_dict(buffers, strict=False)
+            try:
+                self._model.load_state_dict(buffers, strict=False)
+            except RuntimeError as error:
+                reason = " ".join(str(error).split())
+                raise ValueError(f"{origin} is of a different model: {reason}") from error
 
     def _get_user_values(self) -> Any:
         if isinstance(self._user_state, Stateful):

@@ -1,5 +1,6 @@
 """Derives a ModelSpec from a module, and refuses what the shards cannot train."""
 
+import math
 from collections import defaultdict
 from collections.abc import Mapping
 
@@ -9,6 +10,7 @@ from torch import Tensor, nn
 
 from ltps.tensors.model import Initializer, ModelSpec, ParameterSpec
 from ltps.tensors.optimizers import validate_optimizers
+from ltps.torch.remote_table import get_norm_limit
 from ltps.torch.schedule import Schedule
 
 _Lookup = nn.Embedding | nn.EmbeddingBag
@@ -74,14 +76,25 @@ def _describe_parameter(
             )
         if lookups:
             initializer = msgspec.structs.replace(initializer, padding_row=lookups[0].padding_idx)
+    # A weight tied to any other kind of module has a dense gradient in PyTorch too.
+    is_table = sum(lookup.sparse for lookup in lookups) == len(owners)
+    norm_limits = {get_norm_limit(vars(lookup)) for lookup in lookups}
+    if any(norm_limits) and (len(norm_limits) > 1 or not is_table):
+        raise ValueError(
+            f"{names[0]!r}: max_norm requires sparse=True, and the same max_norm in every module "
+            "that shares the weight"
+        )
+    norm_limit = next(iter(norm_limits), None)
+    if norm_limit and not all(map(math.isfinite, norm_limit)):
+        raise ValueError(f"{names[0]!r}: max_norm and norm_type must be finite, got {norm_limit}")
     return ParameterSpec(
         name=names[0],
         shape=tuple(model.get_parameter(names[0]).shape),
         group_index=group_index,
-        # A weight tied to any other kind of module has a dense gradient in PyTorch too.
-        is_table=sum(lookup.sparse for lookup in lookups) == len(owners),
+        is_table=is_table,
         initializer=initializer,
         aliases=tuple(names[1:]),
+        norm_limit=norm_limit,
     )
 
 
@@ -109,11 +122,6 @@ def _check_module(name: str, module: nn.Module) -> None:
             raise ValueError(f"{name!r}: {module_class.__name__} is not supported; {advice}")
     if not isinstance(module, _Lookup):
         return
-    if module.max_norm is not None:
-        raise ValueError(
-            f"{name!r}: max_norm is not supported, because it modifies the weight on the worker; "
-            "normalize the lookup's output instead"
-        )
     if not module.sparse:
         return
     if module.scale_grad_by_freq:

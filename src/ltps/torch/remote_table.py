@@ -16,6 +16,7 @@ from torch.autograd.function import once_differentiable
 from torch.nn import functional
 
 from ltps.tensors.layout import Ids, Values
+from ltps.tensors.optimizers import renormalize_rows
 from ltps.torch.row_cache import ABSENT, RowCache, get_unique_ids
 
 _METADATA_PROPERTIES = (
@@ -28,6 +29,13 @@ _METADATA_FUNCTIONS = {
     *(Tensor.is_floating_point, Tensor.numel, Tensor.requires_grad_, Tensor.size),
     vars(torch._C.TensorBase)["requires_grad"].__set__,
 }
+
+
+def get_norm_limit(options: dict[str, Any]) -> tuple[float, float] | None:
+    """Return `ParameterSpec.norm_limit` for the options of a lookup."""
+    if options["max_norm"] is None:
+        return None
+    return float(options["max_norm"]), float(options["norm_type"])
 
 
 class RemoteWeight(nn.Parameter):
@@ -88,11 +96,16 @@ class _GradientTap(torch.autograd.Function):
 
 class RemoteTable:
     def __init__(
-        self, name: str, weight: nn.Parameter, pull_rows: Callable[[str, Ids], Values]
+        self,
+        name: str,
+        weight: nn.Parameter,
+        pull_rows: Callable[[str, Ids], Values],
+        norm_limit: tuple[float, float] | None = None,
     ) -> None:
         self.name = name
         self.shape = (weight.shape[0], weight.shape[1])
         self._weight = weight
+        self._norm_limit = norm_limit
         self._pull_rows = pull_rows
         self._cache = RowCache(self.shape[1], self._pull_checked_rows)
         self._announced_ids: Ids | None = None
@@ -201,8 +214,10 @@ class RemoteTable:
     def _load_rows(self, ids: Tensor, options: dict[str, Any]) -> Ids:
         if ids.dtype not in (torch.int32, torch.int64):
             raise TypeError(f"ids for {self.name!r} must be int32 or int64, got {ids.dtype}")
-        if options["max_norm"] is not None or options["scale_grad_by_freq"]:
-            raise ValueError(f"{self.name!r} supports neither max_norm nor scale_grad_by_freq")
+        if options["scale_grad_by_freq"]:
+            raise ValueError(f"{self.name!r}: scale_grad_by_freq does not support sparse=True")
+        if get_norm_limit(options) != self._norm_limit:
+            raise ValueError(f"every lookup in {self.name!r} must use the max_norm of its module")
         if (announced := self._announced_ids) is not None:
             self._announced_ids = None
             announced = announced[self._cache.find_positions(announced) == ABSENT]
@@ -216,7 +231,11 @@ class RemoteTable:
                 raise IndexError(
                     f"id {row_id} is out of range for {self.name!r}, which has {self.shape[0]} rows"
                 )
-        return self._pull_rows(self.name, ids)
+        values = self._pull_rows(self.name, ids)
+        if self._norm_limit:  # The shard does the same to a row before it applies its gradient.
+            values = values.copy()
+            renormalize_rows(values, np.arange(len(ids)), *self._norm_limit)
+        return values
 
     def _find_padding(self, padding_idx: int | None) -> int:
         if padding_idx is None:

@@ -32,7 +32,8 @@ class ModelReplica:
                 zeros = nn.Parameter(torch.zeros(()).expand(parameter.shape))
                 torch.utils.swap_tensors(parameter, zeros.requires_grad_(parameter.requires_grad))
             if parameter_spec.is_table:
-                table = self.tables[name] = RemoteTable(name, parameter, pull_rows)
+                table = RemoteTable(name, parameter, pull_rows, parameter_spec.norm_limit)
+                self.tables[name] = table
                 for alias in (name, *parameter_spec.aliases):
                     owner = model.get_submodule(alias.rpartition(".")[0])
                     owner.register_forward_pre_hook(table.refuse_nested_ids)
@@ -46,6 +47,7 @@ class ModelReplica:
         self._dense = DenseParameters(self._dense_parameters, layout, snapshot)
 
     def reset_step(self) -> None:
+        torch.clear_autocast_cache()
         self.clear_gradients()
         for table in self.tables.values():
             table.reset_rows()

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 
 from torch import Tensor, optim
 from torch.optim import Optimizer
-from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
+from torch.optim.lr_scheduler import LRScheduler, OneCycleLR, ReduceLROnPlateau
 
 from ltps.tensors.model import GroupSpec, Hyperparameters, OptimizerKind
 from ltps.tensors.optimizers import select_options
@@ -88,7 +88,8 @@ class Schedule:
             self._load_snapshot(earlier[-1] if earlier else self._initial_snapshot)
         for _ in range(self._step, step):
             for scheduler in self._schedulers:
-                scheduler.step()
+                if not _is_exhausted(scheduler):
+                    scheduler.step()
         self._step = step
         self._scheduler_steps = self._get_scheduler_steps()
 
@@ -102,7 +103,7 @@ class Schedule:
         return [
             member.last_epoch
             for scheduler in self._schedulers
-            for member in (scheduler, *getattr(scheduler, "_schedulers", ()))
+            for member in _list_members(scheduler)
             if hasattr(member, "last_epoch")
         ]
 
@@ -127,6 +128,18 @@ class Schedule:
         self._step = snapshot.step
 
 
+def _list_members(scheduler: LRScheduler) -> list[LRScheduler]:
+    return [scheduler, *getattr(scheduler, "_schedulers", ())]
+
+
+def _is_exhausted(scheduler: LRScheduler) -> bool:
+    """OneCycleLR raises past its last step, which a lagging worker's data can outlast."""
+    return any(
+        isinstance(member, OneCycleLR) and member.last_epoch >= member.total_steps - 1
+        for member in _list_members(scheduler)
+    )
+
+
 def _refuse_step(optimizer: Optimizer, *_: Any) -> None:
     raise RuntimeError(
         f"replace {type(optimizer).__name__}.step() with trainer.step(): the shards run optimizers"
@@ -147,6 +160,8 @@ def _check_optimizer(optimizer: Optimizer, schedulers: Sequence[LRScheduler]) ->
     if type(optimizer) not in _OPTIMIZER_KINDS:
         supported = ", ".join(optimizer_class.__name__ for optimizer_class in _OPTIMIZER_KINDS)
         raise ValueError(f"optimizer {name} is not supported; use one of {supported}")
+    if _refuse_step in optimizer._optimizer_step_pre_hooks.values():
+        raise ValueError(f"{name} already belongs to a Trainer")
     if any(group.get("differentiable") for group in optimizer.param_groups):
         raise ValueError(f"{name}(differentiable=True) is not supported")
     option = "initial_accumulator_value"

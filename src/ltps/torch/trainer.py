@@ -1,18 +1,21 @@
 """The training loop of a worker process."""
 
+import itertools
 import math
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, Self, SupportsFloat, TypeVar
 
+import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from ltps.config import DataScope, JobConfig
-from ltps.events.training import MetricsLogged
-from ltps.protocol.assignment import ExitCode, WorkerState
+from ltps.events.training import MetricsLogged, StepCountEstimated
+from ltps.protocol.assignment import ExitCode, Outcome, WorkerState
 from ltps.tensors.layout import Ids, Values
 from ltps.tensors.model import Initializer
+from ltps.tensors.state_file import StateFile
 from ltps.torch.batches import BatchSource, FunctionSource, GetIds, RowPrefetcher
 from ltps.torch.divergence import MAX_BAD_STEP_COUNT, MAX_FINAL_BAD_STEP_COUNT, DivergenceMonitor
 from ltps.torch.loader_source import LoaderSource
@@ -20,15 +23,23 @@ from ltps.torch.local_state import LocalState, UserState
 from ltps.torch.model_spec import describe_model
 from ltps.torch.replica import ModelReplica, estimate_norm
 from ltps.torch.schedule import Schedule
-from ltps.worker.client import get_current_client
+from ltps.worker.client import JobEndedError, get_current_client
 from ltps.worker.node import StepStart
 
 T = TypeVar("T")
+
+MAX_EMPTY_LOOP_COUNT = 10_000
+"""Ends a `while True` epoch loop, which would otherwise keep a finished job running."""
 
 
 def get_job_config() -> JobConfig:
     """Return the running job's configuration, with `--set` options applied."""
     return get_current_client().config
+
+
+def get_worker_count() -> int:
+    """Return the number of workers and of data partitions."""
+    return get_job_config().cluster.worker_count
 
 
 def get_worker_index() -> int:
@@ -53,6 +64,8 @@ class Trainer:
             worker lags, and rewinds on a rollback.
         partition_index: The data partition of the latest batch.
         generation: Increases with every rollback and resume.
+        is_finished: Whether the job has finished and is saved.
+        is_skipping: Whether an earlier run completed the epoch of the latest `iterate_batches`.
     """
 
     def __init__(
@@ -88,7 +101,11 @@ class Trainer:
             if parameter.initializer is None and initial_state is None
         }
         if initial_state is not None and self.worker_index == 0:
-            self._local_state.load_initial_buffers(initial_state)
+            try:
+                StateFile(initial_state, self._spec)
+                self._local_state.load_initial_buffers(initial_state)
+            except ValueError as error:
+                self._stop_job(ExitCode.INVALID_INPUT, str(error))
         self._schedule.disable_local_updates()
         self._replica = ModelReplica(model, self._spec, self._pull_rows)
         tables = {
@@ -105,65 +122,80 @@ class Trainer:
         """The step that the parameters are for; None once no step is left."""
         self._pending_state: WorkerState | None = None
         self._next_step = 0
+        self._estimated_step_count = 0
+        self._empty_loop_counter = itertools.count(1)
         self._is_step_open = False
-        self._is_finished = False
+        self._is_entered = False
+        self._is_last_loop = False
+        self.is_skipping = False
+        self.is_finished = False
         self._connect_hook = model.register_forward_pre_hook(self._connect_before_forward)
 
     def __enter__(self) -> Self:
+        self._is_entered = True
         return self
 
     def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
-        if error_type is not None or self._is_finished:
-            return
-        if self._source is None:
-            raise RuntimeError("the script left the Trainer without a loop over iterate_batches")
-        # The script left its loop early, which ends this worker's data.
-        is_rolled_back = self._start is not None and self._start.generation != self.generation
-        if is_rolled_back or not self._finish():
-            # A rollback needs the loop again, so the launcher has to restart the script.
-            raise SystemExit(ExitCode.EVICTED)
+        self._is_entered = False
+        if self.is_finished:
+            self._client.release_shards()
+            self._replica.reset_step()
+        elif error_type is None:
+            self._finish_after_loops()
 
     def iterate_batches(
-        self, source: Callable[[int, int], T] | Iterable[T], epoch_count: int | None = 1
+        self, source: Callable[[int, int], T] | Iterable[T], epoch_count: float | None = None
     ) -> Iterator[T]:
-        """Yield this worker's batches until the job has finished and is saved.
+        """Yield this worker's batches.
 
         Args:
             source: A DataLoader or other iterable over this worker's partition, or a function
                 `load_batch(partition_index, step)` that depends only on its arguments.
-            epoch_count: Passes over an iterable; None repeats it until `job.step_count`.
+            epoch_count: Passes over an iterable; `math.inf` repeats it until `job.step_count`.
+                Without it, a call is one epoch, and the `with` block may contain more calls.
+                With it, or with a function, the loop ends once the job has finished and is saved.
         """
         batches = self._open_source(source, epoch_count)
-        if self._start is None:  # This process started after the last step.
+        if self._start is None and not self.generation and not self.is_finished:
+            # This process started after the last step.
             states = self._client.get_restored_states()
             self._restore_state(states, min((s.step for s in states.values()), default=0), batches)
-        while not self._is_finished:
-            if self._start is None:
-                if not self._finish():
-                    self._begin_step()
-                continue
-            self._open_step(self._start, batches)
-            while self._is_step_open:
-                if (batch := batches.take_batch(self.step_index)) is None:
-                    self._start, self._is_step_open = None, False
-                else:
-                    self.partition_index = batch.partition
-                    yield batch.value
+        while not self.is_finished:
+            if (start := self._start) is None:
+                self._finish()
+            elif not self._is_step_open:
+                yield from self._resume_epoch(start, batches)
+                if not (self._is_last_loop or batches.peek_batches(start.step, 0)):
+                    return
+                self._open_step(start, batches)
+            elif batch := batches.take_batch(self.step_index):
+                self.partition_index = batch.partition
+                yield batch.value
+            elif self._is_last_loop:
+                self._start, self._is_step_open = None, False
+            else:
+                return
+        if not self.generation and not self._is_last_loop and isinstance(source, Iterable):
+            self.is_skipping = True
+            yield from itertools.islice(source, 1)
 
     def step(self, loss: SupportsFloat | None = None) -> None:
         """Push and clear the gradients, then wait for the parameters of the next step.
 
         `loss` is logged as the metric "loss", and is the best signal of divergence.
         """
+        if self.is_skipping:
+            return
         if not self._is_step_open or self._source is None:
             raise RuntimeError("call trainer.step() at most once per batch of iterate_batches")
         if loss is not None:
             loss = _convert_scalar(loss)
             self.log_metrics({"loss": loss})
-        is_last = self._source.end_step(self.step_index)
-        self._push_gradient(loss, is_last)
-        if not is_last:
+        is_loop_end = self._source.end_step(self.step_index)
+        self._push_gradient(loss, is_loop_end)
+        if not is_loop_end:
             self._prefetcher.load_batches(self._source, self._next_step)
+            self._log_step_count_estimate()
         self._begin_step()
 
     def clip_gradient_norm(self, max_norm: float, norm_type: float = 2.0) -> float:
@@ -180,30 +212,40 @@ class Trainer:
         scalars: dict[str, float | None] = {
             str(name): _convert_scalar(value) for name, value in values.items()
         }
-        self._client.events.emit(MetricsLogged(self.step_index, "training", scalars))
+        if not self.is_skipping:
+            self._client.events.emit(MetricsLogged(self.step_index, "training", scalars))
 
-    def _open_source(self, source: Any, epoch_count: int | None) -> BatchSource:
-        if self._source is not None:
-            raise RuntimeError("call iterate_batches once; for several epochs, pass epoch_count")
-        if epoch_count is not None and epoch_count < 1:
-            raise ValueError(f"epoch_count must be at least 1 or None, got {epoch_count}")
-        if isinstance(source, Iterable):
-            if self._data_scope not in (None, "worker"):
-                raise ValueError(
-                    "a script that looks up table rows before it passes its DataLoader to "
-                    'iterate_batches needs data.scope = "worker"'
-                )
-            self._source = LoaderSource(
-                source, epoch_count, self.worker_index, self.worker_count, self.config.job.seed
+    def _open_source(self, source: Any, epoch_count: float | None) -> BatchSource:
+        is_iterable = isinstance(source, Iterable)
+        if self._is_last_loop or (self._source is not None and not is_iterable):
+            raise RuntimeError(
+                "to call iterate_batches repeatedly, pass an iterable and omit epoch_count"
             )
-            self._connect("worker")
-        else:
-            if epoch_count != 1:
-                raise ValueError("epoch_count applies to iterables, not to a load_batch function")
+        if epoch_count is not None and not is_iterable:
+            raise ValueError("epoch_count applies to iterables, not to a load_batch function")
+        if epoch_count is not None and epoch_count < 1:
+            raise ValueError(f"epoch_count must be at least 1, got {epoch_count}")
+        self._is_last_loop = not (is_iterable and epoch_count is None and self._is_entered)
+        if not is_iterable:
             self._source = FunctionSource(source, self._client, self.worker_index)
             self._connect(self.config.data.scope)
+            return self._source
+        if not isinstance(self._source, LoaderSource):
+            self._source = LoaderSource(self.worker_index, self.worker_count, self.config.job.seed)
+        if not self.is_finished:
+            self._source.open_epochs(source, epoch_count or 1)
+        elif (count := next(self._empty_loop_counter)) > MAX_EMPTY_LOOP_COUNT:
+            raise RuntimeError(
+                f"iterate_batches was called {count} times after job.step_count was reached; "
+                "leave the epoch loop once trainer.is_finished"
+            )
+        self._connect("worker")
+        if self._data_scope != "worker":
+            self._data_scope = "worker"
+            self._client.restrict_data_scope("worker")
         return self._source
 
+    @torch.inference_mode(False)  # The first use may be a validation pass.
     def _connect(self, data_scope: DataScope) -> None:
         """Join the job. This waits for the first use, because a DataLoader decides `data_scope`."""
         if self._data_scope is not None:
@@ -223,34 +265,53 @@ class Trainer:
             self._connect(self.config.data.scope)
 
     def _pull_rows(self, table: str, ids: Ids) -> Values:
-        if self._is_finished:
+        if not self.is_finished:
+            self._connect(self.config.data.scope)
+            return self._client.pull_rows(table, ids)
+        try:
+            return self._client.pull_final_rows(table, ids)
+        except JobEndedError:
+            cause = "do not answer" if self._is_entered else "stop at the end of the `with` block"
             raise RuntimeError(
-                f"cannot look up {table!r} after the loop, because the shards have stopped; "
+                f"cannot look up {table!r}: the job has finished and the shards {cause}; "
                 "use job.evaluation_script or the exported model"
-            )
-        self._connect(self.config.data.scope)
-        return self._client.pull_rows(table, ids)
+            ) from None
 
     def _begin_step(self) -> None:
         self._start = self._client.begin_step()
         self._replica.reset_step()
 
+    def _resume_epoch(self, start: StepStart, source: BatchSource) -> Iterator[Any]:
+        """Apply a pending restore. If it skips this epoch, yield one batch without training on it.
+
+        That batch defines the variables, such as `loss`, that the script reads after its loop.
+        """
+        if start.generation == self.generation:
+            return
+        self.step_index = start.step
+        self._restore_state(start.restored_states, start.step, source)
+        if source.skipped_sample is None or self._is_last_loop:
+            self.generation, self.is_skipping = start.generation, False
+        else:
+            self.is_skipping = True
+            yield from (batch.value for batch in source.skipped_sample)
+            self._restore_state(start.restored_states, start.step, source)
+
     def _open_step(self, start: StepStart, source: BatchSource) -> None:
         """Enter `start.step`, once the script has run all of its previous iteration."""
-        self.generation, self.step_index = start.generation, start.step
+        self.step_index = start.step
         self._schedule.seek_step(start.step)
-        if start.is_restore:
-            self._restore_state(start.restored_states, start.step, source)
         if start.needs_state:
             self._pending_state = self._capture_state(start.step)
             self._schedule.save_snapshot()
         self._prefetcher.request_rows(source, start.step)
         self._is_step_open = True
 
-    def _push_gradient(self, loss: float | None, is_last: bool) -> None:
+    def _push_gradient(self, loss: float | None, is_loop_end: bool) -> None:
         gradient = self._replica.collect_gradient()
         hyperparameters = self._schedule.get_hyperparameters()
-        is_finite = self._client.push_gradient(gradient, hyperparameters, is_last)
+        is_last = is_loop_end and self._is_last_loop
+        is_finite = self._client.push_gradient(gradient, hyperparameters, is_last, is_loop_end)
         self._is_step_open = False
         self._next_step = self.step_index + 1
         if loss is None:
@@ -266,19 +327,51 @@ class Trainer:
             self._client.submit_state(self._pending_state)
             self._pending_state = None
 
+    def _log_step_count_estimate(self) -> None:
+        if not (self._is_last_loop and isinstance(self._source, LoaderSource)):
+            return
+        remaining_count = self._source.estimate_remaining_steps()
+        if remaining_count and self._next_step + remaining_count != self._estimated_step_count:
+            self._estimated_step_count = self._next_step + remaining_count
+            self._client.events.emit(StepCountEstimated(self._estimated_step_count))
+
+    def _stop_job(self, exit_code: ExitCode, reason: str) -> None:
+        self._client.fail(exit_code, reason)
+        raise JobEndedError(Outcome(exit_code, reason))
+
     def _stop_diverged_job(self) -> None:
-        self._client.fail(
+        self._stop_job(
             ExitCode.DIVERGED,
             f"training diverged: {self._divergence.problem} on worker {self.worker_index}, for "
             f"{self._divergence.bad_step_count} steps up to step {self.step_index}",
         )
-        raise SystemExit(ExitCode.DIVERGED)
 
-    def _finish(self) -> bool:
+    def _finish(self) -> WorkerState:
+        """Wait for the end of the job, or for a rollback's first step. Return the final state."""
         if self._divergence.bad_step_count >= MAX_FINAL_BAD_STEP_COUNT:
             self._stop_diverged_job()
-        self._is_finished = self._client.finish(self._capture_state(self._next_step))
-        return self._is_finished
+        state = self._capture_state(self._next_step)
+        retain_shards = self._is_entered and bool(self._replica.tables)
+        self.is_finished = self._client.finish(state, retain_shards)
+        if self.is_finished:
+            self._replica.reset_step()
+        else:
+            self._begin_step()
+        return state
+
+    def _finish_after_loops(self) -> None:
+        if self._source is None:
+            raise RuntimeError("the script left the Trainer without a loop over iterate_batches")
+        final_state = None
+        while not self.is_finished:
+            if (start := self._start) and start.generation != self.generation:
+                if self.is_skipping:
+                    self._restore_state(start.restored_states, start.step, self._source)
+                elif not final_state or start.restored_states.get(self.worker_index) != final_state:
+                    self._client.restart_script()
+                self.generation, self._next_step = start.generation, start.step
+                self.is_skipping = False
+            final_state = self._finish()
 
     def _capture_state(self, step: int) -> WorkerState:
         values = {
@@ -299,7 +392,12 @@ class Trainer:
         else:
             values = self._local_state.restore_state(state, is_own)
         # An earlier incarnation may have trained on the batches of every step since the state.
-        source.restore_position(values["position"], max(step - (state.step if state else 0), 0))
+        skipped_step_count = max(step - (state.step if state else 0), 0)
+        if not (
+            self.is_skipping or source.restore_position(values["position"], skipped_step_count)
+        ):
+            self._client.restart_script()
+        self._replica.reset_step()
         self._divergence = DivergenceMonitor(values["divergence"])
         self._pending_state = None
         self._next_step = step

@@ -1,4 +1,7 @@
-"""Each item of a shuffled DataLoader adds to its own table row. Arguments: the partition sizes."""
+"""Each item of a shuffled DataLoader adds to its own table row.
+
+Arguments: one of LOOP_STYLES, then the partition sizes.
+"""
 
 import sys
 import time
@@ -13,9 +16,11 @@ PATH = Path(__file__)
 EPOCH_COUNT = 3
 BATCHES_PER_STEP = 2
 DECAY = 0.99
+LOOP_STYLES = {"single_loop": [EPOCH_COUNT], "epoch_loop": [None] * EPOCH_COUNT}
+"""The `epoch_count` of each call of iterate_batches."""
 
 if __name__ == "__main__":
-    sizes = list(map(int, sys.argv[1:]))
+    sizes = list(map(int, sys.argv[2:]))
     model = torch.nn.Module()
     model.counts = torch.nn.Embedding(sum(sizes), 1, sparse=True, device="meta")
     model.rate_sum = torch.nn.Parameter(torch.zeros(()))
@@ -32,11 +37,14 @@ if __name__ == "__main__":
     ) as trainer:
         partition = torch.arange(sum(sizes)).split(sizes)[trainer.worker_index]
         loader = DataLoader(partition, shuffle=len(partition) > 0)
-        for items in trainer.iterate_batches(loader, epoch_count=EPOCH_COUNT):
-            (-model.counts(items).sum() - model.rate_sum / BATCHES_PER_STEP).backward()
-            model.batch_count += 1
-            if model.batch_count % BATCHES_PER_STEP == 0:
-                time.sleep(0.05)
-                trainer.step()
-            state["item_sum"] += items.item()
-        trainer.log_metrics(state)
+        for epoch_count in LOOP_STYLES[sys.argv[1]]:
+            for items in trainer.iterate_batches(loader, epoch_count):
+                (-model.counts(items).sum() - model.rate_sum / BATCHES_PER_STEP).backward()
+                model.batch_count += 1
+                if model.batch_count % BATCHES_PER_STEP == 0:
+                    time.sleep(0.05)
+                    trainer.step()
+                state["item_sum"] += items.item()
+            if len(partition):
+                print(f"the last item was {items}")  # A skipped epoch must define `items` too.
+    trainer.log_metrics(state)

@@ -72,6 +72,8 @@ def build_module_cases():
     return {
         **{f"width_{width}": build_lookup(Table(width)) for width in (1, 64, 65, 200, 1001)},
         "embedding_padding": build_lookup(Table(5, padding_idx=3)),
+        "max_norm": build_lookup(Table(70, max_norm=8)),
+        "bag_max_norm": build_lookup(Bag(max_norm=3, norm_type=1, padding_idx=3)),
         "bag_sum": build_lookup(Bag(mode="sum")),
         "bag_mean_padding": build_lookup(Bag(mode="mean", padding_idx=3 - ROW_COUNT)),
         "dense_bag_max": build_lookup(Bag(mode="max", sparse=False)),
@@ -176,6 +178,8 @@ DENSE_OPTIMIZERS = {
 }
 TABLE_OPTIMIZERS = {
     "table_sgd": optim.SGD,
+    "table_sgd_momentum": partial(optim.SGD, momentum=0.9, dampening=0.2),
+    "table_sgd_nesterov": partial(optim.SGD, momentum=0.8, nesterov=True),
     "table_adagrad": partial(optim.Adagrad, eps=EPSILON),
     "table_adagrad_options": partial(optim.Adagrad, **ADAGRAD_OPTIONS),
     "table_rowwise_adagrad": RowwiseAdagrad,
@@ -218,6 +222,8 @@ def build_training():
     for name, build_optimizer in (DENSE_OPTIMIZERS | TABLE_OPTIMIZERS).items():
         model[name] = build_linear() if name in DENSE_OPTIMIZERS else build_lookup(Table(70))
         optimizers.append(build_optimizer(model[name].parameters(), lr=0.02))
+    model["max_norm_momentum"] = build_lookup(Table(5, max_norm=0.5))
+    optimizers.append(optim.SGD(model["max_norm_momentum"].parameters(), lr=1, momentum=0.9))
     schedulers = []
     for name, build_scheduler in SCHEDULERS.items():
         model[name] = build_linear()
