@@ -163,12 +163,11 @@ def run_system(
         buffer_kb=QUEUE_KB,
     )
     hosts = list_hosts(testbed, config)
-    first_worker_events = EventFollower(directory / hosts[0].address)
+    output_directory = directory / hosts[-1].address
+    follower = EventFollower(output_directory)
 
     def has_started() -> bool:
-        return bool(
-            select_step_times(first_worker_events.poll()) or read_peer_step_times(directory)
-        )
+        return bool(select_step_times(follower.poll()) or read_peer_step_times(directory))
 
     with testbed, contextlib.ExitStack() as stack:
         if is_ltps:
@@ -187,7 +186,6 @@ def run_system(
             testbed, condition, processes, has_started, timeout_s
         )
 
-    output_directory = directory / hosts[-1].address
     if is_ltps:
         step_times = select_step_times(read_events(output_directory))
     else:

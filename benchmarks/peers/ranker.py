@@ -16,8 +16,10 @@ from torch.nn.utils import parameters_to_vector, vector_to_parameters
 from ltps.config import JobConfig
 from ltps.tensors.codec import add_rows
 from ltps.tensors.initializers import generate_rows
-from ltps.tensors.model import OptimizerKind
+from ltps.tensors.layout import Layout
+from ltps.tensors.model import GroupSpec, ModelSpec, OptimizerKind, ParameterSpec
 from ltps.tensors.optimizers import apply_update, get_slot_count, select_options
+from ltps.worker.lookahead import Lookahead
 from ltps.workloads import train
 from ltps.workloads.data import Batch, RouteDataset
 from ltps.workloads.model import TABLE_NAME, TABLE_WIDTH, build_ranker, compute_loss
@@ -129,6 +131,24 @@ class ShardedRanker:
 
     def get_dense_gradient(self) -> torch.Tensor:
         return self._split_dense([parameter.grad for parameter in self.model.tower.parameters()])
+
+
+class TowerLookahead:
+    """The correction that ltps workers apply to a tower that is one step old."""
+
+    def __init__(self, ranker: ShardedRanker) -> None:
+        self._ranker = ranker
+        self._options = select_options("adamw", ranker.tower_optimizer.param_groups[0])
+        parameter = ParameterSpec("tower", tuple(ranker.dense.shape), group_index=0)
+        model = ModelSpec((parameter,), (GroupSpec("adamw", self._options),))
+        self._lookahead = Lookahead(Layout(model, shard_count=1))
+
+    def subtract_update(self, gradient: torch.Tensor, step: int) -> None:
+        rate = self._options["lr"] * self._ranker.compute_learning_rate_factor(step)
+        self._lookahead.set_hyperparameters([self._options | {"lr": rate}], step)
+        dense = self._ranker.dense.view(-1, TABLE_WIDTH).numpy()
+        rows = np.arange(len(dense))
+        self._lookahead.subtract_update(dense, rows, gradient.view(dense.shape).numpy())
 
 
 def save_shard(directory: Path, shard: int, dense: torch.Tensor, table: torch.Tensor) -> None:

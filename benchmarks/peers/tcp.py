@@ -1,4 +1,4 @@
-"""A parameter server on TCP with bf16 payloads, pipelining and extrapolation.
+"""A parameter server on TCP with bf16 payloads, pipelining, extrapolation and lookahead.
 
 In each step a worker sends two messages to every server: its dense gradient, then its row
 gradients with the ids of a later batch. The server answers each kind once it has that kind from
@@ -18,7 +18,7 @@ from typing import NamedTuple
 
 import torch
 
-from benchmarks.peers.ranker import ShardedBatch, ShardedRanker
+from benchmarks.peers.ranker import ShardedBatch, ShardedRanker, TowerLookahead
 from ltps.workloads.model import TABLE_WIDTH
 
 _SO_SNDBUFFORCE, _SO_RCVBUFFORCE, _SO_MAX_PACING_RATE = 32, 33, 47
@@ -172,15 +172,18 @@ def run_worker(ranker: ShardedRanker, cluster: TcpCluster, worker: int) -> Itera
 
     for step in range(cluster.row_age + 1):
         request_rows(step, [_NO_ROWS] * len(connections))
+    lookahead, dense_gradient = TowerLookahead(ranker), None
     for step in range(ranker.config.job.step_count):
         while not (dense_replies and row_replies):
             receive_reply()
         ranker.dense.view(-1, TABLE_WIDTH).copy_(dense_replies.popleft())
+        if cluster.dense_age and dense_gradient is not None:
+            lookahead.subtract_update(dense_gradient, step - 1)
         batch, rows = batches.popleft(), row_replies.popleft().float()
         row_gradients = ranker.compute_row_gradients(ranker.model.tower, batch, rows)
-        dense_gradient = ranker.get_dense_gradient().bfloat16()
+        dense_gradient = ranker.get_dense_gradient()
         for shard in shard_order:
-            send_message(connections[shard], rows=dense_gradient[shard])
+            send_message(connections[shard], rows=dense_gradient[shard].bfloat16())
         row_counts = list(map(len, batch.local_ids))
         request_rows(step + cluster.row_age + 1, row_gradients.bfloat16().split(row_counts))
         outstanding += [dense_replies, row_replies]
