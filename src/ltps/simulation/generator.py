@@ -55,6 +55,8 @@ def generate_scenario(seed: int) -> Scenario:
         compute_s=rng.choice([0.01, 0.1, 0.1, 0.15]),
         straggler_probability=rng.choice([0, 0, 0.05]),
         non_finite_probability=rng.choice([0, 0, 0, 0.03]),
+        flush_probability=rng.choice([0, 0, 0.1]),
+        reads_final_rows=rng.random() < 0.5,
         stop_steps=tuple(stop_steps) if stop_steps else None,
     )
     hosts_per_site = rng.choice([1, 1, 2])

@@ -138,6 +138,12 @@ class Oracle:
                 f"{minimum_version} on"
             )
 
+    def check_final_rows(self, worker: Peer, rows: Ids, values: Values) -> None:
+        self.counts["final_rows"] += len(rows)
+        history = self._generations[max(self._generations)].histories[EMBEDDING_SEGMENT]
+        if history.find_unmatched_rows(rows, values, self.workload.final_step, self._tolerance):
+            self._report_violation(f"{worker.name} read stale rows after the last step")
+
     def check_restored_states(self, worker: Peer, start: StepStart) -> None:
         if not start.restored_states:
             self._report_violation(f"{worker.name} got no worker state for step {start.step}")

@@ -55,7 +55,8 @@ class TrainingScript:
         if start is not None:
             self._next_step = min(start.step, self._stop_step)
         if start is None or start.step >= self._stop_step:
-            node.finish(self._capture_state(), self._begin_step)
+            on_finished = self._pull_final_rows if workload.options.reads_final_rows else None
+            node.finish(self._capture_state(), self._begin_step, on_finished)
             return
         if start.is_restore:
             self._last_gradient = None
@@ -98,5 +99,19 @@ class TrainingScript:
             self._last_gradient = gradient.dense_values
         self._next_step = start.step + 1
         is_last = self._next_step >= self._stop_step
-        self._node.push_gradient(gradient, workload.hyperparameters, is_last, now)
+        is_flush = self._rng.random() < workload.options.flush_probability
+        sharded = self._node.split_gradient(gradient)
+        self._node.push_sharded_gradient(sharded, workload.hyperparameters, is_last, is_flush, now)
         self._begin_step()
+
+    def _pull_final_rows(self) -> None:
+        ids = np.arange(self._workload.options.embedding_row_count)
+
+        def check_rows(values: Values) -> None:
+            self._oracle.check_final_rows(self._identity, ids, values)
+            self._node.release_shards()
+
+        self._call_later(
+            self._workload.options.compute_s,
+            functools.partial(self._node.pull_final_rows, EMBEDDINGS, ids, check_rows),
+        )

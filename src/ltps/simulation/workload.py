@@ -36,6 +36,9 @@ class WorkloadOptions:
     straggler_probability: float = 0.0
     """Of a step that takes up to 10 times `compute_s`."""
     non_finite_probability: float = 0.0
+    flush_probability: float = 0.0
+    """Of a step that is announced as possibly the last, as at the end of an epoch."""
+    reads_final_rows: bool = False
     stop_steps: tuple[int, ...] | None = None
     """For finite data: the step at which each worker's data ends."""
 
