@@ -59,6 +59,10 @@ and lets a generation continue when a partition ends before a majority could rep
 - Old metadata overruled corrupt manifests, which resumed silently from an older checkpoint.
 - A store from another run whose grant file was corrupt injected its manifest. Manifests now carry a
   history id.
+- With the metadata in the data directory, a requeued job on empty disks restarted silently from
+  step 0. The metadata now lives in the output directory.
+- Leaving a stopped process alone, so that it could continue later, made a finished job wait for it
+  forever. The launcher now kills a process whose event loop does not run.
 
 ## Testing bit-exact recovery
 

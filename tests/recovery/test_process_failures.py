@@ -9,6 +9,8 @@ from tests.recovery.support import (
     EXACT,
     assert_no_saved_step_lost,
     assert_states_match_reference,
+    isolate,
+    set_faults,
     stop_job,
     wait_for_generation,
     wait_for_next_checkpoint,
@@ -130,9 +132,8 @@ def test_server_loss_before_the_first_checkpoint_restarts_from_initial_values(jo
 def test_unread_partition_stops_the_job_with_its_name(jobs):
     job = jobs.start_job(write_job(jobs, {"data.scope": "site", "data.max_partition_absence_s": 2}))
     job.wait_for_step(10)
-    pid = job.signal_node("worker:2", signal.SIGSTOP)
+    set_faults(jobs, job, isolate("worker:2"))
     ended = job.wait_for_event("job_ended")
-    os.kill(pid, signal.SIGCONT)
     job.wait_for_exit(ExitCode.STALLED)
     assert "partition 2 (worker:2)" in ended["reason"]
     assert ended["saved_step"] > 10
@@ -141,10 +142,8 @@ def test_unread_partition_stops_the_job_with_its_name(jobs):
 def test_loss_of_a_majority_stops_the_job_and_names_the_servers(jobs):
     job = jobs.start_job(write_job(jobs, {"cluster.stall_timeout_s": 40}))
     wait_for_next_checkpoint(job)
-    pids = [job.signal_node(node, signal.SIGSTOP) for node in ("server:1", "server:2")]
+    set_faults(jobs, job, isolate("server:1") + isolate("server:2"))
     ended = job.wait_for_event("job_ended")
-    for pid in pids:
-        os.kill(pid, signal.SIGKILL)
     job.wait_for_exit(ExitCode.STALLED)
     assert all(text in ended["reason"] for text in ("no majority", "server:1", "server:2"))
     assert len(job.read_events("generation_started")) == 1
@@ -165,3 +164,22 @@ def test_spare_servers_aggregate_and_are_replaced_like_shard_servers(jobs):
     job.wait_for_event("step_closed", node="server:3", generation=started["generation"])
     stop_job(job)
     assert_states_match_reference(job)
+
+
+def test_processes_that_stay_stopped_are_restarted(jobs):
+    job = jobs.start_job(write_job(jobs))
+    start = wait_for_next_checkpoint(job)["time"]
+    for node in ("coordinator:0", "server:0", "worker:1"):
+        job.signal_node(node, signal.SIGSTOP)
+    wait_for_generation(job, {0, 1, 2}, start)
+    wait_for_next_event(job, "worker_step", node="worker:1")
+    stop_job(job)
+    assert_no_saved_step_lost(job)
+
+
+def test_finished_job_exits_although_a_worker_is_stopped(jobs):
+    job = jobs.start_job(write_job(jobs, {"job.step_count": 150}))
+    job.wait_for_step(5)
+    job.signal_node("worker:1", signal.SIGSTOP)
+    job.wait_for_exit()
+    assert "worker process 1 is killed" in job.read_output()

@@ -180,13 +180,18 @@ class Catalog:
         self.is_committed = is_recorded and (self.is_committed or self._leadership.is_flushed)
         if self.is_committed:
             self._commit(record, manifest, servers)
+        self.update_stores(servers)
+
+    def update_stores(self, servers: list[Member]) -> None:
+        """Send the record, the manifest and the retention to each server that lacks them."""
+        record, manifest = self.record, self.manifest
         self._requests = {
             member: request
             for member, request in self._requests.items()
             if self._membership.members.get(member.peer.peer_id) is member
         }
         for member in servers:
-            if self._needs_update(member, manifest):
+            if record and self._needs_update(member, manifest):
                 self._send_update(member, record, is_grant=False)
 
     def has_pending_update(self, member: Member) -> bool:

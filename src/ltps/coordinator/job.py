@@ -76,7 +76,10 @@ class JobController:
 
     def handle_message(self, source: PeerId, message: Message) -> None:
         if isinstance(message, messages.Register) and message.term == self.term:
-            if message.job_outcome:
+            is_only_coordinator = not self.cluster.config.metadata.etcd_endpoints
+            if message.job_outcome and is_only_coordinator and self.saved_step is not None:
+                self._end_job(message.job_outcome)  # Or the log of this launch has no outcome.
+            elif message.job_outcome:
                 self.job_outcome = self.job_outcome or message.job_outcome
             elif self.job_outcome is None:
                 self._log_start()

@@ -77,6 +77,8 @@ class Membership:
         self._network = context.network
         self._clock = clock
         self._start_time = self._newest_echo = clock.now
+        self._is_successor = False
+        """Whether an earlier leader started the job."""
         self._contact_since: float | None = None
         self._waiting: dict[PeerId, messages.Register] = {}
         self._by_role: dict[Role, dict[int, Member]] = {"server": {}, "worker": {}, "launcher": {}}
@@ -101,7 +103,7 @@ class Membership:
 
     def is_incomplete(self) -> bool:
         """Return whether running processes may not yet have found this leader."""
-        return self.has_job_started and not self._clock.has_elapsed(self._start_time)
+        return self._is_successor and not self._clock.has_elapsed(self._start_time)
 
     def get_connected_servers(self) -> list[Member]:
         """Return the servers that show, sooner than a timeout would, that the network works."""
@@ -129,7 +131,8 @@ class Membership:
                 refusal = messages.RegistrationRefused(Outcome(ExitCode.INVALID_INPUT, reason))
                 self._network.send_message(source, refusal)
                 return
-        self.has_job_started |= registration.has_job_started
+        if registration.has_job_started and not self.has_job_started:
+            self.has_job_started = self._is_successor = True
         if registration.server_status:
             for peer_id in registration.server_status.fenced:
                 self.evict(peer_id, "fenced by an earlier coordinator")

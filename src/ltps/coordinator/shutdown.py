@@ -16,15 +16,21 @@ class Shutdown:
 
     def advance(self, outcome: Outcome) -> bool:
         """Announce `outcome`, and return whether the coordinator may exit."""
-        membership, saved = self._cluster.membership, self._cluster.catalog.saved
-        saved_step = saved.checkpoint_id.step if saved else None
+        membership, catalog = self._cluster.membership, self._cluster.catalog
+        saved_step = catalog.saved.checkpoint_id.step if catalog.saved else None
         membership.refuse_waiting(outcome)
         remaining = [
             member
             for member in membership.members.values()
             if member.is_responsive and member.peer.peer_id not in self.acknowledged
         ]
-        may_servers_exit = all(member.peer.role == "server" for member in remaining)
+        # After a failover, the collector and the workers may still be looking for this leader.
+        may_servers_exit = not membership.is_incomplete() and all(
+            member.peer.role == "server" for member in remaining
+        )
+        if catalog.is_committed:
+            servers = membership.get_members("server")
+            catalog.update_stores([member for member in servers if not self._sent.get(member)])
         for member in membership.members.values():
             may_exit = member.peer.role != "server" or (
                 may_servers_exit and not self._cluster.catalog.has_pending_update(member)
@@ -32,4 +38,4 @@ class Shutdown:
             if member not in self._sent or may_exit > self._sent[member]:
                 self._sent[member] = may_exit
                 membership.send(member, messages.EndJob(outcome, saved_step, may_exit))
-        return not remaining
+        return may_servers_exit and not remaining

@@ -107,7 +107,11 @@ class ProcessMain:
 
         def run_loop() -> None:
             try:
-                outcome = process.run_node(node, lambda: node.outcome if node.is_closed else None)
+                outcome = process.run_node(
+                    node,
+                    lambda: node.outcome if node.is_closed else None,
+                    has_job_ended=lambda: node.control.job_outcome is not None,
+                )
             except Exception as error:
                 os._exit(self._report_crash(error))
             node_outcome.set_result(outcome)

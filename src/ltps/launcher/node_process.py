@@ -14,6 +14,8 @@ from ltps.launcher.launch import Launch
 from ltps.launcher.process_messages import (
     FirstStepReached,
     IdentityAssigned,
+    JobEndReceived,
+    LoopPolled,
     LoopStarted,
     ProcessSpec,
 )
@@ -44,7 +46,7 @@ class ProcessEvents(EventWriter):
         super().emit(event)
         if not self._has_stepped and isinstance(event, WorkerStep | StepClosed):
             self._has_stepped = True
-            self._reports.send_report(FirstStepReached(time.monotonic()))
+            self._reports.send_report(FirstStepReached(self._spec.name, time.monotonic()))
 
 
 class NodeProcess:
@@ -56,7 +58,10 @@ class NodeProcess:
         self._injector = launch.faults.create_injector(
             spec.name if launch.is_whole_cluster else f"{host_id}/{spec.name}"
         )
-        self._fault_poll_time = 0.0
+        self._fault_poll_time = self._report_time = 0.0
+        self._reports = launch.reports
+        self._name = spec.name
+        self._has_reported_end = False
         address = launch.coordinator_address if spec.role == "coordinator" else None
         self.loop = launch.connection.open_loop(events, self._injector, address)
         self.context = dataclasses.replace(
@@ -67,8 +72,13 @@ class NodeProcess:
         )
         launch.reports.send_report(LoopStarted(spec.name, self.loop.network.peer_id))
 
-    def run_node(self, node: Node, get_outcome: Callable[[], Outcome | None]) -> Outcome:
-        self._node, self._get_outcome = node, get_outcome
+    def run_node(
+        self,
+        node: Node,
+        get_outcome: Callable[[], Outcome | None],
+        has_job_ended: Callable[[], bool] = lambda: False,
+    ) -> Outcome:
+        self._node, self._get_outcome, self._has_job_ended = node, get_outcome, has_job_ended
         self.loop.run(self)
         if (outcome := get_outcome()) is None:
             raise RuntimeError("the event loop stopped before the node had an outcome")
@@ -86,6 +96,12 @@ class NodeProcess:
             self._fault_poll_time = now + FAULT_POLL_INTERVAL_S
             self._faults.update_injector(self._injector)
         timer = self._node.poll(now)
+        if now >= self._report_time:
+            self._report_time = now + self.context.config.cluster.failure_timeout_s / 2
+            self._reports.try_send_report(LoopPolled(self._name))
+        if not self._has_reported_end and self._has_job_ended():
+            self._has_reported_end = True
+            self._reports.send_report(JobEndReceived(self._name))
         if self._get_outcome():
             self.loop.stop()
-        return timer
+        return min(timer, self._report_time)

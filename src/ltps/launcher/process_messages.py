@@ -1,5 +1,6 @@
 """Messages between a launcher and the processes of its host, over Unix sockets."""
 
+import contextlib
 import queue
 import socket
 import threading
@@ -35,11 +36,24 @@ class LoopStarted(msgspec.Struct, tag=True):
     peer_id: PeerId
 
 
+class LoopPolled(msgspec.Struct, tag=True):
+    """Sent periodically; a process that stops sending it is stopped or hung."""
+
+    name: str
+
+
+class JobEndReceived(msgspec.Struct, tag=True):
+    """A worker's script may now run to its end, for any time and without an event loop."""
+
+    name: str
+
+
 class IdentityAssigned(msgspec.Struct, tag=True):
     name: str
 
 
 class FirstStepReached(msgspec.Struct, tag=True):
+    name: str
     time: float
 
 
@@ -63,6 +77,8 @@ class ProcessExited(msgspec.Struct, tag=True):
 
 Report = (
     LoopStarted
+    | LoopPolled
+    | JobEndReceived
     | IdentityAssigned
     | FirstStepReached
     | ExceptionRaised
@@ -81,6 +97,11 @@ class ReportChannel:
 
     def send_report(self, report: Report) -> None:
         self._sender.send(msgspec.msgpack.encode(report))
+
+    def try_send_report(self, report: Report) -> None:
+        """Drop `report` instead of blocking if the launcher is stopped."""
+        with contextlib.suppress(BlockingIOError):
+            self._sender.send(msgspec.msgpack.encode(report), socket.MSG_DONTWAIT)
 
     def start_receiver(self) -> None:
         """Drain the socket on a thread, so that a sender never waits for a busy launcher."""

@@ -5,6 +5,7 @@ import time
 from collections.abc import Mapping
 from dataclasses import dataclass
 
+from ltps.control.clock import ActiveClock
 from ltps.launcher.fork_server import ForkServer
 from ltps.launcher.launch import Launch
 from ltps.launcher.output import print_error
@@ -12,6 +13,8 @@ from ltps.launcher.process_messages import (
     ExceptionRaised,
     FirstStepReached,
     IdentityAssigned,
+    JobEndReceived,
+    LoopPolled,
     LoopStarted,
     OutcomeReached,
     ProcessRole,
@@ -26,6 +29,10 @@ MAX_RESTART_DELAY_S = 2.0
 MAX_CRASH_COUNT = 5
 """Consecutive early crashes after which a process is not restarted. SIGKILL is not a crash."""
 MAX_TRACEBACK_COUNT = 20
+HANG_TIMEOUT_COUNT = 10
+"""Failure timeouts after which a process whose event loop does not run is killed."""
+END_TIMEOUT_COUNT = 3
+"""Failure timeouts that a worker has to learn of the job's end."""
 
 
 @dataclass
@@ -36,6 +43,11 @@ class Process:
     crash_count: int = 0
     peer_id: PeerId | None = None
     has_identity: bool = False
+    has_stepped: bool = False
+    has_job_ended: bool = False
+    poll_time: float | None = None
+    """When the event loop last ran; None before its start."""
+    kill_reason: str | None = None
     outcome: Outcome | None = None
     """None unless the process exited deliberately."""
     return_code: int = 0
@@ -47,6 +59,8 @@ class Process:
     def describe_exit(self) -> str:
         if self.outcome:
             return self.outcome.reason
+        if self.kill_reason:
+            return self.kill_reason
         if self.return_code >= 0:
             return f"exited with code {self.return_code}"
         return f"ended by signal {-self.return_code} ({signal.strsignal(-self.return_code)})"
@@ -58,6 +72,8 @@ class Supervisor:
         self._fork_servers = fork_servers
         self._scheduled: list[Process] = []
         self._printed_stacks: set[tuple[str, ...]] = set()
+        self._clock = ActiveClock(launch.connection.config.cluster)
+        self._end_time: float | None = None
         self.running: dict[str, Process] = {}
 
     def start_process(self, spec: ProcessSpec) -> None:
@@ -84,6 +100,7 @@ class Supervisor:
     def cancel_starts(self) -> None:
         """Drop scheduled restarts, and kill the processes that have not joined the job."""
         self._scheduled.clear()
+        self._end_time = self._clock.now
         for name, process in self.running.items():
             if not process.has_identity:
                 self._fork_servers[process.spec.role].kill_process(name)
@@ -104,8 +121,15 @@ class Supervisor:
         while self._scheduled and self._scheduled[0].start_time <= time.monotonic():
             self._fork_process(self._scheduled.pop(0))
         exited = []
-        for report in self._launch.reports.wait_for_reports(timeout_s):
-            if isinstance(report, FirstStepReached):
+        reports = self._launch.reports.wait_for_reports(timeout_s)
+        self._clock.advance(time.monotonic())
+        for report in reports:
+            if isinstance(report, LoopPolled):
+                self.running[report.name].poll_time = self._clock.now
+            elif isinstance(report, JobEndReceived):
+                self.running[report.name].has_job_ended = True
+            elif isinstance(report, FirstStepReached):
+                self.running[report.name].has_stepped = True
                 self._launch.faults.observe_first_step(report.time)
             elif isinstance(report, ExceptionRaised):
                 self._print_traceback(report)
@@ -118,7 +142,29 @@ class Supervisor:
             else:
                 exited.append(self.running.pop(report.name))
                 exited[-1].return_code = report.return_code
+        for name, process in self.running.items():
+            if not process.kill_reason and (reason := self._diagnose_hang(process)):
+                process.kill_reason = f"killed because {reason}"
+                print_error(f"warning: {name} is {process.kill_reason}")
+                self._fork_servers[process.spec.role].kill_process(name)
         return exited
+
+    def _diagnose_hang(self, process: Process) -> str | None:
+        if process.poll_time is None or process.has_job_ended:
+            return None
+        config, is_worker = self._launch.connection.config, process.spec.role == "worker"
+        end_time, clock = self._end_time, self._clock
+        if is_worker and end_time is not None and clock.has_elapsed(end_time, END_TIMEOUT_COUNT):
+            return "it did not learn of the job's end"
+        # The restart has to come before the timeouts that end the job.
+        timeout_s = config.cluster.stall_timeout_s / 2
+        if process.has_stepped or not is_worker:  # Loading data may hold the GIL for minutes.
+            absence_s = config.data.max_partition_absence_s
+            timeout_s = min(timeout_s, absence_s / 2, HANG_TIMEOUT_COUNT * clock.failure_timeout_s)
+        timeout_s = max(timeout_s, 2 * clock.failure_timeout_s)
+        if clock.now - process.poll_time > timeout_s:
+            return f"its event loop did not run for {timeout_s:g} s"
+        return None
 
     def _print_traceback(self, report: ExceptionRaised) -> None:
         """Print each distinct stack once, since hundreds of workers may raise the same error."""
