@@ -31,8 +31,7 @@ ACKNOWLEDGMENTS = st.builds(
 STATUSES = st.builds(
     Status,
     NUMBERS,
-    st.booleans(),
-    st.booleans(),
+    st.integers(0, 4),
     st.integers(0, 33),
     NUMBERS,
     ACKNOWLEDGMENTS,
@@ -103,7 +102,7 @@ def test_stream_reassembles_shuffled_and_overlapping_segments(records, seed):
 def test_frame_size_bounds():
     count, time_us = 2**48, TIMESTAMP_MODULUS - 1
     acknowledgment = Acknowledgment(count, bytes(256), count, 9000, *[time_us] * 4, True)
-    status = Status(count, True, True, 32, 2**20, acknowledgment, count, count, count, 4, [])
+    status = Status(count, 3, 32, 2**20, acknowledgment, count, count, count, 4, [])
     assert len(encode(status)) + 2 <= STATUS_OVERHEAD + 256
     assert len(encode(Segment(4, count, bytes(9000)))) <= SEGMENT_OVERHEAD + 9000
     assert [len(encode_padding(size)) for size in (488, 8912)] == [488, 8912]

@@ -56,13 +56,16 @@ class VirtualProcess:
         self._resume_time = self._scheduler.now + duration_s
 
     def enqueue_burst(self, burst: Burst) -> None:
-        # Linux charges 832 bytes for a small datagram and 2,304 for a large one.
-        count = sum(1 if size > 200 else 0.36 for size in burst.get_payload_sizes())
-        if self._queued_count + count > self._network.conditions.receive_capacity:
-            self._network.overflow_count += len(burst)
+        count = 0
+        for size in burst.get_payload_sizes():
+            if self._queued_count < self._network.conditions.receive_capacity:
+                # Linux charges 832 bytes for a small datagram and 2,304 for a large one.
+                self._queued_count += 1 if size > 200 else 0.36
+                count += 1
+        self._network.overflow_count += len(burst) - count
+        if not count:
             return
-        self._bursts.append(burst)
-        self._queued_count += count
+        self._bursts.append(burst if count == len(burst) else burst.select_datagrams(range(count)))
         if len(self._bursts) == 1:
             self.wake_at(self._scheduler.now)
 

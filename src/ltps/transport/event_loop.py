@@ -15,6 +15,7 @@ from ltps.events.base import EventSink
 from ltps.events.transport import ProcessStalled, TransportCounters
 from ltps.protocol.interfaces import Address, ChunkBatch, Message, Node, Peer, PeerId
 from ltps.protocol.link.burst import Burst, Kind
+from ltps.protocol.link.connection import UNDELAYED_PEER_COUNT
 from ltps.protocol.link.endpoint import Endpoint
 from ltps.transport.datagram_socket import DEFAULT_BUFFER_SIZE, DatagramSocket
 from ltps.transport.faults import FaultInjector
@@ -28,8 +29,9 @@ _LINGER_S = 0.3
 _MIN_IO_THREAD_CPU_COUNT = 3
 _MAX_UNSENT_COUNT = 768
 """While the sender thread is this many datagrams behind, data stays in its priority queue."""
-_BATCH_INTERVAL_PER_PEER_S = 6e-6
-_MAX_BATCH_INTERVAL_S = 0.001
+_BATCH_INTERVAL_PER_PEER_S = 60e-6
+_MAX_BATCH_INTERVAL_S = 0.004
+_TIMER_BATCH_INTERVAL_S = 0.001
 _MIN_PAUSE_S = 0.0002
 _MAX_OUTPUT_DELAY_S = 0.001
 _STALL_THRESHOLD_S = 0.02
@@ -145,8 +147,13 @@ class EventLoop:
         if not self._has_chosen_threads and network.identity is not None:
             self._choose_threads(network.identity)
         # With many peers, a minimum interval between iterations makes their batches larger.
-        interval = network.get_peer_count() * _BATCH_INTERVAL_PER_PEER_S
-        pause = self._input_time + min(interval, _MAX_BATCH_INTERVAL_S) - start_time
+        excess_peer_count = max(network.get_peer_count() - UNDELAYED_PEER_COUNT, 0)
+        interval = min(
+            excess_peer_count * _BATCH_INTERVAL_PER_PEER_S,
+            max(timer - self._input_time, _TIMER_BATCH_INTERVAL_S),
+            _TIMER_BATCH_INTERVAL_S if network.has_waiting_senders() else _MAX_BATCH_INTERVAL_S,
+        )
+        pause = self._input_time + interval - start_time
         pause = pause if pause > _MIN_PAUSE_S else 0.0
         timeout = min(max(timer - start_time - pause, 0.0), _MAX_WAIT_S)
         bursts = self._socket.receiver.receive_bursts(timeout, pause)
@@ -158,8 +165,10 @@ class EventLoop:
             now = time.monotonic()
             if now > self._output_time + _MAX_OUTPUT_DELAY_S and now >= self._network_timer:
                 self._send_output(input_time=-math.inf)
-        # The node may compute for a long time; its peers should not wait for acknowledgments.
-        self._send_output(self._input_time)
+        # The node may compute for a long time. A few peers should not wait for acknowledgments;
+        # with many, it is cheaper to send them together with the node's replies.
+        if not excess_peer_count:
+            self._send_output(self._input_time)
         for _ in range(len(self._callbacks)):
             self._callbacks.popleft()(time.monotonic())
         timer = min(node.poll(time.monotonic()), self._send_output(self._input_time))

@@ -11,7 +11,7 @@ from numba import njit, types
 from numpy.typing import NDArray
 
 from ltps.protocol.interfaces import Address, ChunkBatch, PeerId
-from ltps.protocol.link.burst import HEADER_SIZE, TAG_SIZE, Burst, get_row_size
+from ltps.protocol.link.burst import HEADER_SIZE, TAG_SIZE, UNKNOWN_PEER_ID, Burst, get_row_size
 from ltps.transport import cipher, io_thread, native
 from ltps.transport import socket_abi as abi
 from ltps.transport.native import get_pointer
@@ -30,6 +30,7 @@ _KEY_WORD = cipher.HEADER_WORD_COUNT
 _Bytes = NDArray[np.uint8]
 _Words = NDArray[np.int64]
 _BUFFER_TYPES = (types.uint8[:, ::1], types.int32[::1], types.int64[:, ::1])
+_READ_ONLY_BYTES = types.Array(types.uint8, 1, "C", readonly=True)
 _CIPHER_TYPES = (types.int64[::1], types.int64[::1])
 _TRANSMIT_TYPE = types.Tuple((*_BUFFER_TYPES, *_CIPHER_TYPES, *[types.int64[:, ::1]] * 4))
 
@@ -38,7 +39,7 @@ _TRANSMIT_TYPE = types.Tuple((*_BUFFER_TYPES, *_CIPHER_TYPES, *[types.int64[:, :
     types.void(
         *_BUFFER_TYPES,
         types.int64,
-        types.Array(types.uint8, 1, "C", readonly=True),
+        _READ_ONLY_BYTES,
         types.int64,
         types.Array(types.int32, 1, "A", readonly=True),
         *[types.int64] * 6,
@@ -76,6 +77,29 @@ def _stage_payloads(
         routes[row, _DESTINATION_LOW] = destination_low
         routes[row, _DESTINATION_HIGH] = destination_high
         routes[row, _DESCRIPTOR] = cipher.pack_descriptor(first_number + index, length, kind)
+
+
+@njit(
+    types.void(*_BUFFER_TYPES, _READ_ONLY_BYTES, types.int32[::1], types.int64, types.int64[::1]),
+    cache=True,
+)
+def _stage_frames(
+    rows: _Bytes,
+    sizes: NDArray[np.int32],
+    routes: _Words,
+    data: _Bytes,
+    lengths: NDArray[np.int32],
+    max_payload_size: int,
+    burst_fields: _Words,
+) -> None:
+    """Stage the adjacent payloads of many bursts, each described by 7 `burst_fields`."""
+    for index in range(0, len(burst_fields), 7):
+        count, first_row, kind, number, address, low, high = burst_fields[index : index + 7]
+        payloads = (data, 0, lengths[:count], max_payload_size)
+        _stage_payloads(
+            *(rows, sizes, routes, first_row, *payloads, kind, number, address, low, high)
+        )
+        data, lengths = data[lengths[:count].sum() :], lengths[count:]
 
 
 @njit(types.void(*_BUFFER_TYPES, *_CIPHER_TYPES, types.int64, types.int64), cache=True)
@@ -182,8 +206,9 @@ def _run_sender(
 
 
 @functools.lru_cache(maxsize=16384)
-def _pack_route(address: Address, peer_id: PeerId) -> tuple[int, ...]:
-    return abi.pack_address(address), *np.frombuffer(peer_id, np.int64).tolist()
+def _pack_route(address: Address, peer_id: PeerId) -> tuple[int, int, int]:
+    low, high = np.frombuffer(peer_id, np.int64).tolist()
+    return abi.pack_address(address), low, high
 
 
 class _RowBuffer:
@@ -195,34 +220,34 @@ class _RowBuffer:
         self.routes = np.zeros((row_count, 4), np.int64)
         scratch = np.zeros(_KEY_WORD + 2, np.int64)
         self.arrays = (self.rows, self.sizes, self.routes, key_context.copy(), scratch)
+        self._frames: list[bytes] = []
+        self._burst_fields: list[int] = []
 
     def stage_burst(self, burst: Burst, first_row: int) -> int:
-        """Return the number of rows written, which is 0 if the host name does not resolve."""
+        """Return the number of rows used, which is 0 if the host name does not resolve.
+
+        Frames are only collected, until `write_frames`.
+        """
         try:
             route = _pack_route(burst.address, burst.peer_id)
         except OSError:
             return 0
-        payloads = burst.payloads
-        if isinstance(payloads, ChunkBatch):
-            data, stride = payloads.payloads.ravel(), payloads.payloads.shape[1]
-            lengths = payloads.lengths
+        payloads, fields = burst.payloads, (int(burst.kind), burst.packet_numbers[0], *route)
+        if isinstance(payloads, list):
+            self._frames += payloads
+            self._burst_fields += (len(payloads), first_row, *fields)
         else:
-            data, stride = np.frombuffer(b"".join(payloads), np.uint8), 0
-            lengths = np.array(burst.get_payload_sizes(), np.int32)
-        _stage_payloads(
-            self.rows,
-            self.sizes,
-            self.routes,
-            first_row,
-            data,
-            stride,
-            lengths,
-            self._max_payload_size,
-            int(burst.kind),
-            burst.packet_numbers[0],
-            *route,
-        )
-        return len(lengths)
+            source = (payloads.payloads.ravel(), payloads.payloads.shape[1], payloads.lengths)
+            _stage_payloads(*self.arrays[:3], first_row, *source, self._max_payload_size, *fields)
+        return len(burst.packet_numbers)
+
+    def write_frames(self) -> None:
+        if self._frames:
+            data = np.frombuffer(b"".join(self._frames), np.uint8)
+            lengths = np.array(list(map(len, self._frames)), np.int32)
+            fields = np.array(self._burst_fields, np.int64)
+            self._frames, self._burst_fields = [], []
+            _stage_frames(*self.arrays[:3], data, lengths, self._max_payload_size, fields)
 
 
 class DatagramSender:
@@ -264,12 +289,13 @@ class DatagramSender:
             self.drain()  # Otherwise the time in the ring would appear as network delay.
         buffer = self._encrypted
         count = buffer.stage_burst(burst, 0)
+        buffer.write_frames()
         _encrypt_rows(*buffer.arrays, 0, min(count, _MAX_BURST_SIZE))
         return ChunkBatch(buffer.rows[:count], buffer.sizes[:count])
 
     def add_datagrams(self, address: Address, datagrams: ChunkBatch) -> None:
         """Buffer rows that `encrypt_burst` returned."""
-        packed_address, ring = _pack_route(address, b"")[0], self._ring
+        packed_address, ring = _pack_route(address, UNKNOWN_PEER_ID)[0], self._ring
         while len(datagrams):
             self._reserve_rows(_MAX_BURST_SIZE)
             count = min(len(datagrams), _MAX_BURST_SIZE, _RING_SIZE - self._next_row)
@@ -284,6 +310,7 @@ class DatagramSender:
         count, self._unflushed_count = self._unflushed_count, 0
         if not count:
             return
+        self._ring.write_frames()
         if self._thread is None:
             self._next_row = 0
             self._uses_gso = _transmit_rows(

@@ -22,6 +22,8 @@ _RAMP_FACTOR = 1.2
 _MIN_RATE = 125e3
 _MAX_RATE = 1.25e9
 _MIN_SAMPLE_COUNT = 3
+_MIN_UTILIZATION = 0.5
+_MIN_DATA_PACKET_COUNT = 64
 _DELIVERY_RATE_DECAY = 0.98
 _MIN_QUEUE_BYTES = 80_000
 """What all senders together may always keep queued, so that neither jitter nor TCP starves them."""
@@ -31,7 +33,7 @@ _DRAIN_PERIOD_S = 0.45
 class RateController:
     """Controls the rate, in bytes per second, of all traffic to or from one site."""
 
-    def __init__(self, initial_rate: float, sender_count: int = 1) -> None:
+    def __init__(self, initial_rate: float, mtu: int, sender_count: int = 1) -> None:
         """`sender_count` is the expected number of controllers that share the bottleneck."""
         self.queue_delay = 0.0
         self.has_overflowed = False
@@ -42,6 +44,7 @@ class RateController:
         self.unused_duration = 0.0
         """The scheduler adds the bytes it sent and the time it woke late, for one interval."""
         self._rate = self._base_rate = self._delivery_rate = initial_rate
+        self._mtu = mtu
         self._ceiling = RateCeiling()
         self._min_queue_size = _MIN_QUEUE_BYTES / sender_count
         self._smoothed_delay = self._jitter = 0.0
@@ -101,28 +104,15 @@ class RateController:
 
     def _finish_interval(self, horizon: float, now: float) -> None:
         delay = self._interval_min_delay
-        is_limited = self.limited_time >= self._interval_start - horizon
+        start_time = self._interval_start
+        if self._interval_packet_count >= _MIN_DATA_PACKET_COUNT:
+            # The feedback on a short burst arrives after its end.
+            start_time = min(start_time, self._newest_send_time)
+        is_limited = self.limited_time >= start_time - horizon
         has_overflowed = self._ceiling.detect_overflow(now)
         self.has_overflowed |= has_overflowed
         if is_limited:
-            loss_rate = max(self._interval_lost_count, 0) / max(self._interval_packet_count, 1)
-            duration = max(now - self._interval_start - self.unused_duration, horizon)
-            self._delivery_rate = max(
-                self.sent_size * (1 - loss_rate) / duration,
-                self._delivery_rate * _DELIVERY_RATE_DECAY,
-                _MIN_RATE,
-            )
-            # An increase waits until feedback shows the effect of the previous one.
-            can_increase = self._newest_send_time >= self._increase_time
-            if can_increase:
-                self._increase_time = now
-            if has_overflowed:
-                self._ceiling.reduce_rate(self._delivery_rate)
-            elif can_increase and self._rate >= self._ceiling.rate:
-                self._ceiling.regulate_rate()
-            # Nor does the rate grow far beyond what the path has delivered.
-            can_increase &= self._base_rate < 1.5 * self._delivery_rate
-            self._adapt_base_rate((delay + min(self._smoothed_delay, 2 * delay)) / 2, can_increase)
+            self._adapt_rates(has_overflowed, horizon, now)
         if delay < NOISE_DELAY_S or not is_limited:
             self._empty_queue_time = now
         elif now - self._empty_queue_time > _DRAIN_PERIOD_S:
@@ -133,6 +123,28 @@ class RateController:
         self._interval_min_delay = math.inf
         self._interval_sample_count = self._interval_packet_count = self._interval_lost_count = 0
         self.sent_size, self.unused_duration = 0, 0.0
+
+    def _adapt_rates(self, has_overflowed: bool, horizon: float, now: float) -> None:
+        duration = max(now - self._interval_start - self.unused_duration, horizon)
+        received_size = (self._interval_packet_count - self._interval_lost_count) * self._mtu
+        self._delivery_rate = max(
+            min(self.sent_size, received_size) / duration,
+            self._delivery_rate * _DELIVERY_RATE_DECAY,
+            _MIN_RATE,
+        )
+        # An increase needs a rate that is in use, and feedback on the previous increase.
+        is_in_use = self.sent_size > _MIN_UTILIZATION * self._base_rate * duration
+        can_increase = is_in_use and self._newest_send_time >= self._increase_time
+        if can_increase:
+            self._increase_time = now
+        if has_overflowed:
+            self._ceiling.reduce_rate(self._base_rate, self._delivery_rate)
+        elif can_increase and self._rate >= self._ceiling.rate:
+            self._ceiling.regulate_rate()
+        min_delay, mean_delay = self._interval_min_delay, self._smoothed_delay
+        tolerated_delay = max(1.5 * _TARGET_DELAY_S, self._min_queue_size / self._base_rate)
+        can_increase &= mean_delay < tolerated_delay + self._jitter
+        self._adapt_base_rate((min_delay + min(mean_delay, 2 * min_delay)) / 2, can_increase)
 
     def _adapt_base_rate(self, delay: float, can_increase: bool) -> None:
         target = _TARGET_DELAY_S * compute_fairness_factor(self._base_rate)

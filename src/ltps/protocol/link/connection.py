@@ -6,6 +6,7 @@ Liveness invariant: an ack-eliciting status is repeated until one is acknowledge
 - when new credit unblocks the peer.
 """
 
+import functools
 import math
 from collections import defaultdict
 
@@ -14,6 +15,10 @@ from ltps.protocol.interfaces import Address, Peer, PeerId
 from ltps.protocol.link.burst import PACKET_OVERHEAD, Burst
 from ltps.protocol.link.credit import CreditAccount
 from ltps.protocol.link.frames import (
+    ACK_DELAYED,
+    ACK_IMMEDIATE,
+    ACK_IMMEDIATE_AFTER_LOSS,
+    ACK_NONE,
     MAX_COPY_COUNT,
     STATUS_OVERHEAD,
     Acknowledgment,
@@ -38,15 +43,23 @@ _FEEDBACK_PACKET_COUNT = 48
 _FEEDBACK_INTERVAL_S = 0.0015
 _IDLE_TIMEOUT_S = 0.01
 # Each status costs CPU time, so a process with many peers delays those that nothing waits for.
-_UNDELAYED_PEER_COUNT = 32
-_ACK_DELAY_PER_PEER_S = 100e-6
+UNDELAYED_PEER_COUNT = 32
+_ACK_DELAY_PER_PEER_S = 150e-6
 _MAX_ACK_DELAY_S = 0.025
+_ACK_TIMER_RESOLUTION_S = 0.004
+"""Delayed acknowledgments are due at multiples of this, so that one wake-up sends many."""
 _LOSSY_DOUBLING_S = 0.008
 _CLEAN_DOUBLING_S = 0.04
 _PROBE_DATAGRAM_BUDGET = 640
 """The most copies that all peers of a stalled process send in one round of probes."""
 _UNRESPONSIVE_PROBE_COUNT = 6
 _UNRESPONSIVE_DURATION_S = 0.1
+
+
+@functools.lru_cache
+def _compute_ack_delay(peer_count: int) -> float:
+    excess_count = max(peer_count - UNDELAYED_PEER_COUNT, 0)
+    return min(excess_count * _ACK_DELAY_PER_PEER_S, _MAX_ACK_DELAY_S)
 
 
 class Connection:
@@ -71,9 +84,10 @@ class Connection:
         self._ack_delay = 0.0
         self._max_peer_count = shared.process_count
         self._unanswered_count = 0
-        self._feedback_time = self._data_time = -math.inf
+        self._feedback_time = self._data_time = self._acknowledged_time = -math.inf
         self._status_due_time = math.inf
         self._requested_copy_count = 0
+        self._has_unreported_loss = False
 
     def set_peer(self, peer: Peer, path: Path) -> None:
         self.peer = peer
@@ -97,10 +111,12 @@ class Connection:
         history.record_burst(burst, now)
         lost_count = advance - len(burst.packet_numbers)
         transmitter.loss.add_packets(advance, lost_count)
+        if lost_count > 0:
+            self._has_unreported_loss = True
         account = self._account
         if (
             not self._shared.credit_pool.allowance
-            and account.granted_count > account.reported_count
+            and account.granted_count > account.consumed_count
         ):
             min_rtt = min(transmitter.recovery.min_rtt, transmitter.path.rtt)
             controller = account.scheduler.controller
@@ -180,17 +196,18 @@ class Connection:
         if transmitter.path_mtu.probe_size:
             transmitter.send_mtu_probe()
         segments: list[Segment] = []
-        backlog_count, backlog_priority = transmitter.count_backlog()
-        if not backlog_priority:
+        if transmitter.has_new_segments:
             status_size = STATUS_OVERHEAD + self.history.get_bitmap_size()
-            segments = transmitter.take_control_segments(status_size)
-            backlog_count, backlog_priority = transmitter.count_backlog()
+            segments = transmitter.take_small_segments(status_size)
+        backlog_count, backlog_priority = transmitter.count_backlog()
         demand = transmitter.sent_count + backlog_count
+        needs_credit = False
         if demand != self._announced_demand:
             self._announced_demand = -1
-            if backlog_count and demand > transmitter.credit_limit:
-                transmitter.needs_acknowledgment = True
-        if segments or transmitter.needs_acknowledgment or now >= self._status_due_time:
+            needs_credit = backlog_count > 0 and demand > transmitter.credit_limit
+        if (segments or needs_credit) and not transmitter.ack_request:
+            transmitter.ack_request = ACK_DELAYED
+        if transmitter.ack_request or now >= self._status_due_time:
             self._send_status(backlog_count, backlog_priority, segments, now)
 
     def _send_status(
@@ -201,14 +218,13 @@ class Connection:
         if self.history.received_count:
             account.advertised_limit = pool.get_limit(account)
         unblocks_sender = was_blocked and not account.is_sender_blocked()
-        is_ack_eliciting = transmitter.needs_acknowledgment or unblocks_sender or bool(segments)
-        needs_copies = is_ack_eliciting or self._requested_copy_count
+        ack_request = transmitter.ack_request or (ACK_DELAYED if unblocks_sender else ACK_NONE)
+        needs_copies = ack_request or self._requested_copy_count
         copy_count = self._choose_copy_count(now) if needs_copies else 1
         self._sent_serial += 1
         status = Status(
             self._sent_serial,
-            is_ack_eliciting,
-            transmitter.is_feedback_urgent,
+            ack_request,
             copy_count,
             pool.peer_count,
             self.history.build_acknowledgment(pool.peer_count, now),
@@ -220,16 +236,17 @@ class Connection:
         )
         first_number = transmitter.last_number + 1
         transmitter.send_payloads([encode(status)] * copy_count)
-        if is_ack_eliciting:
+        if ack_request:
             recovery = transmitter.recovery
             burst = SentBurst(transmitter.last_number, (segments,), copy_count, is_status=True)
             recovery.record_burst(burst)
-            ack_delay = 0.0 if transmitter.is_feedback_urgent else self._ack_delay
+            ack_delay = 0.0 if ack_request == ACK_IMMEDIATE else self._ack_delay
             recovery.await_status(first_number, ack_delay, transmitter.path.rtt, now)
-            transmitter.needs_acknowledgment = transmitter.is_feedback_urgent = False
+            transmitter.ack_request = ACK_NONE
             self._announced_demand = transmitter.sent_count + backlog_count
         self._feedback_time, self._status_due_time = now, math.inf
         self._requested_copy_count = 0
+        self._has_unreported_loss = False
 
     def _choose_copy_count(self, now: float) -> int:
         recovery, loss_rate = self.transmitter.recovery, self.transmitter.loss.get_rate()
@@ -243,33 +260,42 @@ class Connection:
         return max(count, self._requested_copy_count)
 
     def _handle_status(self, status: Status, burst: Burst, now: float) -> None:
-        acknowledgment, pool, account = (
-            status.acknowledgment,
-            self._shared.credit_pool,
-            self._account,
-        )
+        acknowledgment = status.acknowledgment
+        pool, account = self._shared.credit_pool, self._account
         largest = acknowledgment.largest
         if not acknowledgment.received_count <= largest <= self.transmitter.last_number:
             raise ProtocolError(f"acknowledgment of unsent packet {largest}")
         self._request_flush()
         self._max_peer_count = max(pool.peer_count, status.peer_count)
-        excess_count = self._max_peer_count - _UNDELAYED_PEER_COUNT
-        self._ack_delay = min(max(excess_count, 0) * _ACK_DELAY_PER_PEER_S, _MAX_ACK_DELAY_S)
-        if status.is_ack_eliciting:
-            self._requested_copy_count = status.copy_count
-            is_prompt = status.is_feedback_urgent or not self._ack_delay
-            due_time = now if is_prompt else burst.arrival_time + self._ack_delay
-            self._status_due_time = min(self._status_due_time, due_time)
+        self._ack_delay = _compute_ack_delay(self._max_peer_count)
+        if status.ack_request:
+            self._schedule_acknowledgment(status, burst.arrival_time)
         if status.serial <= self._received_serial:
             return
         self._received_serial = status.serial
-        later_count = self.history.window.largest - max(burst.packet_numbers)
-        pool.handle_status(account, status, later_count)
-        if account.advertised_limit < min(account.demand_count, pool.get_limit(account)):
-            self._status_due_time = now
+        is_idle = (
+            status.sent_count
+            == account.consumed_count
+            == account.reported_count
+            == account.demand_count
+        )
+        if status.backlog_count or not is_idle:
+            later_count = self.history.window.largest - max(burst.packet_numbers)
+            pool.handle_status(account, status, later_count)
+            if account.advertised_limit < min(account.demand_count, pool.get_limit(account)):
+                self._status_due_time = now
         if acknowledgment.received_count > self._acknowledged_count:
             self._handle_acknowledgment(acknowledgment, burst, now)
         self.transmitter.set_credit_limit(status.credit_limit)
+
+    def _schedule_acknowledgment(self, status: Status, arrival_time: float) -> None:
+        self._requested_copy_count = status.copy_count
+        threshold = ACK_IMMEDIATE_AFTER_LOSS if self._has_unreported_loss else ACK_IMMEDIATE
+        if status.ack_request >= threshold or not self._ack_delay:
+            self._status_due_time = -math.inf
+        elif self._status_due_time == math.inf:
+            due_time = arrival_time + self._ack_delay
+            self._status_due_time = due_time - due_time % _ACK_TIMER_RESOLUTION_S
 
     def _handle_acknowledgment(
         self, acknowledgment: Acknowledgment, burst: Burst, now: float
@@ -290,14 +316,18 @@ class Connection:
         path.lost_count += lost_count
         transmitter.loss.add_packets(packet_count, lost_count)
         controller = path.send_scheduler.controller
-        peak_delay = acknowledgment.peak_queue_delay_us * 1e-6
-        controller.add_loss_sample(peak_delay, packet_count, lost_count, transmitter.send_time)
-        send_time = min(transmitter.send_time, burst.arrival_time - rtt)
-        controller.add_delay_sample(
-            acknowledgment.queue_delay_us * 1e-6, send_time, recovery.min_rtt, now
-        )
+        # With many peers in the site, acknowledgments of data are enough samples.
+        has_data = transmitter.send_time >= self._acknowledged_time or lost_count < 0
+        if has_data or path.is_inter_site or not self._ack_delay:
+            peak_delay = acknowledgment.peak_queue_delay_us * 1e-6
+            controller.add_loss_sample(peak_delay, packet_count, lost_count, transmitter.send_time)
+            delay = acknowledgment.queue_delay_us * 1e-6
+            send_time = min(transmitter.send_time, burst.arrival_time - rtt)
+            controller.add_delay_sample(delay, send_time, recovery.min_rtt, now)
+        self._acknowledged_time = burst.arrival_time - rtt - _ACK_TIMER_RESOLUTION_S
         recovery.handle_acknowledgment(acknowledgment, now)
-        transmitter.requeue_bursts(recovery.take_lost_bursts(now))
+        if lost_bursts := recovery.take_lost_bursts(now):
+            transmitter.requeue_bursts(lost_bursts)
         if transmitter.path_mtu.handle_acknowledgment(acknowledgment, now):
             mtu = transmitter.path_mtu.payload_size + PACKET_OVERHEAD
             self._shared.events.emit(PathMtuReduced(self._get_name(), mtu))

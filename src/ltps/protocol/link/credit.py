@@ -63,7 +63,7 @@ class CreditPool:
         self.peer_count = peer_count = max(peer_count, 1)
         allowance = min(
             max(self._capacity // 3, self._capacity * 3 // 4 - _MIN_POOL_SIZE) // peer_count,
-            INCAST_PEER_COUNT**2 // peer_count**2,
+            INCAST_PEER_COUNT**4 // peer_count**4,
             _MAX_ALLOWANCE,
         )
         # The remaining 15% of the buffer is for statuses, which need no credit.

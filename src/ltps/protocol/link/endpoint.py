@@ -5,6 +5,7 @@ The owner repeats: `receive_burst` for each input, `Node.poll`, `poll`, `take_bu
 
 import heapq
 import math
+from collections import deque
 from collections.abc import Callable
 
 import numpy as np
@@ -60,12 +61,13 @@ class Endpoint:
         self._config = config
         transport = config.transport
         credit_pool = CreditPool(receive_capacity, transport.mtu, transport.congestion_control)
-        process_count = config.cluster.worker_count + config.cluster.shard_count
+        process_count = config.cluster.worker_count + config.cluster.get_server_count()
         payload_size = transport.mtu - PACKET_OVERHEAD
         self._shared = EndpointState(events, credit_pool, payload_size, process_count)
         self._connections: dict[PeerId, Connection] = {}
         self._removed_addresses: dict[PeerId, Address | None] = {}
         self._paths: dict[str, Path] = {}
+        self._grant_order: deque[Scheduler] = deque()
         self._timers: list[tuple[float, PeerId]] = []
         self._active_peer_count = 0
         self._discovery_number = 0
@@ -129,7 +131,7 @@ class Endpoint:
             data = encode(message)
             _check_message_size(message, len(data), MAX_MESSAGE_SIZE)
             transmitter.get_queue(priority).stream.write_record(data)
-            transmitter.schedule_queue(priority)
+            transmitter.schedule_segments()
 
     def send_chunks(
         self,
@@ -223,6 +225,10 @@ class Endpoint:
             self._sent_count += len(burst.packet_numbers)
         return bursts
 
+    def has_waiting_senders(self) -> bool:
+        """Return whether any peer waits for credit."""
+        return any(map(Scheduler.has_items, self._grant_order))
+
     def has_undelivered_messages(self) -> bool:
         return any(map(Transmitter.has_undelivered_messages, self._list_transmitters()))
 
@@ -281,15 +287,18 @@ class Endpoint:
             path = Path(Scheduler(_INITIAL_LOCAL_RATE, mtu), Scheduler(_INITIAL_LOCAL_RATE, mtu))
             self._configure_path(site, path)
             self._paths[site] = path
+            self._grant_order.append(path.grant_scheduler)
         return self._paths[site]
 
     def _configure_path(self, site: str, path: Path) -> None:
         path.send_scheduler.is_controlled = self._config.transport.congestion_control
         if self.identity is not None and site not in (self.identity.site, _UNKNOWN_SITE):
             path.is_inter_site = True
-            sender_count = _count_site_link_senders(self._config)
-            path.send_scheduler.controller = RateController(_INITIAL_INTER_SITE_RATE, sender_count)
-            path.grant_scheduler.controller = RateController(2 * _INITIAL_INTER_SITE_RATE)
+            mtu, sender_count = self._config.transport.mtu, _count_site_link_senders(self._config)
+            path.send_scheduler.controller = RateController(
+                _INITIAL_INTER_SITE_RATE, mtu, sender_count
+            )
+            path.grant_scheduler.controller = RateController(2 * _INITIAL_INTER_SITE_RATE, mtu)
             if rate_mbit := self._config.transport.site_rate_mbit:
                 path.send_scheduler.max_rate = rate_mbit * 125e3 / sender_count
 
@@ -297,8 +306,9 @@ class Endpoint:
         pool = self._shared.credit_pool
         pool.expire_reservations(now)
         next_time = math.inf
-        for path in self._paths.values():
-            scheduler = path.grant_scheduler
+        # Sites take turns at going first, because they share the pool.
+        self._grant_order.rotate()
+        for scheduler in self._grant_order:
             if scheduler.has_items():
                 scheduler.is_controlled = not pool.allowance
                 next_time = min(next_time, scheduler.serve_items(pool.grant_credit, now))
@@ -375,5 +385,7 @@ def _check_message_size(message: Message, size: int, max_size: int) -> None:
 
 def _count_site_link_senders(config: JobConfig) -> int:
     cluster = config.cluster
-    sender_count = cluster.shard_count + (0 if config.sync.aggregation else cluster.worker_count)
+    sender_count = cluster.get_server_count() + (
+        0 if config.sync.aggregation else cluster.worker_count
+    )
     return math.ceil(sender_count / len(cluster.sites))

@@ -12,6 +12,8 @@ PriorityValue = Annotated[int, msgspec.Meta(ge=0, lt=len(Priority))]
 
 MAX_MESSAGE_SIZE = 65 * 2**20
 """64 MiB of data and the fields around it."""
+ACK_NONE, ACK_DELAYED, ACK_IMMEDIATE_AFTER_LOSS, ACK_IMMEDIATE = range(4)
+"""How soon a status must be acknowledged. All but `ACK_NONE` make it ack-eliciting."""
 MAX_BITMAP_SIZE = 256
 MAX_COPY_COUNT = 32
 SEGMENT_OVERHEAD = 16
@@ -58,9 +60,7 @@ class Status(Frame, tag=1):
     """The complete feedback state of a connection, so the newest one replaces all others."""
 
     serial: Unsigned
-    is_ack_eliciting: bool
-    is_feedback_urgent: bool
-    """Whether the recipient must not delay its acknowledgment."""
+    ack_request: Annotated[int, msgspec.Meta(ge=ACK_NONE, le=ACK_IMMEDIATE)]
     copy_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_COPY_COUNT)]
     """How many datagrams carry this status. Its acknowledgment gets at least as many."""
     peer_count: Unsigned

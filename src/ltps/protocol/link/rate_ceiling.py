@@ -10,8 +10,8 @@ NOISE_DELAY_S = 0.0003
 _GAIN = 0.04
 _BACKOFF_FACTOR = 0.9
 _PEAK_DELAY_DECAY = 0.95
-_BUFFER_DELAY_GROWTH = 1.001
-"""Lets the ceiling recover from a wrong or outdated estimate."""
+_BUFFER_DELAY_ACCELERATION = 0.0001
+"""The estimate grows ever faster after an overflow, so that a wrong one is soon forgotten."""
 _TARGET_FILL = 0.62
 _MAX_MARGIN_S = 0.0008
 
@@ -54,7 +54,7 @@ class RateCeiling:
         self.buffer_delay = math.inf
         """The queueing delay at which the buffer last overflowed."""
         self._overflow_time = -math.inf
-        self._min_rate = 0.0
+        self._min_rate = self._buffer_delay_growth = 0.0
 
     def add_sample(
         self, delay: float, packet_count: int, lost_count: int, send_time: float
@@ -84,15 +84,17 @@ class RateCeiling:
             self._peak_delay *= _PEAK_DELAY_DECAY
             return False
         self.buffer_delay = max(self._peak_delay, 2 * NOISE_DELAY_S)
-        self._overflow_time = now
+        self._overflow_time, self._buffer_delay_growth = now, 0.0
         long.scale_counts(0.0)
         return True
 
-    def reduce_rate(self, delivery_rate: float) -> None:
+    def reduce_rate(self, base_rate: float, delivery_rate: float) -> None:
         """React to an overflow. `delivery_rate` is the recent maximum."""
         # The rate before random loss is this sender's share of the bottleneck.
         share = delivery_rate / (1 - min(self._short_queue.get_rate(), 0.3))
-        self.rate = _BACKOFF_FACTOR * max(min(self.rate, 1.1 * share), 0.85 * share)
+        self.rate = _BACKOFF_FACTOR * max(
+            min(self.rate, max(1.1 * share, 0.6 * base_rate)), 0.85 * share
+        )
         self._min_rate = 0.8 * self.rate
 
     def regulate_rate(self) -> None:
@@ -101,4 +103,5 @@ class RateCeiling:
         target *= compute_fairness_factor(self.rate)
         headroom = max(1 - self._mean_delay / target, -0.5)
         self.rate = max(self.rate * (1 + _GAIN * headroom), self._min_rate)
-        self.buffer_delay *= _BUFFER_DELAY_GROWTH
+        self._buffer_delay_growth += _BUFFER_DELAY_ACCELERATION
+        self.buffer_delay = min(self.buffer_delay * (1 + self._buffer_delay_growth), 1.0)

@@ -39,6 +39,11 @@ class ReplayWindow:
 
     def accept_packets(self, packet_numbers: Sequence[int]) -> Sequence[int]:
         """Record `packet_numbers` and return the indices of those that are new."""
+        count = len(packet_numbers)
+        if packet_numbers == list(range(self.largest + 1, self.largest + 1 + count)):
+            self.bits = ((self.bits + 1 << count) - 1) & _WINDOW_MASK
+            self.largest += count
+            return range(count)
         largest = max(packet_numbers)
         if largest > self.largest:
             self.bits = (self.bits << min(largest - self.largest, WINDOW_SIZE)) & _WINDOW_MASK
@@ -48,9 +53,9 @@ class ReplayWindow:
             mask = 0
             for number in packet_numbers:
                 mask |= 1 << (largest - number)
-            if not mask & self.bits and mask.bit_count() == len(packet_numbers):
+            if not mask & self.bits and mask.bit_count() == count:
                 self.bits |= mask
-                return range(len(packet_numbers))
+                return range(count)
         indices = []
         for index, number in enumerate(packet_numbers):
             age = largest - number

@@ -92,7 +92,7 @@ class LossRecovery:
         largest = acknowledgment.largest
         self.probe_count = 0
         change = min(acknowledgment.host_delay_us * 1e-6, _MAX_HOST_DELAY_S) - self._host_delay
-        self._host_delay += change if change > 0 else change / 4
+        self._host_delay += change if change > 0 else change / (16 if self._ack_delay else 4)
         if self._probe_time != math.inf:
             self._probe_time = math.inf
             if largest < self._awaited_number:

@@ -21,7 +21,7 @@ class Scheduler(Generic[T]):
     """Schedules datagrams at a sender, and credit grants at a receiver."""
 
     def __init__(self, initial_rate: float, mtu: int) -> None:
-        self.controller = RateController(initial_rate)
+        self.controller = RateController(initial_rate, mtu)
         self.is_controlled = True
         self.max_rate = math.inf
         self.limited_duration = 0.0

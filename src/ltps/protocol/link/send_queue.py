@@ -43,6 +43,8 @@ class ChunkTransfer:
 
     def get_chunks(self, indices: Sequence[int], copy_count: int = 1) -> ChunkBatch:
         if isinstance(indices, range) and copy_count == 1:
+            if len(indices) == len(self.chunks.lengths):
+                return self.chunks
             return self.chunks[indices.start : indices.stop]
         return self.chunks[np.array(list(indices) * copy_count)]
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
@@ -24,6 +25,7 @@ class Path:
     is_inter_site: bool = False
     rtt: float = 0.005
     """The RTT that a connection assumes until it has its own sample."""
+    feedback_request_time: float = -math.inf
     sent_bytes: int = 0
     acknowledged_count: int = 0
     lost_count: int = 0

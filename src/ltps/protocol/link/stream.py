@@ -14,32 +14,32 @@ _RECORD_HEADER = struct.Struct("<I?")
 class SendStream:
     """Cuts segments at send time, so small records coalesce and the path MTU may change."""
 
-    __slots__ = ("_buffer", "_lost", "_offset", "_priority")
+    __slots__ = ("_buffer", "_lost", "_lost_size", "_offset", "_priority", "has_data")
 
     def __init__(self, priority: int) -> None:
         self._priority = priority
         self._buffer = bytearray()
         self._offset = 0
         self._lost: deque[Segment] = deque()
+        self._lost_size = 0
+        self.has_data = False
 
     def write_record(self, data: bytes, is_chunk: bool = False) -> None:
         self._buffer += _RECORD_HEADER.pack(len(data), is_chunk)
         self._buffer += data
+        self.has_data = True
 
     def requeue_segment(self, segment: Segment) -> None:
         self._lost.append(segment)
+        self._lost_size += len(segment.data)
+        self.has_data = True
 
     def count_segments(self, payload_size: int) -> int:
         return len(self._lost) - (-len(self._buffer) // (payload_size - SEGMENT_OVERHEAD))
 
-    def fits_in(self, size: int) -> bool:
-        """Return whether all pending segments together encode to at most `size` bytes."""
-        size -= len(self._buffer) + SEGMENT_OVERHEAD
-        for segment in self._lost:
-            if size < 0:
-                break
-            size -= len(segment.data) + SEGMENT_OVERHEAD
-        return size >= 0
+    def get_encoded_size(self) -> int:
+        """Return an upper bound of the size of all pending data in one datagram."""
+        return len(self._buffer) + self._lost_size + (len(self._lost) + 1) * SEGMENT_OVERHEAD
 
     def take_segments(self, max_count: int, payload_size: int) -> list[Segment]:
         """Remove up to `max_count` segments, lost ones first, that fit `payload_size` each."""
@@ -51,6 +51,7 @@ class SendStream:
                 remainder = Segment(self._priority, segment.offset + size, segment.data[size:])
                 self._lost.appendleft(remainder)
                 segment = Segment(self._priority, segment.offset, segment.data[:size])
+            self._lost_size -= len(segment.data)
             segments.append(segment)
         data = bytes(self._buffer[: (max_count - len(segments)) * size])
         del self._buffer[: len(data)]
@@ -58,6 +59,7 @@ class SendStream:
             end = start + size
             segments.append(Segment(self._priority, self._offset + start, data[start:end]))
         self._offset += len(data)
+        self.has_data = bool(self._buffer or self._lost)
         return segments
 
 

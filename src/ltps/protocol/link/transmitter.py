@@ -5,16 +5,25 @@ from collections.abc import Callable
 
 from ltps.protocol.interfaces import Address, ChunkBatch, PeerId, Priority
 from ltps.protocol.link.burst import PACKET_OVERHEAD, Burst, Kind
-from ltps.protocol.link.frames import Segment, encode, encode_padding
+from ltps.protocol.link.frames import (
+    ACK_DELAYED,
+    ACK_IMMEDIATE,
+    ACK_IMMEDIATE_AFTER_LOSS,
+    ACK_NONE,
+    Segment,
+    encode,
+    encode_padding,
+)
 from ltps.protocol.link.path_mtu import MIN_PAYLOAD_SIZE, PathMtu
 from ltps.protocol.link.rate_ceiling import LossCounter
 from ltps.protocol.link.recovery import LossRecovery, SentBurst
 from ltps.protocol.link.send_queue import SendQueue
 from ltps.protocol.link.shared_state import EndpointState, Path
 
-_CONTROL, _BULK = int(Priority.CONTROL), int(Priority.BULK)
+_BULK = int(Priority.BULK)
 _CHUNK, _FRAME = Kind.CHUNK, Kind.FRAME
 _MAX_REPEATED_TAIL_COUNT = 3
+_LOCAL_FEEDBACK_INTERVAL_S = 0.003
 
 
 class Transmitter:
@@ -37,10 +46,10 @@ class Transmitter:
         self.sent_count = 0
         self.credit_limit = 0
         self.send_time = -math.inf
-        self.needs_acknowledgment = False
-        """Whether the next status must be ack-eliciting."""
-        self.is_feedback_urgent = False
-        """Whether repair or rate control waits for the acknowledgment of that status."""
+        self.ack_request = ACK_NONE
+        """For the next status. Any other value makes a status due."""
+        self.has_new_segments = False
+        self._may_have_backlog = False
         self._shared = shared
         self._peer_id = peer_id
         self._address = address
@@ -53,26 +62,34 @@ class Transmitter:
 
     def schedule_queue(self, priority: int) -> None:
         """Arrange to send what was added to the queue of `priority`."""
+        self._may_have_backlog = True
         self._request_flush()
-        if priority != _CONTROL:  # See `take_control_segments`.
+        if self.sent_count < self.credit_limit:
             self.path.send_scheduler.add_item(self, priority)
 
-    def request_acknowledgment(self) -> None:
-        self.needs_acknowledgment = self.is_feedback_urgent = True
+    def schedule_segments(self) -> None:
+        """Arrange a call of `take_small_segments`, after data was added to a stream."""
+        self.has_new_segments = True
         self._request_flush()
 
+    def request_acknowledgment(self, ack_request: int = ACK_IMMEDIATE) -> None:
+        if ack_request > self.ack_request:
+            self.ack_request = ack_request
+            self._request_flush()
+
     def count_backlog(self) -> tuple[int, int]:
-        """Return the number of queued datagrams and their highest priority."""
+        """Return the number of scheduled datagrams and their highest priority."""
         backlog_count, backlog_priority = 0, _BULK
-        for priority, queue in self.queues.items():
-            if count := queue.count_datagrams(self.path_mtu.payload_size):
-                backlog_count += count
-                backlog_priority = min(backlog_priority, priority)
+        if self._may_have_backlog:
+            for priority, queue in self.queues.items():
+                if queue.chunk_count or queue.stream.has_data:
+                    backlog_count += queue.count_datagrams(self.path_mtu.payload_size)
+                    backlog_priority = min(backlog_priority, priority)
+            self._may_have_backlog = backlog_count > 0
         return backlog_count, backlog_priority
 
     def has_undelivered_messages(self) -> bool:
-        size = self.path_mtu.payload_size
-        return any(queue.stream.count_segments(size) for queue in self.queues.values()) or any(
+        return any(queue.stream.has_data for queue in self.queues.values()) or any(
             burst.transfer is None and any(burst.get_pending_items())
             for burst in self.recovery.sent_bursts
         )
@@ -80,11 +97,11 @@ class Transmitter:
     def set_credit_limit(self, limit: int) -> None:
         was_blocked, is_blocked = self.credit_limit <= self.sent_count, limit <= self.sent_count
         self.credit_limit = limit
-        if was_blocked != is_blocked:
+        if was_blocked != is_blocked and self._may_have_backlog:
             for priority, queue in self.queues.items():
-                if queue.count_datagrams(self.path_mtu.payload_size):
+                if queue.chunk_count or queue.stream.has_data:
                     self.schedule_queue(priority)
-                    self.needs_acknowledgment |= is_blocked
+                    self.request_acknowledgment(ACK_DELAYED if is_blocked else ACK_NONE)
 
     def requeue_bursts(self, bursts: list[SentBurst]) -> None:
         for burst in bursts:
@@ -95,46 +112,52 @@ class Transmitter:
             for segments in burst.get_pending_items():
                 for segment in segments:
                     self.queues[segment.priority].stream.requeue_segment(segment)
-                    self.schedule_queue(segment.priority)
+                    self.schedule_segments()
             if self.recovery.is_newest_status(burst):
                 self.request_acknowledgment()
 
-    def take_control_segments(self, status_size: int) -> list[Segment]:
-        """Take all control data if it fits in a status; otherwise leave it to the scheduler."""
-        queue = self.queues.get(_CONTROL)
+    def take_small_segments(self, status_size: int) -> list[Segment]:
+        """Empty the streams that fit in a status, and leave the others to the scheduler."""
+        self.has_new_segments = False
         payload_size = self.path_mtu.payload_size
-        if queue is None or not (count := queue.count_datagrams(payload_size)):
-            return []
         # Later probes are small: they have many copies and must pass a path MTU black hole.
         max_size = MIN_PAYLOAD_SIZE if self.recovery.probe_count > 3 else payload_size
-        has_transfers = queue.chunk_count or queue.sent_transfers
-        if not has_transfers and queue.stream.fits_in(max_size - status_size):
-            return queue.stream.take_segments(count, payload_size)
-        if self.sent_count < self.credit_limit:
-            self.path.send_scheduler.add_item(self, _CONTROL)
-        return []
+        segments: list[Segment] = []
+        for priority in sorted(self.queues):
+            queue = self.queues[priority]
+            if not queue.stream.has_data:
+                continue
+            size = status_size + queue.stream.get_encoded_size()
+            if size <= max_size and priority != _BULK and not queue.sent_transfers:
+                segments += queue.stream.take_segments(max_size, payload_size)
+                status_size = size
+            else:
+                self.schedule_queue(priority)
+        return segments
 
     def send_queued(self, priority: int, max_count: int, now: float) -> int:
         """Send up to `max_count` datagrams of `priority` and return their size on the wire."""
         queue = self.queues.get(priority)
-        payload_size = self.path_mtu.payload_size
         max_count = min(max_count, self.credit_limit - self.sent_count)
         if queue is None or max_count <= 0:
             return 0
         self.send_time = now
-        self.is_feedback_urgent |= self.path.is_inter_site
-        if queue.stream.count_segments(payload_size):
+        if queue.stream.has_data:
             size = self._send_segments(queue, max_count)
         else:
             size = self._send_chunks(queue, max_count) if queue.chunk_count else 0
-        if queue.sent_transfers and not queue.stream.count_segments(payload_size):
+        if queue.sent_transfers and not queue.stream.has_data:
             self._shared.sent_transfers += queue.sent_transfers
             queue.sent_transfers.clear()
-        if self.sent_count < self.credit_limit and queue.count_datagrams(payload_size):
-            self.path.send_scheduler.add_item(self, priority)
+        path = self.path
+        if self.sent_count < self.credit_limit and (queue.chunk_count or queue.stream.has_data):
+            path.send_scheduler.add_item(self, priority)
+        elif path.is_inter_site or now > path.feedback_request_time + _LOCAL_FEEDBACK_INTERVAL_S:
+            path.feedback_request_time = now  # Rate control needs a recent sample.
+            self.request_acknowledgment(ACK_IMMEDIATE)
         else:
-            self.needs_acknowledgment = True
-            self._request_flush()
+            can_repair = any(not burst.is_status for burst in self.recovery.sent_bursts)
+            self.request_acknowledgment(ACK_IMMEDIATE_AFTER_LOSS if can_repair else ACK_DELAYED)
         return size
 
     def send_mtu_probe(self) -> None:
@@ -151,8 +174,10 @@ class Transmitter:
         burst = Burst(kind, self._peer_id, self._address, packet_numbers, payloads)
         self._shared.bursts.append(burst)
         payload_sizes = burst.get_payload_sizes()
-        self.path_mtu.record_sent(max(payload_sizes), self.last_number)
-        size = sum(payload_sizes) + count * PACKET_OVERHEAD
+        size = sum(payload_sizes)
+        if size > MIN_PAYLOAD_SIZE:
+            self.path_mtu.record_sent(max(payload_sizes), self.last_number)
+        size += count * PACKET_OVERHEAD
         self.path.sent_bytes += size
         return size
 
@@ -162,7 +187,6 @@ class Transmitter:
         size = self.send_payloads(list(map(encode, segments)) * copy_count)
         items = [(segment,) for segment in segments]
         self.recovery.record_burst(SentBurst(self.last_number, items, copy_count))
-        self.is_feedback_urgent = True
         self.sent_count += len(segments)
         return size
 
@@ -181,7 +205,6 @@ class Transmitter:
             if transfer.needs_repair:
                 burst = SentBurst(self.last_number, indices, copy_count, transfer)
                 self.recovery.record_burst(burst)
-                self.is_feedback_urgent = True
             self.sent_count += len(indices)
             max_count -= len(indices)
         return size
