@@ -26,7 +26,7 @@ scheduler = torch.optim.lr_scheduler.OneCycleLR(
 )
 
 with ltps.torch.Trainer(model, [table_optimizer, dense_optimizer], scheduler) as trainer:
-    print(f"untrained hit rate {compute_hit_rate(model, validation_data):.3f}")
+    print(f"initial hit rate {compute_hit_rate(model, validation_data):.3f}")
     for epoch in range(EPOCH_COUNT):
         for history, candidates in trainer.iterate_batches(loader):
             loss = compute_loss(model, history, candidates)
