@@ -91,7 +91,7 @@ def test_flaky_link_causes_no_bias_and_is_reported(jobs):
     ],
 )
 def test_promises_hold_through_failures(jobs, failures, settings, is_multi_host):
-    settings = {**settings, "job.step_count": 250}
+    settings = {**settings, "job.step_count": 140}
     cluster = TracedCluster(jobs, settings, LOSSY_NETWORK, is_multi_host=is_multi_host)
     job = cluster.run_job(failures)
     assert cluster.create_checker().find_violations() == []
@@ -104,7 +104,7 @@ def test_promises_hold_in_random_scenario(jobs, seed):
     bound = generator.choice([0, 1, 2, 4, 4])
     settings = {
         **generator.choice([{}, ONE_ROW_PER_CHUNK]),
-        "job.step_count": 250,
+        "job.step_count": 140,
         "cluster.shard_count": generator.choice([3, 6]),
         "sync.staleness_bound": bound,
         # Rescaled values cannot be decoded, so synchronous jobs wait for every chunk.

@@ -13,7 +13,7 @@ sys.path.insert(0, sys.argv[1])
 
 from tests.promises import record
 
-THROTTLED_STEP_TIME_S = 0.15
+THROTTLED_STEP_TIME_S = 0.35
 
 directory = Path(sys.argv[2])
 window_count = -(-ltps.torch.get_job_config().job.step_count // record.WINDOW_STEP_COUNT)

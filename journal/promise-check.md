@@ -1,0 +1,68 @@
+# Checking the promises from outside
+
+**Problem.** `ltps verify` trusts the event logs, and the simulator has no launcher, sockets or
+PyTorch. This check was written separately from the product. It runs real `ltps run` and `ltps node`
+jobs, and judges only what scripts send and read, exported checkpoints and `ltps status`.
+
+## Method
+
+Every parameter element gets one gradient per generation, from one worker at one step. The gradient
+encodes the generation and the learning rate encodes the step, so the resulting value tells which
+step applied it and with which divisor. Workers record every row that they read, and the evaluation
+script copies checkpoints. A plain counter was rejected: a duplicate and a discard cancel in it.
+
+```sh
+pytest tests/promises -n 3  # About 7 core-minutes.
+PROMISE_SEEDS="$(seq 100 139)" pytest tests/promises -k random -n 4
+```
+
+Jobs have 6 workers, 3 or 6 shards and 3 sites, under 10% loss, 15% duplicates and 10% reordering.
+A random scenario draws the `[sync]` settings and 8 failures: kills and pauses of each role and of
+hosts, kills during a recovery, one-way and two-way partitions, SIGTERM with a rerun, and empty,
+corrupt or old disks. One test plants violations in a real record and requires their detection.
+
+| Promise | Check |
+|---|---|
+| At most once, also through residuals, aggregators and restarts | Each value decodes as one update that was sent, and never changes; no step is pushed twice |
+| Stale gradients are refused | The applying step is 0 to `staleness_bound` after the origin step |
+| Versions increase; no stale parameter, none of another generation | Each row that was read equals one version within the bound |
+| A checkpoint is the state before its step | It holds exactly the elements applied earlier, and restored reads agree |
+| No saved step is lost; `state` rewinds | A generation starts at or above every `saved_step` shown before it |
+| Optimizer state is restored; replicas are in two sites | Adam through three restores equals plain PyTorch; the files are compared |
+| Loss limit | A site's elements absent from a step, with one row per chunk |
+| Loss is compensated and reported | Under 1% of any site's elements on any shard are never applied; the report names a flaky link |
+| Deadline | Only stalls of 10 s, because CI machines are loaded. The step times below are from `ltps run demo` |
+
+## Findings
+
+No value was wrong in the fixed scenarios or in random seeds 0 to 27.
+The failures concerned time, and what happens around a job's start and end.
+Step times are for 200 steps with a 500 ms deadline, at a load average of 30 to 60 on 32 cores.
+
+| Scenario | Observed | Cause | Recheck |
+|---|---|---|---|
+| 10% loss, 20% duplicates 3 s late | 83 misses, max 5,414 ms | The late copy of a lost datagram became an RTT sample | 0 misses, max 351 ms |
+| 5% loss, 2% reordered by 1 s | 77 misses, max 3,556 ms | The same | 0 misses, max 225 ms |
+| 10% loss in bursts of 20 datagrams | 52 misses, max 4,514 ms, a rollback | Probes backed off instead of outlasting the burst | 0 misses, max 286 ms |
+| Same output directory, empty data directories | Restarted at step 0, and overwrote the collected checkpoint | Nothing read the output directory | Resumes, or exits with 6 |
+| `ltps verify` on these runs | Reported promises 3 and 4 as kept | It accepted the inflated RTT as a cause, and ordered restores by generation | Reports promise 4 as violated; the change for promise 3 was not rechecked |
+| A worker stays stopped | The launcher did not exit after the job finished | It waited for every worker without a timeout | Finishes and exits |
+| A coordinator, or a worker with `data.scope = "worker"`, stays stopped | Exit code 5 | Only dead processes were restarted | Finishes |
+| The coordinator's host restarts just after the final checkpoint | Exit code 1, no model | The job ended before the model was collected | **Open:** the other hosts exit with 0 after about 5 s, and the restarted host exits with 6 and no model |
+
+With 10% loss everywhere and a further 15% on one link, 1,000 steps of a constant dense gradient gave
+1.0000 of the lossless sum with `residual`, 1.0003 with `rescale` and 0.942 with `none`.
+
+## A wrong guess
+
+The first loss-limit check allowed twice the limit for two hops, and failed on 28 steps and links of
+a 100-step run: up to 32% of a site's elements were deferred, although each hop was within 12.5% of
+its chunks. An aggregator's message has a chunk per row and origin step, here up to twice as many
+chunks as rows. The check now allows three times the limit with aggregators and the limit itself
+without, and `docs/guarantees.md` states the effect. In that run 0.09% were never applied.
+
+## Not covered
+
+- Power loss, full disks, etcd and clock steps; see the simulator and `tests/recovery`.
+- Rescaled values cannot be decoded, so `rescale` has only the bias measurement above.
+- Deleting all stores and the coordinator's metadata starts a new job at step 0, even if logs remain.
