@@ -29,7 +29,6 @@ def create_config(sender_count: int = 1, **transport_options: Any) -> JobConfig:
 
 class EndOfRound(Message, frozen=True):
     round_index: int
-    send_time: float
 
 
 @dataclass(frozen=True)
@@ -80,8 +79,8 @@ class ProcessResult:
 
     arrivals: list[tuple[float, int]] = field(default_factory=list)
     """(time, chunk count)"""
-    round_ends: list[tuple[int, float, float]] = field(default_factory=list)
-    """(round index, send time, arrival time) of each end-of-round message."""
+    round_ends: list[tuple[int, float]] = field(default_factory=list)
+    """(round index, arrival time) of each end-of-round message."""
     sent_chunk_count: int = 0
     counters: TransportCounters | None = None
 
@@ -114,20 +113,19 @@ class TrafficNode:
         self._destinations = [p.peer_id for p in peers if p.index in self._spec.destinations]
         self._random = random.Random(index)
         self._random.shuffle(self._destinations)
-        self._start_time = self._now = start_time
+        self._start_time = start_time
         self._blocking_time = math.inf
         self._round_index = 0
 
     def handle_message(self, source: PeerId, message: Message, now: float) -> None:
         if isinstance(message, EndOfRound):
-            times = message.send_time - self._start_time, now - self._start_time
-            self.result.round_ends.append((message.round_index, *times))
+            self.result.round_ends.append((message.round_index, now - self._start_time))
 
     def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
         self.result.arrivals.append((now - self._start_time, len(chunks)))
 
     def poll(self, now: float) -> float:
-        self._now, period_s = now, self._traffic.period_s
+        period_s = self._traffic.period_s
         if now >= self._blocking_time:
             self._blocking_time = math.inf
             self.block(self._spec.blocking_s)
@@ -146,7 +144,7 @@ class TrafficNode:
         def send_end() -> None:
             self.result.sent_chunk_count += len(self._chunks)
             if self._spec.priority != Priority.BULK:
-                self._network.send_message(peer_id, EndOfRound(round_index, self._now))
+                self._network.send_message(peer_id, EndOfRound(round_index))
 
         self._network.send_chunks(peer_id, self._chunks, self._spec.priority, on_sent=send_end)
 
@@ -154,16 +152,11 @@ class TrafficNode:
 def summarize_rounds(results: list[ProcessResult], period_s: float) -> dict[str, float]:
     """Time each round from its start to its last end-of-round message."""
     durations: defaultdict[int, float] = defaultdict(float)
-    latencies = []
     for result in results:
-        for index, send_time, arrival_time in result.round_ends:
+        for index, arrival_time in result.round_ends:
             durations[index] = max(durations[index], arrival_time - index * period_s)
-            latencies.append(arrival_time - send_time)
-    return {
-        f"{name}_p{percentile}_ms": 1e3 * float(np.percentile(values, percentile))
-        for name, values in (("round", list(durations.values())), ("message", latencies))
-        for percentile in (50, 99)
-    }
+    median, tail = np.percentile(list(durations.values()), (50, 99)) * 1e3
+    return {"round_p50_ms": float(median), "round_p99_ms": float(tail)}
 
 
 def compute_rate_mbit(results: list[ProcessResult], start_s: float, end_s: float) -> float:

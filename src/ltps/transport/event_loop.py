@@ -15,8 +15,8 @@ from ltps.events.base import EventSink
 from ltps.events.transport import ProcessStalled, TransportCounters
 from ltps.protocol.interfaces import Address, ChunkBatch, Message, Node, Peer, PeerId
 from ltps.protocol.link.burst import Burst, Kind
-from ltps.protocol.link.connection import UNDELAYED_PEER_COUNT
 from ltps.protocol.link.endpoint import Endpoint
+from ltps.protocol.link.receive_history import UNDELAYED_PEER_COUNT
 from ltps.transport.datagram_socket import DEFAULT_BUFFER_SIZE, DatagramSocket
 from ltps.transport.faults import FaultInjector
 

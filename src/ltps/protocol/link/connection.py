@@ -30,6 +30,7 @@ from ltps.protocol.link.frames import (
     encode,
 )
 from ltps.protocol.link.receive_history import (
+    UNDELAYED_PEER_COUNT,
     ReceiveHistory,
     ReplayWindow,
     convert_timestamp_difference,
@@ -43,7 +44,6 @@ _FEEDBACK_PACKET_COUNT = 48
 _FEEDBACK_INTERVAL_S = 0.0015
 _IDLE_TIMEOUT_S = 0.01
 # Each status costs CPU time, so a process with many peers delays those that nothing waits for.
-UNDELAYED_PEER_COUNT = 32
 _ACK_DELAY_PER_PEER_S = 150e-6
 _MAX_ACK_DELAY_S = 0.025
 _ACK_TIMER_RESOLUTION_S = 0.004

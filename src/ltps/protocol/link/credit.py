@@ -61,13 +61,14 @@ class CreditPool:
 
     def set_peer_count(self, peer_count: int) -> None:
         self.peer_count = peer_count = max(peer_count, 1)
+        # The rest is for statuses, which need no credit, and for memory that Linux frees late.
+        usable_count = int(max(0.68 * self._capacity, min(0.85 * self._capacity, _MIN_POOL_SIZE)))
         allowance = min(
-            max(self._capacity // 3, self._capacity * 3 // 4 - _MIN_POOL_SIZE) // peer_count,
+            max(self._capacity // 3, usable_count - _MIN_POOL_SIZE) // peer_count,
             INCAST_PEER_COUNT**4 // peer_count**4,
             _MAX_ALLOWANCE,
         )
-        # The remaining 15% of the buffer is for statuses, which need no credit.
-        self._size = max(int(0.85 * self._capacity) - allowance * peer_count, 1)
+        self._size = max(usable_count - allowance * peer_count, 1)
         self.allowance = allowance if self._is_enabled else _UNLIMITED_ALLOWANCE
 
     def get_limit(self, account: CreditAccount) -> int:

@@ -17,6 +17,7 @@ _MAX_CLOCK_DRIFT = 50e-6
 _BASE_DELAY_INTERVAL_S = 1.0
 _ROUTE_CHANGE_DELAY_S = 0.002
 # Spurious probes from a few peers are cheap, and from hundreds they overload the process.
+UNDELAYED_PEER_COUNT = 32
 _MIN_HOST_DELAY_PER_PEER_S = 40e-6
 _MAX_HOST_DELAY_PER_PEER_S = 400e-6
 
@@ -142,7 +143,8 @@ class ReceiveHistory:
         largest = self.window.largest
         size = self.get_bitmap_size()
         host_delay = max(self._host_delay, peer_count * _MIN_HOST_DELAY_PER_PEER_S)
-        host_delay = min(host_delay, peer_count * _MAX_HOST_DELAY_PER_PEER_S)
+        if peer_count <= UNDELAYED_PEER_COUNT:
+            host_delay = min(host_delay, peer_count * _MAX_HOST_DELAY_PER_PEER_S)
         acknowledgment = Acknowledgment(
             largest,
             (self.window.bits & ((1 << 8 * size) - 1)).to_bytes(size, "little"),
@@ -151,7 +153,7 @@ class ReceiveHistory:
             self._transit_us,
             int(self.queue_delay * 1e6),
             int(self.peak_queue_delay * 1e6),
-            int(host_delay * 1e6),
+            int(min(host_delay, 1.0) * 1e6),
             now - self._reordering_time < _REORDERING_MEMORY_S,
         )
         if largest > self._acknowledged_largest:

@@ -15,7 +15,7 @@ _BACKOFF_FRACTION = 0.35
 _FAST_PROBING_S = 0.1
 """After about this much silence, the time between probes doubles."""
 _MAX_REORDERING_WINDOW_S = 0.025
-_MAX_HOST_DELAY_S = 0.25
+_MAX_HOST_DELAY_S = 0.07
 
 
 @dataclass(slots=True)
