@@ -41,9 +41,9 @@ def parse_arguments() -> argparse.Namespace:
         "--systems",
         nargs="+",
         type=parse_system,
-        default=list(map(parse_system, ("ltps", "tcp-tuned", "tcp-default", "gloo"))),
+        default=list(map(parse_system, ("ltps", "tcp-paced", "tcp-default", "gloo"))),
         help=f"each one of {', '.join(SYSTEMS)}, optionally with arguments for its command, as in "
-        "'ltps --set=sync.prefetch_depth=2'",
+        "'ltps --set=sync.prefetch_depth=1'",
     )
     parser.add_argument("--seeds", nargs="*", type=int, default=[0, 1, 2], help="one run each")
     parser.add_argument("--job", default="reference")

@@ -31,6 +31,8 @@ class Scenario(NamedTuple):
     overrides: tuple[str, ...] = ()
 
 
+# With a long deadline, the results do not depend on the speed or the load of the machine.
+_COMMON = (f"job.step_count={STEP_COUNT}", "sync.step_deadline_ms=2000")
 _EXACT = ("sync.staleness_bound=0", "transport.encoding=fp32", "sync.loss_limit=0")
 _ZERO_FILL = ("sync.compensation=none", "sync.loss_limit=1")
 _SITE_LOSS = '{source = "site:c", drop = 0.25}'
@@ -60,7 +62,7 @@ def run_missing_scenarios(path: Path, names: Iterable[str], seeds: Iterable[int]
         if (name, seed) in completed:
             continue
         scenario = SCENARIOS[name]
-        overrides = [f"job.seed={seed}", f"job.step_count={STEP_COUNT}", *scenario.overrides]
+        overrides = [f"job.seed={seed}", *_COMMON, *scenario.overrides]
         with tempfile.TemporaryDirectory() as directory_name:
             directory = Path(directory_name)
             with jobs.start_local_job(JOB, directory, overrides, scenario.fault_rules, seed) as job:

@@ -37,8 +37,9 @@ CONDITIONS = {
 
 SYSTEMS = {
     "ltps": System("ltps"),
-    "tcp-tuned": System("tcp", (), "bbr", is_kernel_tuned=True),
-    "tcp-tuned-sync": System("tcp", ("--dense-age=0",), "bbr", is_kernel_tuned=True),
+    "tcp-tuned": System("tcp", ("--row-age=2",), "bbr", is_kernel_tuned=True),
+    # Needs the link rate: 16 connections share each 200 Mbit/s link of the reference job.
+    "tcp-paced": System("tcp", ("--row-age=2", "--pacing-mbit=12"), "bbr", is_kernel_tuned=True),
     "tcp-default": System("tcp", ("--dense-age=0", "--row-age=0")),
     "gloo": System("gloo"),
     "ltps-direct": System("ltps", ("--set=sync.aggregation=false",)),

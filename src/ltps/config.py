@@ -84,7 +84,7 @@ class SyncSection(Section):
     loss_limit: float = Field(default=0.125, ge=0, le=1)
     compensation: Compensation | None = None
     pipeline_depth: int | None = Field(default=None, ge=0, le=2)
-    prefetch_depth: int = Field(default=1, ge=0, le=4)
+    prefetch_depth: int = Field(default=2, ge=0, le=4)
     extrapolation: bool = True
     aggregation: bool = True
     retransmission: Literal["over_limit", "until_deadline"] = "over_limit"

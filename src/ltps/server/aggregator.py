@@ -8,7 +8,7 @@ import copy
 import functools
 
 from ltps.events.data_plane import AccountClosed, DiscardReason, GradientAccount, GradientForwarded
-from ltps.protocol.data.chunks import MessageKey
+from ltps.protocol.data.chunks import ChunkKind, MessageKey
 from ltps.protocol.data.client import ShardClient, decode_request_ids
 from ltps.protocol.data.closed_step import ClosedStep
 from ltps.protocol.data.context import DataContext
@@ -18,6 +18,9 @@ from ltps.protocol.interfaces import ChunkBatch, DataPlaneMessage, Peer, PeerId
 from ltps.server.shard_service import ShardService
 from ltps.tensors.codec import get_record_size
 
+MAX_CUT_THROUGH_FAN_OUT = 16
+"""With more workers per site, a transfer per worker and received batch costs more than it saves."""
+
 
 class Aggregator(ShardService):
     def __init__(self, context: DataContext, shard: int) -> None:
@@ -25,6 +28,8 @@ class Aggregator(ShardService):
         self._account = GradientAccount()
         self._upstream = ShardClient(context, shard, context.shard_servers[shard], self._account)
         self._encoding = context.get_encoding(self._upstream.server)
+        cluster = context.config.cluster
+        self._is_cut_through = cluster.worker_count <= MAX_CUT_THROUGH_FAN_OUT * len(cluster.sites)
         self._caches = {}
         for index in context.layout.table_segments.values():
             segment = context.layout.segments[index]
@@ -66,9 +71,18 @@ class Aggregator(ShardService):
     ) -> None:
         if source != self._upstream.server.peer_id:
             super().handle_chunks(source, key, chunks, now)
-            return
-        self._upstream.handle_chunks(key, chunks)
+        elif key.kind == ChunkKind.DENSE:
+            self._relay_dense(key.message_id, chunks)
+        else:
+            self._upstream.handle_chunks(key, chunks)
+
+    def _relay_dense(self, version: int, chunks: ChunkBatch) -> None:
         dense = self._upstream.dense
+        batch_count = len(dense.get_batches(version))
+        dense.add_chunks(version, chunks)
+        if self._is_cut_through:
+            for batch in dense.get_batches(version)[batch_count:]:
+                self.publisher.relay_chunks(version, batch)
         if dense.complete_version > self.publisher.version:
             complete_chunks = dense.get_complete_chunks()
             self.publisher.publish_version(dense.complete_version, lambda _: complete_chunks)

@@ -29,9 +29,12 @@ from ltps.tensors.model import Hyperparameters
 from ltps.worker.gradient import ShardedGradient
 from ltps.worker.lookahead import Lookahead
 from ltps.worker.rows import StepRows
+from ltps.worker.start_pacer import StartPacer
 
 FALLBACK_DEADLINE_FRACTION = 0.85
 """A worker uses older dense chunks if its step would otherwise exceed this part of the deadline."""
+MIN_CURRENT_FRACTION = 0.95
+"""A pipelined worker does not wait for the repair of the rest of a shard's dense rows."""
 
 
 class WorkerDataPlane:
@@ -67,6 +70,7 @@ class WorkerDataPlane:
         self._push_time: float | None = None
         self._fallback_time = math.inf
         self.wait_s = 0.0
+        self.pacer = StartPacer()
 
     def handle_message(self, message: DataPlaneMessage) -> None:
         if message.generation != self.context.generation:
@@ -98,8 +102,18 @@ class WorkerDataPlane:
             return math.inf
         oldest_version = self.get_oldest_version()
         target_version = self._get_target_version()
-        if oldest_version >= target_version:
+        is_pipelined = self.context.config.sync.get_pipeline_depth() > 0
+        if oldest_version >= target_version + is_pipelined:
             return -math.inf
+        if (
+            is_pipelined
+            and oldest_version >= max(target_version - 1, self._get_minimum_version(self.step))
+            and all(
+                client.dense.has_fraction(target_version, MIN_CURRENT_FRACTION)
+                for client in self._clients
+            )
+        ):
+            return self.pacer.earliest_start_time
         # Older copies replace lost chunks only. A step that is delayed is waited for, since
         # running ahead of it would make all of the following steps stale.
         is_published = all(
@@ -188,6 +202,7 @@ class WorkerDataPlane:
                 for part in parts
                 if part.segment == DENSE_SEGMENT
             }
+        self.pacer.record_push(now)
         self._record_step(step, partition, now)
 
     def _record_step(self, step: int, partition: int, now: float) -> None:

@@ -26,15 +26,19 @@ def list_dense_rows(layout: Layout, shard: int) -> Ids:
 class _Subscriber:
     peer: Peer
     sent_version: int = -1
-    is_sending: bool = False
-    transfers: list[Transfer] = field(default_factory=list)
+    queued_transfer_count: int = 0
+    transfers_by_version: dict[int, list[Transfer]] = field(default_factory=dict)
+
+    def cancel_oldest_version(self) -> None:
+        for transfer in self.transfers_by_version.pop(min(self.transfers_by_version)):
+            transfer.cancel()
 
 
 class DensePublisher:
     def __init__(self, context: DataContext) -> None:
         self._context = context
         self._subscribers: dict[PeerId, _Subscriber] = {}
-        self.version = -1
+        self.version = self._relayed_version = -1
         self._get_chunks: Callable[[int], ChunkBatch]
 
     def add_subscriber(self, peer: Peer) -> None:
@@ -43,8 +47,8 @@ class DensePublisher:
 
     def remove_subscriber(self, peer_id: PeerId) -> None:
         if subscriber := self._subscribers.pop(peer_id, None):
-            for transfer in subscriber.transfers:
-                transfer.cancel()
+            while subscriber.transfers_by_version:
+                subscriber.cancel_oldest_version()
 
     def publish_version(self, version: int, get_chunks: Callable[[int], ChunkBatch]) -> None:
         """Send `get_chunks(encoding)` to every subscriber."""
@@ -53,24 +57,38 @@ class DensePublisher:
         for subscriber in sorted(self._subscribers.values(), key=lambda item: item.peer.role):
             self._send_newest(subscriber)
 
-    def _send_newest(self, subscriber: _Subscriber) -> None:
-        if subscriber.is_sending or subscriber.sent_version == self.version:
-            return
+    def relay_chunks(self, version: int, chunks: ChunkBatch) -> None:
+        """Forward the next `chunks` of an incomplete version, so that two hops repair at once.
 
+        A subscriber that is busy at a version's first chunks waits for `publish_version`.
+        """
+        is_first = version > self._relayed_version
+        self._relayed_version = max(version, self._relayed_version)
+        for subscriber in self._subscribers.values():
+            is_starting = is_first and not subscriber.queued_transfer_count
+            if is_starting or version in subscriber.transfers_by_version:
+                self._send_chunks(subscriber, version, chunks)
+
+    def _send_newest(self, subscriber: _Subscriber) -> None:
+        if not subscriber.queued_transfer_count and subscriber.sent_version < self.version:
+            chunks = self._get_chunks(self._context.get_encoding(subscriber.peer))
+            self._send_chunks(subscriber, self.version, chunks)
+
+    def _send_chunks(self, subscriber: _Subscriber, version: int, chunks: ChunkBatch) -> None:
         def handle_sent() -> None:
-            subscriber.is_sending = False
+            subscriber.queued_transfer_count -= 1
             self._send_newest(subscriber)
 
-        subscriber.is_sending, subscriber.sent_version = True, self.version
-        context, peer = self._context, subscriber.peer
-        chunks = self._get_chunks(context.get_encoding(peer))
-        subscriber.transfers.append(
-            context.network.send_chunks(
-                peer.peer_id, chunks, Priority.PARAMETERS, repair=True, on_sent=handle_sent
-            )
+        context = self._context
+        if version > subscriber.sent_version:  # No transfer is queued, so none loses its callback.
+            subscriber.sent_version = version
+            if len(subscriber.transfers_by_version) >= context.config.sync.staleness_bound + 2:
+                subscriber.cancel_oldest_version()
+        subscriber.queued_transfer_count += 1
+        transfer = context.network.send_chunks(
+            subscriber.peer.peer_id, chunks, Priority.PARAMETERS, repair=True, on_sent=handle_sent
         )
-        if len(subscriber.transfers) > context.config.sync.staleness_bound + 2:
-            subscriber.transfers.pop(0).cancel()
+        subscriber.transfers_by_version.setdefault(version, []).append(transfer)
 
 
 class DenseCache:
@@ -82,6 +100,16 @@ class DenseCache:
         self.complete_version = -1
         self.newest_version = -1
         """The highest version of any received chunk."""
+
+    def get_batches(self, version: int) -> list[ChunkBatch]:
+        """Return the chunks of `version` in order of arrival, unless it is superseded."""
+        return self._collectors[version].batches if version in self._collectors else []
+
+    def has_fraction(self, version: int, fraction: float) -> bool:
+        """Return whether at least `fraction` of the rows have `version`, or all a newer one."""
+        if (collector := self._collectors.get(version)) is None:
+            return version <= self.complete_version
+        return collector.block_count >= fraction * len(self.global_rows)
 
     def add_chunks(self, version: int, chunks: ChunkBatch) -> None:
         if version <= self.complete_version:
