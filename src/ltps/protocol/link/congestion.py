@@ -10,7 +10,12 @@ Three loops set the rate:
 
 import math
 
-from ltps.protocol.link.rate_ceiling import NOISE_DELAY_S, RateCeiling, compute_fairness_factor
+from ltps.protocol.link.rate_ceiling import (
+    MIN_RATE,
+    NOISE_DELAY_S,
+    RateCeiling,
+    compute_fairness_factor,
+)
 
 _TARGET_DELAY_S = 0.0022
 _HORIZON_S = 0.003
@@ -19,7 +24,6 @@ _MAX_JITTER_S = 0.03
 _DERIVATIVE_GAIN = 0.5
 _INTEGRAL_GAIN = 0.05
 _RAMP_FACTOR = 1.2
-_MIN_RATE = 125e3
 _MAX_RATE = 1.25e9
 _MIN_SAMPLE_COUNT = 3
 _MIN_UTILIZATION = 0.5
@@ -130,7 +134,7 @@ class RateController:
         self._delivery_rate = max(
             min(self.sent_size, received_size) / duration,
             self._delivery_rate * _DELIVERY_RATE_DECAY,
-            _MIN_RATE,
+            MIN_RATE,
         )
         # An increase needs a rate that is in use, and feedback on the previous increase.
         is_in_use = self.sent_size > _MIN_UTILIZATION * self._base_rate * duration
@@ -155,5 +159,5 @@ class RateController:
             factor = _RAMP_FACTOR
         if not can_increase:
             factor = min(factor, 1.0)
-        base_rate = max(self._base_rate * factor, _MIN_RATE)
+        base_rate = max(self._base_rate * factor, MIN_RATE)
         self._base_rate = min(base_rate, 1.25 * self._ceiling.rate, _MAX_RATE)

@@ -5,10 +5,16 @@ It reacts only to loss that correlates with queueing delay, which random loss do
 
 import math
 
+MIN_RATE = 125e3
 NOISE_DELAY_S = 0.0003
 """Shorter queueing delays count as an empty queue."""
 _GAIN = 0.04
+_EMPTY_QUEUE_GAIN = 0.2
+"""For slow senders, whose few samples would otherwise take seconds to undo a cut."""
+_REFERENCE_RATE = 12.5e6
+_MIN_SHARE = 0.4
 _BACKOFF_FACTOR = 0.9
+_MAX_CUT = 0.25
 _PEAK_DELAY_DECAY = 0.95
 _BUFFER_DELAY_ACCELERATION = 0.0001
 """The estimate grows ever faster after an overflow, so that a wrong one is soon forgotten."""
@@ -18,7 +24,7 @@ _MAX_MARGIN_S = 0.0008
 
 def compute_fairness_factor(rate: float) -> float:
     """Scale a delay target: a slower sender tolerates a longer queue, so rates converge."""
-    return min(max((12.5e6 / rate) ** 0.5, 0.65), 1.6)
+    return min(max((_REFERENCE_RATE / rate) ** 0.5, 0.65), 1.6)
 
 
 class LossCounter:
@@ -54,7 +60,7 @@ class RateCeiling:
         self.buffer_delay = math.inf
         """The queueing delay at which the buffer last overflowed."""
         self._overflow_time = -math.inf
-        self._min_rate = self._buffer_delay_growth = 0.0
+        self._overflow_loss = self._min_rate = self._buffer_delay_growth = 0.0
 
     def add_sample(
         self, delay: float, packet_count: int, lost_count: int, send_time: float
@@ -85,6 +91,7 @@ class RateCeiling:
             return False
         self.buffer_delay = max(self._peak_delay, 2 * NOISE_DELAY_S)
         self._overflow_time, self._buffer_delay_growth = now, 0.0
+        self._overflow_loss = min(long.get_rate() - short.get_rate(), _MAX_CUT)
         long.scale_counts(0.0)
         return True
 
@@ -92,8 +99,13 @@ class RateCeiling:
         """React to an overflow. `delivery_rate` is the recent maximum."""
         # The rate before random loss is this sender's share of the bottleneck.
         share = delivery_rate / (1 - min(self._short_queue.get_rate(), 0.3))
-        self.rate = _BACKOFF_FACTOR * max(
+        sending_rate = min(self.rate, 1.5 * base_rate)
+        rate = _BACKOFF_FACTOR * max(
             min(self.rate, max(1.1 * share, 0.6 * base_rate)), 0.85 * share
+        )
+        # Compressed acknowledgments inflate `share`; the excess loss bounds it.
+        self.rate = max(
+            min(rate, sending_rate * (1 - self._overflow_loss)), _MIN_SHARE * share, MIN_RATE
         )
         self._min_rate = 0.8 * self.rate
 
@@ -102,6 +114,7 @@ class RateCeiling:
         target = max(_TARGET_FILL * self.buffer_delay, self.buffer_delay - _MAX_MARGIN_S)
         target *= compute_fairness_factor(self.rate)
         headroom = max(1 - self._mean_delay / target, -0.5)
-        self.rate = max(self.rate * (1 + _GAIN * headroom), self._min_rate)
+        gain = _EMPTY_QUEUE_GAIN if headroom > 0.75 and self.rate < _REFERENCE_RATE else _GAIN
+        self.rate = max(self.rate * (1 + gain * headroom), self._min_rate)
         self._buffer_delay_growth += _BUFFER_DELAY_ACCELERATION
         self.buffer_delay = min(self.buffer_delay * (1 + self._buffer_delay_growth), 1.0)
