@@ -111,6 +111,8 @@ class GradientAccount(msgspec.Struct):
     accepted_chunk_count: int = 0
     sealed_chunk_count: int = 0
     """The chunks of all messages that have a receipt."""
+    repaired_chunk_count: int = 0
+    """Accepted chunks that were retransmitted."""
 
 
 class WorkerStep(Event, tag="worker_step"):

@@ -15,6 +15,8 @@ class ScriptFailed(Event, tag="script_failed"):
     """A training or evaluation script raised an exception, possibly after the job finished."""
 
     reason: str
+    traceback: str | None = None
+    """None for SystemExit."""
 
 
 class MetricsLogged(Event, tag="metrics"):

@@ -40,6 +40,8 @@ class PeerUnresponsive(Event, tag="peer_unresponsive"):
 
     peer: str
     duration_ms: float
+    datagram_count: int = 7
+    """Consecutive unacknowledged datagrams: at least one status and its probes."""
 
 
 class PathMtuReduced(Event, tag="path_mtu_reduced"):
