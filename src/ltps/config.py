@@ -87,6 +87,7 @@ class SyncSection(Section):
     prefetch_depth: int = Field(default=2, ge=0, le=4)
     extrapolation: bool = True
     aggregation: bool = True
+    defer_rows: bool = True
     retransmission: Literal["over_limit", "until_deadline"] = "over_limit"
 
     @model_validator(mode="after")

@@ -198,7 +198,7 @@ class CheckpointScheduler:
     def _send_announcement(self, pending: _PendingCheckpoint) -> None:
         generation = self._generation
         workers = [] if pending.announcement.is_final else generation.get_worker_members()
-        for member in workers + generation.shard_servers:
+        for member in workers + generation.servers:
             if member.generation == generation.number and member not in pending.recipients:
                 pending.recipients.add(member)
                 self._cluster.membership.send(member, pending.announcement)

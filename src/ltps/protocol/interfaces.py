@@ -53,7 +53,8 @@ class Priority(enum.IntEnum):
     PARAMETERS = 1
     GRADIENTS = 2
     ROWS = 3
-    BULK = 4
+    DEFERRED_GRADIENTS = 4
+    BULK = 5
 
 
 @dataclass(slots=True)

@@ -30,6 +30,8 @@ class Aggregator(ShardService):
         self._encoding = context.get_encoding(self._upstream.server)
         cluster = context.config.cluster
         self._is_cut_through = cluster.worker_count <= MAX_CUT_THROUGH_FAN_OUT * len(cluster.sites)
+        self.checkpoint_step: int | None = None
+        """Nothing is deferred across this step, since a restore would lose it."""
         self._caches = {}
         for index in context.layout.table_segments.values():
             segment = context.layout.segments[index]
@@ -46,7 +48,13 @@ class Aggregator(ShardService):
 
     def handle_closed_step(self, closed: ClosedStep) -> None:
         self._upstream.sender.queue_message(closed.marker, closed.parts)
-        self._upstream.sender.send_messages()
+        sync = self.context.config.sync
+        self._upstream.sender.send_messages(
+            defer_rows=sync.defer_rows
+            and sync.get_pipeline_depth() > 0
+            and sync.get_compensation() == "residual"
+            and closed.marker.step + 1 != self.checkpoint_step
+        )
         self.context.events.emit(
             GradientForwarded(
                 self.context.generation, self.shard, closed.marker.step, copy.copy(self._account)

@@ -80,6 +80,9 @@ class ServerDataPlane:
             return False
         for shard in self._shards.values():
             shard.request_snapshot(step, on_reached)
+        for service in self._services.values():
+            if isinstance(service, Aggregator):
+                service.checkpoint_step = step
         return True
 
     def advance_to(self, step: int) -> None:

@@ -33,6 +33,7 @@ from ltps.worker.start_pacer import StartPacer
 
 FALLBACK_DEADLINE_FRACTION = 0.85
 """A worker uses older dense chunks if its step would otherwise exceed this part of the deadline."""
+MAX_POLL_COUNT_PER_PUSH = 8
 MIN_CURRENT_FRACTION = 0.95
 """A pipelined worker does not wait for the repair of the rest of a shard's dense rows."""
 
@@ -231,12 +232,13 @@ class WorkerDataPlane:
                 self._fallback_time = now + slack_s
         self._push_time, self.wait_s = now, 0.0
 
-    def send_next_shard(self) -> bool:
-        """Encode one shard's message, so that its datagrams leave while the next is encoded.
+    def send_next_shards(self) -> bool:
+        """Encode a few shards' messages, so that their datagrams leave while the rest are encoded.
 
         Return whether more remain.
         """
-        if self._unsent_shards:
+        shard_count = -(-len(self._clients) // MAX_POLL_COUNT_PER_PUSH)
+        for _ in range(min(shard_count, len(self._unsent_shards))):
             self._clients[self._unsent_shards.popleft()].sender.send_messages()
         return bool(self._unsent_shards)
 

@@ -192,16 +192,8 @@ class WorkerNode:
     def release_shards(self) -> None:
         self.control.needs_shards = False
 
-    def push_gradient(
-        self, gradient: Gradient, hyperparameters: Hyperparameters, is_last: bool, now: float
-    ) -> bool:
-        """Return False if the gradient is refused as non-finite."""
-        sharded = self.split_gradient(gradient)
-        self.push_sharded_gradient(sharded, hyperparameters, is_last, is_last, now)
-        return sharded.is_finite
-
     def split_gradient(self, gradient: Gradient) -> ShardedGradient:
-        """The first half of `push_gradient`; safe on the caller's thread."""
+        """Copy `gradient` for `push_sharded_gradient`. Safe on the caller's thread."""
         return split_gradient(self._layout, gradient, self._caller_step)
 
     def push_sharded_gradient(
@@ -282,7 +274,7 @@ class WorkerNode:
         timer = math.inf
         if self._operation and not self.outcome:
             timer = self._poll_operation(self._operation, now)
-        if self._data_plane and self._data_plane.send_next_shard():
+        if self._data_plane and self._data_plane.send_next_shards():
             timer = now
         timer = min(timer, self.control.poll(now))
         if self.outcome and (plane := self._data_plane):

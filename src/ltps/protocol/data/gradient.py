@@ -104,6 +104,7 @@ def encode_gradient(
     encoding: int,
     chunk_size: int,
     generator: np.random.Generator,
+    first_index: int = 0,
 ) -> EncodedGradient:
     """Sum nonempty `parts` by block and pack the sums into chunks, indexed in shuffled order.
 
@@ -147,8 +148,8 @@ def encode_gradient(
         return EncodedGradient(empty, [], [])
     order = generator.permutation(chunk_count)
     chunks = chunk_format.concatenate_chunks(batches)[order]
-    chunk_format.write_field(chunks, chunk_format.CHUNK_INDEX, np.arange(chunk_count))
-    shuffled_indices = order.argsort()
+    chunk_format.write_field(chunks, chunk_format.CHUNK_INDEX, first_index + np.arange(chunk_count))
+    shuffled_indices = first_index + order.argsort()
     return EncodedGradient(
         chunks,
         [(part, shuffled_indices[indices]) for part, indices in placed_parts],

@@ -7,21 +7,29 @@ Invariants:
 """
 
 from collections import deque
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 import numpy as np
 
 from ltps.events.data_plane import DiscardReason, GradientAccount, GradientDiscarded
-from ltps.protocol.data.chunks import IS_RETRANSMISSION, ChunkKind, MessageKey, write_field
+from ltps.protocol.data.chunks import (
+    IS_RETRANSMISSION,
+    ChunkKind,
+    MessageKey,
+    concatenate_chunks,
+    write_field,
+)
 from ltps.protocol.data.context import DataContext
-from ltps.protocol.data.gradient import EncodedGradient, GradientPart, encode_gradient, merge_ids
+from ltps.protocol.data.gradient import GradientPart, encode_gradient, merge_ids
 from ltps.protocol.data.messages import EndMarker, Receipt, RetransmitRequest
-from ltps.protocol.interfaces import Peer, Priority, Transfer
-from ltps.tensors.layout import DENSE_SEGMENT
+from ltps.protocol.interfaces import ChunkBatch, Peer, Priority, Transfer
+from ltps.tensors.layout import DENSE_SEGMENT, Ids
 
 MAX_LOGGED_ROW_COUNT = 32
 DISCARD_WINDOW_STEP_COUNT = 16
+MIN_DEFERRED_ATTEMPT_COUNT = 3
+"""A part is deferred only if that leaves it this many steps in which to arrive."""
 
 
 def log_discard(
@@ -45,8 +53,15 @@ def log_discard(
 
 @dataclass(slots=True)
 class _SentMessage:
-    gradient: EncodedGradient
-    transfers: list[Transfer]
+    """One step's chunks: those deferred from the previous step, if any, then its own."""
+
+    batches: list[ChunkBatch] = field(default_factory=list)
+    parts: list[tuple[GradientPart, Ids]] = field(default_factory=list)
+    rounding_errors: list[tuple[GradientPart, Ids]] = field(default_factory=list)
+    transfers: list[Transfer] = field(default_factory=list)
+    chunk_count: int = 0
+    unsent_transfer_count: int = 0
+    marker: EndMarker | None = None
 
 
 class GradientSender:
@@ -82,51 +97,92 @@ class GradientSender:
         self._recent_discarded_count *= decay
         self._unsent.append((marker, parts))
 
-    def send_messages(self) -> None:
-        """Send the queued messages. A flush waits for the receipts of all earlier messages."""
-        while self._unsent and not (self._unsent[0][0].is_flush and self._sent):
-            self._send_message(*self._unsent.popleft())
+    def send_messages(self, defer_rows: bool = False) -> None:
+        """Send the queued messages. A flush waits for the receipts of all earlier messages.
 
-    def _send_message(self, marker: EndMarker, parts: list[GradientPart]) -> None:
-        context, peer_id = self._context, self._receiver.peer_id
+        With `defer_rows`, table parts become the start of the next step's message, which the
+        caller must then push. They use idle link time, and no step waits for them meanwhile.
+        """
+        while self._unsent:
+            marker, parts = self._unsent[0]
+            if marker.is_flush and any(step < marker.step for step in self._sent):
+                return
+            self._unsent.popleft()
+            self._send_message(marker, parts, defer_rows and not marker.is_flush)
+
+    def _send_message(self, marker: EndMarker, parts: list[GradientPart], defer_rows: bool) -> None:
+        oldest_step = marker.step - self._context.config.sync.staleness_bound
+        current_parts: list[GradientPart] = []
+        deferred_parts: list[GradientPart] = []
+        for part in parts:
+            can_wait = part.origin_step - oldest_step >= MIN_DEFERRED_ATTEMPT_COUNT
+            is_deferred = defer_rows and can_wait and part.segment != DENSE_SEGMENT
+            (deferred_parts if is_deferred else current_parts).append(part)
         for part in self._residual:
-            if marker.step - part.origin_step > context.config.sync.staleness_bound:
+            if part.origin_step < oldest_step:
                 self._discard_part(part, "expired")
             else:
-                parts.append(part)
+                current_parts.append(part)
+        # Each rounding error goes into one encoding only.
+        deferred_segments = {part.segment for part in deferred_parts}
+        errors = self._rounding_errors
+        deferred_errors = [error for error in errors if error.segment in deferred_segments]
+        current_errors = [error for error in errors if error.segment not in deferred_segments]
+        self._residual, self._rounding_errors = [], []
+        message = self._send_parts(marker.step, current_parts, current_errors, Priority.GRADIENTS)
+        discarded_fraction = self._recent_discarded_count / max(1, self._recent_computed_count)
+        message.marker = msgspec.structs.replace(
+            marker,
+            chunk_count=message.chunk_count,
+            discarded_fraction=marker.discarded_fraction + discarded_fraction,
+        )
+        self._send_marker_if_due(message)
+        if deferred_parts:
+            priority = Priority.DEFERRED_GRADIENTS
+            self._send_parts(marker.step + 1, deferred_parts, deferred_errors, priority)
+
+    def _send_parts(
+        self,
+        step: int,
+        parts: list[GradientPart],
+        rounding_errors: list[GradientPart],
+        priority: Priority,
+    ) -> _SentMessage:
+        context, message = self._context, self._sent.setdefault(step, _SentMessage())
         gradient = encode_gradient(
-            MessageKey(ChunkKind.GRADIENT, context.generation, self._shard, marker.step),
+            MessageKey(ChunkKind.GRADIENT, context.generation, self._shard, step),
             parts,
-            self._rounding_errors,
+            rounding_errors,
             context.get_encoding(self._receiver),
             context.chunk_size,
             self._generator,
+            first_index=message.chunk_count,
         )
-        self._residual, self._rounding_errors = [], []
-        discarded_fraction = self._recent_discarded_count / max(1, self._recent_computed_count)
-        marker = msgspec.structs.replace(
-            marker,
-            chunk_count=len(gradient.chunks),
-            discarded_fraction=marker.discarded_fraction + discarded_fraction,
-        )
-        self._account.sent_chunk_count += marker.chunk_count
-        message = self._sent[marker.step] = _SentMessage(gradient, [])
 
-        def send_marker() -> None:
-            context.network.send_message(peer_id, marker)
+        def handle_sent() -> None:
+            message.unsent_transfer_count -= 1
+            self._send_marker_if_due(message)
 
-        if marker.chunk_count:
+        if chunks := gradient.chunks:
+            self._account.sent_chunk_count += len(chunks)
+            message.chunk_count += len(chunks)
+            message.batches.append(chunks)
+            message.parts += gradient.parts
+            message.rounding_errors += gradient.rounding_errors
+            message.unsent_transfer_count += 1
+            peer_id = self._receiver.peer_id
             message.transfers.append(
-                context.network.send_chunks(
-                    peer_id, gradient.chunks, Priority.GRADIENTS, on_sent=send_marker
-                )
+                context.network.send_chunks(peer_id, chunks, priority, on_sent=handle_sent)
             )
-        else:
-            send_marker()
+        return message
+
+    def _send_marker_if_due(self, message: _SentMessage) -> None:
+        if message.marker and not message.unsent_transfer_count:
+            self._context.network.send_message(self._receiver.peer_id, message.marker)
 
     def handle_retransmit_request(self, request: RetransmitRequest) -> None:
         message = self._sent[request.step]
-        chunks = message.gradient.chunks[np.array(request.chunk_indices)]
+        chunks = concatenate_chunks(message.batches)[np.array(request.chunk_indices)]
         write_field(chunks, IS_RETRANSMISSION, np.ones(len(chunks), np.int64))
         self._account.retransmitted_chunk_count += len(chunks)
         # The open step waits for these chunks, so they precede the gradients of later steps.
@@ -141,12 +197,12 @@ class GradientSender:
         for transfer in message.transfers:
             transfer.cancel()
         bitmap = np.frombuffer(receipt.bitmap, np.uint8)
-        is_missing = np.unpackbits(bitmap, count=len(message.gradient.chunks)) == 0
+        is_missing = np.unpackbits(bitmap, count=message.chunk_count) == 0
         accepted_chunk_count = len(is_missing) - int(np.count_nonzero(is_missing))
         self._account.accepted_chunk_count += accepted_chunk_count
         self._account.sealed_chunk_count += len(is_missing)
         compensation = self._context.config.sync.get_compensation()
-        for part, chunk_indices in message.gradient.parts:
+        for part, chunk_indices in message.parts:
             missing = part.select_blocks(is_missing[chunk_indices].nonzero()[0])
             applied_count = len(part.ids) - len(missing.ids)
             self._account.applied += applied_count
@@ -160,7 +216,7 @@ class GradientSender:
                 self._account.pending -= len(missing.ids)
             else:
                 self._discard_part(missing, "uncompensated")
-        for error, chunk_indices in message.gradient.rounding_errors:
+        for error, chunk_indices in message.rounding_errors:
             error.values[is_missing[chunk_indices]] = 0
             self._rounding_errors.append(error)
         self.send_messages()
@@ -169,7 +225,7 @@ class GradientSender:
         """Stop sending. Blocks without a receipt count as discarded, though some may be applied."""
         parts = self._residual + [part for _, parts in self._unsent for part in parts]
         for message in self._sent.values():
-            parts += [part for part, _ in message.gradient.parts]
+            parts += [part for part, _ in message.parts]
             for transfer in message.transfers:
                 transfer.cancel()
         self._residual, self._unsent, self._sent = [], deque(), {}
