@@ -17,7 +17,6 @@ from ltps.simulation import (
 )
 from ltps.simulation.oracle import Oracle
 from ltps.simulation.soak import MAX_GROWTH_BYTES, run_soak
-from ltps.simulation.workload import CountingWorkload
 from ltps.tensors.shard_state import ShardState
 from ltps.transport.faults_file import FaultRule
 
