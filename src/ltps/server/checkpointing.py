@@ -75,7 +75,7 @@ class PartCreator:
     def handle_announcement(self, announcement: messages.CheckpointAnnounced) -> None:
         checkpoint_id = announcement.checkpoint_id
         self._announcement, self._state_wait_start = announcement, None
-        step = min(self._data_plane.get_steps().values())
+        step = min(self._data_plane.get_steps().values(), default=0)
         self._parts = {key: value for key, value in self._parts.items() if key[0].step >= step}
 
         def create_shard_part(shard: int, state: ShardState) -> None:
