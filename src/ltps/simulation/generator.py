@@ -114,6 +114,7 @@ def _draw_settings(rng: random.Random) -> dict[str, Any]:
         "sync.prefetch_depth": rng.choice([0, 1, 1, 2, 4]),
         "sync.extrapolation": rng.random() < 0.7,
         "sync.aggregation": rng.random() < 0.7,
+        "sync.defer_rows": rng.random() < 0.7,
         "sync.retransmission": rng.choice(["over_limit", "over_limit", "until_deadline"]),
         "transport.encoding": rng.choice(["fp32", "bf16", "bf16", "int8"]),
         "transport.inter_site_encoding": rng.choice([None, None, "fp32", "bf16"]),
