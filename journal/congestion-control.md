@@ -44,6 +44,9 @@ Wrong guesses on the way:
 - Senders with a ceiling aimed at a shorter queue than those without, and starved (5 against 25 MB/s).
 - Reordering looked like overflow. The test's margin now grows with the share of late packets.
 - On real processes, feedback that was 100 ms old raised the rate to 900 MB/s on a 125 MB/s port. An increase now waits for feedback on the previous one.
+- Sparse row replies counted as limited by the pacer and raised the rate until the next broadcast lost 14% (virtual). A rate now grows only while half of it is used: 0%.
+- Compressed acknowledgments inflated the delivery rate that bounds a cut. At 1 Gbit/s (virtual), cutting by the excess loss lowered drops from 6.9% to 0.4%;
+  without a floor it starved senders (1.6 s per round). On real processes of a loaded machine, drops fell only from 20-41% to 10-19%. This is unsolved.
 
 ## Host noise
 

@@ -21,6 +21,12 @@ On separate virtual machines, system calls and encryption were 35-45% of a serve
 twice per batch. Each thread instead runs one Numba kernel for its lifetime and shares a ring with the loop. In a profile of one server with 171 workers, the
 threads carry about 45% of the transport's CPU time. The rest is flat: no Python function has more than 9%.
 
+## Statuses per step
+
+With 171 workers, a worker-server pair exchanged 20 statuses per step, and the server's main thread spent 1.28 ms per pair and step (2% loss, one run).
+Row requests needed a grant, workers with 64 servers had an allowance of 6 datagrams, and every transfer was acknowledged at once. Changing these
+three and staging frames in one kernel call gave 11 statuses and 0.77 ms. The changes were measured only together.
+
 ## Keys without a handshake
 
 Keys derive from both incarnation ids, so the first datagram is already protected and an earlier run's datagrams are invalid. The full 16-byte source id

@@ -65,6 +65,17 @@ def test_bulk_data_progresses_and_yields():
     assert compute_rate_mbit(results[5:], 0, 3) > 10
 
 
+def test_bulk_data_is_capped_only_while_steps_run():
+    network = VirtualNetwork()
+    sender, receiver = network.add_pair()
+    sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(1), Priority.GRADIENTS)
+    sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(20_000), Priority.BULK)
+    network.run_for(0.5)
+    assert len(receiver.node.chunks) == pytest.approx(4000, 0.05)
+    network.run_for(0.7)
+    assert len(receiver.node.chunks) == 20_001
+
+
 def test_site_rate_cap():
     network = VirtualNetwork()
     sender, receiver = network.add_pair(site_rate_mbit=12)

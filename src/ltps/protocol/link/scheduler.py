@@ -15,6 +15,9 @@ _MIN_QUANTUM_COUNT = 4
 _MAX_QUANTUM_COUNT = 128
 _BULK = int(Priority.BULK)
 _MIN_BULK_SHARE = 0.1
+_TRAINING_BULK_RATE = 12e6
+"""Bulk data costs the event loop CPU time, so it is capped while steps are running."""
+_TRAINING_TIMEOUT_S = 0.5
 
 
 class Scheduler(Generic[T]):
@@ -29,7 +32,7 @@ class Scheduler(Generic[T]):
         self._mtu = mtu
         self._queues: list[OrderedDict[T, None]] = [OrderedDict() for _ in Priority]
         self._release_time = -math.inf
-        self._bulk_due_time = -math.inf
+        self._bulk_due_time = self._bulk_release_time = self._step_traffic_time = -math.inf
         self._is_waiting = False
 
     def add_item(self, item: T, priority: int) -> None:
@@ -62,6 +65,8 @@ class Scheduler(Generic[T]):
                     self.limited_duration += self._release_time - start_time
                 self._is_waiting = True
                 return self._release_time
+            if priority == _BULK and now < self._bulk_release_time:
+                return self._bulk_release_time
             # Beyond its minimum share, bulk data also yields to other hosts' traffic.
             if priority == _BULK and now < self._bulk_due_time and not controller.is_queue_short():
                 return self._bulk_due_time
@@ -76,7 +81,16 @@ class Scheduler(Generic[T]):
             self._release_time += size / rate
             controller.sent_size += size
             if priority == _BULK:
-                self._bulk_due_time = now + size / rate / _MIN_BULK_SHARE
+                if now < self._step_traffic_time + _TRAINING_TIMEOUT_S:
+                    self._bulk_release_time = (
+                        max(self._bulk_release_time, now - 4 * _QUANTUM_S)
+                        + size / _TRAINING_BULK_RATE
+                    )
+                self._bulk_due_time = max(
+                    now + size / rate / _MIN_BULK_SHARE, self._bulk_release_time
+                )
+            elif priority:
+                self._step_traffic_time = now
         return math.inf
 
     def has_items(self) -> bool:
