@@ -31,6 +31,21 @@ The first rules raised false alarms in ten simulator seeds:
 After these fixes, a planted 400 ms stall at 10% loss was a violation in 30 of 30 simulator seeds.
 On an overloaded machine, real `process_stalled` events can explain a miss that a bug also caused.
 
+## Loss in bursts
+
+At a mean loss of 10% in bursts of 20 datagrams, misses were excused. The outage rule was the
+suspect, but with a miss planted at each of 180 steps of a real log it excused none of them. The test
+for loss above 10% excused 168, since one burst in a short message is impossible under independence.
+
+A fixed allowance for such bursts (a variance factor of about 40) would need about 12,700 datagrams
+to recognize independent 20% loss. The factor is estimated instead, and both tests use it.
+
+| Log of `ltps run demo` | Estimated factor | Planted misses excused by loss or outage: before | After |
+|---|---|---|---|
+| 10% in bursts of 20 | 22 | 168 | 0 |
+| 10%, independent | 1 | 0 | 0 |
+| 3%, and a further 20% for 3 s | 1 | 70 | 70 |
+
 ## Planted bugs
 
 Five of the first eleven appeared to go unnoticed. One was the limit above. The other four never

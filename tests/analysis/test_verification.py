@@ -268,6 +268,21 @@ def test_deadline_miss_is_a_violation_up_to_ten_percent_loss(loss, is_passed):
     assert log.verify_promises().is_passed == is_passed
 
 
+@pytest.mark.parametrize(
+    ("loss", "datagram_count", "expected_cause"),
+    [(0.1, 40, None), (0.1, 400, "outage"), (0.3, 40, "loss above 10%")],
+)
+def test_bursts_explain_a_deadline_miss_only_above_ten_percent(
+    loss, datagram_count, expected_cause
+):
+    log = EditableLog(get_loss=lambda step: loss, loss_limit=1.0, burst_length=20)
+    log.find_closed_step()["interval_ms"] = 300
+    log.insert_event(log.find_worker_step(), PeerUnresponsive("server:2", 150, datagram_count))
+    promise = log.verify_promises().promises[2]
+    assert len(promise.violations) == (expected_cause is None)
+    assert expected_cause is None or expected_cause in promise.notes[0]
+
+
 def test_slow_worker_within_the_loss_limit_does_not_explain_a_deadline_miss():
     log = EditableLog(worker_count=48)
     log.find_worker_step()["interval_ms"] = 300

@@ -7,17 +7,20 @@ receiver's own explanation of a delay is not sufficient.
 
 import math
 import statistics
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from dataclasses import dataclass, field
 
 from ltps.analysis.verification.history import History, ProcessLog, format_names
+from ltps.analysis.verification.loss_statistics import (
+    MIN_LOG_LIKELIHOOD_RATIO,
+    PROMISED_LOSS_FRACTION,
+    DispersionEstimator,
+    compute_log_likelihood_ratio,
+)
 from ltps.events.base import Event
 from ltps.events.data_plane import AccountClosed, StepClosed, StepDelayed, WorkerStep
 from ltps.events.transport import PeerUnresponsive, ProcessStalled, TransportCounters
 
-PROMISED_LOSS_FRACTION = 0.1
-MIN_LOG_LIKELIHOOD_RATIO = 14.0
-"""By the Chernoff bound, 10% independent loss reaches this with probability below 1e-6."""
 LINK_WINDOW_DECAY = 0.98
 MAX_RTT_DEADLINE_FRACTION = 0.125
 """A step that repairs loss on two hops needs about eight round trips."""
@@ -34,11 +37,13 @@ class _StepEvidence:
     sent_count: int = 0
     slow_workers: int = 0
     """A bit mask of worker indices."""
-    unresponsive_workers: int = 0
     awaited_workers: int = 0
     """The absent senders that `step_delayed` events name."""
     server_stall: tuple[float, str] = (0.0, "")
-    network_fault: str | None = None
+    path_fault: str | None = None
+    excess_loss: tuple[float, str] = (0.0, "")
+    """The highest log-likelihood ratio of any link, and its description."""
+    unresponsive_peers: tuple[PeerUnresponsive, ...] = ()
 
 
 @dataclass
@@ -56,16 +61,6 @@ class _Participation:
     counters_step: int = 0
 
 
-def exceeds_promised_loss(lost_count: float, sent_count: float) -> bool:
-    """Return whether the counts are significantly above PROMISED_LOSS_FRACTION."""
-    if lost_count <= PROMISED_LOSS_FRACTION * sent_count or sent_count <= 0:
-        return False
-    ratio = lost_count * math.log(lost_count / sent_count / PROMISED_LOSS_FRACTION)
-    if (received := sent_count - lost_count) > 0:
-        ratio += received * math.log(received / sent_count / (1 - PROMISED_LOSS_FRACTION))
-    return ratio > MIN_LOG_LIKELIHOOD_RATIO
-
-
 class AssumptionEvidence:
     def __init__(self, history: History) -> None:
         self._history = history
@@ -76,6 +71,7 @@ class AssumptionEvidence:
             lambda: defaultdict(_Participation)
         )
         self._counters: dict[ProcessLog, tuple[float, TransportCounters]] = {}
+        self._dispersions: dict[int, DispersionEstimator] = defaultdict(DispersionEstimator)
 
     def _add_step(self, log: ProcessLog, generation: int, step: int) -> _Participation:
         participation = self._participations[generation][log]
@@ -123,13 +119,12 @@ class AssumptionEvidence:
             lost, sent = link_counts.get((event.shard, site.site), (0, 0))
             window = (lost * LINK_WINDOW_DECAY + site.lost, sent * LINK_WINDOW_DECAY + sent_count)
             link_counts[event.shard, site.site] = window
-            if site.lost <= PROMISED_LOSS_FRACTION * sent_count or evidence.network_fault:
-                continue
-            for lost, sent in (window, (site.lost, sent_count)):
-                if exceeds_promised_loss(lost, sent):
-                    evidence.network_fault = (
-                        f"loss above 10%: {lost / sent:.0%} from site:{site.site} to {log.node}"
-                    )
+            link = (log, event.shard, site.site)
+            self._dispersions[event.generation].add_step(link, site.lost, sent_count)
+            if site.lost > PROMISED_LOSS_FRACTION * sent_count:
+                for lost, sent in (window, (site.lost, sent_count)):
+                    loss = _describe_loss(lost, sent, f"from site:{site.site} to {log.node}")
+                    evidence.excess_loss = max(evidence.excess_loss, loss)
 
     def add_other_event(self, log: ProcessLog, event: Event) -> None:
         if isinstance(event, TransportCounters):
@@ -151,11 +146,7 @@ class AssumptionEvidence:
                 stall = (participation.stalled_ms, log.node)
                 evidence.server_stall = max(evidence.server_stall, stall)
         elif isinstance(event, PeerUnresponsive) and event.peer.startswith(("server", "worker")):
-            evidence = self._steps[generation][step + 1]
-            if event.peer.startswith("worker"):
-                evidence.unresponsive_workers |= _get_bit(event.peer)
-            else:
-                evidence.network_fault = f"outage: {event.peer} did not answer {log.node}"
+            self._steps[generation][step + 1].unresponsive_peers += (event,)
 
     def _add_counters(self, log: ProcessLog, counters: TransportCounters) -> None:
         previous = self._counters.get(log)
@@ -167,10 +158,13 @@ class AssumptionEvidence:
             return
         first_step, participation.counters_step = participation.counters_step, last_step
         deadline_ms = self._history.get_settings(generation).sync.step_deadline_ms or math.inf
-        if fault := _find_path_fault(log, *previous, counters, deadline_ms):
+        fault = _find_path_fault(log, *previous, counters, deadline_ms)
+        loss = _find_excess_loss(log, previous[1], counters)
+        if fault or loss[0]:
             for step in range(first_step, last_step + 1):
                 evidence = self._steps[generation][step]
-                evidence.network_fault = evidence.network_fault or fault
+                evidence.path_fault = evidence.path_fault or fault
+                evidence.excess_loss = max(evidence.excess_loss, loss)
 
     def find_cause(self, generation: int, step: int, excess_ms: float) -> str | None:
         """Return "KIND: details" if an assumption failed near a miss by `excess_ms`, else None."""
@@ -180,19 +174,23 @@ class AssumptionEvidence:
         if sum(evidence.server_stall[0] for evidence in window) >= excess_ms:
             duration_ms, server = max(evidence.server_stall for evidence in window)
             return f"paused server: {server} did not run for {duration_ms:.0f} ms"
-        if cause := self._find_impaired_nodes(generation, step, window):
+        # Where loss comes in bursts, long runs of lost datagrams occur at a mean of 10% too.
+        min_ratio = MIN_LOG_LIKELIHOOD_RATIO * self._dispersions[generation].estimate_dispersion()
+        unreachable_nodes = _find_unreachable_nodes(window, min_ratio)
+        if cause := self._find_impaired_nodes(generation, step, window, unreachable_nodes):
             return cause
-        for evidence in window:
-            if evidence.network_fault:
-                return evidence.network_fault
+        if servers := [node for node in unreachable_nodes if node.startswith("server")]:
+            return f"outage: {format_names(servers)} did not answer"
         lost_count = sum(evidence.lost_count for evidence in window)
         sent_count = sum(evidence.sent_count for evidence in window)
-        if exceeds_promised_loss(lost_count, sent_count):
-            return f"loss above 10%: {lost_count / sent_count:.0%} over all links"
-        return None
+        total_loss = _describe_loss(lost_count, sent_count, "over all links")
+        for ratio, description in (*(evidence.excess_loss for evidence in window), total_loss):
+            if ratio > min_ratio:
+                return description
+        return next((evidence.path_fault for evidence in window if evidence.path_fault), None)
 
     def _find_impaired_nodes(
-        self, generation: int, step: int, window: list[_StepEvidence]
+        self, generation: int, step: int, window: list[_StepEvidence], unreachable_nodes: list[str]
     ) -> str | None:
         present_nodes, finished_nodes = set(), set()
         # A generation's first step and a worker's last step wait for every worker.
@@ -220,10 +218,9 @@ class AssumptionEvidence:
         if servers := [node for node in absent_nodes if node.startswith("server")]:
             return f"lost server: the log of {format_names(servers)} ends"
 
-        slow_workers = impaired_workers = awaited_workers = 0
+        slow_workers = awaited_workers = 0
         for evidence in window:
             slow_workers |= evidence.slow_workers
-            impaired_workers |= evidence.slow_workers | evidence.unresponsive_workers
             awaited_workers |= evidence.awaited_workers
         site_workers = defaultdict(list)
         for node in sorted(present_nodes | absent_nodes):
@@ -231,7 +228,11 @@ class AssumptionEvidence:
                 site_workers[sites[node]].append(node)
         limit = 0 if needs_all_workers else self._history.get_settings(generation).sync.loss_limit
         for site, workers in site_workers.items():
-            impaired = [w for w in workers if w in absent_nodes or impaired_workers & _get_bit(w)]
+            impaired = [
+                w
+                for w in workers
+                if w in absent_nodes or w in unreachable_nodes or slow_workers & _get_bit(w)
+            ]
             # The limit counts chunks, so a worker that delayed a step may weigh more than others.
             weight = sum(
                 MAX_WORKER_WEIGHT if awaited_workers & _get_bit(w) else 1 for w in impaired
@@ -252,6 +253,39 @@ def _get_bit(node: str) -> int:
     return 1 << int(suffix) if suffix.isdecimal() else 0
 
 
+def _describe_loss(lost_count: float, sent_count: float, path: str) -> tuple[float, str]:
+    """Return the log-likelihood ratio and the cause, or (0, "") for insignificant loss."""
+    ratio = compute_log_likelihood_ratio(lost_count, sent_count)
+    if ratio <= MIN_LOG_LIKELIHOOD_RATIO:
+        return 0.0, ""
+    return ratio, f"loss above 10%: {lost_count / sent_count:.0%} {path}"
+
+
+def _find_unreachable_nodes(window: list[_StepEvidence], min_ratio: float) -> list[str]:
+    unanswered_counts: Counter[str] = Counter()
+    for evidence in window:
+        for event in evidence.unresponsive_peers:
+            unanswered_counts[event.peer] += event.datagram_count
+    return [
+        node
+        for node, count in unanswered_counts.items()
+        if compute_log_likelihood_ratio(count, count) > min_ratio
+    ]
+
+
+def _find_excess_loss(
+    log: ProcessLog, previous: TransportCounters, counters: TransportCounters
+) -> tuple[float, str]:
+    """Compare two consecutive counter events. Unlike `step_closed`, they cover the pull side."""
+    loss = (0.0, "")
+    for site, total_lost in counters.lost_datagrams_by_site.items():
+        lost = total_lost - previous.lost_datagrams_by_site.get(site, 0)
+        sent = lost + counters.acknowledged_datagrams_by_site.get(site, 0)
+        sent -= previous.acknowledged_datagrams_by_site.get(site, 0)
+        loss = max(loss, _describe_loss(lost, sent, f"from {log.node} to site:{site}"))
+    return loss
+
+
 def _find_path_fault(
     log: ProcessLog,
     previous_time: float,
@@ -259,13 +293,6 @@ def _find_path_fault(
     counters: TransportCounters,
     deadline_ms: float,
 ) -> str | None:
-    """Compare two consecutive counter events. Unlike `step_closed`, they cover the pull side."""
-    for site, total_lost in counters.lost_datagrams_by_site.items():
-        lost = total_lost - previous.lost_datagrams_by_site.get(site, 0)
-        sent = lost + counters.acknowledged_datagrams_by_site.get(site, 0)
-        sent -= previous.acknowledged_datagrams_by_site.get(site, 0)
-        if exceeds_promised_loss(lost, sent):
-            return f"loss above 10%: {lost / sent:.0%} from {log.node} to site:{site}"
     if counters.max_rtt_ms > MAX_RTT_DEADLINE_FRACTION * deadline_ms:
         return f"slow path: {log.node} measured a round trip of {counters.max_rtt_ms:.0f} ms"
     limited_s = counters.rate_limited_s - previous.rate_limited_s
