@@ -97,6 +97,12 @@ def test_loss_below_the_limit_is_named(jobs, aggregation, rule, expected_subject
     assert f"warning: {expected_subject} delivered only" in final_summary
 
 
+def test_share_of_a_lossy_worker_counts_each_chunk_once(jobs):
+    _, report = run_job(jobs, False, [{"source": "worker:3", "drop": 0.6}], {"job.step_count": 80})
+    shares = {finding["subject"]: finding["applied_share"] for finding in report["bias_findings"]}
+    assert shares["worker:3"] == pytest.approx(0.4, abs=0.03)
+
+
 def test_slow_worker_is_named_as_slow(jobs):
     settings = {"job.arguments": ["4"], "cluster.sites": ["a"], "sync.loss_limit": 0.25}
     _, report = run_job(jobs, False, [{"drop": 0.02}], settings | {"sync.step_deadline_ms": 300})

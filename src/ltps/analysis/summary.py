@@ -327,7 +327,8 @@ class JobSummary(msgspec.Struct):
         self.computed_block_count += account.computed - previous.computed
         if shard is None:
             sealed_count = account.sealed_chunk_count - previous.sealed_chunk_count
-            lost_count = sealed_count - accepted_count + retransmitted_count
+            repaired_count = account.repaired_chunk_count - previous.repaired_chunk_count
+            lost_count = sealed_count - accepted_count + repaired_count
             for series in self._get_delivery_series(process):
                 series.worker_chunks.add(
                     process.step, process.header.node, (lost_count, sealed_count)
