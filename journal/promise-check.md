@@ -48,7 +48,11 @@ Step times are for 200 steps with a 500 ms deadline, at a load average of 30 to 
 | `ltps verify` on these runs | Reported promises 3 and 4 as kept | It accepted the inflated RTT as a cause, and ordered restores by generation | Reports promise 4 as violated; the change for promise 3 was not rechecked |
 | A worker stays stopped | The launcher did not exit after the job finished | It waited for every worker without a timeout | Finishes and exits |
 | A coordinator, or a worker with `data.scope = "worker"`, stays stopped | Exit code 5 | Only dead processes were restarted | Finishes |
-| The coordinator's host restarts just after the final checkpoint | Exit code 1, no model | The job ended before the model was collected | **Open:** the other hosts exit with 0 after about 5 s, and the restarted host exits with 6 and no model |
+| The coordinator's host restarts just after the final checkpoint | Exit code 1, no model | The job ended before the model was collected. After a first fix, servers still exited after three failure timeouts without a leader | Servers wait for the stall timeout, and the model is written. Also tested: a paused launcher, and a killed coordinator process |
+| `DIR/hosts` and `DIR/coordinator` are both deleted | Restarted at step 0 | Nothing read the logs | Exits with 6 and names the saved step |
+| One worker loses 80% of its datagrams | The warning said that it delivered 1.3% | A retransmitted chunk that stayed missing counted twice | Senders count repaired chunks; it says 20.0% |
+| A script raises on another host | The coordinator's output had one line | The log had no traceback | Printed once on both hosts |
+| `ltps verify` at 10% loss in bursts of 20 | Excused the misses | Its tests assumed independent loss | See [log-verification.md](log-verification.md) |
 
 With 10% loss everywhere and a further 15% on one link, 1,000 steps of a constant dense gradient gave
 1.0000 of the lossless sum with `residual`, 1.0003 with `rescale` and 0.942 with `none`.
@@ -65,4 +69,5 @@ without, and `docs/guarantees.md` states the effect. In that run 0.09% were neve
 
 - Power loss, full disks, etcd and clock steps; see the simulator and `tests/recovery`.
 - Rescaled values cannot be decoded, so `rescale` has only the bias measurement above.
-- Deleting all stores and the coordinator's metadata starts a new job at step 0, even if logs remain.
+- A coordinator's host that restarts after it wrote the model finds no peers, and exits with 5 or 6.
+  The model is kept.

@@ -2,9 +2,12 @@
 
 import shutil
 import signal
+import sys
+import time
 
 import numpy as np
 import psutil
+import pytest
 from safetensors.numpy import load_file
 
 from ltps.event_log import read_events
@@ -158,3 +161,86 @@ def test_standby_coordinator_collects_the_results(jobs, tmp_path):
         wait_for_exits([standby, cluster])
     assert standby.load_model()["weight"].min() > 5
     assert standby.read_events("step_closed")[0]["step"] == 0
+
+
+SIGNAL_BEFORE_DOWNLOAD = """
+import os, signal, sys, time
+from ltps.launcher.runtime import configure_environment
+
+configure_environment()
+from ltps.cli.main import main
+from ltps.event_log import read_events
+from ltps.launcher import host
+
+start_download = host.start_download
+
+def signal_and_download(loop, client, directory):
+    time.sleep(1)  # The other hosts learn of the job's end.
+    [coordinator_pid] = (
+        record["pid"]
+        for record in read_events(next(directory.parent.glob("hosts/*")))
+        if (record["event"], record["node"]) == ("process_started", "coordinator:0")
+    )
+    {statement}
+    return start_download(loop, client, directory)
+
+host.start_download = signal_and_download
+del sys.argv[1:4]  # python -m ltps
+main()
+"""
+FAILURE_TIMEOUT_S = 3
+
+
+def start_job_with_interrupted_download(jobs, statement):
+    """Return the job file, the coordinator's host, and a host with all workers and servers."""
+    settings = {**SETTINGS, "job.step_count": 10, "cluster.failure_timeout_s": FAILURE_TIMEOUT_S}
+    job_file = jobs.write_job(create_script(), settings)
+    prefix = (sys.executable, "-c", SIGNAL_BEFORE_DOWNLOAD.format(statement=statement))
+    collector = jobs.start_node(job_file, "collector", run_coordinator=True, command_prefix=prefix)
+    return job_file, collector, jobs.start_node(job_file, "cluster", worker_count=2, server_count=2)
+
+
+def test_servers_wait_for_a_collector_that_restarts_after_the_final_checkpoint(jobs):
+    job_file, collector, cluster = start_job_with_interrupted_download(
+        jobs, "os.killpg(os.getpid(), signal.SIGKILL)"
+    )
+    collector.wait_for_exit(-signal.SIGKILL)
+    time.sleep(4 * FAILURE_TIMEOUT_S)
+    collector = jobs.start_node(job_file, "collector", run_coordinator=True)
+    wait_for_exits([collector, cluster])
+    assert "to collect the final model" in cluster.read_output()
+    np.testing.assert_array_equal(collector.load_model()["weight"], 10)
+    collector.verify_logs()
+
+
+def test_servers_wait_for_a_collector_that_is_paused_after_the_final_checkpoint(jobs):
+    _, collector, cluster = start_job_with_interrupted_download(
+        jobs, "os.kill(os.getpid(), signal.SIGSTOP)"
+    )
+    process = psutil.Process(collector.process.pid)
+    wait_until(lambda: process.status() == psutil.STATUS_STOPPED)
+    time.sleep(3 * FAILURE_TIMEOUT_S)
+    process.resume()
+    wait_for_exits([collector, cluster])
+    np.testing.assert_array_equal(collector.load_model()["weight"], 10)
+
+
+def test_coordinator_is_restarted_for_the_final_download(jobs):
+    _, collector, cluster = start_job_with_interrupted_download(
+        jobs, "os.kill(coordinator_pid, signal.SIGKILL)"
+    )
+    wait_for_exits([collector, cluster])
+    np.testing.assert_array_equal(collector.load_model()["weight"], 10)
+
+
+@pytest.mark.parametrize("phase", ["setup", "in_step"])
+def test_remote_traceback_reaches_the_coordinators_output(jobs, phase):
+    statement = "import json; json.loads('{')"
+    job_file = jobs.write_job(create_script(**{phase: statement}), SETTINGS)
+    coordinator = jobs.start_node(job_file, "coordinator", server_count=2, run_coordinator=True)
+    workers = jobs.start_node(job_file, "workers", worker_count=2)
+    wait_for_exits([coordinator, workers], ExitCode.FAILED)
+    traceback = coordinator.read_events("script_failed")[0]["traceback"]
+    assert statement in traceback and "in raw_decode" in traceback
+    for host in coordinator, workers:
+        assert host.read_output().count(traceback) == 1

@@ -46,3 +46,17 @@ def test_empty_data_directory_does_not_restart_a_saved_job(jobs):
     job = jobs.start_node(*arguments, **options, overrides={"job.step_count": 5})
     assert job.wait_for_exit(None) in (0, CHECKPOINT_LOST_EXIT_CODE)
     np.testing.assert_equal(job.load_model(), expected)
+
+
+def test_logs_prevent_a_restart_without_stores_and_metadata(jobs):
+    job_file = jobs.write_job(Path(train_regression.__file__), {"job.step_count": 10})
+    job = jobs.run_job(job_file)
+    expected = job.load_model()
+    for name in "hosts", "coordinator":
+        shutil.rmtree(job.output_directory / name)
+
+    for _ in range(2):  # The first refusal creates empty stores and metadata.
+        job = jobs.run_job(job_file, CHECKPOINT_LOST_EXIT_CODE, overrides={"job.step_count": 20})
+        assert "show that step 10 was saved, but no store has a checkpoint" in job.read_output()
+    assert len(job.read_events("generation_started")) == 1
+    np.testing.assert_equal(job.load_model(), expected)

@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from importlib.util import find_spec
 from pathlib import Path
@@ -36,9 +36,16 @@ class JobMonitor:
     """Create it before the job's processes start, call `poll` periodically, then `close`.
 
     An output that fails, such as a full disk or a port in use, causes a warning and no exception.
+    `on_traceback(node, text)` is called for each script failure of this run, on any host.
     """
 
-    def __init__(self, config: JobConfig, output_directory: Path, console: Console) -> None:
+    def __init__(
+        self,
+        config: JobConfig,
+        output_directory: Path,
+        console: Console,
+        on_traceback: Callable[[str, str], None] | None = None,
+    ) -> None:
         self._output_directory = output_directory
         self._console = console
         self._start_time = time.monotonic()
@@ -52,7 +59,9 @@ class JobMonitor:
 
         self._summary = read_saved_summary(output_directory)
         self._follower = EventFollower(output_directory, after=self._summary.get_positions())
+        self._on_traceback = None  # The existing events belong to earlier runs.
         self._read_events(math.inf)
+        self._on_traceback = on_traceback
         self._summary.begin_run()
         self._summary.config = config.model_dump(mode="json")
         self._first_generation = self._summary.generation + 1
@@ -113,6 +122,8 @@ class JobMonitor:
         while time.monotonic() < deadline and (records := self._follower.poll()):
             for record in records:
                 self._summary.observe(record)
+                if self._on_traceback and (text := record.get("traceback")):
+                    self._on_traceback(record["node"], text)
 
     @contextmanager
     def _warn_on_error(self, action: str) -> Iterator[None]:

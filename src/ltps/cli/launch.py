@@ -8,9 +8,11 @@ from typing import Annotated
 
 import typer
 
+from ltps.analysis.summary_file import load_summary
 from ltps.cli.options import SECRET_FILE_OPTION, FaultsPath, Job, Overrides, PortRange, load_faults
 from ltps.config import JobConfig
 from ltps.config_loading import ConfigError, load_config
+from ltps.event_log import list_logs
 from ltps.launcher import addresses, directories
 from ltps.launcher.fault_state import FaultState, write_active_faults
 from ltps.launcher.launch_record import LaunchRecord, read_secret, write_launch_record
@@ -232,6 +234,7 @@ def _launch_host(
         from ltps.launcher.host import HostLauncher
         from ltps.launcher.launch import Launch
 
+    has_logs = coordinator_address and list_logs(output_directory)
     launch = Launch(
         Connection(record),
         output_directory,
@@ -241,6 +244,7 @@ def _launch_host(
         coordinator_address,
         is_whole_cluster,
         FaultState(faults),
+        logged_saved_step=load_summary(output_directory).saved_step if has_logs else None,
     )
     outcome = HostLauncher(launch).run()
     if outcome.exit_code in (ExitCode.STOP_TIME, ExitCode.TERMINATED):

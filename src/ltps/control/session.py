@@ -11,6 +11,8 @@ from ltps.protocol.assignment import ExitCode, Outcome
 from ltps.protocol.interfaces import ChunkBatch, Message, NodeContext, Peer, PeerId, Role
 
 MAX_FENCED_COUNT = 4096
+EXPORTING_EXIT_CODES = (ExitCode.FINISHED, ExitCode.STOP_TIME)
+"""The outcomes after which a coordinator's host writes the final model."""
 _DISCOVERY_THRESHOLD = 3
 """After this many unanswered heartbeats, a node looks for another leader."""
 
@@ -216,9 +218,13 @@ class SessionNode:
 
     def _check_leader_timeout(self) -> None:
         timeout_s = self._context.config.cluster.stall_timeout_s
-        if self.job_outcome and self._clock.has_elapsed(self._reply_time, 3):
-            self._set_outcome(self.job_outcome)
-        elif self._clock.now - self._reply_time > timeout_s:
+        is_stalled = self._clock.now - self._reply_time > timeout_s
+        if outcome := self.job_outcome:
+            # A coordinator's host that restarts still has to download the final checkpoint.
+            is_needed = self._slot.role == "server" and outcome.exit_code in EXPORTING_EXIT_CODES
+            if is_stalled or (not is_needed and self._clock.has_elapsed(self._reply_time, 3)):
+                self._set_outcome(outcome)
+        elif is_stalled:
             addresses = [f"{host}:{port}" for host, port in self._context.coordinator_addresses]
             reason = (
                 f"no coordinator at {', '.join(addresses)} answered within "

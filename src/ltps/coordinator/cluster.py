@@ -10,11 +10,18 @@ from ltps.tensors.model import ModelSpec
 
 
 class Cluster:
-    def __init__(self, context: NodeContext, leadership: Leadership, clock: ActiveClock) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        leadership: Leadership,
+        clock: ActiveClock,
+        logged_saved_step: int | None,
+    ) -> None:
         self.config = context.config
         self.events = context.events
         self.peer_id = context.network.peer_id
         self.clock = clock
+        self.logged_saved_step = logged_saved_step
         self.membership = Membership(context, clock, leadership.metadata.indexes)
         retention_count = context.config.checkpoint.retention_count
         self.catalog = Catalog(self.membership, leadership, clock, retention_count)

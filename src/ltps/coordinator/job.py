@@ -7,7 +7,6 @@ import msgspec
 from ltps.checkpoint.replication import PartLocation
 from ltps.config import DataScope
 from ltps.control import messages
-from ltps.control.clock import ActiveClock
 from ltps.control.peer_list import PeerList
 from ltps.coordinator.checkpoints import CheckpointScheduler
 from ltps.coordinator.cluster import Cluster
@@ -20,7 +19,7 @@ from ltps.coordinator.replicas import list_replicas, sort_replicas
 from ltps.coordinator.shutdown import Shutdown
 from ltps.events.control import JobEnded, JobStarted, RecoveryBlocked, StoreFailed
 from ltps.protocol.assignment import ExitCode, Outcome
-from ltps.protocol.interfaces import Message, NodeContext, PeerId
+from ltps.protocol.interfaces import Message, PeerId
 from ltps.tensors.model import describe_model_difference
 
 _STOP_TIMEOUT_COUNT = 10
@@ -31,14 +30,14 @@ _SCOPES: list[DataScope] = ["global", "site", "worker"]
 
 
 class JobController:
-    def __init__(self, context: NodeContext, leadership: Leadership, clock: ActiveClock) -> None:
+    def __init__(self, cluster: Cluster, leadership: Leadership) -> None:
         self.term = leadership.term or 0
-        self.cluster = Cluster(context, leadership, clock)
+        self.cluster = cluster
         self.job_outcome: Outcome | None = None
         self.may_exit = False
         self.step: int | None = None
         self._leadership = leadership
-        self._clock = clock
+        self._clock = cluster.clock
         self._membership = self.cluster.membership
         self._catalog = self.cluster.catalog
         self._shutdown = Shutdown(self.cluster)
@@ -52,7 +51,7 @@ class JobController:
         self._retry_time = -math.inf
         self._failed_attempt_count = 0
         self._checkpoint_time: float | None = None
-        self._progress_time = self._activity_time = clock.now
+        self._progress_time = self._activity_time = cluster.clock.now
         self._stop: tuple[Outcome, int] | None = None
         """A requested outcome, and the lowest step that must be saved before it."""
         self._requested_step = 0

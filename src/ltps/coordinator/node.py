@@ -4,6 +4,7 @@ import math
 
 from ltps.control import messages
 from ltps.control.clock import ActiveClock
+from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.job import JobController
 from ltps.coordinator.leadership import Leadership
 from ltps.coordinator.metadata import MetadataStore
@@ -17,7 +18,10 @@ _MAX_EVICTION_REASON_LENGTH = 100
 
 
 class Coordinator:
-    def __init__(self, context: NodeContext, metadata: MetadataStore) -> None:
+    def __init__(
+        self, context: NodeContext, metadata: MetadataStore, logged_saved_step: int | None = None
+    ) -> None:
+        """With a `logged_saved_step`, the job never starts from initial values."""
         self.outcome: Outcome | None = None
         """Set when this process should exit."""
         self.job: JobController | None = None
@@ -32,6 +36,7 @@ class Coordinator:
             context.site,
         )
         self._context = context
+        self._logged_saved_step = logged_saved_step
         self._clock = ActiveClock(context.config.cluster)
         self._leadership = Leadership(context, metadata)
         self._last_update = -math.inf
@@ -86,7 +91,8 @@ class Coordinator:
             self.job = None
         elif self.job is None or self.job.term != leadership.term:
             self._clock.advance(now)
-            self.job = JobController(self._context, leadership, self._clock)
+            cluster = Cluster(self._context, leadership, self._clock, self._logged_saved_step)
+            self.job = JobController(cluster, leadership)
         if self.job and leadership.holds_lease(now):
             self._metadata_error_since = None
             timer = self._update_job(self.job, now)

@@ -134,6 +134,7 @@ class RecoveryAttempt:
         """Return the replicas of the checkpoint to restore, or raise if it cannot be restored."""
         manifest = self._catalog.manifest
         if manifest is None:
+            self._check_initial_start()
             return {}
         if difference := describe_model_difference(manifest.model, self._model):
             raise JobError(
@@ -154,6 +155,19 @@ class RecoveryAttempt:
                 raise RecoveryBlockedError(reason, ExitCode.CHECKPOINT_LOST)
             raise JobError(ExitCode.CHECKPOINT_LOST, reason)
         return replicas
+
+    def _check_initial_start(self) -> None:
+        """Raise if an earlier launch saved a checkpoint, although no store has one."""
+        if (step := self._cluster.logged_saved_step) is None:
+            return
+        reason = (
+            f"the logs in the output directory show that step {step} was saved, but no store "
+            "has a checkpoint: restore the data directories, or use a new --output-directory "
+            "to start at step 0"
+        )
+        if len(self._servers) < self._cluster.config.cluster.get_server_count():
+            raise RecoveryBlockedError(reason, ExitCode.CHECKPOINT_LOST)
+        raise JobError(ExitCode.CHECKPOINT_LOST, reason)
 
     def _check_grant(self) -> None:
         """Start the restore on the servers that answered; a hung disk is not waited for."""

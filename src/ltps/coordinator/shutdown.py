@@ -1,6 +1,7 @@
 """Ends a job: workers and launchers first, and servers once nobody reads from them."""
 
 from ltps.control import messages
+from ltps.control.session import EXPORTING_EXIT_CODES
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.membership import Member
 from ltps.protocol.assignment import Outcome
@@ -19,10 +20,12 @@ class Shutdown:
         membership, catalog = self._cluster.membership, self._cluster.catalog
         saved_step = catalog.saved.checkpoint_id.step if catalog.saved else None
         membership.refuse_waiting(outcome)
+        awaited_collectors = self._find_awaited_collectors(outcome)
         remaining = [
             member
             for member in membership.members.values()
-            if member.is_responsive and member.peer.peer_id not in self.acknowledged
+            if member.peer.peer_id not in self.acknowledged
+            and (member.is_responsive or member in awaited_collectors)
         ]
         # After a failover, the collector and the workers may still be looking for this leader.
         may_servers_exit = not membership.is_incomplete() and all(
@@ -39,3 +42,14 @@ class Shutdown:
                 self._sent[member] = may_exit
                 membership.send(member, messages.EndJob(outcome, saved_step, may_exit))
         return may_servers_exit and not remaining
+
+    def _find_awaited_collectors(self, outcome: Outcome) -> list[Member]:
+        """Until one collector has the model, silent ones get `cluster.stall_timeout_s`."""
+        cluster = self._cluster
+        members = cluster.membership.members.values()
+        collectors = [member for member in members if member.registration.is_collector]
+        is_collected = any(member.peer.peer_id in self.acknowledged for member in collectors)
+        if is_collected or outcome.exit_code not in EXPORTING_EXIT_CODES:
+            return []
+        min_time = cluster.clock.now - cluster.config.cluster.stall_timeout_s
+        return [member for member in collectors if member.last_echo > min_time]

@@ -77,16 +77,17 @@ class ProcessMain:
         self._report_exception(error)
         return ExitCode.FAILED
 
-    def _report_exception(self, error: BaseException) -> None:
+    def _report_exception(self, error: BaseException) -> str:
+        """Send the traceback to the launcher, and return it."""
         data = "".join(traceback.format_exception(error)).encode(errors="replace")
         text = data[-MAX_MESSAGE_BYTES // 2 :].decode(errors="ignore")
         self._launch.reports.send_report(ExceptionRaised(self._spec.name, text))
+        return text
 
     def _run_coordinator(self) -> Outcome:
         process = NodeProcess(self._launch, self._spec, self._events)
-        node = Coordinator(
-            process.context, _open_metadata(self._launch.connection, self._directory)
-        )
+        metadata = _open_metadata(self._launch.connection, self._directory)
+        node = Coordinator(process.context, metadata, self._launch.logged_saved_step)
         return process.run_node(node, lambda: node.outcome)
 
     def _run_server(self) -> Outcome:
@@ -140,10 +141,9 @@ class ProcessMain:
     def _describe_script_failure(self, name: str, error: BaseException | None) -> Outcome:
         if error is None:
             return Outcome(ExitCode.FAILED, f"the script of {name} exited before training finished")
-        if not isinstance(error, SystemExit):
-            self._report_exception(error)
+        text = None if isinstance(error, SystemExit) else self._report_exception(error)
         reason = f"{name} raised {describe_exception(error)}"
-        self._events.emit(ScriptFailed(reason))
+        self._events.emit(ScriptFailed(reason, text))
         return Outcome(ExitCode.FAILED, reason)
 
     def _run_evaluation(self) -> Outcome:

@@ -12,6 +12,7 @@ from importlib.util import find_spec
 from ltps.checkpoint.export import NoCheckpointError
 from ltps.checkpoint.format import CheckpointError
 from ltps.config import parse_stop_time
+from ltps.control.session import EXPORTING_EXIT_CODES
 from ltps.launcher.connection import run_in_background
 from ltps.launcher.directories import MODEL_FILE_NAME
 from ltps.launcher.entry_points import ProcessMain
@@ -19,7 +20,7 @@ from ltps.launcher.fork_server import ForkServer
 from ltps.launcher.launch import Launch
 from ltps.launcher.launcher_node import LauncherNode
 from ltps.launcher.model_export import export_from_stores, start_download
-from ltps.launcher.output import print_error, run_monitor
+from ltps.launcher.output import TracebackPrinter, print_error, run_monitor
 from ltps.launcher.process_messages import ProcessRole, ProcessSpec
 from ltps.launcher.supervisor import Process, Supervisor
 from ltps.protocol.assignment import ExitCode, Outcome
@@ -29,7 +30,6 @@ PROCESS_EXIT_TIMEOUT_S = 20.0
 OUTCOME_TIMEOUT_S = 3.0
 """After a local process has ended the job, how long to wait for the coordinator's outcome."""
 LOG_DRAIN_TIMEOUT_S = 120.0
-_EXPORTING_EXIT_CODES = (ExitCode.FINISHED, ExitCode.STOP_TIME)
 _TORCH_MODULES = ("torch", "torch._dynamo", "ltps.torch")
 """Every torch.optim constructor imports torch._dynamo, which takes as long as torch itself."""
 
@@ -52,6 +52,7 @@ class HostLauncher:
         self._evaluated_step: int | None = None
         self._script_failure: Outcome | None = None
         self._has_ended = False
+        self._tracebacks = TracebackPrinter()
 
     def run(self) -> Outcome:
         for number in signal.SIGTERM, signal.SIGINT, signal.SIGHUP:
@@ -61,7 +62,7 @@ class HostLauncher:
             self._start_fork_servers(stack)
             if self._has_coordinator:
                 monitor_stack.enter_context(
-                    run_monitor(self._config, self._launch.output_directory)
+                    run_monitor(self._config, self._launch.output_directory, self._tracebacks)
                 )
             self._start_client(stack)
             for spec in self._launch.plan_processes():
@@ -89,7 +90,7 @@ class HostLauncher:
             modules = _TORCH_MODULES if find_spec("torch") else ()
             servers["worker"] = servers["evaluation"] = start_fork_server(*modules)
         launch.reports.start_receiver()
-        self._supervisor = Supervisor(launch, servers)
+        self._supervisor = Supervisor(launch, servers, self._tracebacks)
 
     def _start_client(self, stack: contextlib.ExitStack) -> None:
         launch = self._launch
@@ -166,7 +167,7 @@ class HostLauncher:
                     role, spec.local_index, process.peer_id, reason
                 )
             )
-            if not self._has_ended and not self._supervisor.restart_process(process):
+            if not self._supervisor.restart_process(process):
                 failure = Outcome(ExitCode.FAILED, f"{spec.name} keeps crashing: {reason}")
                 self._set_local_outcome(failure, OUTCOME_TIMEOUT_S)
                 if self._has_coordinator:
@@ -206,13 +207,14 @@ class HostLauncher:
 
     def _finish_job(self, outcome: Outcome) -> Outcome:
         self._has_ended = True
-        self._supervisor.cancel_starts()
+        self._supervisor.cancel_starts("worker", "evaluation")
         self._stop_processes("evaluation", timeout_s=0)
         shutil.rmtree(self._evaluation_directory, ignore_errors=True)
         failure = self._collect_model(outcome)
+        self._supervisor.cancel_starts("coordinator", "server")
         exit_timeout_s = PROCESS_EXIT_TIMEOUT_S if self._client.job_outcome else 0
-        if outcome.exit_code == ExitCode.FINISHED:
-            self._wait_for_final_lookups()
+        if outcome.exit_code in EXPORTING_EXIT_CODES:
+            self._wait_for_final_reads()
         self._stop_processes("coordinator", "server", timeout_s=exit_timeout_s)
         # After a finished job, scripts run to their end.
         self._stop_processes("worker", timeout_s=exit_timeout_s if outcome.exit_code else math.inf)
@@ -221,29 +223,32 @@ class HostLauncher:
         self._stop_processes("evaluation", timeout_s=math.inf)
         return failure or (outcome if outcome.exit_code else self._script_failure or outcome)
 
-    def _wait_for_final_lookups(self) -> None:
-        """The leader and the servers run until every worker's script has left its Trainer."""
+    def _wait_for_final_reads(self) -> None:
+        """Servers run until every script has left its Trainer and a collector has the model."""
         signal_count = len(self._signals)
-        self._wait_until(
-            lambda: (
-                not self._supervisor.has_processes("coordinator", "server")
-                or not self._client.is_leader_running
-                or len(self._signals) > signal_count
+
+        def is_done() -> bool:
+            is_interrupted = len(self._signals) > signal_count
+            return is_interrupted or not self._supervisor.has_processes("coordinator", "server")
+
+        self._wait_until(lambda: is_done() or not self._client.is_leader_running)
+        if not self._has_coordinator and not is_done():
+            timeout_s = self._config.cluster.stall_timeout_s
+            print_error(
+                f"waiting up to cluster.stall_timeout_s={timeout_s:g} for a coordinator's host "
+                "to collect the final model"
             )
-        )
+            self._wait_until(is_done)
         if len(self._signals) > signal_count:
             self._supervisor.kill_processes("coordinator", "server", "worker")
 
     def _collect_model(self, outcome: Outcome) -> Outcome | None:
         """Download, export and start evaluating; return a failure that replaces `outcome`."""
-        has_model = self._has_coordinator and outcome.exit_code in _EXPORTING_EXIT_CODES
+        has_model = self._has_coordinator and outcome.exit_code in EXPORTING_EXIT_CODES
         try:
-            try:
-                has_checkpoint = self._client.job_outcome and self._client.saved_step is not None
-                if self._launch.is_collector and (has_model or has_checkpoint):
-                    self._download_checkpoint()
-            finally:
-                self._loop.call_soon(lambda _: self._client.release())
+            has_checkpoint = self._client.job_outcome and self._client.saved_step is not None
+            if self._launch.is_collector and (has_model or has_checkpoint):
+                self._download_checkpoint()
             if has_model:
                 self._export_model()
         except (CheckpointError, OSError) as error:
@@ -251,6 +256,8 @@ class HostLauncher:
             if has_model and not (isinstance(error, NoCheckpointError) and outcome.exit_code):
                 return Outcome(ExitCode.FAILED, reason)
             print_error(f"warning: {reason}")
+        finally:
+            self._loop.call_soon(lambda _: self._client.release())
         return None
 
     def _download_checkpoint(self) -> None:

@@ -24,6 +24,8 @@ class Launch:
     is_whole_cluster: bool
     """True for `ltps run`: all stores and logs are local, and the launcher assigns indices."""
     faults: FaultState
+    logged_saved_step: int | None = None
+    """The newest saved step in the logs that earlier launches left in `output_directory`."""
     reports: ReportChannel = field(default_factory=ReportChannel)
 
     @property

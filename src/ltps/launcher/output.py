@@ -13,6 +13,7 @@ from ltps.analysis.monitor import JobMonitor
 from ltps.config import JobConfig
 
 MONITOR_INTERVAL_S = 0.25
+MAX_TRACEBACK_COUNT = 20
 
 
 def print_error(text: str) -> None:
@@ -31,17 +32,35 @@ def print_if_slow(text: str, delay_s: float = 4.0) -> Iterator[None]:
         timer.join()
 
 
+class TracebackPrinter:
+    """Prints each distinct stack once, since hundreds of workers may raise the same error."""
+
+    def __init__(self) -> None:
+        self._printed_stacks: set[tuple[str, ...]] = set()
+        self._lock = threading.Lock()
+
+    def print_traceback(self, process_name: str, text: str) -> None:
+        stack = tuple(line for line in text.splitlines() if line.startswith("  File"))
+        with self._lock:
+            if stack in self._printed_stacks or len(self._printed_stacks) >= MAX_TRACEBACK_COUNT:
+                return
+            self._printed_stacks.add(stack)
+        print_error(f"exception in {process_name}:\n{text.rstrip()}")
+
+
 class _DetachableConsole(Console):
     def on_broken_pipe(self) -> None:
         self.quiet = True
 
 
 @contextlib.contextmanager
-def run_monitor(config: JobConfig, output_directory: Path) -> Iterator[None]:
+def run_monitor(
+    config: JobConfig, output_directory: Path, tracebacks: TracebackPrinter
+) -> Iterator[None]:
     """Show progress from a thread, so that reading logs never delays a restart."""
     # tensorboardX would import PyTorch, which costs seconds and is not needed for scalars.
     sys.modules.setdefault("torch", None)  # type: ignore[arg-type]
-    monitor = JobMonitor(config, output_directory, _DetachableConsole())
+    monitor = JobMonitor(config, output_directory, _DetachableConsole(), tracebacks.print_traceback)
     stopped = threading.Event()
     reported_errors: set[type[Exception]] = set()
 

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from ltps.control.clock import ActiveClock
 from ltps.launcher.fork_server import ForkServer
 from ltps.launcher.launch import Launch
-from ltps.launcher.output import print_error
+from ltps.launcher.output import TracebackPrinter, print_error
 from ltps.launcher.process_messages import (
     ExceptionRaised,
     FirstStepReached,
@@ -28,7 +28,6 @@ STABLE_UPTIME_S = 10.0
 MAX_RESTART_DELAY_S = 2.0
 MAX_CRASH_COUNT = 5
 """Consecutive early crashes after which a process is not restarted. SIGKILL is not a crash."""
-MAX_TRACEBACK_COUNT = 20
 HANG_TIMEOUT_COUNT = 10
 """Failure timeouts after which a process whose event loop does not run is killed."""
 END_TIMEOUT_COUNT = 3
@@ -67,11 +66,17 @@ class Process:
 
 
 class Supervisor:
-    def __init__(self, launch: Launch, fork_servers: Mapping[ProcessRole, ForkServer]) -> None:
+    def __init__(
+        self,
+        launch: Launch,
+        fork_servers: Mapping[ProcessRole, ForkServer],
+        tracebacks: TracebackPrinter,
+    ) -> None:
         self._launch = launch
         self._fork_servers = fork_servers
         self._scheduled: list[Process] = []
-        self._printed_stacks: set[tuple[str, ...]] = set()
+        self._cancelled_roles: set[ProcessRole] = set()
+        self._tracebacks = tracebacks
         self._clock = ActiveClock(launch.connection.config.cluster)
         self._end_time: float | None = None
         self.running: dict[str, Process] = {}
@@ -85,6 +90,8 @@ class Supervisor:
 
     def restart_process(self, process: Process) -> bool:
         """Schedule a restart with backoff. Return False if the process keeps crashing."""
+        if process.spec.role in self._cancelled_roles:
+            return True
         now = time.monotonic()
         successor = Process(process.spec, now)
         if now - process.start_time < STABLE_UPTIME_S:
@@ -97,12 +104,14 @@ class Supervisor:
         self._scheduled.append(successor)
         return True
 
-    def cancel_starts(self) -> None:
-        """Drop scheduled restarts, and kill the processes that have not joined the job."""
-        self._scheduled.clear()
-        self._end_time = self._clock.now
+    def cancel_starts(self, *roles: ProcessRole) -> None:
+        """End restarts of `roles`, and kill their processes that have not joined the job."""
+        self._cancelled_roles.update(roles)
+        self._scheduled = [process for process in self._scheduled if process.spec.role not in roles]
+        if self._end_time is None:
+            self._end_time = self._clock.now
         for name, process in self.running.items():
-            if not process.has_identity:
+            if process.spec.role in roles and not process.has_identity:
                 self._fork_servers[process.spec.role].kill_process(name)
 
     def has_processes(self, *roles: ProcessRole) -> bool:
@@ -132,7 +141,7 @@ class Supervisor:
                 self.running[report.name].has_stepped = True
                 self._launch.faults.observe_first_step(report.time)
             elif isinstance(report, ExceptionRaised):
-                self._print_traceback(report)
+                self._tracebacks.print_traceback(report.name, report.traceback)
             elif isinstance(report, LoopStarted):
                 self.running[report.name].peer_id = report.peer_id
             elif isinstance(report, IdentityAssigned):
@@ -165,10 +174,3 @@ class Supervisor:
         if clock.now - process.poll_time > timeout_s:
             return f"its event loop did not run for {timeout_s:g} s"
         return None
-
-    def _print_traceback(self, report: ExceptionRaised) -> None:
-        """Print each distinct stack once, since hundreds of workers may raise the same error."""
-        stack = tuple(line for line in report.traceback.splitlines() if line.startswith("  File"))
-        if stack not in self._printed_stacks and len(self._printed_stacks) < MAX_TRACEBACK_COUNT:
-            self._printed_stacks.add(stack)
-            print_error(f"exception in {report.name}:\n{report.traceback.rstrip()}")
