@@ -59,6 +59,7 @@ class _SentMessage:
     parts: list[tuple[GradientPart, Ids]] = field(default_factory=list)
     rounding_errors: list[tuple[GradientPart, Ids]] = field(default_factory=list)
     transfers: list[Transfer] = field(default_factory=list)
+    retransmitted_indices: list[int] = field(default_factory=list)
     chunk_count: int = 0
     unsent_transfer_count: int = 0
     marker: EndMarker | None = None
@@ -184,6 +185,7 @@ class GradientSender:
         message = self._sent[request.step]
         chunks = concatenate_chunks(message.batches)[np.array(request.chunk_indices)]
         write_field(chunks, IS_RETRANSMISSION, np.ones(len(chunks), np.int64))
+        message.retransmitted_indices += request.chunk_indices
         self._account.retransmitted_chunk_count += len(chunks)
         # The open step waits for these chunks, so they precede the gradients of later steps.
         message.transfers.append(
@@ -201,6 +203,8 @@ class GradientSender:
         accepted_chunk_count = len(is_missing) - int(np.count_nonzero(is_missing))
         self._account.accepted_chunk_count += accepted_chunk_count
         self._account.sealed_chunk_count += len(is_missing)
+        if indices := message.retransmitted_indices:
+            self._account.repaired_chunk_count += int(np.count_nonzero(~is_missing[indices]))
         compensation = self._context.config.sync.get_compensation()
         for part, chunk_indices in message.parts:
             missing = part.select_blocks(is_missing[chunk_indices].nonzero()[0])
