@@ -18,7 +18,7 @@ from ltps.transport.faults_file import FaultRule
 from ltps.worker.data_plane import WorkerDataPlane
 
 SCENARIO = Scenario(
-    config=create_config({"job.step_count": 25, "sync.staleness_bound": 1, "sync.loss_limit": 0.4}),
+    config=create_config({"job.step_count": 50, "sync.staleness_bound": 1, "sync.loss_limit": 0.4}),
     rules=[FaultRule(drop=0.2)],
     faults=[Fault("power_loss", "*", trigger_event="checkpoint_saved")],
 )
@@ -34,6 +34,9 @@ def test_scenario_exercises_every_check_and_passes_without_a_bug():
     assert not result.violations
     for name in "counted_cells", "discarded_cells", "pulled_rows", "restored_shards":
         assert result.counts[name], name
+    # Missing discard events are checked in the last generation only.
+    discards = result.get_records("gradient_discarded")
+    assert sum(item["generation"] == 2 and "row_counters" in item["rows"] for item in discards) > 1
 
 
 def test_carrying_accepted_chunks_counts_them_twice(monkeypatch):
