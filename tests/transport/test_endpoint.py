@@ -176,6 +176,7 @@ def test_a_partition_is_reported_once_and_delivery_resumes_quickly():
     sender.endpoint.send_message(receiver.peer.peer_id, NumberedMessage(0))
     network.run_for(100)
     assert [type(event) for event in sender.node.events] == [PeerUnresponsive]
+    assert sender.node.events[0].datagram_count > 7  # Later probes have several copies.
     assert sender.iteration_count < 100 / 0.25 + 20
     network.conditions.loss = 0
     assert network.run_until(lambda: receiver.node.messages, timeout_s=0.3)

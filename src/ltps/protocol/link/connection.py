@@ -188,7 +188,8 @@ class Connection:
         transmitter.request_acknowledgment()
         if self._is_unresponsive() and not was_unresponsive:
             duration_ms = (now - recovery.wait_start_time) * 1e3
-            self._shared.events.emit(PeerUnresponsive(self._get_name(), duration_ms))
+            count = transmitter.last_number - self._acknowledged_largest
+            self._shared.events.emit(PeerUnresponsive(self._get_name(), duration_ms, count))
 
     def flush(self, now: float) -> None:
         """Send a status if one is due, with the control messages that fit in it."""
