@@ -65,6 +65,14 @@ its chunks. An aggregator's message has a chunk per row and origin step, here up
 chunks as rows. The check now allows three times the limit with aggregators and the limit itself
 without, and `docs/guarantees.md` states the effect. In that run 0.09% were never applied.
 
+## Deferred rows
+
+`sync.defer_rows` made the loss-limit check fail: about 96% of a remote site's elements, its table
+rows, were applied one step late. That is the design, since they are part of the next step's
+message. With that setting the check counts a table row as missing after step + 1, also for the
+shard's own site, which the record does not identify. Without it the check is unchanged, and the
+loss tests run both ways.
+
 ## Not covered
 
 - Power loss, full disks, etcd and clock steps; see the simulator and `tests/recovery`.

@@ -10,7 +10,7 @@ import numpy as np
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import ModelSpec
 from tests.promises.history import NEVER, History
-from tests.promises.record import DENSE_ROW_COUNT, TABLE_ROW_COUNT, WINDOW_STEP_COUNT
+from tests.promises.record import DENSE_ROW_COUNT, ROW_COUNT, TABLE_ROW_COUNT, WINDOW_STEP_COUNT
 from tests.support.jobs import Settings
 
 
@@ -24,6 +24,10 @@ class PromiseChecker:
     def __post_init__(self) -> None:
         self.bound = self.settings.get("sync.staleness_bound", 4)
         self.loss_limit = self.settings.get("sync.loss_limit", 0.125)
+        self.defers_rows = self.bound > 0 and all(
+            self.settings.get(f"sync.{key}", True)
+            for key in ("defer_rows", "aggregation", "pipeline_depth")
+        )
         self.is_fp32 = self.settings.get("transport.encoding") == "fp32"
         self.shard_count = self.settings["cluster.shard_count"]
         windows = np.arange(self.history.step_count)[:, None] // WINDOW_STEP_COUNT
@@ -161,10 +165,13 @@ class PromiseChecker:
             return
         # An aggregator's hop adds up to twice the limit: it sends a chunk per row and origin step.
         hop_factor = 3 if self.settings.get("sync.aggregation", True) else 1
+        # Deferred table rows belong to the next step's message, and count against its limit.
+        max_ages = np.where(np.arange(ROW_COUNT) < TABLE_ROW_COUNT, int(self.defers_rows), 0)
         for site, shard, step, element_count, applied in self.measure_sites():
             # Residuals from the previous window are additional chunks of the same message.
             window_count = 2 if step % WINDOW_STEP_COUNT < self.bound else 1
-            missing_fraction = np.count_nonzero(applied != step) / element_count
+            due_steps = step + max_ages[self.shards[step] == shard]
+            missing_fraction = np.count_nonzero(applied > due_steps) / element_count
             if missing_fraction > self.loss_limit * hop_factor * window_count:
                 yield f"over the loss limit: {site=} {shard=} {step=} {missing_fraction=:.3f}"
 

@@ -26,9 +26,14 @@ DEADLINE_MS = 10_000
 """Long enough for a loaded machine, so it detects only stalls. Benchmarks measure step times."""
 
 
+@pytest.fixture(scope="module", params=[True, False], ids=["deferred_rows", "immediate_rows"])
+def row_settings(request):
+    return {**ONE_ROW_PER_CHUNK, "job.step_count": 100, "sync.defer_rows": request.param}
+
+
 @pytest.fixture(scope="module")
-def lossy_checker(tmp_path_factory):
-    settings = {**ONE_ROW_PER_CHUNK, "job.step_count": 100, "sync.step_deadline_ms": DEADLINE_MS}
+def lossy_checker(tmp_path_factory, row_settings):
+    settings = {**row_settings, "sync.step_deadline_ms": DEADLINE_MS}
     with JobRunner(tmp_path_factory.mktemp("lossy")) as jobs:
         cluster = TracedCluster(jobs, settings, LOSSY_NETWORK)
         cluster.run_job()
@@ -70,9 +75,9 @@ def test_checker_detects_planted_violations(lossy_checker):
     assert find_names(checker) >= {"stale read", "saved step lost", "over the loss limit"}
 
 
-def test_flaky_link_causes_no_bias_and_is_reported(jobs):
+def test_flaky_link_causes_no_bias_and_is_reported(jobs, row_settings):
     rules = [{"source": "site:a", "destination": "server:2", "drop": 0.5}]
-    cluster = TracedCluster(jobs, {**ONE_ROW_PER_CHUNK, "job.step_count": 100}, rules)
+    cluster = TracedCluster(jobs, row_settings, rules)
     report = cluster.run_job().get_report()
     checker = cluster.create_checker()
     assert checker.find_violations() == []
