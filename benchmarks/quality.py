@@ -16,6 +16,7 @@ from typing import NamedTuple
 
 from benchmarks import jobs
 from benchmarks.results import append_result, print_table, read_results
+from benchmarks.scenarios import VARIANTS
 from ltps.config_loading import load_config
 
 JOB = "reference"
@@ -35,6 +36,7 @@ class Scenario(NamedTuple):
 _COMMON = (f"job.step_count={STEP_COUNT}", "sync.step_deadline_ms=2000")
 _EXACT = ("sync.staleness_bound=0", "transport.encoding=fp32", "sync.loss_limit=0")
 _ZERO_FILL = ("sync.compensation=none", "sync.loss_limit=1")
+_UNIFORM_LOSS = "{drop = 0.1}"
 _SITE_LOSS = '{source = "site:c", drop = 0.25}'
 CALIBRATION_SCENARIOS = {
     "lossless": Scenario(overrides=_EXACT),
@@ -42,7 +44,7 @@ CALIBRATION_SCENARIOS = {
 }
 SCENARIOS = CALIBRATION_SCENARIOS | {
     "no-loss": Scenario(),
-    "loss-10": Scenario("{drop = 0.1}"),
+    "loss-10": Scenario(_UNIFORM_LOSS),
     "bursts-20": Scenario(
         "{drop = 0.02}, {drop = 0.184, start_s = 2, duration_s = 3, period_s = 20}"
     ),
@@ -53,6 +55,7 @@ SCENARIOS = CALIBRATION_SCENARIOS | {
         "duplicate_delay_ms = 500}"
     ),
     "site-25-zero-fill": Scenario(_SITE_LOSS, _ZERO_FILL),
+    **{f"loss-10-{name}": Scenario(_UNIFORM_LOSS, settings) for name, settings in VARIANTS.items()},
 }
 
 

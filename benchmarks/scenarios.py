@@ -3,6 +3,8 @@
 from dataclasses import dataclass
 from typing import Literal
 
+from benchmarks.jobs import format_overrides
+
 BURST_LOSS_PERCENT = 20
 BURST_START_S, BURST_DURATION_S, BURST_PERIOD_S = 2, 3, 20
 QUEUE_KB = 256
@@ -35,6 +37,17 @@ CONDITIONS = {
     **{f"unlimited-{percent}": Condition(0, percent) for percent in (0, 3, 10, 20)},
 }
 
+VARIANTS = {
+    "bf16": ("transport.inter_site_encoding=bf16",),
+    "direct": ("sync.aggregation=false",),
+    "direct-bf16": ("sync.aggregation=false", "transport.inter_site_encoding=bf16"),
+    "rescale": ("sync.compensation=rescale",),
+    "retransmit": ("sync.retransmission=until_deadline",),
+    "depth-0": ("sync.pipeline_depth=0",),
+    "no-extrapolation": ("sync.extrapolation=false",),
+}
+"""The settings for the other side of each trade-off in ltps."""
+
 SYSTEMS = {
     "ltps": System("ltps"),
     "tcp-tuned": System("tcp", ("--row-age=2",), "bbr", is_kernel_tuned=True),
@@ -42,13 +55,8 @@ SYSTEMS = {
     "tcp-paced": System("tcp", ("--row-age=2", "--pacing-mbit=12"), "bbr", is_kernel_tuned=True),
     "tcp-default": System("tcp", ("--dense-age=0", "--row-age=0")),
     "gloo": System("gloo"),
-    "ltps-direct": System("ltps", ("--set=sync.aggregation=false",)),
-    "ltps-bf16": System("ltps", ("--set=transport.inter_site_encoding=bf16",)),
-    "ltps-direct-bf16": System(
-        "ltps", ("--set=sync.aggregation=false", "--set=transport.inter_site_encoding=bf16")
-    ),
-    "ltps-rescale": System("ltps", ("--set=sync.compensation=rescale",)),
-    "ltps-retransmit": System("ltps", ("--set=sync.retransmission=until_deadline",)),
-    "ltps-depth-0": System("ltps", ("--set=sync.pipeline_depth=0",)),
-    "ltps-no-extrapolation": System("ltps", ("--set=sync.extrapolation=false",)),
+    **{
+        f"ltps-{name}": System("ltps", tuple(format_overrides(settings)))
+        for name, settings in VARIANTS.items()
+    },
 }
