@@ -20,7 +20,8 @@ exactly one version too old, it still rejects 2,345 of 2,376.
 ## What it found
 
 Failing seeds in successive batches: 62 of 200, 33 of 800, 22 of 1,000, 4 of 1,200, 6 of 1,500,
-0 of 2,000, 5 of 1,200 (denser faults), 5 of 10,000, then 0 of 10,000. No production bug counted a
+0 of 2,000, 5 of 1,200 (denser faults), 5 of 10,000, 0 of 10,000, 20 of 300 (a new
+regression), then 0 of 10,000. No production bug counted a
 gradient twice, served a stale row or lost a saved step. Most were at the start or the end of a job:
 
 - A crash or a full disk during the first grant ended the job with "checkpoint lost".
@@ -33,6 +34,7 @@ gradient twice, served a stale row or lost a saved step. Most were at the start 
 - With `loss_limit = 1`, an aggregator waited forever for a step that its workers had skipped.
 - Late messages got a receipt but no discard event when their step never closed.
 - A replica that was verified instead of copied was not logged.
+- A server without shards crashed on checkpoint announcements.
 - A 50 ms initial RTT made first steps miss the deadline at 10% loss. Over 400 starts, the p99 of
   the slowest step was 442 ms, and 173 ms once new connections inherited their path's RTT.
 
