@@ -15,6 +15,8 @@ _MIN_QUANTUM_COUNT = 4
 _MAX_QUANTUM_COUNT = 128
 _BULK = int(Priority.BULK)
 _MIN_BULK_SHARE = 0.1
+_IDLE_BULK_SHARE = 0.35
+"""The share while this process has nothing else to send, but other hosts may."""
 _TRAINING_BULK_RATE = 12e6
 """Bulk data costs the event loop CPU time, so it is capped while steps are running."""
 _TRAINING_TIMEOUT_S = 0.5
@@ -33,6 +35,7 @@ class Scheduler(Generic[T]):
         self._queues: list[OrderedDict[T, None]] = [OrderedDict() for _ in Priority]
         self._release_time = -math.inf
         self._bulk_due_time = self._bulk_release_time = self._step_traffic_time = -math.inf
+        self._bulk_idle_time = -math.inf
         self._is_waiting = False
 
     def add_item(self, item: T, priority: int) -> None:
@@ -67,9 +70,8 @@ class Scheduler(Generic[T]):
                 return self._release_time
             if priority == _BULK and now < self._bulk_release_time:
                 return self._bulk_release_time
-            # Beyond its minimum share, bulk data also yields to other hosts' traffic.
-            if priority == _BULK and now < self._bulk_due_time and not controller.is_queue_short():
-                return self._bulk_due_time
+            if priority == _BULK and now < self._bulk_idle_time and not controller.is_queue_short():
+                return self._bulk_idle_time
             queue = self._queues[priority]
             item, _ = queue.popitem(last=False)
             size = serve(item, priority, quantum, now)
@@ -86,6 +88,9 @@ class Scheduler(Generic[T]):
                         max(self._bulk_release_time, now - 4 * _QUANTUM_S)
                         + size / _TRAINING_BULK_RATE
                     )
+                self._bulk_idle_time = (
+                    max(self._bulk_idle_time, now - 4 * _QUANTUM_S) + size / rate / _IDLE_BULK_SHARE
+                )
                 self._bulk_due_time = max(
                     now + size / rate / _MIN_BULK_SHARE, self._bulk_release_time
                 )
