@@ -58,3 +58,9 @@ from single-process PyTorch by at most 3.8e-6. The DistributedDataParallel examp
 by 5.4e-7 after 200 steps. With Adam's default `eps=1e-8` and clipped gradients, one weight differed by
 1.4e-5: the update of a near-zero gradient scales its rounding error by up to `lr / eps`. The cases
 now use `eps=1e-5`, with the tolerance unchanged.
+
+## A crash in the DDP reference
+
+The comparison with `train_ddp.py` failed once in three runs of the suite, with heap corruption in a
+process that does not import ltps. Run for 60 s, the script crashed in 3 of 4 runs, and in 0 of 4
+with one all-reduce at a time. The test therefore serializes them; the example is unchanged.

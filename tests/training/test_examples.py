@@ -14,6 +14,7 @@ from tests.support.jobs import TIMEOUT_S
 from tests.training.settings import EXACT_MODE
 
 EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
+DDP_WRAPPER_PATH = Path(__file__).parent / "scripts" / "serialized_ddp.py"
 
 
 def run_python(directory, *arguments):
@@ -27,7 +28,7 @@ def test_port_matches_distributed_data_parallel(jobs, tmp_path, monkeypatch):
     run_python(
         directory,
         *("-m", "torch.distributed.run", "--nproc-per-node=2", f"--master-addr={LOOPBACK_HOST}"),
-        *(f"--master-port={find_free_port()}", "train_ddp.py"),
+        *(f"--master-port={find_free_port()}", DDP_WRAPPER_PATH, "train_ddp.py"),
     )
     torch.testing.assert_close(
         load_file(job.output_directory / "model.safetensors"),
