@@ -8,6 +8,7 @@ delay no transfer.
 """
 
 import dataclasses
+import os
 import random
 import socket
 import struct
@@ -55,8 +56,9 @@ class TcpCluster:
 def create_socket() -> socket.socket:
     connection = socket.socket()
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    connection.setsockopt(socket.SOL_SOCKET, _SO_SNDBUFFORCE, _SOCKET_BUFFER_BYTES)
-    connection.setsockopt(socket.SOL_SOCKET, _SO_RCVBUFFORCE, _SOCKET_BUFFER_BYTES)
+    if os.geteuid() == 0:  # Other users keep the kernel's automatic buffer sizes.
+        connection.setsockopt(socket.SOL_SOCKET, _SO_SNDBUFFORCE, _SOCKET_BUFFER_BYTES)
+        connection.setsockopt(socket.SOL_SOCKET, _SO_RCVBUFFORCE, _SOCKET_BUFFER_BYTES)
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
     return connection
 
