@@ -53,6 +53,30 @@ Wrong guesses on the way:
 With hosts stalled in 45% of 4 ms slots (virtual), a target of twice the jitter shortened the wide link's round from 265 to 177 ms
 but raised drops from 2% to 14%. Kept: a fixed target, and a horizon of twice the jitter (p99 743 to 263 ms, drops unchanged).
 
+## Rate collapse on noisy hosts
+
+At full size, a checkpoint took 34 s on an idle lossless network and 87 s under loss, and none finished during training: a few of the 64 copies crawled.
+The first guess was the share that bulk data gets; raising it changed nothing. Stalls of the virtual hosts did not reproduce it either, because they leave
+the minimum delay at zero. Dumping every controller on 18 real machines did: senders on a host whose tunnel added 2-3 ms ran at a third of the others' rate.
+A delay above the target that the sender did not cause lowers its rate until only its share of 80 KB is in flight, and with 64 senders that is one datagram.
+
+Virtual, one of 64 senders, 75 MB of bulk data beside 0.45 MB per step, one seed. "Burst" is 2% loss with 3 s at 20%. Each row adds to the one above.
+
+| Change | 3 ms host delay: copy | 8 ms: round p50 | Burst, 1 ms, 200 peers: round p99 | 21 x 21 flows, 2 MiB queue: round p50 |
+|---|---|---|---|---|
+| Before | over 40 s | 4,966 ms | 1,038 ms | 616 ms |
+| Tolerate four times the jitter, up to 96 KB in flight | 11 s | 101 ms | 1,602 ms | 616 ms |
+| Restart the loss baseline when it jumps; bulk data also ignores that noise | 10 s | 109 ms | 88 ms | 616 ms |
+| A reduction expires once its queue must have drained | 9 s | 96 ms | 53 ms | 290 ms |
+
+The burst looked like a series of overflows, because the baseline remembered 2,000 packets at 2% while the other counter restarted after each cut.
+Restarting the baseline at every cut also fixed it, but raised drops in a short queue from 1.9% to 4.7%. Expiring reductions costs the 2 MiB queue
+1.3% drops in rounds 4 to 6, where it had none. Requesting feedback whenever it is stale removed those, but slowed the 2 x 2 link beside bulk data, and was dropped.
+
+The cost falls on many noisy senders behind a queue shorter than the noise (1 Gbit/s, 256 KiB, 2 ms host delay), where delay says nothing. They used to stall by
+accident: 814 ms per round with 2% drops. They then ran at 247 ms with 29% drops. Scaling the 96 KB by the loss rate did little (24%). Lowering the ceiling's target by
+the loss that noise may hide gave 289 ms and 13%. That is still poor; `transport.site_rate_mbit` avoids it.
+
 ## Incast
 
 The first version collapsed at 171 senders: 24-72% socket overflow and 2-3 s per round. Answering a status costs tens of microseconds of

@@ -29,6 +29,8 @@ class Conditions:
     """This many of the next datagrams are lost."""
     delay_s: float = 50e-6
     jitter_s: float = 0.0
+    host_delay_s: float = 0.0
+    """The mean of a delay in the receiving host that keeps packets in order, at any load."""
     site_mbit: float = math.inf
     port_mbit: float = math.inf
     queue_size: int = 256 * 1024
@@ -99,6 +101,7 @@ class VirtualNetwork:
         self.processes: list[VirtualProcess] = []
         self.sent_count = self.overflow_count = 0
         self._idle_times: defaultdict[object, float] = defaultdict(float)
+        self._host_batches: dict[Peer, tuple[float, float]] = {}
 
     def add_process(self, site: str, config: JobConfig) -> VirtualProcess:
         self.processes.append(VirtualProcess(self, len(self.processes), site, config))
@@ -152,6 +155,7 @@ class VirtualNetwork:
                 if draw() < conditions.loss:
                     continue
                 total_s = delay_s + conditions.delay_s + conditions.jitter_s * draw()
+                total_s += self._compute_host_delay(destination.peer, now + total_s)
                 total_s += copy * conditions.duplicate_delay_s
                 deliveries[total_s // TIME_RESOLUTION_S].append((total_s, index))
         for entries in deliveries.values():
@@ -163,6 +167,17 @@ class VirtualNetwork:
             part.arrival_time = now + delay_s
             part.transit_us = (int(delay_s * 1e6) + offset_us) % TIMESTAMP_MODULUS
             self.scheduler.call_later(delay_s, destination.enqueue_burst, part)
+
+    def _compute_host_delay(self, host: Peer, time: float) -> float:
+        """A host collects packets for 1 ms, and delivers each batch after a random delay."""
+        if not (mean_s := self.conditions.host_delay_s):
+            return 0.0
+        end_time, delivery_time = self._host_batches.get(host, (0.0, 0.0))
+        if time > end_time:
+            end_time = time + 0.001
+            delivery_time = max(delivery_time, end_time + self.random.expovariate(1 / mean_s))
+            self._host_batches[host] = end_time, delivery_time
+        return delivery_time - time
 
     def _enqueue_packet(self, source: Peer, destination: Peer, size: int) -> float | None:
         """Return the delay in the path's longest queue, or None if a queue is full."""

@@ -31,6 +31,9 @@ _MIN_DATA_PACKET_COUNT = 64
 _DELIVERY_RATE_DECAY = 0.98
 _MIN_QUEUE_BYTES = 80_000
 """What all senders together may always keep queued, so that neither jitter nor TCP starves them."""
+_NOISE_JITTER_FACTOR = 4
+_MAX_NOISE_BYTES = 96_000
+"""The most that one sender keeps queued on the assumption that the delay comes from the hosts."""
 _DRAIN_PERIOD_S = 0.45
 
 
@@ -62,6 +65,8 @@ class RateController:
         self._drain_end_time = -math.inf
 
     def get_rate(self, now: float) -> float:
+        if now > self._feedback_expiry + 2 * self.queue_delay:  # That queue has drained by now.
+            return min(self._base_rate, self._ceiling.rate)
         if now > self._feedback_expiry:
             return min(self._rate, self._base_rate, self._ceiling.rate)
         return min(self._rate, self._ceiling.rate)
@@ -71,7 +76,8 @@ class RateController:
         return min(_HORIZON_S, self._ceiling.buffer_delay / 2)
 
     def is_queue_short(self) -> bool:
-        return self.queue_delay <= min(_TARGET_DELAY_S, self._ceiling.buffer_delay) / 4
+        max_delay = min(_TARGET_DELAY_S, self._ceiling.buffer_delay) / 4
+        return self.queue_delay <= max(max_delay, self._compute_noise_delay() / 2)
 
     def add_loss_sample(
         self, peak_delay: float, packet_count: int, lost_count: int, send_time: float
@@ -144,15 +150,22 @@ class RateController:
         if has_overflowed:
             self._ceiling.reduce_rate(self._base_rate, self._delivery_rate)
         elif can_increase and self._rate >= self._ceiling.rate:
-            self._ceiling.regulate_rate()
+            self._ceiling.regulate_rate(self._compute_noise_delay())
         min_delay, mean_delay = self._interval_min_delay, self._smoothed_delay
-        tolerated_delay = max(1.5 * _TARGET_DELAY_S, self._min_queue_size / self._base_rate)
+        tolerated_delay = max(1.5 * _TARGET_DELAY_S, self._compute_min_target())
         can_increase &= mean_delay < tolerated_delay + self._jitter
         self._adapt_base_rate((min_delay + min(mean_delay, 2 * min_delay)) / 2, can_increase)
 
+    def _compute_min_target(self) -> float:
+        """Return the delay to tolerate because a lower rate might not remove it."""
+        return max(self._compute_noise_delay(), self._min_queue_size / self._base_rate)
+
+    def _compute_noise_delay(self) -> float:
+        return min(_NOISE_JITTER_FACTOR * self._jitter, _MAX_NOISE_BYTES / self._base_rate)
+
     def _adapt_base_rate(self, delay: float, can_increase: bool) -> None:
         target = _TARGET_DELAY_S * compute_fairness_factor(self._base_rate)
-        target = max(target, self._min_queue_size / self._base_rate)
+        target = max(target, self._compute_min_target())
         self._empty_interval_count = self._empty_interval_count + 1 if delay < target / 8 else 0
         factor = max(1 + _INTEGRAL_GAIN * (1 - delay / target), 0.7)
         if self._empty_interval_count > 4:

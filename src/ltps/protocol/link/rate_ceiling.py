@@ -18,6 +18,8 @@ _MAX_CUT = 0.25
 _PEAK_DELAY_DECAY = 0.95
 _BUFFER_DELAY_ACCELERATION = 0.0001
 """The estimate grows ever faster after an overflow, so that a wrong one is soon forgotten."""
+_RECENT_PACKET_COUNT = 100
+_LOSS_GAIN = 8
 _TARGET_FILL = 0.62
 _MAX_MARGIN_S = 0.0008
 
@@ -54,6 +56,7 @@ class RateCeiling:
     def __init__(self) -> None:
         self.rate = math.inf
         self._short_queue = LossCounter(2000)
+        self._recent_short_queue = LossCounter(_RECENT_PACKET_COUNT)
         self._long_queue = LossCounter(1000)
         self._late_packets = LossCounter(2000)
         self._mean_delay = self._peak_delay = 0.0
@@ -75,6 +78,16 @@ class RateCeiling:
         if send_time >= self._overflow_time:
             counter = self._long_queue if is_long else self._short_queue
             counter.add_packets(packet_count, lost_count)
+        if not is_long:
+            self._detect_loss_burst(packet_count, lost_count)
+
+    def _detect_loss_burst(self, packet_count: int, lost_count: int) -> None:
+        """Restart the baseline when random loss rises, which would look like repeated overflows."""
+        recent, baseline = self._recent_short_queue, self._short_queue
+        recent.add_packets(packet_count, lost_count)
+        expected_count = baseline.get_rate() * recent.packet_count
+        if recent.lost_count > expected_count + 3 * math.sqrt(expected_count + 1):
+            baseline.packet_count, baseline.lost_count = recent.packet_count, recent.lost_count
 
     def detect_overflow(self, now: float) -> bool:
         """Test whether packets that saw a long queue were lost significantly more often."""
@@ -109,10 +122,12 @@ class RateCeiling:
         )
         self._min_rate = 0.8 * self.rate
 
-    def regulate_rate(self) -> None:
+    def regulate_rate(self, noise_delay: float) -> None:
         """Steer the mean delay towards a level that leaves room for bursts."""
         target = max(_TARGET_FILL * self.buffer_delay, self.buffer_delay - _MAX_MARGIN_S)
-        target *= compute_fairness_factor(self.rate)
+        # Host noise inflates `buffer_delay` and hides further overflows, but not their loss.
+        hidden_loss = self._long_queue.get_rate() * min(noise_delay / self.buffer_delay, 1.0)
+        target *= compute_fairness_factor(self.rate) / (1 + _LOSS_GAIN * hidden_loss)
         headroom = max(1 - self._mean_delay / target, -0.5)
         gain = _EMPTY_QUEUE_GAIN if headroom > 0.75 and self.rate < _REFERENCE_RATE else _GAIN
         self.rate = max(self.rate * (1 + gain * headroom), self._min_rate)
