@@ -1,13 +1,13 @@
 """A worker's gradient for one step, and its division among shards."""
 
-from collections.abc import Iterator
+import itertools
 from dataclasses import dataclass
 
 import numpy as np
 
 from ltps.protocol.data.gradient import GradientPart
 from ltps.tensors.codec import find_finite_rows
-from ltps.tensors.layout import DENSE_SEGMENT, Ids, Layout, Values
+from ltps.tensors.layout import DENSE_SEGMENT, Ids, Layout, Segment, Values
 
 
 @dataclass(frozen=True)
@@ -26,15 +26,19 @@ class ShardedGradient:
     is_finite: bool
 
 
-def group_rows_by_shard(layout: Layout, rows: Ids) -> Iterator[tuple[int, Ids, Ids]]:
-    """Yield each shard that has any of ascending `rows`, their positions and their local rows."""
+def sort_rows_by_shard(
+    layout: Layout, segment: Segment, rows: Ids
+) -> tuple[Ids, Ids, dict[int, slice]]:
+    """Return the order of ascending `rows` by shard, their block ids, and each shard's blocks."""
     shards, local_rows = layout.locate_rows(rows)
     order = shards.astype(np.uint16).argsort(kind="stable")
-    start = 0
-    for shard, stop in enumerate(np.bincount(shards).cumsum().tolist()):
-        if stop > start:
-            yield shard, order[start:stop], local_rows[order[start:stop]]
-        start = stop
+    stops = (np.bincount(shards).cumsum() * segment.blocks_per_row).tolist()
+    slices = {
+        shard: slice(start, stop)
+        for shard, (start, stop) in enumerate(itertools.pairwise([0, *stops]))
+        if stop > start
+    }
+    return order, segment.get_block_ids(local_rows[order]), slices
 
 
 def split_gradient(layout: Layout, gradient: Gradient, step: int) -> ShardedGradient:
@@ -46,9 +50,9 @@ def split_gradient(layout: Layout, gradient: Gradient, step: int) -> ShardedGrad
     is_finite = True
     for index, (rows, values) in segments.items():
         segment = layout.segments[index]
-        for shard, positions, local_rows in group_rows_by_shard(layout, rows):
-            blocks = segment.split_rows(values.take(positions, axis=0))
-            is_finite = is_finite and bool(find_finite_rows(blocks).all())
-            part = GradientPart(index, step, segment.get_block_ids(local_rows), blocks)
-            parts_by_shard[shard].append(part)
+        order, block_ids, slices = sort_rows_by_shard(layout, segment, rows)
+        blocks = segment.split_rows(values.take(order, axis=0))
+        is_finite = is_finite and bool(find_finite_rows(blocks).all())
+        for shard, span in slices.items():
+            parts_by_shard[shard].append(GradientPart(index, step, block_ids[span], blocks[span]))
     return ShardedGradient(parts_by_shard, sorted(segments), is_finite)

@@ -13,7 +13,7 @@ from ltps.protocol.data.client import ShardClient
 from ltps.protocol.data.gradient import locate_ids
 from ltps.protocol.interfaces import ChunkBatch
 from ltps.tensors.layout import Ids, Layout, Values
-from ltps.worker.gradient import group_rows_by_shard
+from ltps.worker.gradient import sort_rows_by_shard
 
 
 @dataclass(slots=True)
@@ -42,16 +42,15 @@ class StepRows:
             return
         segment = self._segment
         blocks = np.zeros((len(ids) * segment.blocks_per_row, segment.block_width), np.float32)
-        for shard, positions, local_rows in group_rows_by_shard(self._layout, ids):
-            block_ids = segment.get_block_ids(local_rows)
+        order, block_ids, slices = sort_rows_by_shard(self._layout, segment, ids)
+        positions = segment.get_block_ids(order)
+        for shard, span in slices.items():
             self.pending_fetch_count += 1
             self._clients[shard].fetch_blocks(
                 self._segment_index,
-                block_ids,
+                block_ids[span],
                 minimum_version,
-                functools.partial(
-                    self._store_blocks, blocks, block_ids, segment.get_block_ids(positions)
-                ),
+                functools.partial(self._store_blocks, blocks, block_ids[span], positions[span]),
             )
         rows = blocks.reshape(len(ids), -1)[:, : segment.row_width]
         self._row_sets += (_RowSet(ids, rows),)

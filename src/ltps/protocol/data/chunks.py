@@ -212,6 +212,17 @@ def add_values(payloads: Payloads, scale: float, target: Values, positions: Ids)
             index += 1
 
 
+@njit("void(u1[:, ::1], i4[::1], f4[:, ::1], i8[::1])", cache=True, nogil=True)
+def store_values(payloads: Payloads, lengths: Lengths, target: Values, rows: Ids) -> None:
+    """Overwrite `target[rows[block_id]]` with each block, one chunk at a time to stay in cache."""
+    for chunk in range(len(payloads)):
+        positions = rows[_read_ids(payloads[chunk : chunk + 1], lengths[chunk : chunk + 1])]
+        for position in positions:
+            for column in range(target.shape[1]):
+                target[position, column] = 0
+        add_values(payloads[chunk : chunk + 1], np.float32(1), target, positions)
+
+
 @njit(inline="always")
 def _is_valid(payloads: Payloads, lengths: Lengths, chunk: int, segment_shapes: Ids) -> bool:
     if not HEADER_SIZE <= lengths[chunk] <= payloads.shape[1]:

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from ltps.protocol.data.chunks import ChunkCollector, add_values, concatenate_chunks, read_ids
+from ltps.protocol.data.chunks import ChunkCollector, concatenate_chunks, store_values
 from ltps.protocol.data.context import DataContext
 from ltps.protocol.interfaces import ChunkBatch, Peer, PeerId, Priority, Transfer
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Layout, Values
@@ -133,6 +133,4 @@ class DenseCache:
         for version, collector in sorted(self._collectors.items()):
             if version <= max(target_version, self.complete_version):
                 for batch in collector.batches:
-                    rows = self.global_rows[read_ids(batch)]
-                    dense[rows] = 0
-                    add_values(batch.payloads, 1.0, dense, rows)
+                    store_values(batch.payloads, batch.lengths, dense, self.global_rows)
