@@ -220,7 +220,7 @@ def store_values(payloads: Payloads, lengths: Lengths, target: Values, rows: Ids
         for position in positions:
             for column in range(target.shape[1]):
                 target[position, column] = 0
-        add_values(payloads[chunk : chunk + 1], np.float32(1), target, positions)
+        add_values(payloads[chunk : chunk + 1], 1.0, target, positions)
 
 
 @njit(inline="always")
