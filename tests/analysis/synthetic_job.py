@@ -49,6 +49,8 @@ class SyntheticJob:
     is_skipped: Callable[[int, int], bool] = lambda worker, step: False
     overflowing_server: int | None = None
     """All loss to this server is socket overflow."""
+    counter_interval: int = 10
+    """Steps between a server's transport counters."""
     metric_name: str = "ndcg"
     seed: int = 0
 
@@ -156,7 +158,7 @@ class SyntheticJob:
             yield f"server:{shard}", event
             overflow_count = lost_count * (shard == self.overflowing_server)
             self._socket_counts[shard] += (sent_count - lost_count, overflow_count)
-            if step % 10 == 9:
+            if (step + 1) % self.counter_interval == 0:
                 received, overflow = self._socket_counts[shard].tolist()
                 sent_bytes = dict.fromkeys(self.sites, 1000 * (step + 1))
                 counters = TransportCounters(0, received, sent_bytes, 0, overflow, {}, 1.0, 2**20)

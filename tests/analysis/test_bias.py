@@ -42,6 +42,20 @@ def test_socket_overflow_is_distinguished_from_network_loss():
     assert subjects == [("server:1", "network_loss"), ("server:4", "socket_overflow")]
 
 
+@pytest.mark.parametrize("lossy_steps", [range(110, 170), range(100, 290)])
+def test_socket_overflow_between_two_counter_events_is_not_network_loss(lossy_steps):
+    loss = create_loss_matrix(0.0, 0.2, shards=4)
+    job = SyntheticJob(
+        step_count=290,
+        get_loss=lambda step: loss * (step in lossy_steps),
+        overflowing_server=4,
+        counter_interval=100,
+    )
+    summary = summarize_records(job.generate_records())
+    findings = find_bias(summary, summary.delivery) + find_current_bias(summary)
+    assert {(f.subject, f.cause) for f in findings} == {("server:4", "socket_overflow")}
+
+
 def test_uneven_socket_overflow_does_not_name_a_worker():
     loss = create_loss_matrix(0.0, 0.3, shards=4)
     loss[5, 4] = 0.9

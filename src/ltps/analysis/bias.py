@@ -129,7 +129,9 @@ def detect_bias(
 
 def _is_socket_overflow(sockets: StepSeries, link: _Outlier) -> bool:
     """Return whether the destination's socket overflowed during most of the link's loss."""
-    samples = sockets.select_values(parse_link(link.name)[1], link.steps)
+    server = parse_link(link.name)[1]
+    # In a running job, the loss may be more recent than the server's last counters.
+    samples = sockets.select_values(server, link.steps) or sockets.select_last_value(server)
     fraction = statistics.median([divide_or_zero(*sample) for sample in samples] or [0])
     return fraction >= MIN_OVERFLOW_SHARE * link.excess_fraction
 

@@ -23,7 +23,7 @@ class DeliverySeries(msgspec.Struct):
     links: StepSeries
     """Gradient chunks lost on first transmission, by source site and destination server."""
     sockets: StepSeries
-    """Datagrams dropped by a full receive buffer, by node."""
+    """Datagrams dropped by a full receive buffer, by node, spread over the counters' steps."""
     worker_chunks: StepSeries
     """Gradient chunks that were retransmitted or missing from their receipt, by worker."""
     worker_steps: StepSeries

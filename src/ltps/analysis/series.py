@@ -118,6 +118,10 @@ class StepSeries(msgspec.Struct):
         indices = range(steps.start // self.bucket_width, steps.stop // self.bucket_width + 1)
         return [self.buckets[i][name] for i in indices if name in self.buckets.get(i, ())]
 
+    def select_last_value(self, name: str) -> list[list[float]]:
+        """Return a list of the row's newest vector, or an empty list."""
+        return [bucket[name] for _, bucket in sorted(self.buckets.items()) if name in bucket][-1:]
+
     def get_ratio(self, name: str, steps: range) -> float:
         """Return the row's first element divided by its second, both summed over `steps`."""
         values = self.select_values(name, steps)

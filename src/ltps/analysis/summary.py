@@ -45,6 +45,8 @@ class ProcessSummary(msgspec.Struct):
     accounts: dict[int, tuple[int, GradientAccount]] = {}
     """(generation, account) by aggregated shard; a worker's key is -1."""
     counters: TransportCounters | None = None
+    counters_step: int = 0
+    """The first step that the next `counters` cover."""
 
 
 class ShardSummary(msgspec.Struct):
@@ -252,6 +254,8 @@ class JobSummary(msgspec.Struct):
 
     def _add_closed_step(self, process: ProcessSummary, event: data_plane.StepClosed) -> None:
         self._advance_generation(event.generation)
+        if process.generation != event.generation:
+            process.counters_step = event.step
         process.generation, process.step = event.generation, event.step
         self.duplicate_chunk_count += event.duplicate_chunk_count
         self.refused_chunk_count += event.refused_chunk_count
@@ -348,9 +352,12 @@ class JobSummary(msgspec.Struct):
             received_count -= process.counters.received_datagram_count
         process.counters = event
         if process.header.node.startswith("server:"):
-            counts = (overflow_count, overflow_count + received_count)
+            steps = range(min(process.counters_step, process.step), process.step + 1)
+            process.counters_step = steps.stop
+            counts = (overflow_count / len(steps), (overflow_count + received_count) / len(steps))
             for series in self._get_delivery_series(process):
-                series.sockets.add(process.step, process.header.node, counts)
+                for step in steps:
+                    series.sockets.add(step, process.header.node, counts)
 
     def _add_link_event(self, process: ProcessSummary, event: data_plane.LinkEvent) -> None:
         link = self.degraded_links.setdefault(
