@@ -114,3 +114,15 @@ def test_job_reaches_its_step_count_when_all_workers_rejoin_after_the_last_step(
     assert_finished(result)
     assert result.injected_faults == [fault]
     assert result.get_records("job_ended")[0]["saved_step"] == 12
+
+
+@pytest.mark.parametrize("sites", [["a"], ["a", "b"]])
+def test_synchronous_steps_wait_for_a_rejoining_worker(sites):
+    settings = {"sync.staleness_bound": 0, "sync.loss_limit": 0, "cluster.worker_count": 4}
+    faults = [Fault("kill", f"worker:{index}", delay_s=0.4) for index in range(3)]
+    result = run_scenario(
+        Scenario(config=create_config(settings | {"cluster.sites": sites}), faults=faults)
+    )
+    assert_finished(result)
+    assert result.injected_faults == faults
+    assert result.get_records("gradient_discarded") + result.get_records("steps_skipped") == []

@@ -63,6 +63,9 @@ def test_restarted_worker_continues_at_the_current_step(jobs, loop_style):
         event["step"] for event in steps if event["incarnation"] != steps[0]["incarnation"]
     ]
     assert len(new_steps) == STEP_COUNT - new_steps[0]
+    (skipped,) = job.read_events("batches_skipped")
+    assert skipped["first_step"] + skipped["step_count"] == new_steps[0]
+    assert job.get_report()["skipped_batch_count"] == skipped["step_count"]
 
 
 @pytest.mark.parametrize("loop_style", LOOP_STYLES)

@@ -27,6 +27,20 @@ EPOCH_SCRIPT = """
             state["epochs"].append(epoch)
     trainer.log_metrics({"epoch_count": len(state["epochs"])})
 """
+LATE_RESTART = """
+        # The second process of worker 0 joins once worker 2 has repeated 10 steps.
+        directory = trainer.config.job.script.parent
+        while trainer.worker_index == 0 and (directory / "continue").exists():
+            if (directory / "advanced").exists():
+                break
+            time.sleep(0.05)
+
+        def report_progress(*_):
+            if trainer.generation == 2 and trainer.step_index >= 10:
+                (directory / "advanced").touch()
+
+        model.register_forward_hook(report_progress)
+    """
 LOOKUP_SCRIPT = """
     import time, torch, ltps
 
@@ -46,10 +60,10 @@ EPOCH_SETTINGS = {**EXACT_MODE, "cluster.worker_count": 3, "checkpoint.interval_
 EXPECTED_WEIGHTS = [222, 222, 6 + 3 * (14 + 200 + 2000)]
 
 
-def run_job_with_rollback(jobs, script_kind):
+def run_job_with_rollback(jobs, script_kind, script=EPOCH_SCRIPT):
     """Kill a server in worker 2's second epoch, when the other workers have left their loops."""
     settings = {**EPOCH_SETTINGS, "job.arguments": [script_kind, "3"]}
-    job_file = jobs.write_job(EPOCH_SCRIPT, settings)
+    job_file = jobs.write_job(script, settings)
     job = jobs.start_job(job_file)
     job.wait_for_step(30)
     job.signal_node("server:0")
@@ -70,6 +84,15 @@ def test_rollback_into_an_earlier_epoch_reruns_the_script_exactly(jobs):
 def test_script_that_cannot_run_twice_gets_a_new_process(jobs):
     job = run_job_with_rollback(jobs, "not_reentrant")
     assert len(job.read_events("process_started", node="worker:2")) == 2
+
+
+def test_worker_that_restarts_late_after_a_rollback_loses_no_batch(jobs):
+    script = EPOCH_SCRIPT.replace("        batches = ", LATE_RESTART + "    batches = ")
+    job = run_job_with_rollback(jobs, "not_reentrant", script)
+    steps = job.read_events("worker_step", node="worker:0", generation=2)
+    assert steps[0]["step"] >= 10
+    assert len(steps) == 6
+    assert job.read_events("gradient_discarded", generation=2) == []
 
 
 def test_finished_job_resumes_with_more_epochs(jobs):

@@ -21,7 +21,7 @@ from ltps.analysis.records import Header, parse_record
 from ltps.analysis.series import DurationHistogram, StepSeries, StepSet
 from ltps.events import control, data_plane
 from ltps.events.data_plane import GradientAccount
-from ltps.events.training import MetricsLogged, ScriptFailed, StepCountEstimated
+from ltps.events.training import BatchesSkipped, MetricsLogged, ScriptFailed, StepCountEstimated
 from ltps.events.transport import ProcessStalled, TransportCounters
 
 MAX_METRIC_NAME_COUNT = 256
@@ -179,6 +179,8 @@ class JobSummary(msgspec.Struct):
                 _increment_count(self.discarded_block_counts, event.reason, event.block_count)
             case data_plane.StepsSkipped():
                 self._add_skipped_steps(header.node, event)
+            case BatchesSkipped():
+                self.skipped_batch_count += event.step_count
             case data_plane.LinkEvent():
                 self._add_link_event(process, event)
             case StepCountEstimated():

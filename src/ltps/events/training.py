@@ -25,3 +25,10 @@ class MetricsLogged(Event, tag="metrics"):
     step: int
     source: Literal["training", "evaluation"]
     values: dict[str, float | None]
+
+
+class BatchesSkipped(Event, tag="batches_skipped"):
+    """A restarted worker skipped the batches of the `step_count` steps of its absence."""
+
+    first_step: int
+    step_count: int

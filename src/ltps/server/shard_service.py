@@ -7,7 +7,7 @@ from ltps.events.data_plane import DiscardReason
 from ltps.protocol.data.chunks import ChunkKind, MessageKey, pack_chunks
 from ltps.protocol.data.closed_step import ClosedStep
 from ltps.protocol.data.context import DataContext
-from ltps.protocol.data.messages import EndMarker, Join, Leave, RowRequest, Subscribe, Subscribed
+from ltps.protocol.data.messages import EndMarker, Join, Leave, RowRequest, Subscribe
 from ltps.protocol.data.parameters import DensePublisher
 from ltps.protocol.data.receiver import GradientReceiver
 from ltps.protocol.interfaces import ChunkBatch, DataPlaneMessage, Peer, PeerId, Priority
@@ -55,8 +55,7 @@ class ShardService(abc.ABC):
             self.publisher.remove_subscriber(peer_id)
 
     def _subscribe_client(self, peer: Peer) -> None:
-        reply = Subscribed(self.context.generation, self.shard, self.receiver.get_rejoin_step(peer))
-        self.context.network.send_message(peer.peer_id, reply)
+        self.context.network.send_message(peer.peer_id, self.receiver.subscribe_sender(peer))
         self.publisher.add_subscriber(peer)
 
     def handle_message(self, source: PeerId, message: DataPlaneMessage, now: float) -> None:

@@ -11,7 +11,7 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from ltps.config import DataScope, JobConfig
-from ltps.events.training import MetricsLogged, StepCountEstimated
+from ltps.events.training import BatchesSkipped, MetricsLogged, StepCountEstimated
 from ltps.protocol.assignment import ExitCode, Outcome, WorkerState
 from ltps.tensors.layout import Ids, Values
 from ltps.tensors.model import Initializer
@@ -391,16 +391,27 @@ class Trainer:
                 self._local_state.restore_buffers(state)
         else:
             values = self._local_state.restore_state(state, is_own)
-        # An earlier incarnation may have trained on the batches of every step since the state.
-        skipped_step_count = max(step - (state.step if state else 0), 0)
-        if not (
-            self.is_skipping or source.restore_position(values["position"], skipped_step_count)
-        ):
-            self._client.restart_script()
+        if not self.is_skipping:
+            self._restore_position(source, values["position"], state.step if state else 0)
         self._replica.reset_step()
         self._divergence = DivergenceMonitor(values["divergence"])
         self._pending_state = None
         self._next_step = step
+
+    def _restore_position(self, source: BatchSource, position: Any, position_step: int) -> None:
+        """Advance `position` past every batch that an earlier incarnation may have trained on.
+
+        A partition that was trained on in this generation stays aligned with the other workers'.
+        Any other, as after a script's restart for a rollback, is read from the restored step on.
+        """
+        step = first_absent_step = position_step
+        if start := self._start:
+            step = start.step if start.first_absent_step > start.first_step else start.first_step
+            first_absent_step = max(start.first_absent_step, position_step)
+        if not source.restore_position(position, max(step - position_step, 0)):
+            self._client.restart_script()
+        if step > first_absent_step:
+            self._client.events.emit(BatchesSkipped(first_absent_step, step - first_absent_step))
 
 
 def _convert_scalar(value: SupportsFloat) -> float:

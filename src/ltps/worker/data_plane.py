@@ -61,6 +61,7 @@ class WorkerDataPlane:
         self._has_joined = is_founding
         self.step = context.first_step
         """The step being computed, or else the next one."""
+        self.first_absent_step = context.first_step
         self._stop_step: float = context.config.job.step_count or math.inf
         self._has_left = False
         self._rows: dict[int, dict[str, StepRows]] = {}
@@ -78,10 +79,11 @@ class WorkerDataPlane:
             return
         self._clients[message.shard].handle_message(message)
         if not self._has_joined:
-            steps = [client.rejoin_step for client in self._clients]
-            if None not in steps:
+            replies = [client.subscription for client in self._clients if client.subscription]
+            if len(replies) == len(self._clients):
                 self._has_joined = True
-                self.step = int(min(max(step or 0 for step in steps), self._stop_step))
+                self.step = int(min(max(reply.first_step for reply in replies), self._stop_step))
+                self.first_absent_step = max(reply.first_absent_step for reply in replies)
                 for client in self._clients:
                     client.send_participation(Join, self.step)
 

@@ -45,6 +45,10 @@ class StepStart:
     """Whether a checkpoint needs `submit_state` for this step."""
     prefetched_rows: dict[str, StepRows]
     """By table: copies that another thread may gather from."""
+    first_step: int = 0
+    """The generation's first step."""
+    first_absent_step: int = 0
+    """Follows the last step of this worker's earlier incarnations; at least `first_step`."""
 
 
 class WorkerNode:
@@ -144,6 +148,8 @@ class WorkerNode:
             states,
             needs_state,
             plane.copy_step_rows(),
+            plane.context.first_step,
+            plane.first_absent_step,
         )
 
     def get_partition(self, step: int) -> int:

@@ -43,7 +43,7 @@ class ShardClient:
         self.server = server
         self.sender = GradientSender(context, shard, server, account)
         self.dense = DenseCache(context.layout, shard)
-        self.rejoin_step: int | None = None
+        self.subscription: Subscribed | None = None
         self._fetches: dict[int, _RowFetch] = {}
         self._request_count = 0
         context.network.add_peer(server)
@@ -84,7 +84,7 @@ class ShardClient:
         elif isinstance(message, RetransmitRequest):
             self.sender.handle_retransmit_request(message)
         elif isinstance(message, Subscribed):
-            self.rejoin_step = message.first_step
+            self.subscription = message
 
     def handle_chunks(self, key: MessageKey, chunks: ChunkBatch) -> None:
         if key.kind == ChunkKind.DENSE:

@@ -32,7 +32,7 @@ class Sender:
     first_step: float
     """Infinite until a rejoining worker has joined."""
     is_established: bool
-    """False for a rejoining worker until its first message, so that no step waits for it."""
+    """False while no step waits for a rejoining worker, because its first message may be late."""
     stop_step: float = math.inf
     last_ended_step: int = -1
     last_marked: "IncomingMessage | None" = None

@@ -10,6 +10,8 @@ class Subscribe(DataPlaneMessage, frozen=True):
 class Subscribed(DataPlaneMessage, frozen=True):
     first_step: int
     """The lowest step that a rejoining worker may push."""
+    first_absent_step: int
+    """No earlier incarnation of the worker contributed this or a later step of the generation."""
 
 
 class Join(DataPlaneMessage, frozen=True):

@@ -29,7 +29,7 @@ from ltps.protocol.data.loss_limit import (
     measure_site,
     request_excess,
 )
-from ltps.protocol.data.messages import EndMarker, Join, Leave
+from ltps.protocol.data.messages import EndMarker, Join, Leave, Subscribed
 from ltps.protocol.data.sender import log_discard
 from ltps.protocol.data.step_timer import StepTimer
 from ltps.protocol.interfaces import ChunkBatch, Peer, PeerId
@@ -52,6 +52,7 @@ class GradientReceiver:
             lambda: LinkMonitor(context.config.sync.loss_limit)
         )
         self._rejoin_steps: dict[int, int] = {}
+        self._first_absent_steps: dict[int, int] = defaultdict(lambda: context.first_step)
         self._empty_step_limit = 0
         self._evaluation_time = -math.inf
         self._start_step()
@@ -81,7 +82,7 @@ class GradientReceiver:
             self._expected[site].append(sender)
             if message is not None and message.is_ended:
                 self._record_flush(message)
-            elif sender.last_ended_step >= step - 1:
+            elif sender.last_ended_step >= step - 1 or sender.first_step == step:
                 # A sender that still owes the previous step is not worth the timer's wait.
                 self._awaited[site].add(sender)
 
@@ -102,12 +103,22 @@ class GradientReceiver:
         sender = self.senders.pop(peer_id)
         sender.messages.clear()
         # No version above open_step exists, so the worker cannot have computed this step.
-        bound = self._context.config.sync.staleness_bound
-        self._rejoin_steps[sender.peer.index] = self.open_step + bound + 1
+        bound, index = self._context.config.sync.staleness_bound, sender.peer.index
+        self._rejoin_steps[index] = self.open_step + bound + 1
+        stop_step = min(sender.last_ended_step + 1, self.open_step)
+        self._first_absent_steps[index] = max(self._first_absent_steps[index], stop_step)
         self._select_expected_senders()
 
-    def get_rejoin_step(self, peer: Peer) -> int:
-        return max(self.open_step, self._rejoin_steps.get(peer.index, 0))
+    def subscribe_sender(self, peer: Peer) -> Subscribed:
+        context, sender = self._context, self.senders[peer.peer_id]
+        first_step = max(self.open_step, self._rejoin_steps.get(peer.index, 0))
+        if not sender.is_established and context.config.sync.staleness_bound == 0:
+            # A late message would be refused, so steps wait for the worker from `first_step` on.
+            sender.first_step, sender.is_established = first_step, True
+            self._select_expected_senders()
+        return Subscribed(
+            context.generation, self._shard, first_step, self._first_absent_steps[peer.index]
+        )
 
     def allow_empty_steps(self, stop_step: int) -> None:
         """Let the steps below `stop_step` close even if no worker contributes to them."""
@@ -120,10 +131,10 @@ class GradientReceiver:
         if isinstance(message, EndMarker):
             self._inbox.add_marker(sender, message, now)
             return
-        if isinstance(message, Join):
-            sender.first_step = min(sender.first_step, message.first_step)
-        else:
+        if isinstance(message, Leave):
             sender.stop_step = message.stop_step
+        elif sender.peer.role == "worker":
+            sender.first_step = message.first_step
         self._select_expected_senders()
 
     def handle_chunks(self, source: PeerId, step: int, chunks: ChunkBatch, now: float) -> None:
