@@ -23,6 +23,7 @@ _PER_STEP_PREFIXES = tuple(
         b"steps_skipped",
         b"gradient_forwarded",
         b"gradient_discarded",
+        b"gradient_carried",
         b"transport_counters",
         b"process_stalled",
         b"metrics",

@@ -91,7 +91,7 @@ def _build_labelled_metrics(
         {(index,): shard.missing_chunk_count for index, shard in summary.shards.items()},
     )
     # increase() sees a counter's first increment only if the series started at zero.
-    discarded_counts = {"expired": 0, "non_finite": 0} | summary.discarded_block_counts
+    discarded_counts = {"expired": 0, "non_finite": 0} | summary.count_discarded_blocks()
     yield _build_metric(
         "discarded_blocks_total",
         "Gradient blocks that were never applied.",

@@ -134,9 +134,9 @@ def build_report(
             summary.retransmitted_chunk_count, summary.sent_chunk_count
         ),
         gradient_discarded_fraction=divide_or_zero(
-            sum(summary.discarded_block_counts.values()), summary.computed_block_count
+            sum(summary.count_discarded_blocks().values()), summary.computed_block_count
         ),
-        discarded_block_counts=summary.discarded_block_counts,
+        discarded_block_counts=summary.count_discarded_blocks(),
         duplicate_chunk_count=summary.duplicate_chunk_count,
         refused_chunk_count=summary.refused_chunk_count,
         inter_site_bytes_per_step=divide_or_zero(inter_site_bytes, summary.closed_steps.count),
@@ -212,7 +212,7 @@ def _list_training_problems(summary: JobSummary) -> list[str]:
     problems = []
     if miss_count := summary.deadline_misses.count:
         problems.append(f"{miss_count} of {summary.closed_steps.count} steps missed the deadline")
-    discarded = summary.discarded_block_counts
+    discarded = summary.count_discarded_blocks()
     if "non_finite" in discarded:
         problems.append(f"{discarded['non_finite']} gradient blocks were refused as non-finite")
     lost_count = discarded.get("expired", 0) + discarded.get("uncompensated", 0)

@@ -18,6 +18,7 @@ from ltps.analysis.delivery import (
     format_link,
 )
 from ltps.analysis.records import Header, parse_record
+from ltps.analysis.restore_discards import RestoreDiscards
 from ltps.analysis.series import DurationHistogram, StepSeries, StepSet
 from ltps.events import control, data_plane
 from ltps.events.data_plane import GradientAccount
@@ -116,6 +117,7 @@ class JobSummary(msgspec.Struct):
     refused_chunk_count: int = 0
     computed_block_count: int = 0
     discarded_block_counts: dict[str, int] = {}
+    restore_discards: RestoreDiscards = field(default_factory=RestoreDiscards)
     skipped_batch_count: int = 0
     malformed_event_count: int = 0
 
@@ -135,6 +137,11 @@ class JobSummary(msgspec.Struct):
         steps = [step for generation, step in versions if generation == self.generation]
         step = min(steps, default=self.first_step)
         return max(step, self.saved_step or 0)
+
+    def count_discarded_blocks(self) -> dict[str, int]:
+        """Return the counts by reason."""
+        restore_count = self.restore_discards.count_blocks()
+        return self.discarded_block_counts | ({"restore": restore_count} if restore_count else {})
 
     def get_positions(self) -> dict[str, int]:
         """Return the sequence number of the last observed event of each incarnation."""
@@ -177,6 +184,8 @@ class JobSummary(msgspec.Struct):
                 self._add_counters(process, event)
             case data_plane.GradientDiscarded():
                 _increment_count(self.discarded_block_counts, event.reason, event.block_count)
+            case data_plane.GradientCarried():
+                self.restore_discards.add_event(event)
             case data_plane.StepsSkipped():
                 self._add_skipped_steps(header.node, event)
             case BatchesSkipped():
@@ -226,6 +235,7 @@ class JobSummary(msgspec.Struct):
 
     def _add_generation(self, header: Header, event: control.GenerationStarted) -> None:
         self._advance_generation(event.generation)
+        self.restore_discards.add_event(event)
         if event.generation == self.generation:
             self.first_step = event.first_step
         if event.restored_generation is not None:

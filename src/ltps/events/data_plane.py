@@ -162,6 +162,17 @@ class GradientDiscarded(Event, tag="gradient_discarded"):
     """False if a receiver discarded chunks after it had accepted them."""
 
 
+class GradientCarried(Event, tag="gradient_carried"):
+    """Blocks of earlier steps missed the checkpoint at `step`, so its restore discards them.
+
+    The counts of one process's events for one checkpoint add up.
+    """
+
+    generation: int
+    step: int
+    block_count: int
+
+
 class StepsSkipped(Event, tag="steps_skipped"):
     """A lagging worker skipped the batches of `step_count` steps."""
 

@@ -55,6 +55,7 @@ class Aggregator(ShardService):
             and sync.get_compensation() == "residual"
             and closed.marker.step + 1 != self.checkpoint_step
         )
+        self.context.log_carried_blocks()
         self.context.events.emit(
             GradientForwarded(
                 self.context.generation, self.shard, closed.marker.step, copy.copy(self._account)
@@ -106,4 +107,5 @@ class Aggregator(ShardService):
     def close(self, reason: DiscardReason) -> None:
         super().close(reason)
         self._upstream.sender.discard_pending(reason)
+        self.context.log_carried_blocks()
         self.context.events.emit(AccountClosed(self.context.generation, self.shard, self._account))

@@ -78,6 +78,7 @@ class ServerDataPlane:
         """Call `on_reached` as each shard reaches `step`. Return False if one is past it."""
         if any(version > step for version in self.get_steps().values()):
             return False
+        self._context.carry_log.add_checkpoint(step)
         for shard in self._shards.values():
             shard.request_snapshot(step, on_reached)
         for service in self._services.values():

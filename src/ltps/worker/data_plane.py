@@ -212,6 +212,7 @@ class WorkerDataPlane:
         context = self.context
         interval_s = None if self._push_time is None else now - self._push_time
         tables = self._rows.pop(step, {}).values()
+        context.log_carried_blocks()
         context.events.emit(
             WorkerStep(
                 context.generation,
@@ -263,4 +264,5 @@ class WorkerDataPlane:
     def close(self, reason: DiscardReason) -> None:
         for client in self._clients:
             client.sender.discard_pending(reason)
+        self.context.log_carried_blocks()
         self.context.events.emit(AccountClosed(self.context.generation, None, self._account))

@@ -255,6 +255,8 @@ class WorkerNode:
         if not isinstance(message, DataPlaneMessage):
             self.control.handle_message(source, message, now)
             self._follow_assignment()
+            if self._data_plane and self.control.checkpoint_step is not None:
+                self._data_plane.context.carry_log.add_checkpoint(self.control.checkpoint_step)
         elif self._data_plane:
             self._data_plane.handle_message(message)
 

@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 
+from ltps.analysis.restore_discards import RestoreDiscards
 from ltps.analysis.verification.assumptions import AssumptionEvidence
 from ltps.analysis.verification.check import (
     FRACTION_TOLERANCE,
@@ -11,9 +12,11 @@ from ltps.analysis.verification.check import (
 )
 from ltps.analysis.verification.history import History, ProcessLog, format_names
 from ltps.events.base import Event
+from ltps.events.control import GenerationStarted
 from ltps.events.data_plane import (
     AccountClosed,
     GradientAccount,
+    GradientCarried,
     GradientDiscarded,
     GradientForwarded,
     StepClosed,
@@ -31,6 +34,7 @@ class DeadlineCheck(PromiseCheck):
     def __init__(self, history: History) -> None:
         super().__init__(history)
         self._evidence = AssumptionEvidence(history)
+        self._restore_discards = RestoreDiscards()
         self._has_deadline = False
         self._misses: dict[tuple[int, int], tuple[float, float, str]] = {}
         """The longest step time, the deadline and the node, by generation and step."""
@@ -56,6 +60,8 @@ class DeadlineCheck(PromiseCheck):
                     f"{log.node}, generation {event.generation}: {event.account.pending} blocks "
                     "were neither applied nor logged as discarded"
                 )
+        elif isinstance(event, GradientCarried | GenerationStarted):
+            self._restore_discards.add_event(event)
         elif isinstance(event, GradientDiscarded) and event.is_in_account:
             shard = None if log.node.startswith("worker") else event.shard
             self._logged_discard_counts[log, event.generation, shard] += event.block_count
@@ -141,6 +147,11 @@ class DeadlineCheck(PromiseCheck):
                 examples[kind].append(f"  {miss}: {details}")
         for kind, count in miss_counts.most_common():
             self.notes += [f"{count} deadline misses with the cause '{kind}'", *examples[kind]]
+        if block_count := self._restore_discards.count_blocks():
+            self.notes.append(
+                f"restores discarded {block_count} gradient blocks that were pending at the "
+                "restored steps"
+            )
         if self._unhealthy_miss_counts:
             self.notes.append(
                 f"{self._unhealthy_miss_counts.total()} steps exceeded the deadline on workers "

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from ltps.config import JobConfig
 from ltps.events.base import EventSink
 from ltps.protocol.assignment import Assignment
+from ltps.protocol.data.carry_log import CarryLog
 from ltps.protocol.interfaces import Network, NodeContext, Peer
 from ltps.tensors.codec import ENCODING_CODES
 from ltps.tensors.layout import Layout
@@ -23,6 +24,7 @@ class DataContext:
     chunk_size: int
     shard_servers: list[Peer]
     spare_servers: list[Peer] = field(default_factory=list)
+    carry_log: CarryLog = field(default_factory=CarryLog)
 
     @classmethod
     def from_assignment(
@@ -40,6 +42,9 @@ class DataContext:
             assignment.shard_servers,
             assignment.spare_servers,
         )
+
+    def log_carried_blocks(self) -> None:
+        self.carry_log.emit_counts(self.events, self.generation)
 
     def get_encoding(self, peer: Peer) -> int:
         transport = self.config.transport

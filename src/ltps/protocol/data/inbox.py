@@ -159,7 +159,7 @@ class Inbox:
         peer = message.sender.peer
         bitmap = np.packbits(is_accepted).tobytes()
         context.network.send_message(
-            peer.peer_id, Receipt(context.generation, self._shard, message.step, bitmap)
+            peer.peer_id, Receipt(context.generation, self._shard, message.step, bitmap, open_step)
         )
         lost_count = marker.chunk_count - collector.first_transmission_count
         return SealedMessage(peer, marker, batches, int(np.count_nonzero(is_accepted)), lost_count)

@@ -54,6 +54,8 @@ class Receipt(DataPlaneMessage, frozen=True):
 
     step: int
     bitmap: bytes
+    joined_step: int
+    """Above `step` for a late message."""
 
 
 class RowRequest(DataPlaneMessage, frozen=True):

@@ -211,6 +211,10 @@ class GradientSender:
             applied_count = len(part.ids) - len(missing.ids)
             self._account.applied += applied_count
             self._account.pending -= applied_count
+            if part.origin_step < receipt.joined_step:
+                self._context.carry_log.add_accepted_blocks(
+                    part.origin_step, receipt.joined_step, applied_count
+                )
             if not len(missing.ids):
                 continue
             if compensation == "residual":

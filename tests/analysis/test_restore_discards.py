@@ -1,0 +1,65 @@
+"""The gradient that a restored checkpoint lacks is logged, reported and verified."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from ltps.analysis.summary import JobSummary
+from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
+from ltps.simulation.counter_oracle import CounterOracle
+from ltps.simulation.workload import CELL_REUSE_PERIOD, ROW_COUNTERS, CountingWorkload
+from ltps.transport.faults_file import FaultRule
+from ltps.worker.gradient import Gradient
+from tests.analysis.synthetic_job import summarize_records
+
+SERVER_KILL = Fault("kill", "server:1", delay_s=0.4, trigger_event="checkpoint_saved")
+
+
+def run_job(settings, faults, straggler_probability=0.0):
+    config = create_config({"sync.loss_limit": 0.5} | settings)
+    workload = WorkloadOptions(straggler_probability=straggler_probability)
+    result = run_scenario(Scenario(0, config, workload, [FaultRule(drop=0.25)], faults))
+    assert not result.violations
+    return result
+
+
+def test_logged_amount_equals_the_increments_that_each_checkpoint_lacks(monkeypatch):
+    """With only `row_counters` in the gradient, a block is one increment that the oracle sees."""
+    compute_gradient = CountingWorkload.compute_gradient
+    check_increment = CounterOracle._check_increment
+    increments = []
+
+    def compute_row_counters(self, *arguments):
+        gradient = compute_gradient(self, *arguments)
+        tables = {ROW_COUNTERS: gradient.tables[ROW_COUNTERS]}
+        return Gradient(np.empty(0, np.int64), gradient.dense_values[:0], tables)
+
+    def record_increment(self, closed, cell, amount):
+        origin_step = cell[1] // WorkloadOptions.counter_rows_per_step % CELL_REUSE_PERIOD
+        increments.append((origin_step, closed.step))
+        check_increment(self, closed, cell, amount)
+
+    monkeypatch.setattr(CountingWorkload, "compute_gradient", compute_row_counters)
+    monkeypatch.setattr(CounterOracle, "_check_increment", record_increment)
+    settings = {"job.step_count": CELL_REUSE_PERIOD, "sync.extrapolation": False}
+    result = run_job(settings | {"cluster.sites": ["a"]}, [], straggler_probability=0.1)
+    carried_counts = summarize_records(result.records).restore_discards.carried_counts
+    steps = [record["step"] for record in result.get_records("checkpoint_saved")]
+    expected = [sum(origin < step <= applied for origin, applied in increments) for step in steps]
+    assert any(expected)
+    assert [carried_counts.get((1, step), 0) for step in steps] == expected
+
+
+@pytest.mark.parametrize("faults", [[], [SERVER_KILL]], ids=["no_restore", "restore"])
+def test_only_a_restore_discards_what_was_carried(faults):
+    result = run_job({"checkpoint.interval_s": 1}, faults)
+    restored_step = result.get_records("generation_started")[-1]["first_step"]
+    carried = result.get_records("gradient_carried")
+    assert {record["node"].partition(":")[0] for record in carried} == {"worker", "server"}
+    expected = sum(record["block_count"] for record in carried if record["step"] == restored_step)
+    assert bool(expected) == bool(faults)
+    encoded = msgspec.msgpack.encode(summarize_records(result.records))
+    summary = msgspec.msgpack.decode(encoded, type=JobSummary)
+    assert summary.count_discarded_blocks().get("restore", 0) == expected
+    notes = " ".join(result.verification.promises[2].notes)
+    assert (f"restores discarded {expected} gradient blocks" in notes) == bool(faults)
