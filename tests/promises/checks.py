@@ -20,6 +20,8 @@ class PromiseChecker:
     settings: Settings
     saved_steps: list[tuple[float, int]]
     """The monotonic time and `saved_step` of each `ltps status` call."""
+    shard_sites: dict[tuple[int, int], str]
+    """By generation and shard."""
 
     def __post_init__(self) -> None:
         self.bound = self.settings.get("sync.staleness_bound", 4)
@@ -163,11 +165,14 @@ class PromiseChecker:
         """The limit counts chunks, so values reveal it only if a chunk holds exactly one row."""
         if self.loss_limit and not (self.is_fp32 and self.settings.get("transport.mtu") == 576):
             return
-        # An aggregator's hop adds up to twice the limit: it sends a chunk per row and origin step.
-        hop_factor = 3 if self.settings.get("sync.aggregation", True) else 1
-        # Deferred table rows belong to the next step's message, and count against its limit.
-        max_ages = np.where(np.arange(ROW_COUNT) < TABLE_ROW_COUNT, int(self.defers_rows), 0)
+        generations = self.history.get_lineage(self.history.checkpoints[-1])[0]
+        is_table_row = np.arange(ROW_COUNT) < TABLE_ROW_COUNT
         for site, shard, step, element_count, applied in self.measure_sites():
+            is_remote = site != self.shard_sites[generations[step], shard]
+            # An aggregator's hop adds up to twice the limit, with a chunk per row and origin step.
+            hop_factor = 3 if is_remote and self.settings.get("sync.aggregation", True) else 1
+            # Deferred table rows belong to the next step's message, and count against its limit.
+            max_ages = is_table_row * int(is_remote and self.defers_rows)
             # Residuals from the previous window are additional chunks of the same message.
             window_count = 2 if step % WINDOW_STEP_COUNT < self.bound else 1
             due_steps = step + max_ages[self.shards[step] == shard]

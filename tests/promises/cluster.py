@@ -69,7 +69,21 @@ class TracedCluster:
 
     def create_checker(self) -> PromiseChecker:
         history = History(self._record_directory, self._settings["job.step_count"])
-        return PromiseChecker(history, self._settings, self._saved_steps)
+        return PromiseChecker(history, self._settings, self._saved_steps, self._read_shard_sites())
+
+    def _read_shard_sites(self) -> dict[tuple[int, int], str]:
+        """Return the placement, which is all that the checker takes from the event logs."""
+        job = self._hosts["a"]
+        server_sites = {event["name"]: event["node_site"] for event in job.read_events("node_joined")}
+        # A killed process loses its last events, so both the coordinator's and the servers' count.
+        return {
+            (event["generation"], shard): server_sites[f"server:{index}"]
+            for event in job.read_events("generation_started")
+            for shard, index in enumerate(event["shard_servers"])
+        } | {
+            (event["generation"], event["shard"]): event["site"]
+            for event in job.read_events("shard_restored")
+        }
 
     def find_replica_sites(self) -> dict[tuple[str, bytes], set[str]]:
         """Return the sites that store the final checkpoint's files, by name and content."""

@@ -7,6 +7,7 @@ import copy
 import os
 import random
 
+import numpy as np
 import pytest
 
 from tests.promises import record
@@ -73,6 +74,17 @@ def test_checker_detects_planted_violations(lossy_checker):
     checker.saved_steps.append((0.0, 10))
     checker.loss_limit = 0.01
     assert find_names(checker) >= {"stale read", "saved step lost", "over the loss limit"}
+
+
+def test_checker_allows_no_deferred_rows_from_the_shards_own_site(lossy_checker):
+    checker = copy.deepcopy(lossy_checker)
+    assert checker.find_violations() == []
+    generation = checker.history.checkpoints[-1].generation
+    # Workers 0 and 1 and shard 0 are in site a. A quarter of their rows is twice the limit.
+    rows = np.flatnonzero(checker.shards[55, : record.TABLE_ROW_COUNT] == 0)[::4]
+    checker.history.applied_steps[generation, 55, :2, rows] = 56
+    (violation,) = checker.check_loss_limit()
+    assert "site='a' shard=0 step=55" in violation
 
 
 def test_flaky_link_causes_no_bias_and_is_reported(jobs, row_settings):
