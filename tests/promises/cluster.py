@@ -74,7 +74,9 @@ class TracedCluster:
     def _read_shard_sites(self) -> dict[tuple[int, int], str]:
         """Return the placement, which is all that the checker takes from the event logs."""
         job = self._hosts["a"]
-        server_sites = {event["name"]: event["node_site"] for event in job.read_events("node_joined")}
+        server_sites = {
+            event["name"]: event["node_site"] for event in job.read_events("node_joined")
+        }
         # A killed process loses its last events, so both the coordinator's and the servers' count.
         return {
             (event["generation"], shard): server_sites[f"server:{index}"]

@@ -130,6 +130,8 @@ class WorkerStep(Event, tag="worker_step"):
     row_version: int | None
     """The step of the oldest row used."""
     account: GradientAccount
+    is_flush: bool = False
+    """Whether the step may be the worker's last, so that it waits for every worker."""
 
 
 class GradientForwarded(Event, tag="gradient_forwarded"):

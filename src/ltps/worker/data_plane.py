@@ -206,9 +206,9 @@ class WorkerDataPlane:
                 if part.segment == DENSE_SEGMENT
             }
         self.pacer.record_push(now)
-        self._record_step(step, partition, now)
+        self._record_step(step, partition, is_flush, now)
 
-    def _record_step(self, step: int, partition: int, now: float) -> None:
+    def _record_step(self, step: int, partition: int, is_flush: bool, now: float) -> None:
         context = self.context
         interval_s = None if self._push_time is None else now - self._push_time
         tables = self._rows.pop(step, {}).values()
@@ -225,6 +225,7 @@ class WorkerDataPlane:
                     (version for rows in tables for version in rows.versions), default=None
                 ),
                 account=copy.copy(self._account),
+                is_flush=is_flush,
             )
         )
         self._fallback_time = math.inf

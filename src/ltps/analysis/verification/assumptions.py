@@ -39,6 +39,7 @@ class _StepEvidence:
     """A bit mask of worker indices."""
     awaited_workers: int = 0
     """The absent senders that `step_delayed` events name."""
+    is_flush: bool = False
     server_stall: tuple[float, str] = (0.0, "")
     path_fault: str | None = None
     excess_loss: tuple[float, str] = (0.0, "")
@@ -91,6 +92,8 @@ class AssumptionEvidence:
         if participation.missing_event_count == log.missing_event_count:
             first_step = participation.spans[-1][1] + 1
         self._add_step(log, event.generation, event.step)
+        if event.is_flush:
+            self._steps[event.generation][event.step].is_flush = True
         is_healthy = False
         if event.interval_ms is not None:
             compute_ms = event.interval_ms - event.wait_ms
@@ -193,8 +196,9 @@ class AssumptionEvidence:
         self, generation: int, step: int, window: list[_StepEvidence], unreachable_nodes: list[str]
     ) -> str | None:
         present_nodes, finished_nodes = set(), set()
-        # A generation's first step and a worker's last step wait for every worker.
+        # A generation's first step and a worker's or an epoch's last step wait for every worker.
         needs_all_workers = step - self._history.get_first_step(generation) <= MAX_CAUSE_DISTANCE
+        needs_all_workers |= any(evidence.is_flush for evidence in window)
         participations = self._participations[generation]
         for log, participation in participations.items():
             last_step = participation.spans[-1][1]
@@ -223,6 +227,8 @@ class AssumptionEvidence:
             slow_workers |= evidence.slow_workers
             awaited_workers |= evidence.awaited_workers
         site_workers = defaultdict(list)
+        # A worker's slow last step delays the next step of those that continue.
+        present_nodes |= {node for node in finished_nodes if slow_workers & _get_bit(node)}
         for node in sorted(present_nodes | absent_nodes):
             if node.startswith("worker"):
                 site_workers[sites[node]].append(node)
