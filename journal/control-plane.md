@@ -49,6 +49,31 @@ heartbeat. Three things were wrong in the first version:
 Servers that time out are not evicted, because generations already fence them. That saves a restart,
 and lets a generation continue when a partition ends before a majority could replace it.
 
+## False losses during a recovery at full size
+
+With 192 servers and 512 workers on CPU-starved hosts, a healthy server was declared lost during a
+recovery, which restarted it. The first guess, quadratic work that blocks an event loop, was wrong. In
+a simulated recovery at that size (a tiny model, so without the cost of loading parts), the longest
+iteration took 8 to 35 ms of CPU on a server and 0.15 to 0.29 s on the coordinator.
+
+The loss appeared once the simulated coordinator was paused after each iteration for a multiple of
+its CPU time. Its socket then overflows, and unanswered workers triple their heartbeat rate. Silence
+now counts only by the fraction of datagrams that the socket delivered. The times are simulated, from
+the kill until all workers can start a step; each is one run, and varies with the measured CPU time.
+
+| Coordinator's share of a core | Socket buffer, datagrams | Before | After |
+|---|---|---|---|
+| 1 | 184 | 2.6 s, no false loss | Not run |
+| 1/3 | 4,096 | 5.2 s, no false loss | Not run |
+| 1/3 | 184 | 12.6 s, 13 false losses, 2 attempts | 7.7 and 9.9 s, no false loss |
+| 1/5 | 184 | Not run | Unfinished after 14 s, no false loss |
+
+The cost is slower detection during an overflow: with 93% of the input dropped and *T* = 1 s, a stopped
+server was lost after about 14 s. A cap was rejected, since it brings the false losses back.
+
+The review also found that `account_closed` and `peer_unresponsive` were written on the event loop of
+every server, just when the stores call fsync. They are now buffered; the gain was not measured.
+
 ## Bugs that the simulator and a review found
 
 - Rebalancing directly after a checkpoint used store listings from before it, and ended a healthy job

@@ -40,3 +40,9 @@ Synthetic logs of 512 workers and 64 shards without aggregators, one core of a l
 the summary takes 58,000 events/s (48,000 including start-up and reading files), against 2,500 produced.
 It serializes to 3.6 MB at step 640 and 3.8 MB at step 1,280. One detection takes 0.5 s, so the monitor
 limits it to 5% of the time.
+
+## Overflow between two counter events
+
+Socket counters are logged every 2 s, which was every 90 steps in one test run, and each was assigned
+to a single step. Loss in steps 30-69 fell between two of them and was reported as network loss. Each
+event's counts are now spread over the steps that it covers.

@@ -64,3 +64,15 @@ now use `eps=1e-5`, with the tolerance unchanged.
 The comparison with `train_ddp.py` failed once in three runs of the suite, with heap corruption in a
 process that does not import ltps. Run for 60 s, the script crashed in 3 of 4 runs, and in 0 of 4
 with one all-reduce at a time. The test therefore serializes them; the example is unchanged.
+
+## A restart after a rollback skipped data
+
+One run of the suite lost an epoch and 2.7% of the gradient after all workers restarted for a rollback.
+
+- A new process skipped the batches of every step since its state, although its predecessor had
+  trained on none. The receivers now tell it where its predecessors stopped. Skipping only up to there
+  would lose nothing after any restart, but the worker would then train alone on one partition at the
+  end, for as long as it was absent. So it skips nothing if no predecessor contributed in this
+  generation, and otherwise stays aligned and logs what it skips.
+- No step waited for a rejoining worker before its first message. With `staleness_bound = 0`, that
+  message is late and refused. Synchronous steps now wait for it from its subscription on.

@@ -26,6 +26,9 @@ _PER_STEP_PREFIXES = tuple(
         b"gradient_carried",
         b"transport_counters",
         b"process_stalled",
+        # A recovery logs these on every server, while its fsyncs can block other writes.
+        b"account_closed",
+        b"peer_unresponsive",
         b"metrics",
     )
 )

@@ -1,6 +1,7 @@
 """Writing, rotating, reading and shipping event logs."""
 
 import os
+import threading
 
 import numpy as np
 import pytest
@@ -8,7 +9,9 @@ import pytest
 from ltps import log_segments
 from ltps.event_log import EventFollower, EventWriter, get_log_root, read_events
 from ltps.events.control import NodeLost
+from ltps.events.data_plane import AccountClosed, GradientAccount
 from ltps.events.training import MetricsLogged
+from ltps.events.transport import PeerUnresponsive
 from ltps.launcher.fault_state import FaultState
 from ltps.launcher.log_shipping import LogBatch, LogCollector, LogShipper
 from ltps.log_segments import SegmentWriter
@@ -47,6 +50,16 @@ def test_writer_adds_metadata_and_writes_rare_events_at_once(tmp_path):
     assert (second["node"], second["site"], second["sequence"]) == ("worker:1", "zürich", 1)
     writer.close()
     assert list(read_events(tmp_path))[-1]["event"] == "log_closed"
+
+
+def test_events_of_a_server_in_recovery_do_not_wait_for_the_disk(tmp_path, monkeypatch):
+    flushing_threads = set()
+    monkeypatch.setattr(EventWriter, "flush", lambda _: flushing_threads.add(threading.get_ident()))
+    writer = EventWriter(tmp_path, "server", "a")
+    writer.emit(PeerUnresponsive("server:1", 100))
+    writer.emit(AccountClosed(1, 0, GradientAccount()))
+    assert threading.get_ident() not in flushing_threads
+    writer.close()
 
 
 def test_failed_write_leaves_a_gap_and_raises_nothing(tmp_path):

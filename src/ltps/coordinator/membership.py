@@ -13,6 +13,7 @@ from ltps.control.peer_list import DeltaEncoder, PeerList
 from ltps.control.session import MAX_FENCED_COUNT
 from ltps.coordinator.indexes import IndexTable
 from ltps.coordinator.leadership import IndexRecord
+from ltps.coordinator.overflow_meter import OverflowMeter
 from ltps.events.control import NodeJoined, NodeLost
 from ltps.protocol.assignment import ExitCode, Outcome
 from ltps.protocol.interfaces import Message, NodeContext, Peer, PeerId, Role
@@ -76,6 +77,7 @@ class Membership:
         self._context = context
         self._network = context.network
         self._clock = clock
+        self._overflow_meter = OverflowMeter(context.network, clock)
         self._start_time = self._newest_echo = clock.now
         self._is_successor = False
         """Whether an earlier leader started the job."""
@@ -192,6 +194,7 @@ class Membership:
 
     def update(self, should_log: bool) -> None:
         """Apply timeouts, admit waiting processes and send the changes of the peer lists."""
+        self._discount_overflow()
         for member in self.members.values():
             self._update_responsiveness(member, should_log)
         self._waiting = {
@@ -208,6 +211,14 @@ class Membership:
 
     def _is_detector_reliable(self) -> bool:
         return self._contact_since is not None and self._clock.has_elapsed(self._contact_since)
+
+    def _discount_overflow(self) -> None:
+        """Heartbeats that this coordinator's socket dropped are no evidence of a failure."""
+        if overflow_s := self._overflow_meter.measure_overflow_time():
+            for member in self.members.values():
+                if member.is_responsive:
+                    member.last_heard = min(member.last_heard + overflow_s, self._clock.now)
+                    member.last_echo = min(member.last_echo + overflow_s, self._clock.now)
 
     def _update_responsiveness(self, member: Member, should_log: bool) -> None:
         timeout_s = self._clock.failure_timeout_s

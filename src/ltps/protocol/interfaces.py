@@ -96,6 +96,9 @@ class Network(Protocol):
     def get_chunk_size(self) -> int:
         """Return the largest chunk, in bytes, that all paths probed so far deliver."""
 
+    def get_receive_counts(self) -> tuple[int, int]:
+        """Return how many datagrams were received, and how many the full socket buffer dropped."""
+
     def send_unreliable(self, destination: PeerId | Address, message: Message) -> None:
         """Send a one-datagram message once: for discovery and heartbeats."""
 

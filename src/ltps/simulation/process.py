@@ -70,12 +70,14 @@ class SimulatedProcess:
         self.outcome: Outcome | None = None
         self.is_alive = True
         capacity = environment.receive_capacity
-        self.endpoint = Endpoint(environment.config, peer.peer_id, self, capacity)
+        self.endpoint = Endpoint(
+            environment.config, peer.peer_id, self, capacity, lambda: self._socket.overflow_count
+        )
         self._environment = environment
         self._scheduler = environment.scheduler
         self._clock = clock
         self._on_exit = on_exit
-        self._socket = Socket(peer, clock, capacity, self._request_iteration)
+        self._socket: Socket = Socket(peer, clock, capacity, self._request_iteration)
         environment.network.sockets[peer.address] = self._socket
         self._callbacks: deque[Callable[[float], None]] = deque()
         self._tasks: deque[tuple[Callable[[], Any], Callable[[Future, float], None]]] = deque()
@@ -214,6 +216,4 @@ class SimulatedProcess:
 
     def _emit_counters(self) -> None:
         self._counter_time = self._scheduler.now + COUNTER_INTERVAL_S
-        counters = self.endpoint.collect_counters()
-        counters.socket_overflow_count = self._socket.overflow_count
-        self.emit(counters)
+        self.emit(self.endpoint.collect_counters())

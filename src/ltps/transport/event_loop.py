@@ -87,7 +87,9 @@ class EventLoop:
         mtu = config.transport.mtu
         self._socket = DatagramSocket(secret, peer_id, bind_address, mtu, buffer_size)
         self.address = self._socket.address
-        self.network = Endpoint(config, peer_id, events, self._socket.receive_capacity)
+        self.network = Endpoint(
+            config, peer_id, events, self._socket.receive_capacity, self._socket.get_overflow_count
+        )
         self.executor = ThreadExecutor(self.call_soon)
         self.faults = faults
         self._events = events
@@ -134,7 +136,6 @@ class EventLoop:
     def collect_counters(self) -> TransportCounters:
         counters = self.network.collect_counters()
         counters.rejected_datagram_count += self._socket.receiver.get_rejected_count()
-        counters.socket_overflow_count = self._socket.get_overflow_count()
         counters.fault_counts = dict(self.faults.counts) if self.faults else {}
         counters.cpu_s = time.process_time()
         counters.max_rss_bytes = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024

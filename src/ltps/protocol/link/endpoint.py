@@ -55,10 +55,12 @@ class Endpoint:
         peer_id: PeerId,
         events: EventSink,
         receive_capacity: int = STOCK_RECEIVE_CAPACITY,
+        get_overflow_count: Callable[[], int] = lambda: 0,
     ) -> None:
         self.peer_id = peer_id
         self.identity: Peer | None = None
         self._config = config
+        self._get_overflow_count = get_overflow_count
         transport = config.transport
         credit_pool = CreditPool(receive_capacity, transport.mtu, transport.congestion_control)
         process_count = config.cluster.worker_count + config.cluster.get_server_count()
@@ -111,6 +113,9 @@ class Endpoint:
     def get_peer_count(self) -> int:
         """Return the number of peers that share this process's receive capacity."""
         return self._shared.credit_pool.peer_count
+
+    def get_receive_counts(self) -> tuple[int, int]:
+        return self._received_count, self._get_overflow_count()
 
     def send_unreliable(self, destination: PeerId | Address, message: Message) -> None:
         data = encode(message)
@@ -233,7 +238,7 @@ class Endpoint:
         return any(map(Transmitter.has_undelivered_messages, self._list_transmitters()))
 
     def collect_counters(self) -> TransportCounters:
-        """Return the counters, with zero for those of the socket and the process."""
+        """Return the counters, with zero for those of the fault layer and the process."""
         paths = {site: path for site, path in self._paths.items() if site != _UNKNOWN_SITE}
         max_rtt = max([0.0, *self._shared.min_rtts.values()])
         self._shared.min_rtts.clear()
@@ -242,7 +247,7 @@ class Endpoint:
             received_datagram_count=self._received_count,
             sent_bytes_by_site={site: path.sent_bytes for site, path in paths.items()},
             rejected_datagram_count=self._shared.rejected_count,
-            socket_overflow_count=0,
+            socket_overflow_count=self._get_overflow_count(),
             fault_counts={},
             cpu_s=0.0,
             max_rss_bytes=0,

@@ -1,0 +1,20 @@
+"""Measures the time for which the coordinator's full socket buffer dropped its input."""
+
+from ltps.control.clock import ActiveClock
+from ltps.protocol.interfaces import Network
+
+
+class OverflowMeter:
+    def __init__(self, network: Network, clock: ActiveClock) -> None:
+        self._network = network
+        self._clock = clock
+        self._time = clock.now
+        self._counts = network.get_receive_counts()
+
+    def measure_overflow_time(self) -> float:
+        """Return the time since the previous call, multiplied by the dropped fraction."""
+        (old_received, old_dropped), self._counts = self._counts, self._network.get_receive_counts()
+        elapsed_s, self._time = self._clock.now - self._time, self._clock.now
+        received_count = self._counts[0] - old_received
+        dropped_count = max(self._counts[1] - old_dropped, 0)  # The kernel's counter can wrap.
+        return elapsed_s * dropped_count / max(received_count + dropped_count, 1)
