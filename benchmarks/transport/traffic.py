@@ -83,6 +83,8 @@ class ProcessResult:
     """(round index, arrival time) of each end-of-round message."""
     sent_chunk_count: int = 0
     counters: TransportCounters | None = None
+    usage: dict[str, float] = field(default_factory=dict)
+    """Resources used during the measured interval, by name."""
 
     def emit(self, event: Event) -> None:
         if isinstance(event, TransportCounters):
