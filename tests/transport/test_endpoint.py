@@ -11,7 +11,7 @@ from benchmarks.transport.traffic import create_config
 from ltps.events.transport import PathMtuReduced, PeerUnresponsive
 from ltps.protocol.interfaces import Priority
 from ltps.protocol.link.burst import PACKET_OVERHEAD
-from ltps.protocol.link.frames import MAX_MESSAGE_SIZE
+from ltps.protocol.link.message_codec import MAX_MESSAGE_SIZE
 from tests.transport.support import NumberedMessage, create_chunks, list_chunks
 from tests.transport.virtual_network import Conditions, VirtualNetwork
 

@@ -2,6 +2,7 @@
 
 import random
 
+import msgspec
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -9,37 +10,55 @@ from ltps.protocol.interfaces import Priority
 from ltps.protocol.link.burst import TIMESTAMP_MODULUS, Burst, Kind
 from ltps.protocol.link.frames import (
     SEGMENT_OVERHEAD,
+    SEGMENTS_FRAME,
+    STATUS_FRAME,
     STATUS_OVERHEAD,
-    Acknowledgment,
-    Segment,
+    UNRELIABLE_FRAME,
     Status,
-    UnreliableMessage,
-    encode,
-    encode_padding,
+    write_integer,
 )
-from ltps.protocol.link.receive_history import WINDOW_SIZE, QueueDelayEstimator, ReplayWindow
-from ltps.protocol.link.stream import ReceiveStream, SendStream
+from ltps.protocol.link.message_codec import encode_message
+from ltps.protocol.link.receive_history import (
+    WINDOW_SIZE,
+    QueueDelayEstimator,
+    ReplayWindow,
+    accept_packet,
+    estimate_delay,
+)
+from ltps.protocol.link.stream import ReceiveStream, encode_record
 from tests.transport.support import NumberedMessage, create_chunks
 from tests.transport.virtual_network import VirtualNetwork
 
-NUMBERS = st.integers(0, 60) | st.integers(0, 60) | st.integers(-1, 2**62)
-DATA = st.binary(max_size=40) | st.just(encode(NumberedMessage(1)))
-SEGMENTS = st.builds(Segment, st.integers(0, 5), NUMBERS, DATA)
-ACKNOWLEDGMENTS = st.builds(
-    Acknowledgment, st.integers(0, 40), DATA, st.integers(0, 20), *[NUMBERS] * 5, st.booleans()
+
+def encode_integers(values) -> bytes:
+    data, size = bytearray(10 * len(values)), 0
+    for value in values:
+        size = write_integer(data, size, value)
+    return bytes(data[:size])
+
+
+def encode_status(fields, bitmap, segments) -> bytes:
+    return encode_integers([STATUS_FRAME, *Status(*fields, len(bitmap))]) + bitmap + segments
+
+
+NUMBERS = st.integers(0, 60) | st.integers(0, 60) | st.integers(0, 2**57)
+MESSAGE = encode_message(NumberedMessage(1))
+DATA = st.binary(max_size=40) | st.sampled_from([MESSAGE, encode_record(MESSAGE)])
+SEGMENT = st.builds(
+    lambda priority, offset, data: encode_integers([priority, offset, len(data)]) + data,
+    *(st.integers(0, 6), NUMBERS, DATA),
 )
-STATUSES = st.builds(
-    Status,
-    NUMBERS,
-    st.integers(0, 4),
-    st.integers(0, 33),
-    NUMBERS,
-    ACKNOWLEDGMENTS,
-    *[NUMBERS] * 3,
-    st.integers(0, 5),
-    st.lists(SEGMENTS, max_size=2),
+SEGMENTS = st.lists(SEGMENT, max_size=2).map(b"".join) | st.just(bytes(900))
+STATUS_FIELDS = st.tuples(
+    *(NUMBERS, st.integers(0, 4), st.integers(0, 33), *[NUMBERS] * 5, st.integers(0, 6)),
+    *(st.integers(0, 40), st.integers(0, 20), *[NUMBERS] * 6),
 )
-PAYLOADS = st.one_of(STATUSES, SEGMENTS, st.builds(UnreliableMessage, DATA)).map(encode) | DATA
+PAYLOADS = st.one_of(
+    st.builds(encode_status, STATUS_FIELDS, DATA, SEGMENTS),
+    SEGMENTS.map(bytes([SEGMENTS_FRAME]).__add__),
+    DATA.map(bytes([UNRELIABLE_FRAME]).__add__),
+    DATA,
+)
 DATAGRAMS = st.tuples(
     st.sampled_from([Kind.FRAME, Kind.FRAME, Kind.DISCOVERY]),
     PAYLOADS,
@@ -69,48 +88,57 @@ def test_arbitrary_authentic_payloads_never_raise(datagrams):
 def test_an_undecodable_payload_is_counted():
     local, remote = VirtualNetwork().add_pair()
     messages = (["NoSuchMessage"], ["NumberedMessage", "not a number"])
-    payloads = [b"", b"\xc1", *(encode(UnreliableMessage(encode(fields))) for fields in messages)]
+    payloads = [
+        b"",
+        b"\xc1",
+        *(bytes([UNRELIABLE_FRAME]) + msgspec.msgpack.encode(fields) for fields in messages),
+    ]
     burst = Burst(Kind.FRAME, remote.peer.peer_id, remote.peer.address, [1, 2, 3, 4], payloads)
     local.endpoint.receive_burst(burst, local.node, 0)
     assert local.endpoint.collect_counters().rejected_datagram_count == 4
     assert local.node.messages == []
 
 
-@given(st.lists(st.lists(st.integers(1, 30) | st.integers(1, 2 * WINDOW_SIZE), min_size=1)))
-def test_replay_window_matches_a_set(batches):
-    window, seen = ReplayWindow(), set()
-    for numbers in batches:
-        oldest = max([*seen, *numbers]) - WINDOW_SIZE + 1
-        expected = [n for n in dict.fromkeys(numbers) if n not in seen and n >= oldest]
-        assert [numbers[index] for index in window.accept_packets(numbers)] == expected
-        seen.update(numbers)
+@settings(deadline=None)
+@given(
+    st.lists(
+        st.integers(1, 30)
+        | st.integers(1, 3 * WINDOW_SIZE)
+        | st.integers(WINDOW_SIZE, WINDOW_SIZE + 30)
+    )
+)
+def test_replay_window_matches_a_set(numbers):
+    window, seen = ReplayWindow.create_record(), {0}
+    for number in numbers:
+        is_new = number not in seen and number > max(seen) - WINDOW_SIZE
+        assert accept_packet(window, number) == is_new
+        seen.add(number)
 
 
 @given(st.lists(st.tuples(st.binary(max_size=300), st.booleans())), st.integers(0, 1000))
 def test_stream_reassembles_shuffled_and_overlapping_segments(records, seed):
-    sender, receiver = SendStream(0), ReceiveStream()
-    for record in records:
-        sender.write_record(*record)
-    segments = sender.take_segments(10**6, 100)
-    for segment in segments[::2] + segments[::3]:
-        sender.requeue_segment(segment)
-    segments = segments[1::2] + sender.take_segments(10**6, 37)
+    data, receiver = b"".join(encode_record(*record) for record in records), ReceiveStream()
+    segments = [
+        (offset, data[offset : offset + size])
+        for size, stride in ((100, 100), (37, 74))
+        for offset in range(0, len(data), stride)
+    ]
     random.Random(seed).shuffle(segments)
-    assert [record for segment in segments for record in receiver.add_segment(segment)] == records
+    assert [record for segment in segments for record in receiver.add_segment(*segment)] == records
 
 
 def test_frame_size_bounds():
     count, time_us = 2**48, TIMESTAMP_MODULUS - 1
-    acknowledgment = Acknowledgment(count, bytes(256), count, 9000, *[time_us] * 4, True)
-    status = Status(count, 3, 32, 2**20, acknowledgment, count, count, count, 4, [])
-    assert len(encode(status)) + 2 <= STATUS_OVERHEAD + 256
-    assert len(encode(Segment(4, count, bytes(9000)))) <= SEGMENT_OVERHEAD + 9000
-    assert [len(encode_padding(size)) for size in (488, 8912)] == [488, 8912]
+    status = Status(
+        count, 3, 32, 2**20, 2**20, *[count] * 3, 5, count, count, 9000, *[time_us] * 4, 1, 256
+    )
+    assert len(encode_integers([STATUS_FRAME, *status])) <= STATUS_OVERHEAD
+    assert len(encode_integers([5, 2**56 - 1, 9000])) <= SEGMENT_OVERHEAD
 
 
 def test_clock_drift_and_timestamp_wraparound_are_not_queueing_delay():
     for drift_ppm in (-40, 40):
-        estimator = QueueDelayEstimator()
+        estimator = QueueDelayEstimator.create_record()
         for now in range(0, 3600):
             transit_us = (drift_ppm * (now - 1000)) % TIMESTAMP_MODULUS
-            assert estimator.estimate_delay(transit_us, now) < 0.0003
+            assert estimate_delay(estimator, transit_us, now) < 0.0003

@@ -11,7 +11,8 @@ from numpy.typing import NDArray
 
 from ltps.protocol.interfaces import PeerId
 from ltps.protocol.link.burst import HEADER_SIZE, TAG_SIZE
-from ltps.transport.native import aegis_decrypt, aegis_encrypt, blake2b, get_pointer
+from ltps.protocol.memory import get_pointer
+from ltps.transport.native import aegis_decrypt, aegis_encrypt, blake2b
 
 # The header as little-endian 64-bit words. The last one is truncated to 32 bits.
 SOURCE_LOW, SOURCE_HIGH, DESCRIPTOR, TIMESTAMP = range(4)

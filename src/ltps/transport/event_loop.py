@@ -14,11 +14,12 @@ from ltps.config import JobConfig
 from ltps.events.base import EventSink
 from ltps.events.transport import ProcessStalled, TransportCounters
 from ltps.protocol.interfaces import Address, ChunkBatch, Message, Node, Peer, PeerId
-from ltps.protocol.link.burst import Burst, Kind
+from ltps.protocol.link.burst import UNKNOWN_PEER_ID, BurstBatch
 from ltps.protocol.link.endpoint import Endpoint
 from ltps.protocol.link.receive_history import UNDELAYED_PEER_COUNT
 from ltps.transport.datagram_socket import DEFAULT_BUFFER_SIZE, DatagramSocket
 from ltps.transport.faults import FaultInjector
+from ltps.transport.socket_reader import RING_SIZE
 
 T = TypeVar("T")
 
@@ -96,7 +97,7 @@ class EventLoop:
         self._callbacks: deque[Callable[[float], object]] = deque()
         self._is_stopping = False
         self._has_chosen_threads = False
-        self._input_time = self._output_time = self._network_timer = 0.0
+        self._input_time = 0.0
 
     def call_soon(self, callback: Callable[[float], object]) -> None:
         """Run `callback(now)` on the loop's thread. Safe in other threads and signal handlers."""
@@ -148,31 +149,28 @@ class EventLoop:
         if not self._has_chosen_threads and network.identity is not None:
             self._choose_threads(network.identity)
         # With many peers, a minimum interval between iterations makes their batches larger.
-        excess_peer_count = max(network.get_peer_count() - UNDELAYED_PEER_COUNT, 0)
+        excess_peer_count = max(network.peer_count - UNDELAYED_PEER_COUNT, 0)
         interval = min(
             excess_peer_count * _BATCH_INTERVAL_PER_PEER_S,
             max(timer - self._input_time, _TIMER_BATCH_INTERVAL_S),
-            _TIMER_BATCH_INTERVAL_S if network.has_waiting_senders() else _MAX_BATCH_INTERVAL_S,
+            _TIMER_BATCH_INTERVAL_S if network.has_waiting_senders else _MAX_BATCH_INTERVAL_S,
         )
         pause = self._input_time + interval - start_time
         pause = pause if pause > _MIN_PAUSE_S else 0.0
         timeout = min(max(timer - start_time - pause, 0.0), _MAX_WAIT_S)
-        bursts = self._socket.receiver.receive_bursts(timeout, pause)
-        self._input_time = self._output_time = now = time.monotonic()
+        batch = self._socket.receiver.receive_batch(network.resolve_source, timeout, pause)
+        self._input_time = now = time.monotonic()
         ready_time = min(start_time + pause + timeout, now)
-        for burst in bursts:
-            ready_time = min(ready_time, burst.arrival_time)
-            network.receive_burst(burst, node, now)
-            now = time.monotonic()
-            if now > self._output_time + _MAX_OUTPUT_DELAY_S and now >= self._network_timer:
-                self._send_output(input_time=-math.inf)
+        if batch.burst_count:
+            ready_time = min(ready_time, *batch.arrival_times[: batch.burst_count].tolist())
+            network.receive_batch(batch, node, now)
         # The node may compute for a long time. A few peers should not wait for acknowledgments;
         # with many, it is cheaper to send them together with the node's replies.
         if not excess_peer_count:
-            self._send_output(self._input_time)
+            self._send_output()
         for _ in range(len(self._callbacks)):
             self._callbacks.popleft()(time.monotonic())
-        timer = min(node.poll(time.monotonic()), self._send_output(self._input_time))
+        timer = min(node.poll(time.monotonic()), self._send_output())
         elapsed = time.monotonic() - max(ready_time, start_time)
         if elapsed >= _STALL_THRESHOLD_S:
             stall = elapsed - (time.thread_time() - start_cpu_time)
@@ -188,34 +186,36 @@ class EventLoop:
         has_faults = self.faults is not None and self.faults.has_rules()
         if identity.role == "server" and has_enough_cpus and not has_faults:
             self._socket.start_threads()
+            self.network.set_ring_capacity(RING_SIZE)
 
-    def _send_output(self, input_time: float) -> float:
-        self._output_time = now = time.monotonic()
+    def _send_output(self) -> float:
+        now = time.monotonic()
         sender, faults = self._socket.sender, self.faults
         can_send_data = sender.count_unsent_rows() < _MAX_UNSENT_COUNT
-        timer = self.network.poll(now, input_time, can_send_data)
+        timer = self.network.poll(
+            now, self._input_time, can_send_data, sender.get_output_delay(now)
+        )
         if not can_send_data:
             timer = min(timer, now + _MAX_OUTPUT_DELAY_S)
-        for burst in self.network.take_bursts():
+        batch = self.network.take_batch()
+        if batch.burst_count:
             if faults is not None and faults.has_rules():
-                self._send_with_faults(burst, faults, now)
+                self._send_with_faults(batch, faults, now)
             else:
-                sender.add_burst(burst)
+                sender.add_batch(batch, self.network.destinations)
         if faults is not None:
             for address, datagrams in faults.release_batches(now):
                 sender.add_datagrams(address, datagrams)
             timer = min(timer, faults.get_next_release_time())
         sender.flush()
-        self._network_timer = timer
         return timer
 
-    def _send_with_faults(self, burst: Burst, faults: FaultInjector, now: float) -> None:
-        sender = self._socket.sender
-        destination = self.network.get_peer(burst.peer_id)
-        if burst.kind == Kind.DISCOVERY:
-            destination = Peer(burst.peer_id, burst.address, "coordinator", -1, "")
-        source = self.network.identity
-        if (encrypted := sender.encrypt_burst(burst)) and (
-            datagrams := faults.filter_batch(source, destination, burst.address, encrypted, now)
-        ):
-            sender.add_datagrams(burst.address, datagrams)
+    def _send_with_faults(self, batch: BurstBatch, faults: FaultInjector, now: float) -> None:
+        sender, network = self._socket.sender, self.network
+        for index, encrypted in sender.encrypt_bursts(batch, network.destinations):
+            peer_id, address = network.destinations[index]
+            peer = network.get_peer(peer_id)
+            if peer_id == UNKNOWN_PEER_ID:
+                peer = Peer(peer_id, address, "coordinator", -1, "")
+            if datagrams := faults.filter_batch(network.identity, peer, address, encrypted, now):
+                sender.add_datagrams(address, datagrams)

@@ -15,8 +15,8 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
+from ltps.protocol.memory import get_pointer
 from ltps.transport import native
-from ltps.transport.native import get_pointer
 
 TIMEOUT_NS = 250_000_000
 STOP_COUNT = 2**40

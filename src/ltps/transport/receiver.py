@@ -1,80 +1,104 @@
 """Groups decrypted datagrams by source into bursts."""
 
-import functools
+from collections.abc import Callable
 
+import numba
 import numpy as np
-from numba import njit
+from numba import njit, types
 from numpy.typing import NDArray
 
-from ltps.protocol.interfaces import Address, ChunkBatch, PeerId
-from ltps.protocol.link.burst import Burst, Kind
-from ltps.transport import cipher, native, socket_reader
+from ltps.protocol.interfaces import Address, PeerId
+from ltps.protocol.link.burst import MAX_BATCH_SIZE, BurstBatch, BurstHeader, Kind
+from ltps.protocol.memory import get_pointer, memmove
+from ltps.transport import cipher, socket_reader
 from ltps.transport import socket_abi as abi
 from ltps.transport.io_thread import EventCounter, IoThread, create_poll_entries, wait_for_input
-from ltps.transport.native import get_pointer
-from ltps.transport.socket_reader import DESCRIPTOR, ENTRY_SIZE, SOURCE_HIGH, SOURCE_LOW
+from ltps.transport.socket_reader import (
+    ADDRESS,
+    ARRIVAL_NS,
+    DESCRIPTOR,
+    SOURCE_HIGH,
+    SOURCE_LOW,
+    TRANSIT_US,
+)
 
-_BATCH_SIZE = 1024
 _CHUNK = int(Kind.CHUNK)
-# A group, the datagrams of one kind from one source, is its newest entry and these columns.
-_KIND, _END, _COUNT = range(ENTRY_SIZE, ENTRY_SIZE + 3)
+_SLOT_COUNT = 2 * MAX_BATCH_SIZE
 
 _Bytes = NDArray[np.uint8]
 _Words = NDArray[np.int64]
+_BYTE_ROWS, _WORD_ROWS = types.uint8[:, ::1], types.int64[:, ::1]
+_HEADERS = numba.typeof(BurstHeader.create_array(1))
 
 
-@njit("i8(i8[:, ::1], i8[::1], i8)", cache=True, nogil=True)
-def _find_group(groups: _Words, entry: _Words, kind: int) -> int:
-    for index in range(len(groups) - 1, -1, -1):
-        if (
-            groups[index, SOURCE_LOW] == entry[SOURCE_LOW]
-            and groups[index, SOURCE_HIGH] == entry[SOURCE_HIGH]
-            and groups[index, _KIND] == kind
-        ):
-            return index
-    return len(groups)
-
-
-@njit("i8(u1[:, ::1], i8[:, ::1], i8[:, ::1], u1[:, ::1], i4[::1], i8[::1], i8, i8)", cache=True)
+@njit(
+    types.int64(
+        *(_BYTE_ROWS, _WORD_ROWS, _WORD_ROWS, _BYTE_ROWS),
+        *(_HEADERS, types.int64[::1], types.int32[::1], types.int64, types.int64),
+    ),
+    cache=True,
+)
 def _group_rows(
     plaintexts: _Bytes,
     entries: _Words,
-    groups: _Words,
+    sources: _Words,
     payloads: _Bytes,
-    lengths: NDArray[np.int32],
+    headers: np.ndarray,
     packet_numbers: _Words,
+    lengths: NDArray[np.int32],
     first_row: int,
     row_count: int,
 ) -> int:
-    """Copy `row_count` rows of the ring to `payloads`, sorted by group. Return the group count."""
-    group_count = 0
-    group_indices = np.empty(row_count, np.int64)
-    for offset in range(row_count):
-        entry = entries[(first_row + offset) % len(entries)]
-        number, _, kind = cipher.unpack_descriptor(entry[DESCRIPTOR])
-        group_indices[offset] = index = _find_group(groups[:group_count], entry, kind)
-        if index == group_count:
-            groups[index, _KIND], groups[index, _COUNT], groups[index, DESCRIPTOR] = kind, 0, 0
-            group_count += 1
-        if number >= cipher.unpack_descriptor(groups[index, DESCRIPTOR])[0]:
-            native.mempcpy(get_pointer(groups[index]), get_pointer(entry), entry.nbytes)
-        groups[index, _COUNT] += 1
+    """Copy `row_count` rows of the ring to one burst per source and kind. Return the burst count.
+
+    `sources` receives the start of each burst's newest entry.
+    """
+    slots = np.zeros(_SLOT_COUNT, np.int32)  # A hash table of burst indices plus 1.
+    burst_indices = np.zeros(row_count, np.int32)
+    burst_count = 0
+    for is_chunk in (True, False):
+        for offset in range(row_count):
+            row = (first_row + offset) % len(entries)
+            number, _, kind = cipher.unpack_descriptor(entries[row, DESCRIPTOR])
+            if (kind == _CHUNK) != is_chunk:
+                continue
+            low, high = entries[row, SOURCE_LOW], entries[row, SOURCE_HIGH]
+            slot = (low + kind) % _SLOT_COUNT
+            index = slots[slot] - 1
+            while index >= 0 and not (
+                sources[index, SOURCE_LOW] == low
+                and sources[index, SOURCE_HIGH] == high
+                and headers[index].kind == kind
+            ):
+                slot = (slot + 1) % _SLOT_COUNT
+                index = slots[slot] - 1
+            if index < 0:
+                index = burst_count
+                slots[slot] = burst_count = index + 1
+                headers[index].kind, headers[index].stop, sources[index, DESCRIPTOR] = kind, 0, 0
+            header, burst_indices[offset] = headers[index], index
+            header.stop += 1
+            if number >= cipher.unpack_descriptor(sources[index, DESCRIPTOR])[0]:
+                for column in range(sources.shape[1]):
+                    sources[index, column] = entries[row, column]
+                header.arrival_time = entries[row, ARRIVAL_NS] * 1e-9
+                header.transit_us = entries[row, TRANSIT_US]
     start = 0
-    for index in range(group_count):
-        groups[index, _END] = start
-        start += groups[index, _COUNT]
+    for index in range(burst_count):
+        count = headers[index].stop
+        headers[index].start = headers[index].stop = start
+        start += count
     for offset in range(row_count):
-        index = group_indices[offset]
-        source, row = (first_row + offset) % len(entries), groups[index, _END]
-        groups[index, _END] += 1
+        header = headers[burst_indices[offset]]
+        source, row = (first_row + offset) % len(entries), header.stop
+        header.stop += 1
         packet_numbers[row], lengths[row], _ = cipher.unpack_descriptor(entries[source, DESCRIPTOR])
-        native.mempcpy(get_pointer(payloads[row]), get_pointer(plaintexts[source]), lengths[row])
-    return group_count
-
-
-@functools.lru_cache(maxsize=16384)
-def _unpack_source(low: int, high: int, address: int) -> tuple[PeerId, Address]:
-    return np.array([low, high], np.int64).tobytes(), abi.unpack_address(address)
+        memmove(
+            get_pointer(payloads) + row * payloads.shape[1],
+            get_pointer(plaintexts) + source * plaintexts.shape[1],
+            lengths[row],
+        )
+    return burst_count
 
 
 class DatagramReceiver:
@@ -87,11 +111,10 @@ class DatagramReceiver:
         self._poll_entries = create_poll_entries(self.wakeup.descriptor, descriptor)
         self._thread: IoThread | None = None
         self._first_row = self._row_count = 0
-        self._groups = np.empty((_BATCH_SIZE, _COUNT + 1), np.int64)
-        self._payloads = np.zeros((_BATCH_SIZE, self._plaintexts.shape[1]), np.uint8)
-        self._payload_view = self._payloads.data.cast("B")
-        self._lengths = np.empty(_BATCH_SIZE, np.int32)
-        self._packet_numbers = np.empty(_BATCH_SIZE, np.int64)
+        self._batch = BurstBatch(max_payload_size)
+        self._sources = np.empty((MAX_BATCH_SIZE, ADDRESS + 1), np.int64)
+        self._peer_ids = self._sources.view("V16")[:, 0]
+        self._indices_by_peer: dict[PeerId, int] = {}
 
     def get_rejected_count(self) -> int:
         return int(self._state[socket_reader.REJECTED_COUNT])
@@ -108,7 +131,9 @@ class DatagramReceiver:
         if self._thread is not None:
             self._thread.stop(self._thread.freed_rows)
 
-    def receive_bursts(self, timeout: float, pause: float = 0.0) -> list[Burst]:
+    def receive_batch(
+        self, resolve_source: Callable[[PeerId, Address], int], timeout: float, pause: float
+    ) -> BurstBatch:
         """Let datagrams accumulate for `pause` seconds, then wait for one for up to `timeout`.
 
         The result is valid until the next call. Chunks precede frames in it, so that no message
@@ -116,16 +141,16 @@ class DatagramReceiver:
         """
         if not self._row_count:
             self._fill_ring(int(timeout * 1e9), int(pause * 1e9))
-        row_count = min(self._row_count, _BATCH_SIZE)
+        batch, row_count = self._batch, min(self._row_count, MAX_BATCH_SIZE)
+        batch.burst_count = 0
         if not row_count:
-            return []
-        group_count = _group_rows(
+            return batch
+        batch.burst_count = _group_rows(
             self._plaintexts,
             self._entries,
-            self._groups,
-            self._payloads,
-            self._lengths,
-            self._packet_numbers,
+            self._sources,
+            batch.payloads,
+            *batch.arrays[:3],
             self._first_row,
             row_count,
         )
@@ -133,7 +158,8 @@ class DatagramReceiver:
         self._row_count -= row_count
         if self._thread is not None:
             self._thread.freed_rows.add_count(row_count)
-        return self._build_bursts(group_count, row_count)
+        self._resolve_sources(resolve_source, batch.burst_count)
+        return batch
 
     def _fill_ring(self, timeout_ns: int, pause_ns: int) -> None:
         poll_entries = self._poll_entries
@@ -147,26 +173,12 @@ class DatagramReceiver:
         elif wait_for_input(poll_entries, timeout_ns)[1]:
             self._row_count = self._thread.filled_rows.take_count()
 
-    def _build_bursts(self, group_count: int, row_count: int) -> list[Burst]:
-        numbers = self._packet_numbers[:row_count].tolist()
-        lengths = self._lengths[:row_count].tolist()
-        view, row_size = self._payload_view, self._payloads.shape[1]
-        chunk_bursts: list[Burst] = []
-        frame_bursts: list[Burst] = []
-        payloads: ChunkBatch | list[bytes]
-        for group in self._groups[:group_count].tolist():
-            low, high, _, packed_address, arrival_ns, transit_us, kind, end, count = group
-            start = end - count
-            if kind == _CHUNK:
-                payloads = ChunkBatch(self._payloads[start:end], self._lengths[start:end])
-            else:
-                payloads = [
-                    view[row * row_size : row * row_size + lengths[row]].tobytes()
-                    for row in range(start, end)
-                ]
-            peer_id, address = _unpack_source(low, high, packed_address)
-            burst = Burst(
-                kind, peer_id, address, numbers[start:end], payloads, arrival_ns * 1e-9, transit_us
-            )
-            (chunk_bursts if kind == _CHUNK else frame_bursts).append(burst)
-        return chunk_bursts + frame_bursts
+    def _resolve_sources(
+        self, resolve_source: Callable[[PeerId, Address], int], count: int
+    ) -> None:
+        indices, peer_ids = self._indices_by_peer, self._peer_ids[:count].tolist()
+        for position, peer_id in enumerate(peer_ids):
+            if peer_id not in indices:
+                address = abi.unpack_address(int(self._sources[position, ADDRESS]))
+                indices[peer_id] = resolve_source(peer_id, address)
+        self._batch.connection_indices[:count] = [indices[peer_id] for peer_id in peer_ids]

@@ -5,11 +5,11 @@ from numba import njit
 from numpy.typing import NDArray
 
 from ltps.protocol.link.burst import HEADER_SIZE, TAG_SIZE, TIMESTAMP_MODULUS, Kind, get_row_size
+from ltps.protocol.memory import get_pointer, memmove
 from ltps.transport import cipher, io_thread, native
 from ltps.transport import socket_abi as abi
-from ltps.transport.native import get_pointer
 
-RING_SIZE = 4096
+RING_SIZE = 8192
 _MESSAGE_COUNT = 32
 _MESSAGE_SIZE = 65536
 _MAX_READ_COUNT = 1024
@@ -22,7 +22,7 @@ _MAX_COALESCING_NS = 1_000_000
 _MIN_DATA_SIZE = 1000
 
 # Columns of a ring entry. The first three are the datagram's header.
-SOURCE_LOW, SOURCE_HIGH, DESCRIPTOR, _ADDRESS, _ARRIVAL_NS, _TRANSIT_US, ENTRY_SIZE = range(7)
+SOURCE_LOW, SOURCE_HIGH, DESCRIPTOR, ADDRESS, ARRIVAL_NS, TRANSIT_US, ENTRY_SIZE = range(7)
 # Words of the state array, after the header of the current datagram.
 REJECTED_COUNT, _CLOCK_OFFSET_NS, _CLOCK_STEP_TIME_NS, _MAX_PAYLOAD_SIZE, _STATE_SIZE = range(4, 9)
 # Columns of the key cache, after the source id.
@@ -94,15 +94,15 @@ def _accept_datagram(
     body_size = size - HEADER_SIZE - TAG_SIZE
     if not 0 <= body_size <= state[_MAX_PAYLOAD_SIZE]:
         return False
-    native.mempcpy(get_pointer(state), pointer, HEADER_SIZE)
+    memmove(get_pointer(state), pointer, HEADER_SIZE)
     _, payload_size, kind = cipher.unpack_descriptor(state[DESCRIPTOR])
     if payload_size > body_size or kind > _DISCOVERY:
         return False
     key = _find_key(key_context, keys, state[SOURCE_LOW], state[SOURCE_HIGH], kind == _DISCOVERY)
-    for column in range(_ADDRESS):
+    for column in range(ADDRESS):
         entries[row, column] = state[column]
-    entries[row, _ADDRESS], entries[row, _ARRIVAL_NS] = address, arrival_ns
-    entries[row, _TRANSIT_US] = (arrival_ns // 1000 - state[cipher.TIMESTAMP]) % TIMESTAMP_MODULUS
+    entries[row, ADDRESS], entries[row, ARRIVAL_NS] = address, arrival_ns
+    entries[row, TRANSIT_US] = (arrival_ns // 1000 - state[cipher.TIMESTAMP]) % TIMESTAMP_MODULUS
     return cipher.decrypt_datagram(pointer, size, key, get_pointer(plaintexts[row]))
 
 

@@ -10,11 +10,16 @@ Three loops set the rate:
 
 import math
 
+from ltps.protocol.link.compilation import Record, jitable
 from ltps.protocol.link.rate_ceiling import (
     MIN_RATE,
     NOISE_DELAY_S,
     RateCeiling,
+    add_sample,
     compute_fairness_factor,
+    detect_overflow,
+    reduce_rate,
+    regulate_rate,
 )
 
 _TARGET_DELAY_S = 0.0022
@@ -37,140 +42,177 @@ _MAX_NOISE_BYTES = 96_000
 _DRAIN_PERIOD_S = 0.45
 
 
-class RateController:
+class RateController(Record):
     """Controls the rate, in bytes per second, of all traffic to or from one site."""
 
-    def __init__(self, initial_rate: float, mtu: int, sender_count: int = 1) -> None:
-        """`sender_count` is the expected number of controllers that share the bottleneck."""
-        self.queue_delay = 0.0
-        self.has_overflowed = False
-        """Set at each buffer overflow, until a reader clears it."""
-        self.limited_time = -math.inf
-        """When data last waited for the pacer. Only a rate that limits the sender adapts."""
-        self.sent_size = 0
-        self.unused_duration = 0.0
-        """The scheduler adds the bytes it sent and the time it woke late, for one interval."""
-        self._rate = self._base_rate = self._delivery_rate = initial_rate
-        self._mtu = mtu
-        self._ceiling = RateCeiling()
-        self._min_queue_size = _MIN_QUEUE_BYTES / sender_count
-        self._smoothed_delay = self._jitter = 0.0
-        self._sample_time = self._feedback_expiry = -math.inf
-        self._interval_start = -math.inf
-        self._interval_min_delay = math.inf
-        self._interval_sample_count = self._interval_packet_count = self._interval_lost_count = 0
-        self._empty_interval_count = 0
-        self._newest_send_time = self._increase_time = -math.inf
-        self._empty_queue_time = 0.0
-        self._drain_end_time = -math.inf
+    queue_delay: float
+    has_overflowed: bool
+    """Set at each buffer overflow, until a reader clears it."""
+    limited_time: float = -math.inf
+    """When data last waited for the pacer. Only a rate that limits the sender adapts."""
+    sent_size: int
+    unused_duration: float
+    """The scheduler adds the bytes it sent and the time it woke late, for one interval."""
+    rate: float
+    base_rate: float
+    delivery_rate: float
+    mtu: int
+    ceiling: RateCeiling
+    min_queue_size: float
+    smoothed_delay: float
+    jitter: float
+    sample_time: float = -math.inf
+    feedback_expiry: float = -math.inf
+    interval_start: float = -math.inf
+    interval_min_delay: float = math.inf
+    interval_sample_count: int
+    interval_packet_count: int
+    interval_lost_count: int
+    empty_interval_count: int
+    newest_send_time: float = -math.inf
+    increase_time: float = -math.inf
+    empty_queue_time: float
+    drain_end_time: float = -math.inf
 
-    def get_rate(self, now: float) -> float:
-        if now > self._feedback_expiry + 2 * self.queue_delay:  # That queue has drained by now.
-            return min(self._base_rate, self._ceiling.rate)
-        if now > self._feedback_expiry:
-            return min(self._rate, self._base_rate, self._ceiling.rate)
-        return min(self._rate, self._ceiling.rate)
 
-    def get_max_burst_duration(self) -> float:
-        """Return how much time a sender that wakes late may make up for at once."""
-        return min(_HORIZON_S, self._ceiling.buffer_delay / 2)
+def create_controller(initial_rate: float, mtu: int, sender_count: int = 1) -> RateController:
+    """`sender_count` is the expected number of controllers that share the bottleneck."""
+    controller = RateController.create_record()
+    controller.rate = controller.base_rate = controller.delivery_rate = initial_rate
+    controller.mtu, controller.min_queue_size = mtu, _MIN_QUEUE_BYTES / sender_count
+    return controller
 
-    def is_queue_short(self) -> bool:
-        max_delay = min(_TARGET_DELAY_S, self._ceiling.buffer_delay) / 4
-        return self.queue_delay <= max(max_delay, self._compute_noise_delay() / 2)
 
-    def add_loss_sample(
-        self, peak_delay: float, packet_count: int, lost_count: int, send_time: float
-    ) -> None:
-        """Record the outcome of packets that were sent at about `send_time`."""
-        self._interval_packet_count += packet_count
-        self._interval_lost_count += lost_count
-        self._ceiling.add_sample(peak_delay, packet_count, lost_count, send_time)
+@jitable
+def get_rate(controller: RateController, now: float) -> float:
+    if now > controller.feedback_expiry:
+        return min(min(controller.rate, controller.base_rate), controller.ceiling.rate)
+    return min(controller.rate, controller.ceiling.rate)
 
-    def add_delay_sample(self, delay: float, send_time: float, min_rtt: float, now: float) -> None:
-        """Record the queueing delay of a packet that was sent at about `send_time`."""
-        # A shared queue changes slowly. Delay that jumps between samples comes from the hosts,
-        # so it lowers the gain and lengthens the interval whose minimum delay counts.
-        self._jitter += (min(abs(delay - self.queue_delay), _MAX_JITTER_S) - self._jitter) / 128
-        horizon = max(_HORIZON_S, 2 * self._jitter) + min_rtt
-        weight = min((now - self._sample_time) / (2 * horizon), 1.0)
-        self.queue_delay = delay
-        self._smoothed_delay += (delay - self._smoothed_delay) * weight
-        self._sample_time = now
-        self._feedback_expiry = now + 2 * horizon
-        self._interval_min_delay = min(self._interval_min_delay, delay)
-        self._interval_sample_count += 1
-        self._newest_send_time = max(self._newest_send_time, send_time)
-        if (
-            now - self._interval_start >= horizon + _TARGET_DELAY_S
-            and self._interval_sample_count >= _MIN_SAMPLE_COUNT
-        ):
-            self._finish_interval(horizon, now)
-        predicted_delay = max(delay + _DERIVATIVE_GAIN * (delay - self._smoothed_delay), 0.0)
-        self._rate = self._base_rate * (_TARGET_DELAY_S + horizon) / (predicted_delay + horizon)
-        if now < self._drain_end_time and delay > NOISE_DELAY_S:
-            self._rate /= 4
-        self._rate = max(self._rate, self._base_rate / 8)
 
-    def _finish_interval(self, horizon: float, now: float) -> None:
-        delay = self._interval_min_delay
-        start_time = self._interval_start
-        if self._interval_packet_count >= _MIN_DATA_PACKET_COUNT:
-            # The feedback on a short burst arrives after its end.
-            start_time = min(start_time, self._newest_send_time)
-        is_limited = self.limited_time >= start_time - horizon
-        has_overflowed = self._ceiling.detect_overflow(now)
-        self.has_overflowed |= has_overflowed
-        if is_limited:
-            self._adapt_rates(has_overflowed, horizon, now)
-        if delay < NOISE_DELAY_S or not is_limited:
-            self._empty_queue_time = now
-        elif now - self._empty_queue_time > _DRAIN_PERIOD_S:
-            # Receivers need an empty queue now and then to measure the base delay.
-            self._empty_queue_time = now
-            self._drain_end_time = now + 3 * horizon
-        self._interval_start = now
-        self._interval_min_delay = math.inf
-        self._interval_sample_count = self._interval_packet_count = self._interval_lost_count = 0
-        self.sent_size, self.unused_duration = 0, 0.0
+@jitable
+def get_max_burst_duration(controller: RateController) -> float:
+    """Return how much time a sender that wakes late may make up for at once."""
+    return min(_HORIZON_S, controller.ceiling.buffer_delay / 2)
 
-    def _adapt_rates(self, has_overflowed: bool, horizon: float, now: float) -> None:
-        duration = max(now - self._interval_start - self.unused_duration, horizon)
-        received_size = (self._interval_packet_count - self._interval_lost_count) * self._mtu
-        self._delivery_rate = max(
-            min(self.sent_size, received_size) / duration,
-            self._delivery_rate * _DELIVERY_RATE_DECAY,
-            MIN_RATE,
-        )
-        # An increase needs a rate that is in use, and feedback on the previous increase.
-        is_in_use = self.sent_size > _MIN_UTILIZATION * self._base_rate * duration
-        can_increase = is_in_use and self._newest_send_time >= self._increase_time
-        if can_increase:
-            self._increase_time = now
-        if has_overflowed:
-            self._ceiling.reduce_rate(self._base_rate, self._delivery_rate)
-        elif can_increase and self._rate >= self._ceiling.rate:
-            self._ceiling.regulate_rate(self._compute_noise_delay())
-        min_delay, mean_delay = self._interval_min_delay, self._smoothed_delay
-        tolerated_delay = max(1.5 * _TARGET_DELAY_S, self._compute_min_target())
-        can_increase &= mean_delay < tolerated_delay + self._jitter
-        self._adapt_base_rate((min_delay + min(mean_delay, 2 * min_delay)) / 2, can_increase)
 
-    def _compute_min_target(self) -> float:
-        """Return the delay to tolerate because a lower rate might not remove it."""
-        return max(self._compute_noise_delay(), self._min_queue_size / self._base_rate)
+@jitable
+def is_queue_short(controller: RateController) -> bool:
+    return controller.queue_delay <= min(_TARGET_DELAY_S, controller.ceiling.buffer_delay) / 4
 
-    def _compute_noise_delay(self) -> float:
-        return min(_NOISE_JITTER_FACTOR * self._jitter, _MAX_NOISE_BYTES / self._base_rate)
 
-    def _adapt_base_rate(self, delay: float, can_increase: bool) -> None:
-        target = _TARGET_DELAY_S * compute_fairness_factor(self._base_rate)
-        target = max(target, self._compute_min_target())
-        self._empty_interval_count = self._empty_interval_count + 1 if delay < target / 8 else 0
-        factor = max(1 + _INTEGRAL_GAIN * (1 - delay / target), 0.7)
-        if self._empty_interval_count > 4:
-            factor = _RAMP_FACTOR
-        if not can_increase:
-            factor = min(factor, 1.0)
-        base_rate = max(self._base_rate * factor, MIN_RATE)
-        self._base_rate = min(base_rate, 1.25 * self._ceiling.rate, _MAX_RATE)
+@jitable
+def add_loss_sample(
+    controller: RateController,
+    peak_delay: float,
+    packet_count: int,
+    lost_count: int,
+    send_time: float,
+) -> None:
+    """Record the outcome of packets that were sent at about `send_time`."""
+    controller.interval_packet_count += packet_count
+    controller.interval_lost_count += lost_count
+    add_sample(controller.ceiling, peak_delay, packet_count, lost_count, send_time)
+
+
+@jitable
+def add_delay_sample(
+    controller: RateController, delay: float, send_time: float, min_rtt: float, now: float
+) -> None:
+    """Record the queueing delay of a packet that was sent at about `send_time`."""
+    # A shared queue changes slowly. Delay that jumps between samples comes from the hosts,
+    # so it lowers the gain and lengthens the interval whose minimum delay counts.
+    controller.jitter += (
+        min(abs(delay - controller.queue_delay), _MAX_JITTER_S) - controller.jitter
+    ) / 128
+    horizon = max(_HORIZON_S, 2 * controller.jitter) + min_rtt
+    weight = min((now - controller.sample_time) / (2 * horizon), 1.0)
+    controller.queue_delay = delay
+    controller.smoothed_delay += (delay - controller.smoothed_delay) * weight
+    controller.sample_time = now
+    controller.feedback_expiry = now + 2 * horizon
+    controller.interval_min_delay = min(controller.interval_min_delay, delay)
+    controller.interval_sample_count += 1
+    controller.newest_send_time = max(controller.newest_send_time, send_time)
+    if (
+        now - controller.interval_start >= horizon + _TARGET_DELAY_S
+        and controller.interval_sample_count >= _MIN_SAMPLE_COUNT
+    ):
+        _finish_interval(controller, horizon, now)
+    predicted_delay = max(delay + _DERIVATIVE_GAIN * (delay - controller.smoothed_delay), 0.0)
+    controller.rate = (
+        controller.base_rate * (_TARGET_DELAY_S + horizon) / (predicted_delay + horizon)
+    )
+    if now < controller.drain_end_time and delay > NOISE_DELAY_S:
+        controller.rate /= 4
+    controller.rate = max(controller.rate, controller.base_rate / 8)
+
+
+@jitable
+def _finish_interval(controller: RateController, horizon: float, now: float) -> None:
+    delay = controller.interval_min_delay
+    start_time = controller.interval_start
+    if controller.interval_packet_count >= _MIN_DATA_PACKET_COUNT:
+        # The feedback on a short burst arrives after its end.
+        start_time = min(start_time, controller.newest_send_time)
+    is_limited = controller.limited_time >= start_time - horizon
+    has_overflowed = detect_overflow(controller.ceiling, now)
+    controller.has_overflowed |= has_overflowed
+    if is_limited:
+        _adapt_rates(controller, has_overflowed, horizon, now)
+    if delay < NOISE_DELAY_S or not is_limited:
+        controller.empty_queue_time = now
+    elif now - controller.empty_queue_time > _DRAIN_PERIOD_S:
+        # Receivers need an empty queue now and then to measure the base delay.
+        controller.empty_queue_time = now
+        controller.drain_end_time = now + 3 * horizon
+    controller.interval_start = now
+    controller.interval_min_delay = math.inf
+    controller.interval_sample_count = controller.interval_packet_count = (
+        controller.interval_lost_count
+    ) = 0
+    controller.sent_size, controller.unused_duration = 0, 0.0
+
+
+@jitable
+def _adapt_rates(
+    controller: RateController, has_overflowed: bool, horizon: float, now: float
+) -> None:
+    duration = max(now - controller.interval_start - controller.unused_duration, horizon)
+    received_size = (
+        controller.interval_packet_count - controller.interval_lost_count
+    ) * controller.mtu
+    controller.delivery_rate = max(
+        min(controller.sent_size, received_size) / duration,
+        controller.delivery_rate * _DELIVERY_RATE_DECAY,
+        MIN_RATE,
+    )
+    # An increase needs a rate that is in use, and feedback on the previous increase.
+    is_in_use = controller.sent_size > _MIN_UTILIZATION * controller.base_rate * duration
+    can_increase = is_in_use and controller.newest_send_time >= controller.increase_time
+    if can_increase:
+        controller.increase_time = now
+    if has_overflowed:
+        reduce_rate(controller.ceiling, controller.base_rate, controller.delivery_rate)
+    elif can_increase and controller.rate >= controller.ceiling.rate:
+        regulate_rate(controller.ceiling)
+    min_delay, mean_delay = controller.interval_min_delay, controller.smoothed_delay
+    tolerated_delay = max(1.5 * _TARGET_DELAY_S, controller.min_queue_size / controller.base_rate)
+    can_increase &= mean_delay < tolerated_delay + controller.jitter
+    _adapt_base_rate(controller, (min_delay + min(mean_delay, 2 * min_delay)) / 2, can_increase)
+
+
+@jitable
+def _adapt_base_rate(controller: RateController, delay: float, can_increase: bool) -> None:
+    target = _TARGET_DELAY_S * compute_fairness_factor(controller.base_rate)
+    target = max(target, controller.min_queue_size / controller.base_rate)
+    controller.empty_interval_count = (
+        controller.empty_interval_count + 1 if delay < target / 8 else 0
+    )
+    factor = max(1 + _INTEGRAL_GAIN * (1 - delay / target), 0.7)
+    if controller.empty_interval_count > 4:
+        factor = _RAMP_FACTOR
+    if not can_increase:
+        factor = min(factor, 1.0)
+    base_rate = max(controller.base_rate * factor, MIN_RATE)
+    controller.base_rate = min(base_rate, 1.25 * controller.ceiling.rate, _MAX_RATE)

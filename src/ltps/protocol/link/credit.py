@@ -1,148 +1,176 @@
-"""Receiver credit: keeps the datagrams in flight to a process within its socket buffer and port.
+"""Receiver credit: keeps the datagrams in flight to a process within its buffers and its port.
 
-Every sender has a sliding allowance that needs no request. The allowance shrinks to zero as
-the number of peers grows. A sender with a larger backlog gets grants from a shared pool, and
-without allowances the grants are paced by the queueing delay that the receiver measures.
+Every sender has a sliding allowance that needs no request. For senders that can converge on this
+process, the allowance shrinks to zero as the number of peers grows. A sender with a larger backlog
+gets grants from a shared pool, and without allowances the grants are paced by the queueing delay
+that the receiver measures.
 """
 
 import math
-from collections.abc import Callable
 
+from ltps.protocol.link.compilation import Record, jitable
+from ltps.protocol.link.congestion import RateController, is_queue_short
 from ltps.protocol.link.frames import Status
-from ltps.protocol.link.scheduler import Scheduler
+from ltps.protocol.link.receive_history import UNDELAYED_PEER_COUNT
 
 _UNLIMITED_ALLOWANCE = 2**30
 _MAX_ALLOWANCE = 512
 INCAST_PEER_COUNT = 170
 """With more peers, one unscheduled datagram from each would overflow a 256 KiB port queue."""
+_MAX_BALANCED_FAN_IN = 4
+"""Senders per receiver up to which the senders' own pacers protect a receiver's port."""
 _MIN_POOL_SIZE = 256
 _MIN_QUANTUM = 44
 """One full GSO packet."""
-_MIN_WINDOW = 128
+_MIN_WINDOW = 128.0
 _WINDOW_BACKOFF = 0.7
 _WINDOW_GROWTH = 0.01
 _IDLE_WINDOW_GROWTH = 0.1
 _MAX_RESERVATION = 1024
-_RESERVATION_TIMEOUT_S = 0.05
+POOL_EXHAUSTED = -1
 
 
-class CreditAccount:
-    """One sender's credit. All counts are cumulative, as `Status.sent_count` is."""
+class CreditAccount(Record):
+    """One sender's credit. Counts are cumulative, as `Status.sent_count` is."""
 
-    def __init__(self, scheduler: "Scheduler[CreditAccount]", on_grant: Callable[[], None]):
-        self.scheduler = scheduler
-        self.on_grant = on_grant
-        self.reported_count = 0
-        """The sender's own count; `consumed_count` adds an estimate of later datagrams."""
-        self.advertised_limit = 0
-        self.consumed_count = 0
-        self.granted_count = 0
-        self.grant_time = -math.inf
-        self.demand_count = 0
-        self.priority = 0
-        self.is_progressing = False
-
-    def is_sender_blocked(self) -> bool:
-        return self.advertised_limit <= self.reported_count < self.demand_count
+    reported_count: int
+    """The sender's own count; `consumed_count` adds an estimate of later datagrams."""
+    advertised_limit: int
+    consumed_count: int
+    granted_count: int
+    grant_time: float = -math.inf
+    demand_count: int
+    reservation: int
+    """The datagrams that this account currently holds of the pool."""
+    priority: int
+    is_progressing: bool
+    is_balanced: bool
+    """Whether the sender rotates among about as many receivers as this process has senders."""
 
 
-class CreditPool:
-    def __init__(self, capacity: int, mtu: int, is_enabled: bool) -> None:
-        self.allowance = 0
-        self._capacity = capacity
-        self._mtu = mtu
-        self._is_enabled = is_enabled
-        self._size = 0
-        self._window = math.inf
-        self._reservations: dict[CreditAccount, int] = {}
-        self._reserved_count = 0
-        self._expiry_time = -math.inf
-        self.set_peer_count(1)
+class CreditPool(Record):
+    peer_count: int
+    allowance: int
+    balanced_allowance: int
+    balanced_count: int
+    socket_count: int
+    """What the socket buffer holds beyond `allowance` for every peer."""
+    buffer_count: int
+    """The same for the socket buffer and the reader's ring together."""
+    window: float = math.inf
+    reservation_count: int
+    reserved_count: int
+    expiry_time: float = -math.inf
 
-    def set_peer_count(self, peer_count: int) -> None:
-        self.peer_count = peer_count = max(peer_count, 1)
-        # The rest is for statuses, which need no credit, and for memory that Linux frees late.
-        usable_count = int(max(0.68 * self._capacity, min(0.85 * self._capacity, _MIN_POOL_SIZE)))
-        allowance = min(
-            max(self._capacity // 3, usable_count - _MIN_POOL_SIZE) // peer_count,
-            INCAST_PEER_COUNT**4 // peer_count**4,
-            _MAX_ALLOWANCE,
-        )
-        self._size = max(usable_count - allowance * peer_count, 1)
-        self.allowance = allowance if self._is_enabled else _UNLIMITED_ALLOWANCE
 
-    def get_limit(self, account: CreditAccount) -> int:
-        return max(account.granted_count, account.consumed_count + self.allowance)
+def _divide_capacity(capacity: int, peer_count: int) -> tuple[int, int]:
+    """Return how many datagrams may be in flight, and how many of them without a grant per peer."""
+    # The rest is for statuses, which need no credit, and for memory that Linux frees late.
+    usable_count = int(max(0.68 * capacity, min(0.85 * capacity, _MIN_POOL_SIZE)))
+    allowance = max(capacity // 3, usable_count - _MIN_POOL_SIZE) // peer_count
+    return usable_count, min(allowance, _MAX_ALLOWANCE)
 
-    def handle_status(self, account: CreditAccount, status: Status, later_count: int) -> None:
-        """Apply `status`, which `later_count` received packets have overtaken."""
-        account.consumed_count = account.reported_count = status.sent_count
-        account.demand_count = status.sent_count + status.backlog_count
-        account.granted_count = min(account.granted_count, account.demand_count)
-        account.priority = status.backlog_priority
-        self.consume_credit(account, later_count)
 
-    def consume_credit(self, account: CreditAccount, count: int) -> None:
-        account.consumed_count += count
-        account.is_progressing = True
-        self._update_account(account)
+def configure_pool(
+    pool: CreditPool, socket_capacity: int, ring_capacity: int, peer_count: int, is_enabled: bool
+) -> None:
+    # A few fast senders can fill the socket before the reader thread moves anything to its ring.
+    ring_capacity = min(ring_capacity, 2 * socket_capacity) * (peer_count > UNDELAYED_PEER_COUNT)
+    socket_count, allowance = _divide_capacity(socket_capacity, peer_count)
+    buffer_count, balanced_allowance = _divide_capacity(socket_capacity + ring_capacity, peer_count)
+    allowance = min(allowance, INCAST_PEER_COUNT**4 // peer_count**4)
+    pool.peer_count = peer_count
+    pool.socket_count = socket_count - allowance * peer_count
+    pool.buffer_count = buffer_count - allowance * peer_count
+    pool.allowance = allowance if is_enabled else _UNLIMITED_ALLOWANCE
+    pool.balanced_allowance = balanced_allowance if is_enabled else _UNLIMITED_ALLOWANCE
 
-    def release_account(self, account: CreditAccount) -> None:
-        """Free the reservation, and grant nothing more before the sender's next status."""
-        account.demand_count = 0
-        self._reserved_count -= self._reservations.pop(account, 0)
 
-    def expire_reservations(self, now: float) -> None:
-        """Release the credit of silent senders."""
-        if now >= self._expiry_time:
-            self._expiry_time = now + _RESERVATION_TIMEOUT_S
-            for account in list(self._reservations):
-                if not account.is_progressing:
-                    self.release_account(account)
-                account.is_progressing = False
+@jitable
+def get_allowance(pool: CreditPool, account: CreditAccount) -> int:
+    return pool.balanced_allowance if account.is_balanced else pool.allowance
 
-    def get_timer(self) -> float:
-        return self._expiry_time if self._reservations else math.inf
 
-    def grant_credit(
-        self, account: CreditAccount, _priority: int, max_count: int, now: float
-    ) -> int | None:
-        """The `serve` function of the grant schedulers."""
-        controller = account.scheduler.controller
-        if controller.has_overflowed:
-            # Senders that were late used their grants together, which pacing cannot prevent.
-            controller.has_overflowed = False
-            self._window = max(_WINDOW_BACKOFF * min(self._window, self._size), _MIN_WINDOW)
-        limit = self.get_limit(account)
-        share = min(
-            max(self._size // (len(self._reservations) + 1), _MIN_QUANTUM), _MAX_RESERVATION
-        )
-        unused_share = share - self._reservations.get(account, 0)
-        required_count = account.demand_count - limit
-        min_count = min(required_count, max(self._size // 4, 1), _MIN_QUANTUM)
-        if required_count <= 0 or unused_share < min_count:
-            if account.is_sender_blocked():  # The allowance has grown.
-                account.on_grant()
-            return 0
-        free_count = int(min(self._size, self._window)) - self._reserved_count
-        if free_count < min_count:
-            return None
-        count = min(required_count, unused_share, free_count, max(max_count, _MIN_QUANTUM))
-        account.granted_count = limit + count
-        account.is_progressing = True
-        account.grant_time = now
-        self._window += count * (
-            _IDLE_WINDOW_GROWTH if controller.is_queue_short() else _WINDOW_GROWTH
-        )
-        account.on_grant()
-        self._update_account(account)
-        return count * self._mtu
+@jitable
+def get_limit(pool: CreditPool, account: CreditAccount) -> int:
+    return max(account.granted_count, account.consumed_count + get_allowance(pool, account))
 
-    def _update_account(self, account: CreditAccount) -> None:
-        self._reserved_count -= self._reservations.pop(account, 0)
-        reserved_count = account.granted_count - account.consumed_count - self.allowance
-        if reserved_count > 0:
-            self._reservations[account] = reserved_count
-            self._reserved_count += reserved_count
-        if account.demand_count > self.get_limit(account):
-            account.scheduler.add_item(account, account.priority)
+
+@jitable
+def is_sender_blocked(account: CreditAccount) -> bool:
+    return account.advertised_limit <= account.reported_count < account.demand_count
+
+
+@jitable
+def _set_reservation(pool: CreditPool, account: CreditAccount, count: int) -> None:
+    pool.reservation_count += int(count > 0) - int(account.reservation > 0)
+    pool.reserved_count += count - account.reservation
+    account.reservation = count
+
+
+@jitable
+def consume_credit(pool: CreditPool, account: CreditAccount, count: int) -> None:
+    account.consumed_count += count
+    account.is_progressing = True
+    unused_count = account.granted_count - account.consumed_count
+    _set_reservation(pool, account, max(unused_count - get_allowance(pool, account), 0))
+
+
+@jitable
+def set_balanced(pool: CreditPool, account: CreditAccount, is_balanced: bool) -> None:
+    pool.balanced_count += int(is_balanced) - int(account.is_balanced)
+    account.is_balanced = is_balanced
+
+
+@jitable
+def record_demand(
+    pool: CreditPool, account: CreditAccount, status: Status, later_count: int, sender_count: int
+) -> None:
+    """Apply `status`, which `later_count` received packets have overtaken.
+
+    `sender_count` is the number of peers in the sender's site.
+    """
+    set_balanced(pool, account, sender_count <= _MAX_BALANCED_FAN_IN * status.site_peer_count)
+    if not status.backlog_count and status.sent_count == account.consumed_count:
+        later_count = 0  # Those packets were statuses.
+    account.consumed_count = account.reported_count = status.sent_count
+    account.demand_count = status.sent_count + status.backlog_count
+    account.granted_count = min(account.granted_count, account.demand_count)
+    account.priority = status.backlog_priority
+    consume_credit(pool, account, later_count)
+
+
+@jitable
+def release_account(pool: CreditPool, account: CreditAccount) -> None:
+    """Free the reservation, and grant nothing more before the sender's next status."""
+    account.demand_count = 0
+    _set_reservation(pool, account, 0)
+
+
+@jitable
+def grant_credit(
+    pool: CreditPool, account: CreditAccount, controller: RateController, max_count: int, now: float
+) -> int:
+    """Return the number of datagrams granted, or `POOL_EXHAUSTED`."""
+    standing_count = pool.balanced_count * (pool.balanced_allowance - pool.allowance)
+    pool_size = max(min(pool.socket_count, pool.buffer_count - standing_count), 1)
+    if controller.has_overflowed:
+        # Senders that were late used their grants together, which pacing cannot prevent.
+        controller.has_overflowed = False
+        pool.window = max(_WINDOW_BACKOFF * min(pool.window, float(pool_size)), _MIN_WINDOW)
+    limit = get_limit(pool, account)
+    share = min(max(pool_size // (pool.reservation_count + 1), _MIN_QUANTUM), _MAX_RESERVATION)
+    unused_share = share - account.reservation
+    required_count = account.demand_count - limit
+    min_count = min(required_count, min(max(pool_size // 4, 1), _MIN_QUANTUM))
+    if required_count <= 0 or unused_share < min_count:
+        return 0
+    free_count = int(min(pool.window, float(pool_size))) - pool.reserved_count
+    if free_count < min_count:
+        return POOL_EXHAUSTED
+    count = min(min(required_count, unused_share), min(free_count, max(max_count, _MIN_QUANTUM)))
+    account.granted_count = limit + count
+    account.grant_time = now
+    pool.window += count * (_IDLE_WINDOW_GROWTH if is_queue_short(controller) else _WINDOW_GROWTH)
+    consume_credit(pool, account, 0)
+    return count

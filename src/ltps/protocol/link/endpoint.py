@@ -1,18 +1,19 @@
-"""The `Network` of one process, as a state machine over plaintext bursts.
+"""The `Network` of one process, as a state machine over batches of plaintext datagrams.
 
-The owner repeats: `receive_burst` for each input, `Node.poll`, `poll`, `take_bursts`.
+The owner repeats: `receive_batch`, `Node.poll`, `poll`, `take_batch`. Kernels handle datagrams and
+statuses; Python runs only per message, per transfer and per burst of chunks.
 """
 
-import heapq
 import math
-from collections import deque
+from collections import defaultdict
 from collections.abc import Callable
+from dataclasses import dataclass, field
 
 import numpy as np
 
 from ltps.config import JobConfig
 from ltps.events.base import EventSink
-from ltps.events.transport import TransportCounters
+from ltps.events.transport import PathMtuReduced, PeerUnresponsive, TransportCounters
 from ltps.protocol.interfaces import (
     Address,
     ChunkBatch,
@@ -23,31 +24,47 @@ from ltps.protocol.interfaces import (
     Priority,
     Transfer,
 )
-from ltps.protocol.link.burst import PACKET_OVERHEAD, UNKNOWN_PEER_ID, Burst, Kind, get_row_size
-from ltps.protocol.link.congestion import RateController
-from ltps.protocol.link.connection import Connection
-from ltps.protocol.link.credit import INCAST_PEER_COUNT, CreditPool
-from ltps.protocol.link.frames import (
-    MAX_MESSAGE_SIZE,
-    ProtocolError,
-    UnreliableMessage,
-    decode_message,
-    encode,
+from ltps.protocol.link import state, tables
+from ltps.protocol.link.burst import (
+    PACKET_OVERHEAD,
+    UNKNOWN_PEER_ID,
+    Burst,
+    BurstBatch,
+    get_row_size,
 )
-from ltps.protocol.link.scheduler import Scheduler
-from ltps.protocol.link.send_queue import ChunkTransfer, SendQueue
-from ltps.protocol.link.shared_state import EndpointState, Path
-from ltps.protocol.link.transmitter import Transmitter
+from ltps.protocol.link.compilation import NULL
+from ltps.protocol.link.credit import INCAST_PEER_COUNT, configure_pool
+from ltps.protocol.link.frames import ACK_IMMEDIATE, FRAME_TYPE_SIZE, UNRELIABLE_FRAME
+from ltps.protocol.link.message_codec import ProtocolError, decode_message, encode_message
+from ltps.protocol.link.paths import UNKNOWN_SITE, PathTable
+from ltps.protocol.link.stream import ReceiveStream, encode_record
+from ltps.protocol.link.transfers import TransferTable
 
 STOCK_RECEIVE_CAPACITY = 184
 """Datagrams of 1,500 bytes that a socket holds with Linux's default `net.core.rmem_max`."""
-_INITIAL_LOCAL_RATE = 100e6
-_INITIAL_INTER_SITE_RATE = 12.5e6
-_UNKNOWN_SITE = ""
+
+
+@dataclass(slots=True)
+class _Remote:
+    """The part of a connection's state that kernels do not use."""
+
+    peer_id: PeerId
+    address: Address
+    peer: Peer | None = None
+    has_contact: bool = False
+    is_closed: bool = False
+    unverified_message: bytes | None = None
+    streams: dict[int, ReceiveStream] = field(default_factory=lambda: defaultdict(ReceiveStream))
+
+    def get_name(self) -> str:
+        return self.peer.name if self.peer else f"{self.address[0]}:{self.address[1]}"
+
+    def get_site(self) -> str:
+        return self.peer.site if self.peer else UNKNOWN_SITE
 
 
 class Endpoint:
-    """Implements `Network`. The cost of a call does not depend on the number of idle peers."""
+    """Implements `Network`."""
 
     def __init__(
         self,
@@ -59,84 +76,100 @@ class Endpoint:
     ) -> None:
         self.peer_id = peer_id
         self.identity: Peer | None = None
+        self.destinations: list[tuple[PeerId, Address]] = []
+        """By connection index. Indices are never reused."""
+        self.peer_count = 0
+        """The number of peers that share this process's receive capacity."""
+        self.has_waiting_senders = False
+        """Whether any peer waited for credit at the last `poll`."""
         self._config = config
+        self._events = events
         self._get_overflow_count = get_overflow_count
-        transport = config.transport
-        credit_pool = CreditPool(receive_capacity, transport.mtu, transport.congestion_control)
-        process_count = config.cluster.worker_count + config.cluster.get_server_count()
-        payload_size = transport.mtu - PACKET_OVERHEAD
-        self._shared = EndpointState(events, credit_pool, payload_size, process_count)
-        self._connections: dict[PeerId, Connection] = {}
+        self._receive_capacity, self._ring_capacity = receive_capacity, 0
+        self._max_payload_size = config.transport.mtu - PACKET_OVERHEAD
+        self._tables = tables.LinkTables()
+        self._tables.shared.max_payload_size = self._max_payload_size
+        self._paths = PathTable(config, self._tables)
+        self._transfers = TransferTable(self._tables)
+        self._output = BurstBatch(self._max_payload_size)
+        self._input: BurstBatch | None = None
+        self._is_output_taken = True
+        self._remotes: list[_Remote] = []
+        self._indices: dict[PeerId, int] = {}
+        self._discovery_indices: dict[Address, int] = {}
         self._removed_addresses: dict[PeerId, Address | None] = {}
-        self._paths: dict[str, Path] = {}
-        self._grant_order: deque[Scheduler] = deque()
-        self._timers: list[tuple[float, PeerId]] = []
         self._active_peer_count = 0
-        self._discovery_number = 0
-        self._sent_count = self._received_count = self._duplicate_count = 0
+        self._close_connection(self._create_connection(UNKNOWN_PEER_ID, ("0.0.0.0", 0)))  # NULL
+        self._update_peer_count()
 
     def set_identity(self, identity: Peer) -> None:
-        is_new_site = self.identity is None or self.identity.site != identity.site
         self.identity = identity
-        if is_new_site:
-            for site, path in self._paths.items():
-                self._configure_path(site, path)
+        self._paths.set_local_site(identity.site)
+
+    def set_ring_capacity(self, capacity: int) -> None:
+        """Declare that a thread moves up to `capacity` datagrams out of the socket buffer."""
+        self._ring_capacity, self.peer_count = capacity, 0
+        self._update_peer_count()
 
     def add_peer(self, peer: Peer) -> None:
-        if peer.peer_id in self._removed_addresses:
-            return
-        connection = self._connections.get(peer.peer_id)
-        if connection is None:
-            connection = self._create_connection(peer.peer_id, peer.address)
-        connection.set_peer(peer, self._get_path(peer.site))
+        index = self.resolve_source(peer.peer_id, peer.address)
+        remote = self._remotes[index]
+        if index and remote.peer != peer:
+            self._paths.count_peer(remote.get_site(), -1)
+            remote.peer, remote.unverified_message = peer, None
+            connection = self._tables.connections[index]
+            connection.path_index = self._paths.count_peer(peer.site, 1)
+            connection.is_unverified = False
+
+    def resolve_source(self, peer_id: PeerId, address: Address) -> int:
+        """Return the index of a peer's connection, which is created if necessary."""
+        index = self._indices.get(peer_id, NULL)
+        if not index and peer_id not in self._removed_addresses:
+            index = self._indices[peer_id] = self._create_connection(peer_id, address)
+            self._paths.count_peer(UNKNOWN_SITE, 1)
+            self._update_peer_count()
+        return index
 
     def remove_peer(self, peer_id: PeerId) -> None:
-        connection = self._connections.pop(peer_id, None)
-        self._removed_addresses.setdefault(peer_id, connection.address if connection else None)
-        if connection is not None:
-            connection.close()
-            if connection.history.received_count:
-                self._change_active_peer_count(-1)
+        index = self._indices.pop(peer_id, NULL)
+        remote = self._remotes[index]
+        self._removed_addresses.setdefault(peer_id, remote.address if index else None)
+        if index:
+            self._close_connection(index)
+            self._paths.count_peer(remote.get_site(), -1)
+            self._active_peer_count -= remote.has_contact
+            self._update_peer_count()
 
     def get_peer(self, peer_id: PeerId) -> Peer | None:
         """Return what `add_peer` was given for `peer_id`, if anything."""
-        connection = self._connections.get(peer_id)
-        return connection.peer if connection else None
+        return self._remotes[self._indices.get(peer_id, NULL)].peer
 
     def get_address(self, peer_id: PeerId) -> Address:
-        return self._removed_addresses.get(peer_id) or self._connections[peer_id].address
+        return self._removed_addresses.get(peer_id) or self._remotes[self._indices[peer_id]].address
 
     def get_chunk_size(self) -> int:
-        sizes = (transmitter.path_mtu.payload_size for transmitter in self._list_transmitters())
-        return min(sizes, default=self._shared.max_payload_size)
-
-    def get_peer_count(self) -> int:
-        """Return the number of peers that share this process's receive capacity."""
-        return self._shared.credit_pool.peer_count
+        sizes = self._tables.connections["path_mtu"]["payload_size"][list(self._indices.values())]
+        return int(sizes.min(initial=self._max_payload_size))
 
     def get_receive_counts(self) -> tuple[int, int]:
-        return self._received_count, self._get_overflow_count()
+        return int(self._tables.shared.received_count), self._get_overflow_count()
 
     def send_unreliable(self, destination: PeerId | Address, message: Message) -> None:
-        data = encode(message)
-        frame = encode(UnreliableMessage(data))
-        _check_message_size(message, len(frame), self._shared.max_payload_size)
+        data = encode_message(message, self._max_payload_size - FRAME_TYPE_SIZE)
         if not isinstance(destination, bytes):
-            self._discovery_number += 1
-            numbers = [self._discovery_number]
-            burst = Burst(Kind.DISCOVERY, UNKNOWN_PEER_ID, destination, numbers, [data])
-            self._shared.bursts.append(burst)
-        elif self._find_transmitter(destination):
-            self._connections[destination].send_unreliable(frame)
+            indices = self._discovery_indices
+            if destination not in indices:
+                indices[destination] = self._create_connection(UNKNOWN_PEER_ID, destination)
+            self._transfers.add_bytes(indices[destination], data, 0, state.DISCOVERY)
+        elif index := self._find_connection(destination):
+            self._transfers.add_bytes(index, bytes([UNRELIABLE_FRAME]) + data, 0, state.UNRELIABLE)
 
     def send_message(
         self, peer_id: PeerId, message: Message, priority: Priority = Priority.CONTROL
     ) -> None:
-        if transmitter := self._find_transmitter(peer_id):
-            data = encode(message)
-            _check_message_size(message, len(data), MAX_MESSAGE_SIZE)
-            transmitter.get_queue(priority).stream.write_record(data)
-            transmitter.schedule_segments()
+        if index := self._find_connection(peer_id):
+            data = encode_record(encode_message(message))
+            self._transfers.add_bytes(index, data, priority, state.STREAM)
 
     def send_chunks(
         self,
@@ -147,250 +180,193 @@ class Endpoint:
         repair: bool = False,
         on_sent: Callable[[], None] | None = None,
     ) -> Transfer:
-        transmitter = self._find_transmitter(peer_id)
-        queue = transmitter.get_queue(priority) if transmitter else SendQueue(priority)
-        transfer = ChunkTransfer(queue, chunks, repair, on_sent)
-        if transmitter and len(chunks):
-            queue.add_transfer(transfer)
-            transmitter.schedule_queue(priority)
-        else:
-            self._shared.sent_transfers.append(transfer)
-        return transfer
+        index = self._find_connection(peer_id)
+        return self._transfers.add_chunks(index, chunks, priority, repair, on_sent)
+
+    def receive_batch(self, batch: BurstBatch, node: Node, now: float) -> None:
+        """Process authenticated datagrams and pass their messages and chunks to `node`."""
+        count = tables.receive_batch(self._tables.arrays, (batch.arrays, batch.burst_count, now))
+        for kind, index, start, stop, priority, offset in self._tables.list_notifications(count):
+            if kind > state.FIRST_CONTACT:
+                self._handle_notification(kind, index, start, stop)
+                continue
+            remote = self._remotes[index]
+            if remote.is_closed:
+                continue
+            if kind == state.CHUNKS_RECEIVED:
+                node.handle_chunks(remote.peer_id, batch.get_chunks(start, stop), now)
+            elif kind == state.SEGMENT_RECEIVED:
+                try:
+                    records = remote.streams[priority].add_segment(offset, batch.view[start:stop])
+                except ProtocolError:
+                    self._tables.shared.rejected_count += 1
+                    continue
+                for data, is_chunk in records:
+                    self._deliver_record(remote, data, is_chunk, node, now)
+            elif kind == state.FIRST_CONTACT:
+                self._handle_first_contact(remote, node, now)
+            elif kind == state.MESSAGE_RECEIVED or remote.has_contact or remote.peer:
+                self._deliver_record(remote, bytes(batch.view[start:stop]), False, node, now)
+            else:
+                self._verify_source(index, bytes(batch.view[start:stop]))
 
     def receive_burst(self, burst: Burst, node: Node, now: float) -> None:
-        """Process authenticated datagrams and pass their messages and chunks to `node`."""
-        count = len(burst.packet_numbers)
-        self._received_count += count
-        connection = self._connections.get(burst.peer_id)
-        if connection is None:
-            if burst.peer_id in self._removed_addresses:
-                return
-            connection = self._create_connection(burst.peer_id, burst.address)
-        is_discovery = burst.kind == Kind.DISCOVERY
-        window = connection.discovery_window if is_discovery else connection.history.window
-        previous_largest = window.largest
-        indices = window.accept_packets(burst.packet_numbers)
-        if len(indices) < count:
-            self._duplicate_count += count - len(indices)
-            if not indices:
-                return
-            burst = burst.select_datagrams(indices)
-        if not is_discovery:
-            is_first_contact = not connection.history.received_count
-            connection.record_burst(burst, window.largest - previous_largest, now)
-            if is_first_contact:
-                self._handle_first_contact(connection, node, now)
-        if isinstance(burst.payloads, ChunkBatch):
-            connection.consume_credit(window.largest - previous_largest, now)
-            node.handle_chunks(burst.peer_id, burst.payloads, now)
-        elif is_discovery:
-            for payload in burst.payloads:
-                self._handle_discovery(connection, payload, node, now)
-        else:
-            for data, is_chunk in connection.handle_frames(burst, burst.payloads, now):
-                deliver = self._deliver_chunk if is_chunk else self._deliver_message
-                deliver(connection, data, node, now)
+        """`receive_batch` for a simulator."""
+        if self._input is None:
+            self._input = BurstBatch(self._max_payload_size)
+        self._input.load_burst(burst, self.resolve_source(burst.peer_id, burst.address))
+        self.receive_batch(self._input, node, now)
 
-    def poll(self, now: float, input_time: float = math.inf, can_send_data: bool = True) -> float:
+    def poll(
+        self,
+        now: float,
+        input_time: float = math.inf,
+        can_send_data: bool = True,
+        output_delay: float = 0.0,
+    ) -> float:
         """Run timers, queue what may be sent now and return the time of the next call.
 
         The result is `now` after an `on_sent` callback, so that the node is polled again.
         Timeouts after `input_time`, when the socket was last read, wait for the next call.
-        Without `can_send_data`, only statuses are sent.
+        Without `can_send_data`, only statuses are sent. `output_delay`, the age of the oldest
+        datagram that the owner has taken but not yet sent, extends probe timeouts.
         """
-        shared, timers = self._shared, self._timers
-        input_time = min(now, input_time)
-        while timers and timers[0][0] <= input_time:
-            time, peer_id = heapq.heappop(timers)
-            connection = self._connections.get(peer_id)
-            if connection is not None and connection.armed_time == time:
-                connection.armed_time = math.inf
-                connection.handle_timer(now, input_time)
-        next_time = self._grant_credit(now)
+        output, transfers = self._output, self._transfers
+        options = now, min(now, input_time), can_send_data, output_delay
+        has_called_back = False
         while True:
-            send_time = math.inf
-            for path in self._paths.values():
-                if can_send_data and path.send_scheduler.has_items():
-                    release_time = path.send_scheduler.serve_items(Transmitter.send_queued, now)
-                    send_time = min(send_time, release_time)
-            if shared.sent_transfers:
-                next_time = now
-                transfers, shared.sent_transfers = shared.sent_transfers, []
-                for transfer in transfers:
-                    transfer.notify_sent()
-            elif shared.pending_connections:
-                self._flush_connections(now)
-            else:
-                return min(next_time, send_time, self._get_next_timer())
+            next_time, output.burst_count, count, span_count, self.has_waiting_senders, is_due = (
+                tables.fill_batch(
+                    self._tables.arrays, (output.arrays, self._is_output_taken, *options)
+                )
+            )
+            self._is_output_taken = False
+            notifications = self._tables.list_notifications(count) if count else ()
+            self._tables.reserve_spans(span_count)
+            for kind, index, start, stop, _, _ in notifications:
+                self._handle_notification(kind, index, start, stop)
+            if not is_due and not transfers.empty_transfers:
+                return now if has_called_back else next_time
+            has_called_back = True
+            empty_transfers, transfers.empty_transfers = transfers.empty_transfers, []
+            for transfer in empty_transfers:
+                transfer.notify_sent()
+
+    def take_batch(self) -> BurstBatch:
+        """Remove and return the bursts to transmit. The result is valid until the next `poll`."""
+        if self._is_output_taken:
+            self._output.burst_count = 0
+        self._is_output_taken = True
+        return self._output
 
     def take_bursts(self) -> list[Burst]:
-        """Remove and return the bursts to transmit, in order."""
-        bursts, self._shared.bursts = self._shared.bursts, []
-        for burst in bursts:
-            self._sent_count += len(burst.packet_numbers)
-        return bursts
-
-    def has_waiting_senders(self) -> bool:
-        """Return whether any peer waits for credit."""
-        return any(map(Scheduler.has_items, self._grant_order))
+        """`take_batch` for a simulator."""
+        batch = self.take_batch()
+        return batch.copy_bursts(self.destinations) if batch.burst_count else []
 
     def has_undelivered_messages(self) -> bool:
-        return any(map(Transmitter.has_undelivered_messages, self._list_transmitters()))
+        return any(
+            transfer.mode == state.STREAM and not self._remotes[transfer.connection_index].is_closed
+            for transfer in self._transfers.transfers.values()
+        )
 
     def collect_counters(self) -> TransportCounters:
         """Return the counters, with zero for those of the fault layer and the process."""
-        paths = {site: path for site, path in self._paths.items() if site != _UNKNOWN_SITE}
-        max_rtt = max([0.0, *self._shared.min_rtts.values()])
-        self._shared.min_rtts.clear()
+        shared, paths = self._tables.shared, self._paths
+        min_rtts = self._tables.connections["interval_min_rtt"]
+        max_rtt = float(min_rtts.max(initial=0.0, where=min_rtts < math.inf))
+        min_rtts[:] = math.inf
         return TransportCounters(
-            sent_datagram_count=self._sent_count,
-            received_datagram_count=self._received_count,
-            sent_bytes_by_site={site: path.sent_bytes for site, path in paths.items()},
-            rejected_datagram_count=self._shared.rejected_count,
+            sent_datagram_count=int(shared.sent_count),
+            received_datagram_count=int(shared.received_count),
+            sent_bytes_by_site=paths.read_counter("sent_bytes"),
+            rejected_datagram_count=int(shared.rejected_count),
             socket_overflow_count=self._get_overflow_count(),
             fault_counts={},
             cpu_s=0.0,
             max_rss_bytes=0,
-            duplicate_datagram_count=self._duplicate_count,
-            acknowledged_datagrams_by_site={
-                site: path.acknowledged_count for site, path in paths.items()
-            },
-            lost_datagrams_by_site={site: path.lost_count for site, path in paths.items()},
+            duplicate_datagram_count=int(shared.duplicate_count),
+            acknowledged_datagrams_by_site=paths.read_counter("acknowledged_count"),
+            lost_datagrams_by_site=paths.read_counter("lost_count"),
             max_rtt_ms=max_rtt * 1e3,
-            rate_limited_s=max(
-                (path.send_scheduler.limited_duration for path in paths.values()), default=0.0
-            ),
+            rate_limited_s=float(self._tables.paths["send_scheduler"]["limited_duration"].max()),
         )
 
-    def _list_transmitters(self) -> list[Transmitter]:
-        return [connection.transmitter for connection in self._connections.values()]
-
-    def _find_transmitter(self, peer_id: PeerId) -> Transmitter | None:
-        connection = self._connections.get(peer_id)
-        if connection is None and peer_id not in self._removed_addresses:
+    def _find_connection(self, peer_id: PeerId) -> int:
+        """Return the connection's index, or `NULL` if the peer was removed."""
+        index = self._indices.get(peer_id, NULL)
+        if not index and peer_id not in self._removed_addresses:
             raise KeyError(f"peer_id {peer_id.hex()} is unknown: add_peer was not called")
-        return connection.transmitter if connection else None
+        return index
 
-    def _create_connection(self, peer_id: PeerId, address: Address) -> Connection:
-        connection = Connection(self._shared, self._get_path(_UNKNOWN_SITE), peer_id, address)
-        self._connections[peer_id] = connection
-        self._change_active_peer_count(0)
-        return connection
+    def _create_connection(self, peer_id: PeerId, address: Address) -> int:
+        connection, cluster = self._tables.add_connection(), self._config.cluster
+        connection.path_mtu.payload_size = self._max_payload_size
+        connection.max_peer_count = cluster.worker_count + cluster.get_server_count()
+        # The loss rate starts at 5%, so that the first statuses are sent twice.
+        connection.loss.packet_count, connection.loss.lost_count = 20, 1
+        self._remotes.append(_Remote(peer_id, address))
+        self.destinations.append((peer_id, address))
+        return len(self._remotes) - 1
 
-    def _change_active_peer_count(self, change: int) -> None:
-        self._active_peer_count += change
+    def _close_connection(self, index: int) -> None:
+        self._remotes[index].is_closed = True
+        self._remotes[index].streams.clear()
+        tables.discard_transfers(self._tables.arrays, (index, NULL))
+
+    def _update_peer_count(self) -> None:
         # Peers that have been silent so far count only where they could cause incast.
-        known_count = len(self._connections)
-        is_incast = known_count > INCAST_PEER_COUNT
-        self._shared.credit_pool.set_peer_count(
-            known_count if is_incast else self._active_peer_count
-        )
+        known_count = len(self._indices)
+        count = known_count if known_count > INCAST_PEER_COUNT else max(self._active_peer_count, 1)
+        if count != self.peer_count:
+            self.peer_count, is_enabled = count, self._config.transport.congestion_control
+            capacities = self._receive_capacity, self._ring_capacity
+            configure_pool(self._tables.shared.pool, *capacities, count, is_enabled)
 
-    def _get_path(self, site: str) -> Path:
-        if site not in self._paths:
-            mtu = self._config.transport.mtu
-            path = Path(Scheduler(_INITIAL_LOCAL_RATE, mtu), Scheduler(_INITIAL_LOCAL_RATE, mtu))
-            self._configure_path(site, path)
-            self._paths[site] = path
-            self._grant_order.append(path.grant_scheduler)
-        return self._paths[site]
-
-    def _configure_path(self, site: str, path: Path) -> None:
-        path.send_scheduler.is_controlled = self._config.transport.congestion_control
-        if self.identity is not None and site not in (self.identity.site, _UNKNOWN_SITE):
-            path.is_inter_site = True
-            mtu, sender_count = self._config.transport.mtu, _count_site_link_senders(self._config)
-            path.send_scheduler.controller = RateController(
-                _INITIAL_INTER_SITE_RATE, mtu, sender_count
-            )
-            path.grant_scheduler.controller = RateController(2 * _INITIAL_INTER_SITE_RATE, mtu)
-            if rate_mbit := self._config.transport.site_rate_mbit:
-                path.send_scheduler.max_rate = rate_mbit * 125e3 / sender_count
-
-    def _grant_credit(self, now: float) -> float:
-        pool = self._shared.credit_pool
-        pool.expire_reservations(now)
-        next_time = math.inf
-        # Sites take turns at going first, because they share the pool.
-        self._grant_order.rotate()
-        for scheduler in self._grant_order:
-            if scheduler.has_items():
-                scheduler.is_controlled = not pool.allowance
-                next_time = min(next_time, scheduler.serve_items(pool.grant_credit, now))
-        return min(next_time, pool.get_timer())
-
-    def _flush_connections(self, now: float) -> None:
-        connections, self._shared.pending_connections = self._shared.pending_connections, {}
-        for connection in connections:
-            if not connection.is_closed:
-                connection.flush(now)
-                self._arm_timer(connection)
-
-    def _arm_timer(self, connection: Connection) -> None:
-        time = connection.get_timer()
-        if time < connection.armed_time:
-            connection.armed_time = time
-            heapq.heappush(self._timers, (time, connection.peer_id))
-
-    def _get_next_timer(self) -> float:
-        """Return the earliest timer, discarding those that acknowledgments have cancelled."""
-        while self._timers:
-            time, peer_id = self._timers[0]
-            connection = self._connections.get(peer_id)
-            if connection is not None and connection.get_timer() == time:
-                return time
-            heapq.heappop(self._timers)
-            if connection is not None and connection.armed_time == time:
-                connection.armed_time = math.inf
-                self._arm_timer(connection)
-        return math.inf
-
-    def _handle_discovery(
-        self, connection: Connection, payload: bytes, node: Node, now: float
-    ) -> None:
-        if connection.history.received_count or connection.peer is not None:
-            self._deliver_message(connection, payload, node, now)
+    def _handle_notification(self, kind: int, index: int, start: int, stop: int) -> None:
+        transfers = self._transfers
+        if kind == state.TRANSFER_RELEASED:
+            transfers.release_transfer(index)
+        elif kind == state.TRANSFER_SENT:
+            transfers.transfers[index].notify_sent()
+        elif kind == state.CHUNKS_OVERSIZED:
+            if not self._remotes[transfers.transfers[index].connection_index].is_closed:
+                transfers.move_to_stream(index, start, stop)
+        elif kind == state.PEER_UNRESPONSIVE:
+            self._events.emit(PeerUnresponsive(self._remotes[index].get_name(), start / 1e3, stop))
         else:
-            # The datagram is not bound to this incarnation, so it may be a recording of an
-            # earlier run. Only a live sender can answer a status.
-            connection.unverified_message = payload
-            connection.transmitter.request_acknowledgment()
+            self._events.emit(PathMtuReduced(self._remotes[index].get_name(), start))
 
-    def _handle_first_contact(self, connection: Connection, node: Node, now: float) -> None:
-        self._change_active_peer_count(1)
-        payload, connection.unverified_message = connection.unverified_message, None
-        if payload is not None:
-            self._deliver_message(connection, payload, node, now)
+    def _verify_source(self, index: int, message: bytes) -> None:
+        # A discovery datagram is not bound to this incarnation, so it may be a recording of an
+        # earlier run. Only a live sender can answer a status.
+        self._remotes[index].unverified_message = message
+        connection = self._tables.connections[index]
+        connection.is_unverified = not connection.history.received_count
+        state.request_acknowledgment(connection, ACK_IMMEDIATE)
 
-    def _deliver_chunk(
-        self, connection: Connection, data: bytes | bytearray, node: Node, now: float
+    def _handle_first_contact(self, remote: _Remote, node: Node, now: float) -> None:
+        remote.has_contact = True
+        self._active_peer_count += 1
+        self._update_peer_count()
+        data, remote.unverified_message = remote.unverified_message, None
+        if data is not None:
+            self._deliver_record(remote, data, False, node, now)
+
+    def _deliver_record(
+        self, remote: _Remote, data: bytes | bytearray, is_chunk: bool, node: Node, now: float
     ) -> None:
-        if not connection.is_closed:
+        if remote.is_closed:
+            return
+        if is_chunk:
             payloads = np.zeros((1, get_row_size(len(data))), np.uint8)
             payloads[0, : len(data)] = np.frombuffer(data, np.uint8)
             chunks = ChunkBatch(payloads, np.array([len(data)], np.int32))
-            node.handle_chunks(connection.peer_id, chunks, now)
-
-    def _deliver_message(
-        self, connection: Connection, data: bytes | bytearray, node: Node, now: float
-    ) -> None:
+            node.handle_chunks(remote.peer_id, chunks, now)
+            return
         try:
             message = decode_message(data)
         except ProtocolError:
-            self._shared.rejected_count += 1
-            return
-        if not connection.is_closed:
-            node.handle_message(connection.peer_id, message, now)
-
-
-def _check_message_size(message: Message, size: int, max_size: int) -> None:
-    if size > max_size:
-        raise ValueError(f"{type(message).__name__} has {size} bytes; the limit is {max_size}")
-
-
-def _count_site_link_senders(config: JobConfig) -> int:
-    cluster = config.cluster
-    sender_count = cluster.get_server_count() + (
-        0 if config.sync.aggregation else cluster.worker_count
-    )
-    return math.ceil(sender_count / len(cluster.sites))
+            self._tables.shared.rejected_count += 1
+        else:
+            node.handle_message(remote.peer_id, message, now)

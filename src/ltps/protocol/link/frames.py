@@ -1,131 +1,114 @@
-"""Payloads of `Kind.FRAME` datagrams, and the encoding of messages. Both are MessagePack."""
+"""Payloads of `Kind.FRAME` datagrams: a type byte, then LEB128 integers and data."""
 
-from collections.abc import Iterator
-from typing import Annotated
+from typing import NamedTuple
 
-import msgspec
+from numba.np.unsafe.ndarray import to_fixed_tuple
 
-from ltps.protocol.interfaces import Message, Priority
+from ltps.protocol.interfaces import Priority
+from ltps.protocol.link.compilation import Bytes, Words, jitable
 
-Unsigned = Annotated[int, msgspec.Meta(ge=0, lt=2**62)]
-PriorityValue = Annotated[int, msgspec.Meta(ge=0, lt=len(Priority))]
-
-MAX_MESSAGE_SIZE = 65 * 2**20
-"""64 MiB of data and the fields around it."""
+SEGMENTS_FRAME, STATUS_FRAME, UNRELIABLE_FRAME, PADDING_FRAME = range(4)
+FRAME_TYPE_SIZE = 1
 ACK_NONE, ACK_DELAYED, ACK_IMMEDIATE_AFTER_LOSS, ACK_IMMEDIATE = range(4)
 """How soon a status must be acknowledged. All but `ACK_NONE` make it ack-eliciting."""
+PRIORITY_COUNT = len(Priority)
+BULK_PRIORITY = int(Priority.BULK)
 MAX_BITMAP_SIZE = 256
 MAX_COPY_COUNT = 32
-SEGMENT_OVERHEAD = 16
-"""Upper bound of the encoded size of a `Segment` without its data."""
-STATUS_OVERHEAD = 96
-"""Upper bound of the encoded size of a `Status` without its bitmap and segments."""
+MAX_SEGMENT_COUNT = 32
+"""In one frame."""
+SEGMENT_OVERHEAD = 11
+"""Upper bound of the size of a segment's priority, stream offset and size."""
+STATUS_OVERHEAD = 80
+"""Upper bound of the size of a status frame without its bitmap and segments."""
+_MAX_INTEGER_SIZE = 8
 
 
-class ProtocolError(Exception):
-    """An authenticated peer sent something that cannot be interpreted."""
-
-
-class Frame(msgspec.Struct, array_like=True, gc=False):
-    """The payload of one datagram."""
-
-
-class Segment(Frame, tag=0):
-    """A range of the reliable byte stream of one priority."""
-
-    priority: PriorityValue
-    offset: Unsigned
-    data: bytes
-
-
-class Acknowledgment(msgspec.Struct, array_like=True, gc=False):
-    largest: Unsigned
-    """The largest packet number received. Packet numbers start at 1."""
-    bitmap: Annotated[bytes, msgspec.Meta(max_length=MAX_BITMAP_SIZE)]
-    """Little-endian; bit i is set if packet `largest - i` was received."""
-    received_count: Unsigned
-    max_payload_size: Unsigned
-    """The largest payload among the recently received datagrams."""
-    transit_us: Unsigned
-    """`Burst.transit_us` of the newest datagram. Both directions add up to the network RTT."""
-    queue_delay_us: Unsigned
-    peak_queue_delay_us: Unsigned
-    """The maximum since the previous acknowledgment."""
-    host_delay_us: Unsigned
-    """How long the recipient should expect its datagrams to wait in this process."""
-    has_reordering: bool
-
-
-class Status(Frame, tag=1):
+class Status(NamedTuple):
     """The complete feedback state of a connection, so the newest one replaces all others."""
 
-    serial: Unsigned
-    ack_request: Annotated[int, msgspec.Meta(ge=ACK_NONE, le=ACK_IMMEDIATE)]
-    copy_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_COPY_COUNT)]
+    serial: int
+    ack_request: int
+    copy_count: int
     """How many datagrams carry this status. Its acknowledgment gets at least as many."""
-    peer_count: Unsigned
-    acknowledgment: Acknowledgment
-    credit_limit: Unsigned
+    peer_count: int
+    site_peer_count: int
+    """The sender's peers in the recipient's site, among which it divides one pacer."""
+    credit_limit: int
     """The value that the recipient's `sent_count` may reach."""
-    sent_count: Unsigned
+    sent_count: int
     """Datagrams sent against credit."""
-    backlog_count: Unsigned
-    backlog_priority: PriorityValue
-    segments: list[Segment]
+    backlog_count: int
+    backlog_priority: int
+    largest: int
+    """The largest packet number received. Packet numbers start at 1."""
+    received_count: int
+    max_payload_size: int
+    """The largest payload among the recently received datagrams."""
+    transit_us: int
+    """`Burst.transit_us` of the newest datagram. Both directions add up to the network RTT."""
+    queue_delay_us: int
+    peak_queue_delay_us: int
+    """The maximum since the previous acknowledgment."""
+    host_delay_us: int
+    """How long the recipient should expect its datagrams to wait in this process."""
+    has_reordering: int
+    bitmap_size: int
+    """Of the bitmap that follows. Its bit i is set if packet `largest - i` was received."""
 
 
-class UnreliableMessage(Frame, tag=2):
-    data: bytes
+STATUS_FIELD_COUNT = len(Status._fields)
 
 
-class Padding(Frame, tag=3):
-    """A path MTU probe."""
-
-    data: bytes
-
-
-class _MessageHeader(msgspec.Struct, array_like=True):
-    name: str
-
-
-encode = msgspec.msgpack.Encoder().encode
-_frame_decoder = msgspec.msgpack.Decoder(Segment | Status | UnreliableMessage | Padding)
-_header_decoder = msgspec.msgpack.Decoder(_MessageHeader)
-_message_decoders: dict[str, msgspec.msgpack.Decoder] = {}
-_DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
+@jitable
+def write_integer(data: Bytes, offset: int, value: int) -> int:
+    """Write a nonnegative `value`, and return the offset after it."""
+    while value > 0x7F:
+        data[offset] = value & 0x7F | 0x80
+        value >>= 7
+        offset += 1
+    data[offset] = value
+    return offset + 1
 
 
-def encode_padding(size: int) -> bytes:
-    """Return a `Padding` frame of exactly `size` bytes, for 261 <= `size` <= 65540."""
-    return encode(Padding(bytes(size - 5)))
+@jitable
+def read_integers(data: Bytes, offset: int, end: int, values: Words, count: int) -> int:
+    """Fill `values[:count]`. Return the offset after them, which exceeds `end` after an error."""
+    for index in range(count):
+        value = size = 0
+        byte = 0x80
+        while byte > 0x7F:
+            if offset >= end or size == _MAX_INTEGER_SIZE:
+                return end + 1
+            byte = data[offset] & 0xFF
+            value |= (byte & 0x7F) << 7 * size
+            size += 1
+            offset += 1
+        values[index] = value
+    return offset
 
 
-def decode_frame(data: bytes) -> Frame:
-    try:
-        return _frame_decoder.decode(data)
-    except _DECODE_ERRORS as error:
-        raise ProtocolError(f"invalid frame: {error}") from error
+@jitable
+def write_status(data: Bytes, offset: int, status: Status) -> int:
+    """Write a status frame up to its bitmap, and return the bitmap's offset."""
+    data[offset] = STATUS_FRAME
+    offset += FRAME_TYPE_SIZE
+    for value in status:
+        offset = write_integer(data, offset, value)
+    return offset
 
 
-def decode_message(data: bytes | bytearray) -> Message:
-    """Decode an instance of any imported subclass of `Message`."""
-    try:
-        name = _header_decoder.decode(data).name
-        if name not in _message_decoders:
-            _message_decoders[name] = msgspec.msgpack.Decoder(_find_message_type(name))
-        return _message_decoders[name].decode(data)
-    except _DECODE_ERRORS as error:
-        raise ProtocolError(f"invalid message: {error}") from error
-
-
-def _find_message_type(name: str) -> type[Message]:
-    for message_type in _iterate_subclasses(Message):
-        if message_type.__struct_config__.tag == name:
-            return message_type
-    raise ProtocolError(f"unknown message type {name!r}")
-
-
-def _iterate_subclasses(base: type[Message]) -> Iterator[type[Message]]:
-    for subclass in base.__subclasses__():
-        yield subclass
-        yield from _iterate_subclasses(subclass)
+@jitable
+def read_status(data: Bytes, offset: int, end: int, values: Words) -> tuple[Status, int]:
+    """Return the status after the type byte, and its bitmap's offset or -1 if it is invalid."""
+    offset = read_integers(data, offset, end, values, STATUS_FIELD_COUNT)
+    status = Status(*to_fixed_tuple(values, STATUS_FIELD_COUNT))
+    if (
+        offset + status.bitmap_size > end
+        or status.ack_request > ACK_IMMEDIATE
+        or status.copy_count > MAX_COPY_COUNT
+        or status.backlog_priority >= PRIORITY_COUNT
+        or status.received_count > status.largest
+    ):
+        return status, -1
+    return status, offset

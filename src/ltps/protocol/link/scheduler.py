@@ -1,19 +1,25 @@
-"""Paced service of the connections that share a bottleneck: by priority, then round-robin."""
+"""Paced service of the connections that share a bottleneck: by priority, then round-robin.
+
+A caller runs `start_service`, then `pop_item` and `charge_bytes` while `select_priority` allows.
+"""
 
 import math
-from collections import OrderedDict
-from collections.abc import Callable
-from typing import Generic, TypeVar
+from typing import Annotated
 
-from ltps.protocol.interfaces import Priority
-from ltps.protocol.link.congestion import RateController
+from ltps.protocol.link.compilation import NULL, Record, Words, jitable
+from ltps.protocol.link.congestion import (
+    RateController,
+    get_max_burst_duration,
+    get_rate,
+    is_queue_short,
+)
+from ltps.protocol.link.frames import BULK_PRIORITY, PRIORITY_COUNT
 
-T = TypeVar("T")
-
+LANE_COUNT = 2 * PRIORITY_COUNT
+"""Entries of `successors` per item: one per priority for sending, and one for granting."""
 _QUANTUM_S = 0.001
-_MIN_QUANTUM_COUNT = 4
-_MAX_QUANTUM_COUNT = 128
-_BULK = int(Priority.BULK)
+_MIN_QUANTUM_COUNT = 4.0
+_MAX_QUANTUM_COUNT = 128.0
 _MIN_BULK_SHARE = 0.1
 _IDLE_BULK_SHARE = 0.35
 """The share while this process has nothing else to send, but other hosts may."""
@@ -22,88 +28,117 @@ _TRAINING_BULK_RATE = 12e6
 _TRAINING_TIMEOUT_S = 0.5
 
 
-class Scheduler(Generic[T]):
+class Scheduler(Record):
     """Schedules datagrams at a sender, and credit grants at a receiver."""
 
-    def __init__(self, initial_rate: float, mtu: int) -> None:
-        self.controller = RateController(initial_rate, mtu)
-        self.is_controlled = True
-        self.max_rate = math.inf
-        self.limited_duration = 0.0
-        """Cumulative time that queued work waited for the pacer."""
-        self._mtu = mtu
-        self._queues: list[OrderedDict[T, None]] = [OrderedDict() for _ in Priority]
-        self._release_time = -math.inf
-        self._bulk_due_time = self._bulk_release_time = self._step_traffic_time = -math.inf
-        self._bulk_idle_time = -math.inf
-        self._is_waiting = False
+    item_count: int
+    first_lane: int
+    priority: int
+    is_controlled: bool = True
+    is_waiting: bool
+    max_rate: float = math.inf
+    limited_duration: float
+    """Cumulative time that queued work waited for the pacer."""
+    resume_time: float
+    """When to start the next service, once `select_priority` has ended this one."""
+    rate: float
+    start_time: float
+    release_time: float = -math.inf
+    bulk_due_time: float = -math.inf
+    bulk_release_time: float = -math.inf
+    bulk_idle_time: float = -math.inf
+    step_traffic_time: float = -math.inf
+    heads: Annotated[Words, int, PRIORITY_COUNT]
+    tails: Annotated[Words, int, PRIORITY_COUNT]
+    controller: RateController
 
-    def add_item(self, item: T, priority: int) -> None:
-        """Queue `item` for one quantum. An item that is already queued keeps its position."""
-        self._queues[priority][item] = None
 
-    def serve_items(self, serve: Callable[[T, int, int, float], int | None], now: float) -> float:
-        """Serve items until the pacer blocks, and return when to continue.
+@jitable
+def add_item(scheduler: Scheduler, successors: Words, item: int, priority: int) -> None:
+    """Queue `item` for one quantum. An item that is already queued keeps its position."""
+    lane = scheduler.first_lane + priority
+    if successors[item * LANE_COUNT + lane]:
+        return
+    successors[item * LANE_COUNT + lane] = item  # The last item is its own successor.
+    if scheduler.heads[priority]:
+        successors[scheduler.tails[priority] * LANE_COUNT + lane] = item
+    else:
+        scheduler.heads[priority] = item
+    scheduler.tails[priority] = item
+    scheduler.item_count += 1
 
-        `serve(item, priority, max_count, now)` returns the bytes to charge, or None to keep
-        the item's position and stop.
-        """
-        controller = self.controller
-        rate = min(controller.get_rate(now) if self.is_controlled else math.inf, self.max_rate)
-        quantum = int(
-            min(max(rate * _QUANTUM_S / self._mtu, _MIN_QUANTUM_COUNT), _MAX_QUANTUM_COUNT)
+
+@jitable
+def pop_item(scheduler: Scheduler, successors: Words) -> int:
+    priority = scheduler.priority
+    item = scheduler.heads[priority]
+    entry = item * LANE_COUNT + scheduler.first_lane + priority
+    scheduler.heads[priority] = NULL if successors[entry] == item else successors[entry]
+    successors[entry] = NULL
+    scheduler.item_count -= 1
+    return item
+
+
+@jitable
+def start_service(scheduler: Scheduler, now: float) -> int:
+    """Return the quantum in datagrams."""
+    controller = scheduler.controller
+    rate = get_rate(controller, now) if scheduler.is_controlled else math.inf
+    scheduler.rate = rate = min(rate, scheduler.max_rate)
+    scheduler.start_time = max(scheduler.release_time, now)
+    lateness = now - get_max_burst_duration(controller) - scheduler.release_time
+    # Only a late wake-up may catch up, not the end of an idle period.
+    if not scheduler.is_waiting:
+        scheduler.release_time = scheduler.start_time
+    elif lateness > 0:
+        scheduler.release_time += lateness
+        controller.unused_duration += lateness
+    scheduler.is_waiting, scheduler.resume_time = False, math.inf
+    return int(min(max(rate * _QUANTUM_S / controller.mtu, _MIN_QUANTUM_COUNT), _MAX_QUANTUM_COUNT))
+
+
+@jitable
+def select_priority(scheduler: Scheduler, now: float) -> bool:
+    """Set the priority to serve next, and return whether it may be served now."""
+    if not scheduler.item_count:
+        return False
+    priority = 0
+    while not scheduler.heads[priority]:
+        priority += 1
+    if priority and scheduler.heads[BULK_PRIORITY] and now >= scheduler.bulk_due_time:
+        priority = BULK_PRIORITY
+    scheduler.priority = priority
+    if scheduler.release_time > now:
+        if scheduler.rate < scheduler.max_rate:
+            scheduler.controller.limited_time = now
+        if priority != BULK_PRIORITY:
+            scheduler.limited_duration += scheduler.release_time - scheduler.start_time
+        scheduler.is_waiting, scheduler.resume_time = True, scheduler.release_time
+    elif priority != BULK_PRIORITY:
+        return True
+    elif now < scheduler.bulk_release_time:
+        scheduler.resume_time = scheduler.bulk_release_time
+    elif now < scheduler.bulk_idle_time and not is_queue_short(scheduler.controller):
+        scheduler.resume_time = scheduler.bulk_idle_time
+    else:
+        return True
+    return False
+
+
+@jitable
+def charge_bytes(scheduler: Scheduler, size: int, now: float) -> None:
+    duration = size / scheduler.rate
+    scheduler.release_time += duration
+    scheduler.controller.sent_size += size
+    if scheduler.priority == BULK_PRIORITY:
+        earliest_time = now - 4 * _QUANTUM_S
+        if now < scheduler.step_traffic_time + _TRAINING_TIMEOUT_S:
+            scheduler.bulk_release_time = (
+                max(scheduler.bulk_release_time, earliest_time) + size / _TRAINING_BULK_RATE
+            )
+        scheduler.bulk_idle_time = (
+            max(scheduler.bulk_idle_time, earliest_time) + duration / _IDLE_BULK_SHARE
         )
-        start_time = max(self._release_time, now)
-        if not self._is_waiting:  # Only a late wake-up may catch up, not the end of an idle period.
-            self._release_time = start_time
-        elif (lateness := now - controller.get_max_burst_duration() - self._release_time) > 0:
-            self._release_time += lateness
-            controller.unused_duration += lateness
-        self._is_waiting = False
-        while (priority := self._select_priority(now)) is not None:
-            if self._release_time > now:
-                if rate < self.max_rate:
-                    controller.limited_time = now
-                if priority != _BULK:
-                    self.limited_duration += self._release_time - start_time
-                self._is_waiting = True
-                return self._release_time
-            if priority == _BULK and now < self._bulk_release_time:
-                return self._bulk_release_time
-            if priority == _BULK and now < self._bulk_idle_time and not controller.is_queue_short():
-                return self._bulk_idle_time
-            queue = self._queues[priority]
-            item, _ = queue.popitem(last=False)
-            size = serve(item, priority, quantum, now)
-            if size is None:
-                queue[item] = None
-                queue.move_to_end(item, last=False)
-                controller.limited_time = -math.inf
-                break
-            self._release_time += size / rate
-            controller.sent_size += size
-            if priority == _BULK:
-                if now < self._step_traffic_time + _TRAINING_TIMEOUT_S:
-                    self._bulk_release_time = (
-                        max(self._bulk_release_time, now - 4 * _QUANTUM_S)
-                        + size / _TRAINING_BULK_RATE
-                    )
-                self._bulk_idle_time = (
-                    max(self._bulk_idle_time, now - 4 * _QUANTUM_S) + size / rate / _IDLE_BULK_SHARE
-                )
-                self._bulk_due_time = max(
-                    now + size / rate / _MIN_BULK_SHARE, self._bulk_release_time
-                )
-            elif priority:
-                self._step_traffic_time = now
-        return math.inf
-
-    def has_items(self) -> bool:
-        return any(self._queues)
-
-    def _select_priority(self, now: float) -> int | None:
-        for priority, queue in enumerate(self._queues):
-            if queue:
-                is_bulk_due = priority and self._queues[_BULK] and now >= self._bulk_due_time
-                return _BULK if is_bulk_due else priority
-        return None
+        scheduler.bulk_due_time = max(now + duration / _MIN_BULK_SHARE, scheduler.bulk_release_time)
+    elif scheduler.priority:
+        scheduler.step_traffic_time = now

@@ -1,217 +1,219 @@
-"""The sending half of a connection: turns its queues into numbered datagrams, within credit."""
+"""Turns a connection's queues into numbered datagrams in the output batch, within credit."""
 
-import math
-from collections.abc import Callable
-
-from ltps.protocol.interfaces import Address, ChunkBatch, PeerId, Priority
-from ltps.protocol.link.burst import PACKET_OVERHEAD, Burst, Kind
+from ltps.protocol.link.burst import MAX_BATCH_SIZE, PACKET_OVERHEAD, BatchArrays, Kind
+from ltps.protocol.link.compilation import NULL, jitable
 from ltps.protocol.link.frames import (
     ACK_DELAYED,
     ACK_IMMEDIATE,
     ACK_IMMEDIATE_AFTER_LOSS,
-    ACK_NONE,
-    Segment,
-    encode,
-    encode_padding,
+    BULK_PRIORITY,
+    FRAME_TYPE_SIZE,
+    MAX_COPY_COUNT,
+    MAX_SEGMENT_COUNT,
+    PADDING_FRAME,
+    SEGMENT_OVERHEAD,
+    SEGMENTS_FRAME,
+    write_integer,
 )
-from ltps.protocol.link.path_mtu import MIN_PAYLOAD_SIZE, PathMtu
-from ltps.protocol.link.rate_ceiling import LossCounter
-from ltps.protocol.link.recovery import LossRecovery, SentBurst
-from ltps.protocol.link.send_queue import SendQueue
-from ltps.protocol.link.shared_state import EndpointState, Path
+from ltps.protocol.link.path_mtu import record_sent_size
+from ltps.protocol.link.rate_ceiling import get_loss_rate
+from ltps.protocol.link.recovery import track_span
+from ltps.protocol.link.send_queue import (
+    count_datagrams,
+    create_span,
+    free_span,
+    get_stream_size,
+    remove_span,
+    schedule_queue,
+)
+from ltps.protocol.link.state import (
+    CHUNKS_OVERSIZED,
+    CHUNKS_REPAIRED,
+    DISCOVERY,
+    TRANSFER_SENT,
+    Connection,
+    Link,
+    SendQueue,
+    SpanList,
+    add_notification,
+    request_acknowledgment,
+)
+from ltps.protocol.memory import get_pointer, memmove
 
-_BULK = int(Priority.BULK)
-_CHUNK, _FRAME = Kind.CHUNK, Kind.FRAME
+CHUNK_KIND, FRAME_KIND, DISCOVERY_KIND = map(int, Kind)
 _MAX_REPEATED_TAIL_COUNT = 3
+_MTU_PROBE_COPY_COUNT = 2
 _LOCAL_FEEDBACK_INTERVAL_S = 0.003
 
 
-class Transmitter:
-    def __init__(
-        self,
-        shared: EndpointState,
-        path: Path,
-        peer_id: PeerId,
-        address: Address,
-        request_flush: Callable[[], None],
-    ) -> None:
-        self.path = path
-        self.recovery = LossRecovery()
-        self.path_mtu = PathMtu(shared.max_payload_size)
-        self.loss = LossCounter(300)
-        """Of both directions. It starts at 5%, so that the first statuses are sent twice."""
-        self.loss.add_packets(20, 1)
-        self.queues: dict[int, SendQueue] = {}
-        self.last_number = 0
-        self.sent_count = 0
-        self.credit_limit = 0
-        self.send_time = -math.inf
-        self.ack_request = ACK_NONE
-        """For the next status. Any other value makes a status due."""
-        self.has_new_segments = False
-        self._may_have_backlog = False
-        self._shared = shared
-        self._peer_id = peer_id
-        self._address = address
-        self._request_flush = request_flush
+@jitable
+def has_output_room(link: Link) -> bool:
+    """Return whether the batch and the span table hold any one frame and its copies."""
+    shared = link.shared
+    has_rows = shared.output_row_count + MAX_COPY_COUNT <= MAX_BATCH_SIZE
+    return has_rows and shared.used_span_count + MAX_SEGMENT_COUNT < len(link.spans)
 
-    def get_queue(self, priority: int) -> SendQueue:
-        if priority not in self.queues:
-            self.queues[int(priority)] = SendQueue(int(priority))
-        return self.queues[priority]
 
-    def schedule_queue(self, priority: int) -> None:
-        """Arrange to send what was added to the queue of `priority`."""
-        self._may_have_backlog = True
-        self._request_flush()
-        if self.sent_count < self.credit_limit:
-            self.path.send_scheduler.add_item(self, priority)
+@jitable
+def emit_datagram(
+    link: Link, batch: BatchArrays, connection: Connection, kind: int, size: int, copy_count: int
+) -> None:
+    """Number the payload that was written to the batch's next row, and add its copies."""
+    shared = link.shared
+    first_row = shared.output_row_count
+    header = batch.headers[max(shared.output_burst_count - 1, 0)]
+    if not first_row or header.connection_index != connection.index or header.kind != kind:
+        header = batch.headers[shared.output_burst_count]
+        header.connection_index, header.kind, header.start = connection.index, kind, first_row
+        shared.output_burst_count += 1
+    header.stop = shared.output_row_count = first_row + copy_count
+    pointer = get_pointer(batch.data)
+    for row in range(first_row, header.stop):
+        memmove(pointer + row * batch.row_size, pointer + first_row * batch.row_size, size)
+        connection.last_number += 1
+        batch.packet_numbers[row] = connection.last_number
+        batch.lengths[row] = size
+    record_sent_size(connection.path_mtu, size, connection.last_number)
+    shared.sent_count += copy_count
+    link.paths[connection.path_index].sent_bytes += (size + PACKET_OVERHEAD) * copy_count
 
-    def schedule_segments(self) -> None:
-        """Arrange a call of `take_small_segments`, after data was added to a stream."""
-        self.has_new_segments = True
-        self._request_flush()
 
-    def request_acknowledgment(self, ack_request: int = ACK_IMMEDIATE) -> None:
-        if ack_request > self.ack_request:
-            self.ack_request = ack_request
-            self._request_flush()
+@jitable
+def _take_items(link: Link, spans: SpanList, count: int) -> int:
+    """Remove `count` items of the first span, and return a span that holds them."""
+    span = link.spans[spans.head]
+    if count < span.stop - span.start:
+        span.start += count
+        spans.item_count -= count
+        return create_span(link, span.transfer_index, span.start - count, span.start)
+    if not span.last_number and link.transfers[span.transfer_index].has_callback:
+        add_notification(link, TRANSFER_SENT, span.transfer_index, 0, 0)
+        link.shared.has_due_callback = True
+    return remove_span(link, spans, NULL)
 
-    def count_backlog(self) -> tuple[int, int]:
-        """Return the number of scheduled datagrams and their highest priority."""
-        backlog_count, backlog_priority = 0, _BULK
-        if self._may_have_backlog:
-            for priority, queue in self.queues.items():
-                if queue.chunk_count or queue.stream.has_data:
-                    backlog_count += queue.count_datagrams(self.path_mtu.payload_size)
-                    backlog_priority = min(backlog_priority, priority)
-            self._may_have_backlog = backlog_count > 0
-        return backlog_count, backlog_priority
 
-    def has_undelivered_messages(self) -> bool:
-        return any(queue.stream.has_data for queue in self.queues.values()) or any(
-            burst.transfer is None and any(burst.get_pending_items())
-            for burst in self.recovery.sent_bursts
-        )
+@jitable
+def write_segments(
+    link: Link,
+    batch: BatchArrays,
+    connection: Connection,
+    priority: int,
+    size: int,
+    copy_count: int,
+) -> int:
+    """Append segments to the next row's frame, which has `size` bytes. Return its new size."""
+    queue, data = connection.queues[priority], batch.data
+    start = link.shared.output_row_count * batch.row_size
+    is_in_status = data[start] != SEGMENTS_FRAME
+    offset, free_size = start + size, connection.path_mtu.payload_size - size
+    for _ in range(MAX_SEGMENT_COUNT):
+        spans = queue.lost_segments if queue.lost_segments.head else queue.segments
+        if not spans.head or free_size <= SEGMENT_OVERHEAD:
+            break
+        span = link.spans[spans.head]
+        transfer = link.transfers[span.transfer_index]
+        count = min(span.stop - span.start, free_size - SEGMENT_OVERHEAD)
+        for value in (priority, transfer.stream_offset + span.start, count):
+            offset = write_integer(data, offset, value)
+        memmove(get_pointer(data) + offset, transfer.data_pointer + span.start, count)
+        offset += count
+        free_size -= SEGMENT_OVERHEAD + count
+        track_span(link, connection, _take_items(link, spans, count), copy_count, is_in_status)
+    return offset - start
 
-    def set_credit_limit(self, limit: int) -> None:
-        was_blocked, is_blocked = self.credit_limit <= self.sent_count, limit <= self.sent_count
-        self.credit_limit = limit
-        if was_blocked != is_blocked and self._may_have_backlog:
-            for priority, queue in self.queues.items():
-                if queue.chunk_count or queue.stream.has_data:
-                    self.schedule_queue(priority)
-                    self.request_acknowledgment(ACK_DELAYED if is_blocked else ACK_NONE)
 
-    def requeue_bursts(self, bursts: list[SentBurst]) -> None:
-        for burst in bursts:
-            if burst.transfer is not None:
-                burst.transfer.queue.requeue_chunks(burst.transfer, burst.get_pending_items())
-                self.schedule_queue(burst.transfer.queue.priority)
-                continue
-            for segments in burst.get_pending_items():
-                for segment in segments:
-                    self.queues[segment.priority].stream.requeue_segment(segment)
-                    self.schedule_segments()
-            if self.recovery.is_newest_status(burst):
-                self.request_acknowledgment()
+@jitable
+def _send_chunk(
+    link: Link, batch: BatchArrays, connection: Connection, queue: SendQueue, copy_count: int
+) -> bool:
+    """Send the queue's next chunk. Return False if it must move to the stream instead."""
+    shared = link.shared
+    spans = queue.lost_chunks
+    if not spans.head:
+        spans, copy_count = queue.chunks, 1
+    span = link.spans[spans.head]
+    transfer = link.transfers[span.transfer_index]
+    scratch = shared.scratch
+    memmove(get_pointer(scratch), transfer.lengths_pointer + 4 * span.start, 4)
+    size = scratch[0] & 0xFFFFFFFF
+    if size > connection.path_mtu.payload_size:
+        add_notification(link, CHUNKS_OVERSIZED, span.transfer_index, span.start, span.stop)
+        shared.has_due_callback = True
+        free_span(link, remove_span(link, spans, NULL))
+        return False
+    row_pointer = get_pointer(batch.data) + shared.output_row_count * batch.row_size
+    memmove(row_pointer, transfer.data_pointer + span.start * transfer.row_size, size)
+    index = _take_items(link, spans, 1)
+    if transfer.mode == CHUNKS_REPAIRED:
+        track_span(link, connection, index, copy_count, False)
+    else:
+        free_span(link, index)
+    emit_datagram(link, batch, connection, CHUNK_KIND, size, copy_count)
+    return True
 
-    def take_small_segments(self, status_size: int) -> list[Segment]:
-        """Empty the streams that fit in a status, and leave the others to the scheduler."""
-        self.has_new_segments = False
-        payload_size = self.path_mtu.payload_size
-        # Later probes are small: they have many copies and must pass a path MTU black hole.
-        max_size = MIN_PAYLOAD_SIZE if self.recovery.probe_count > 3 else payload_size
-        segments: list[Segment] = []
-        for priority in sorted(self.queues):
-            queue = self.queues[priority]
-            if not queue.stream.has_data:
-                continue
-            size = status_size + queue.stream.get_encoded_size()
-            if size <= max_size and priority != _BULK and not queue.sent_transfers:
-                segments += queue.stream.take_segments(max_size, payload_size)
-                status_size = size
-            else:
-                self.schedule_queue(priority)
-        return segments
 
-    def send_queued(self, priority: int, max_count: int, now: float) -> int:
-        """Send up to `max_count` datagrams of `priority` and return their size on the wire."""
-        queue = self.queues.get(priority)
-        max_count = min(max_count, self.credit_limit - self.sent_count)
-        if queue is None or max_count <= 0:
-            return 0
-        self.send_time = now
-        if queue.stream.has_data:
-            size = self._send_segments(queue, max_count)
-        else:
-            size = self._send_chunks(queue, max_count) if queue.chunk_count else 0
-        if queue.sent_transfers and not queue.stream.has_data:
-            self._shared.sent_transfers += queue.sent_transfers
-            queue.sent_transfers.clear()
-        path = self.path
-        if self.sent_count < self.credit_limit and (queue.chunk_count or queue.stream.has_data):
-            path.send_scheduler.add_item(self, priority)
-        elif path.is_inter_site or now > path.feedback_request_time + _LOCAL_FEEDBACK_INTERVAL_S:
+@jitable
+def send_queued(
+    link: Link, batch: BatchArrays, connection: Connection, priority: int, quantum: int, now: float
+) -> int:
+    """Send up to `quantum` datagrams of `priority` and return their size on the wire."""
+    path, queue = link.paths[connection.path_index], connection.queues[priority]
+    queued_count = count_datagrams(connection, priority)
+    count = min(min(quantum, queued_count), connection.credit_limit - connection.sent_count)
+    if count <= 0:
+        return 0
+    # Repeat a short tail on a lossy path: losing it would cost a whole round trip.
+    is_tail = queued_count <= min(count, _MAX_REPEATED_TAIL_COUNT) and priority != BULK_PRIORITY
+    copy_count = 2 if is_tail and get_loss_rate(connection.loss) > 0.05 else 1
+    previous_sent_bytes, connection.send_time = path.sent_bytes, now
+    while count and count_datagrams(connection, priority) and has_output_room(link):
+        if get_stream_size(queue):
+            batch.data[link.shared.output_row_count * batch.row_size] = SEGMENTS_FRAME
+            size = write_segments(link, batch, connection, priority, FRAME_TYPE_SIZE, copy_count)
+            emit_datagram(link, batch, connection, FRAME_KIND, size, copy_count)
+        elif not _send_chunk(link, batch, connection, queue, copy_count):
+            break
+        connection.sent_count += 1
+        count -= 1
+    if connection.sent_count < connection.credit_limit and count_datagrams(connection, priority):
+        schedule_queue(link, connection, priority)
+    else:
+        ack_request = ACK_IMMEDIATE_AFTER_LOSS if connection.repairable_count else ACK_DELAYED
+        if path.is_inter_site or now > path.feedback_request_time + _LOCAL_FEEDBACK_INTERVAL_S:
             path.feedback_request_time = now  # Rate control needs a recent sample.
-            self.request_acknowledgment(ACK_IMMEDIATE)
-        else:
-            can_repair = any(not burst.is_status for burst in self.recovery.sent_bursts)
-            self.request_acknowledgment(ACK_IMMEDIATE_AFTER_LOSS if can_repair else ACK_DELAYED)
-        return size
+            ack_request = ACK_IMMEDIATE
+        request_acknowledgment(connection, ack_request)
+    return path.sent_bytes - previous_sent_bytes
 
-    def send_mtu_probe(self) -> None:
-        self.send_payloads([encode_padding(self.path_mtu.probe_size)] * 2)
-        self.path_mtu.probe_size = 0
-        self.request_acknowledgment()
 
-    def send_payloads(self, payloads: ChunkBatch | list[bytes]) -> int:
-        """Send one datagram per payload at once and return their size on the wire."""
-        kind = _FRAME if isinstance(payloads, list) else _CHUNK
-        count = len(payloads)
-        packet_numbers = range(self.last_number + 1, self.last_number + 1 + count)
-        self.last_number += count
-        burst = Burst(kind, self._peer_id, self._address, packet_numbers, payloads)
-        self._shared.bursts.append(burst)
-        payload_sizes = burst.get_payload_sizes()
-        size = sum(payload_sizes)
-        if size > MIN_PAYLOAD_SIZE:
-            self.path_mtu.record_sent(max(payload_sizes), self.last_number)
-        size += count * PACKET_OVERHEAD
-        self.path.sent_bytes += size
-        return size
+@jitable
+def send_unreliable(link: Link, batch: BatchArrays, connection: Connection) -> None:
+    """Send the connection's first unreliable or discovery message."""
+    shared = link.shared
+    index = remove_span(link, connection.unreliable_spans, NULL)
+    span = link.spans[index]
+    transfer = link.transfers[span.transfer_index]
+    row_pointer = get_pointer(batch.data) + shared.output_row_count * batch.row_size
+    memmove(row_pointer, transfer.data_pointer, span.stop)
+    kind = FRAME_KIND
+    if transfer.mode == DISCOVERY:
+        # All discovery datagrams have the same key, so they share one sequence of nonces.
+        kind, connection.last_number = DISCOVERY_KIND, shared.discovery_number
+        shared.discovery_number += 1
+    else:
+        connection.unanswered_count += 1
+        # After two unanswered heartbeats, probes find out whether the path still works.
+        if connection.unanswered_count == 3:
+            request_acknowledgment(connection, ACK_IMMEDIATE)
+    emit_datagram(link, batch, connection, kind, span.stop, 1)
+    free_span(link, index)
 
-    def _send_segments(self, queue: SendQueue, max_count: int) -> int:
-        segments = queue.stream.take_segments(max_count, self.path_mtu.payload_size)
-        copy_count = self._get_tail_copy_count(queue, len(segments))
-        size = self.send_payloads(list(map(encode, segments)) * copy_count)
-        items = [(segment,) for segment in segments]
-        self.recovery.record_burst(SentBurst(self.last_number, items, copy_count))
-        self.sent_count += len(segments)
-        return size
 
-    def _send_chunks(self, queue: SendQueue, max_count: int) -> int:
-        payload_size, size = self.path_mtu.payload_size, 0
-        while max_count and queue.chunk_count:
-            transfer, indices = queue.take_chunks(max_count)
-            is_repair = not isinstance(indices, range)
-            copy_count = self._get_tail_copy_count(queue, len(indices)) if is_repair else 1
-            chunks = transfer.get_chunks(indices, copy_count)
-            if chunks.payloads.shape[1] > payload_size and chunks.lengths.max() > payload_size:
-                for payload, length in zip(chunks.payloads, chunks.lengths, strict=True):
-                    queue.stream.write_record(payload[:length].tobytes(), is_chunk=True)
-                return size + self._send_segments(queue, max_count)
-            size += self.send_payloads(chunks)
-            if transfer.needs_repair:
-                burst = SentBurst(self.last_number, indices, copy_count, transfer)
-                self.recovery.record_burst(burst)
-            self.sent_count += len(indices)
-            max_count -= len(indices)
-        return size
-
-    def _get_tail_copy_count(self, queue: SendQueue, count: int) -> int:
-        """Repeat a short tail on a lossy path: losing it would cost a whole round trip."""
-        if count > _MAX_REPEATED_TAIL_COUNT or queue.priority == _BULK:
-            return 1
-        is_tail = not queue.count_datagrams(self.path_mtu.payload_size)
-        return 2 if is_tail and self.loss.get_rate() > 0.05 else 1
+@jitable
+def send_mtu_probe(link: Link, batch: BatchArrays, connection: Connection) -> None:
+    size, connection.path_mtu.probe_size = connection.path_mtu.probe_size, 0
+    start = link.shared.output_row_count * batch.row_size
+    for offset in range(start, start + size):
+        batch.data[offset] = PADDING_FRAME
+    emit_datagram(link, batch, connection, FRAME_KIND, size, _MTU_PROBE_COPY_COUNT)
+    request_acknowledgment(connection, ACK_IMMEDIATE)
