@@ -32,6 +32,7 @@ OLDEST_STEP = (21, 4)  # The oldest origin step of a gradient, or the oldest par
 FIRST_ID = (25, 4)
 HEADER_SIZE = 29
 NO_STEP = 2**32
+KEY_ID_BITS, KEY_STEP_BITS = 32, 15
 
 Payloads = NDArray[np.uint8]
 Lengths = NDArray[np.int32]
@@ -56,7 +57,7 @@ class MessageKey(NamedTuple):
 def _read(payloads: Payloads, chunk: int, field: Field) -> int:
     value = 0
     for index in range(field[1]):
-        value |= int(np.int64(payloads[chunk, field[0] + index])) << 8 * index
+        value |= int(np.int64(payloads[chunk, np.uint64(field[0] + index)])) << 8 * index
     return value
 
 
@@ -164,7 +165,9 @@ def pack_chunks(
 def _read_gap(payloads: Payloads, lengths: Lengths, chunk: int, remaining_count: int) -> int:
     """Return the id increment that precedes the chunk's last `remaining_count` blocks."""
     gap_size = _read(payloads, chunk, GAP_SIZE)
-    return 1 + _read(payloads, chunk, (lengths[chunk] - remaining_count * gap_size, gap_size))
+    end = lengths[chunk] - (remaining_count - 1) * gap_size
+    # A field of constant size is several times faster to read.
+    return 1 + (_read(payloads, chunk, (end - 4, 4)) >> 8 * (4 - gap_size))
 
 
 @njit("i8[::1](u1[:, ::1], i4[::1])", cache=True)
@@ -187,6 +190,23 @@ def read_ids(chunks: ChunkBatch) -> Ids:
     return _read_ids(chunks.payloads, chunks.lengths)
 
 
+@njit("i8[::1](u1[:, ::1], i4[::1], i8, i8[::1])", cache=True)
+def read_block_keys(payloads: Payloads, lengths: Lengths, step_mask: int, oldest_steps: Ids) -> Ids:
+    """Return each block's segment, `oldest step & step_mask` and id as one integer.
+
+    Also lower `oldest_steps[segment]` to each chunk's oldest step.
+    """
+    keys = _read_ids(payloads, lengths)
+    position = 0
+    for chunk in range(len(payloads)):
+        segment, step = _read(payloads, chunk, SEGMENT), _read(payloads, chunk, OLDEST_STEP)
+        oldest_steps[segment] = min(oldest_steps[segment], step)
+        for _ in range(_read(payloads, chunk, BLOCK_COUNT)):
+            keys[position] |= (segment << KEY_STEP_BITS | step & step_mask) << KEY_ID_BITS
+            position += 1
+    return keys
+
+
 @njit("u1[:, ::1](u1[:, ::1], i8)", cache=True, nogil=True)
 def read_records(payloads: Payloads, record_size: int) -> Records:
     """Return the record of every block, in chunk order."""
@@ -199,16 +219,24 @@ def read_records(payloads: Payloads, record_size: int) -> Records:
     return record_bytes.reshape(-1, record_size)
 
 
-@njit("void(u1[:, ::1], f4, f4[:, ::1], i8[::1])", cache=True, nogil=True, error_model="numpy")
+# Without `_nrt`, a slice costs no atomic reference count.
+@njit(
+    "void(u1[:, ::1], f4, f4[:, ::1], i8[::1])",
+    cache=True,
+    nogil=True,
+    error_model="numpy",
+    _nrt=False,
+)
 def add_values(payloads: Payloads, scale: float, target: Values, positions: Ids) -> None:
-    """Add `scale` times block i of the chunks to `target[positions[i]]`."""
+    """Add `scale` times block i of the chunks to `target[positions[i]]`, if that is >= 0."""
     index = 0
     for chunk in range(len(payloads)):
         encoding = _read(payloads, chunk, ENCODING)
         record_size = get_record_size(encoding, target.shape[1])
         for block in range(_read(payloads, chunk, BLOCK_COUNT)):
-            record = payloads[chunk, HEADER_SIZE + block * record_size :]
-            add_record(record, encoding, np.float32(scale), target[positions[index]])
+            if positions[index] >= 0:
+                record = payloads[chunk, HEADER_SIZE + block * record_size :]
+                add_record(record, encoding, np.float32(scale), target[positions[index]])
             index += 1
 
 

@@ -2,14 +2,13 @@
 
 import itertools
 from collections import defaultdict
-from collections.abc import Iterable
 from dataclasses import dataclass
 
 import numpy as np
 from numba import njit
 
 from ltps.protocol.data import chunks as chunk_format
-from ltps.protocol.data.chunks import MessageKey
+from ltps.protocol.data.chunks import KEY_ID_BITS, KEY_STEP_BITS, MessageKey
 from ltps.protocol.interfaces import ChunkBatch
 from ltps.tensors.codec import INT8, add_rows, encode_records
 from ltps.tensors.layout import Ids, Values
@@ -64,15 +63,13 @@ def _index_ids(ids: Ids) -> tuple[Ids, Ids]:
     return distinct_ids[:count], indices
 
 
-def _merge_and_locate_ids(id_arrays: list[Ids]) -> tuple[Ids, list[Ids]]:
-    """Return the ascending union, and the positions of each array's ids in it."""
-    distinct_ids, indices = _index_ids(np.concatenate(id_arrays))
+def _rank_ids(ids: Ids) -> tuple[Ids, Ids]:
+    """Return the distinct `ids` in ascending order, and the position of each id among them."""
+    distinct_ids, indices = _index_ids(ids)
     order = distinct_ids.argsort()
     ranks = np.empty_like(order)
     ranks[order] = np.arange(len(order))
-    offsets = itertools.accumulate(map(len, id_arrays), initial=0)
-    positions = [ranks[indices[start:stop]] for start, stop in itertools.pairwise(offsets)]
-    return distinct_ids[order], positions
+    return distinct_ids[order], ranks.take(indices)
 
 
 def locate_ids(sorted_ids: Ids, ids: Ids) -> tuple[Ids, np.ndarray]:
@@ -158,29 +155,38 @@ def encode_gradient(
 
 
 def sum_chunks(
-    scaled_batches: Iterable[tuple[ChunkBatch, float]], block_widths: list[int], by_origin: bool
+    scaled_batches: list[tuple[ChunkBatch, float]], block_widths: list[int], by_origin: bool
 ) -> list[GradientPart]:
     """Sum (chunks, scale) pairs into one part per segment, or per segment and origin step."""
-    batches_by_scale = defaultdict(list)
-    for batch, scale in scaled_batches:
-        batches_by_scale[scale].append(batch)
-    groups = defaultdict(list)
-    for scale, batches in batches_by_scale.items():
-        chunks = chunk_format.concatenate_chunks(batches)
-        keys = chunk_format.read_field(chunks, chunk_format.SEGMENT) << 32
-        if by_origin:
-            keys |= chunk_format.read_field(chunks, chunk_format.OLDEST_STEP)
-        for key in merge_ids([keys]).tolist():
-            group = chunks[(keys == key).nonzero()[0]]
-            groups[key].append((group, scale, chunk_format.read_ids(group)))
+    if not scaled_batches:
+        return []
+    step_mask = (1 << KEY_STEP_BITS) - 1 if by_origin else 0
+    oldest_steps = np.full(len(block_widths), chunk_format.NO_STEP)
+    key_arrays = [
+        chunk_format.read_block_keys(batch.payloads, batch.lengths, step_mask, oldest_steps)
+        for batch, _ in scaled_batches
+    ]
+    keys, positions = _rank_ids(np.concatenate(key_arrays))
+    groups = keys >> KEY_ID_BITS
+    key_widths = np.take(block_widths, groups >> KEY_STEP_BITS)
     parts = []
-    for key, members in groups.items():
-        segment = key >> 32
-        ids, member_positions = _merge_and_locate_ids([block_ids for _, _, block_ids in members])
-        sums = np.zeros((len(ids), block_widths[segment]), np.float32)
-        origin_steps = []
-        for (group, scale, _), positions in zip(members, member_positions, strict=True):
-            chunk_format.add_values(group.payloads, scale, sums, positions)
-            origin_steps.append(chunk_format.read_field(group, chunk_format.OLDEST_STEP).min())
-        parts.append(GradientPart(segment, int(min(origin_steps)), ids, sums))
+    for width in set(block_widths):
+        has_width = key_widths == width
+        width_groups, ids = groups[has_width], keys[has_width] & (1 << KEY_ID_BITS) - 1
+        if not len(ids):
+            continue
+        rows = positions
+        if len(ids) < len(keys):
+            rows = np.where(has_width, has_width.cumsum() - 1, -1).take(positions)
+        sums = np.zeros((len(ids), width), np.float32)
+        for (batch, scale), batch_keys in zip(scaled_batches, key_arrays, strict=True):
+            chunk_format.add_values(batch.payloads, scale, sums, rows)
+            rows = rows[len(batch_keys) :]
+        bounds = [0, *(np.diff(width_groups).nonzero()[0] + 1).tolist(), len(ids)]
+        for start, stop in itertools.pairwise(bounds):
+            group = int(width_groups[start])
+            segment = group >> KEY_STEP_BITS
+            step = int(oldest_steps[segment])
+            step += group - step & step_mask
+            parts.append(GradientPart(segment, step, ids[start:stop], sums[start:stop]))
     return parts

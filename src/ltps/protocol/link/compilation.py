@@ -28,7 +28,7 @@ class Record:
     """
 
     @classmethod
-    def create_array(cls, count: int) -> np.ndarray:
+    def create_array(cls: Any, count: int) -> np.ndarray:
         return _create_template(cls).repeat(count)
 
     @classmethod

@@ -102,7 +102,7 @@ def write_status(data: Bytes, offset: int, status: Status) -> int:
 def read_status(data: Bytes, offset: int, end: int, values: Words) -> tuple[Status, int]:
     """Return the status after the type byte, and its bitmap's offset or -1 if it is invalid."""
     offset = read_integers(data, offset, end, values, STATUS_FIELD_COUNT)
-    status = Status(*to_fixed_tuple(values, STATUS_FIELD_COUNT))
+    status = Status(*to_fixed_tuple(values, STATUS_FIELD_COUNT))  # type: ignore[call-arg]
     if (
         offset + status.bitmap_size > end
         or status.ack_request > ACK_IMMEDIATE
