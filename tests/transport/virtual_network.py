@@ -16,6 +16,7 @@ from tests.transport.support import Recorder
 
 ETHERNET_HEADER_SIZE = 14
 TIME_RESOLUTION_S = 250e-6
+STALL_PERIOD_S = 0.037
 
 
 @dataclass
@@ -38,6 +39,8 @@ class Conditions:
     wake_latency_s: float = 200e-6
     """The mean of an exponential distribution."""
     receive_capacity: int = 3640
+    stall_s: float = 0.0
+    """The network holds all datagrams for this long, once in every `STALL_PERIOD_S`."""
 
 
 class VirtualProcess:
@@ -155,7 +158,7 @@ class VirtualNetwork:
                 if draw() < conditions.loss:
                     continue
                 total_s = delay_s + conditions.delay_s + conditions.jitter_s * draw()
-                total_s += self._compute_host_delay(destination.peer, now + total_s)
+                total_s += max(conditions.stall_s - now % STALL_PERIOD_S, 0)
                 total_s += copy * conditions.duplicate_delay_s
                 deliveries[total_s // TIME_RESOLUTION_S].append((total_s, index))
         for entries in deliveries.values():

@@ -31,7 +31,7 @@ _MIN_IO_THREAD_CPU_COUNT = 3
 _MAX_UNSENT_COUNT = 768
 """While the sender thread is this many datagrams behind, data stays in its priority queue."""
 _BATCH_INTERVAL_PER_PEER_S = 60e-6
-_MAX_BATCH_INTERVAL_S = 0.004
+_MAX_BATCH_INTERVAL_S = 0.002
 _TIMER_BATCH_INTERVAL_S = 0.001
 _MIN_PAUSE_S = 0.0002
 _MAX_OUTPUT_DELAY_S = 0.001

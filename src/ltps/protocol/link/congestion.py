@@ -25,7 +25,8 @@ from ltps.protocol.link.rate_ceiling import (
 _TARGET_DELAY_S = 0.0022
 _HORIZON_S = 0.003
 """The queueing delay that halves the rate, on a path without propagation delay."""
-_MAX_JITTER_S = 0.03
+_MAX_TARGET_DELAY_S = 0.03
+_JITTER_FACTOR = 4
 _DERIVATIVE_GAIN = 0.5
 _INTEGRAL_GAIN = 0.05
 _RAMP_FACTOR = 1.2
@@ -60,7 +61,9 @@ class RateController(Record):
     ceiling: RateCeiling
     min_queue_size: float
     smoothed_delay: float
-    jitter: float
+    jitter_square: float
+    """The mean square of the differences between consecutive delay samples."""
+    target_delay: float = _TARGET_DELAY_S
     sample_time: float = -math.inf
     feedback_expiry: float = -math.inf
     interval_start: float = -math.inf
@@ -120,12 +123,15 @@ def add_delay_sample(
     controller: RateController, delay: float, send_time: float, min_rtt: float, now: float
 ) -> None:
     """Record the queueing delay of a packet that was sent at about `send_time`."""
-    # A shared queue changes slowly. Delay that jumps between samples comes from the hosts,
-    # so it lowers the gain and lengthens the interval whose minimum delay counts.
-    controller.jitter += (
-        min(abs(delay - controller.queue_delay), _MAX_JITTER_S) - controller.jitter
-    ) / 128
-    horizon = max(_HORIZON_S, 2 * controller.jitter) + min_rtt
+    # A shared queue changes slowly. Delay that jumps between samples comes from stalled hosts, and
+    # a lower rate would not remove it, so it raises the target as far as the buffer allows.
+    change = min(abs(delay - controller.queue_delay), _MAX_TARGET_DELAY_S)
+    controller.jitter_square += (change * change - controller.jitter_square) / 128
+    max_target = min(controller.ceiling.buffer_delay / 2, _MAX_TARGET_DELAY_S)
+    target = min(_JITTER_FACTOR * math.sqrt(controller.jitter_square), max_target)
+    controller.target_delay = target = max(target, _TARGET_DELAY_S)
+    horizon = max(target * _HORIZON_S / _TARGET_DELAY_S, math.sqrt(controller.jitter_square))
+    horizon += min_rtt
     weight = min((now - controller.sample_time) / (2 * horizon), 1.0)
     controller.queue_delay = delay
     controller.smoothed_delay += (delay - controller.smoothed_delay) * weight
@@ -135,14 +141,12 @@ def add_delay_sample(
     controller.interval_sample_count += 1
     controller.newest_send_time = max(controller.newest_send_time, send_time)
     if (
-        now - controller.interval_start >= horizon + _TARGET_DELAY_S
+        now - controller.interval_start >= horizon + target
         and controller.interval_sample_count >= _MIN_SAMPLE_COUNT
     ):
         _finish_interval(controller, horizon, now)
     predicted_delay = max(delay + _DERIVATIVE_GAIN * (delay - controller.smoothed_delay), 0.0)
-    controller.rate = (
-        controller.base_rate * (_TARGET_DELAY_S + horizon) / (predicted_delay + horizon)
-    )
+    controller.rate = controller.base_rate * (target + horizon) / (predicted_delay + horizon)
     if now < controller.drain_end_time and delay > NOISE_DELAY_S:
         controller.rate /= 4
     controller.rate = max(controller.rate, controller.base_rate / 8)
@@ -197,14 +201,16 @@ def _adapt_rates(
     elif can_increase and controller.rate >= controller.ceiling.rate:
         regulate_rate(controller.ceiling)
     min_delay, mean_delay = controller.interval_min_delay, controller.smoothed_delay
-    tolerated_delay = max(1.5 * _TARGET_DELAY_S, controller.min_queue_size / controller.base_rate)
-    can_increase &= mean_delay < tolerated_delay + controller.jitter
+    tolerated_delay = max(
+        1.5 * controller.target_delay, controller.min_queue_size / controller.base_rate
+    )
+    can_increase &= mean_delay < tolerated_delay + math.sqrt(controller.jitter_square) / 2
     _adapt_base_rate(controller, (min_delay + min(mean_delay, 2 * min_delay)) / 2, can_increase)
 
 
 @jitable
 def _adapt_base_rate(controller: RateController, delay: float, can_increase: bool) -> None:
-    target = _TARGET_DELAY_S * compute_fairness_factor(controller.base_rate)
+    target = controller.target_delay * compute_fairness_factor(controller.base_rate)
     target = max(target, controller.min_queue_size / controller.base_rate)
     controller.empty_interval_count = (
         controller.empty_interval_count + 1 if delay < target / 8 else 0

@@ -5,6 +5,7 @@ import math
 from ltps.protocol.link.compilation import jitable
 from ltps.protocol.link.credit import (
     POOL_EXHAUSTED,
+    get_allowance,
     get_limit,
     grant_credit,
     is_sender_blocked,
@@ -58,7 +59,8 @@ def serve_grants(link: Link, now: float) -> tuple[float, bool]:
                 scheduler.controller.limited_time = -math.inf
                 break
             pop_item(scheduler, link.successors)
-            charge_bytes(scheduler, count * scheduler.controller.mtu, now)
+            if not get_allowance(pool, connection.account):
+                charge_bytes(scheduler, count * scheduler.controller.mtu, now)
             if count:
                 schedule_grant(link, connection)
             if count or is_sender_blocked(connection.account):  # The allowance may have grown.

@@ -24,14 +24,12 @@ from ltps.protocol.link.frames import (
 )
 from ltps.protocol.link.grants import schedule_grant
 from ltps.protocol.link.path_mtu import update_path_mtu
-from ltps.protocol.link.rate_ceiling import count_packets
 from ltps.protocol.link.receive_history import ReplayWindow, accept_packet, record_arrival
 from ltps.protocol.link.recovery import apply_bitmap
 from ltps.protocol.link.state import (
     CHUNKS_RECEIVED,
     DISCOVERY_RECEIVED,
     FIRST_CONTACT,
-    LOSS_MEMORY_COUNT,
     MESSAGE_RECEIVED,
     MTU_REDUCED,
     Connection,
@@ -39,6 +37,7 @@ from ltps.protocol.link.state import (
     Path,
     add_notification,
     notify_segment,
+    record_loss,
     request_flush,
     request_status,
 )
@@ -201,11 +200,11 @@ def receive_batch(link: Link, batch: BatchArrays, burst_count: int, now: float) 
             history.received_count += count
             history.payload_size = max(history.payload_size, max_size)
             record_arrival(history, burst, lowest, highest, now)
-            count_packets(connection.loss, advance, advance - count, LOSS_MEMORY_COUNT)
+            path = link.paths[connection.path_index]
+            record_loss(connection, path, advance, advance - count)
             connection.has_unreported_loss |= advance > count
             connection.unanswered_count = 0
-            if not shared.pool.allowance and account.granted_count > account.consumed_count:
-                path = link.paths[connection.path_index]
+            if not get_allowance(shared.pool, account) and account.reservation:
                 _record_granted_arrival(connection, path, burst, advance, previous_time, now)
         if burst.kind == CHUNK_KIND:
             _record_data(shared.pool, connection, advance, now)

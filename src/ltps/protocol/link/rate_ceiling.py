@@ -25,6 +25,7 @@ _LOSS_GAIN = 8
 _TARGET_FILL = 0.62
 _MAX_MARGIN_S = 0.0008
 _MEMORY_COUNT = 2000
+_RECENT_MEMORY_COUNT = 60
 
 
 @jitable
@@ -58,6 +59,8 @@ class RateCeiling(Record):
     buffer_delay: float = math.inf
     """The queueing delay at which the buffer last overflowed."""
     short_queue: LossCounter
+    recent_short_queue: LossCounter
+    """Follows a burst of random loss, which would otherwise look like overflow."""
     long_queue: LossCounter
     late_packets: LossCounter
     mean_delay: float
@@ -82,6 +85,10 @@ def add_sample(
     if send_time >= ceiling.overflow_time:
         counter = ceiling.long_queue if is_long else ceiling.short_queue
         count_packets(counter, packet_count, lost_count, _MEMORY_COUNT // (2 if is_long else 1))
+        if not is_long:
+            count_packets(
+                ceiling.recent_short_queue, packet_count, lost_count, _RECENT_MEMORY_COUNT
+            )
 
 
 @jitable
@@ -97,7 +104,8 @@ def detect_overflow(ceiling: RateCeiling, now: float) -> bool:
     margin = (
         0.002 + (1 if is_saturated else 3) * deviation + 2 * get_loss_rate(ceiling.late_packets)
     )
-    if get_loss_rate(long) - get_loss_rate(short) <= margin:
+    random_loss = max(get_loss_rate(short), get_loss_rate(ceiling.recent_short_queue))
+    if get_loss_rate(long) - random_loss <= margin:
         ceiling.peak_delay *= _PEAK_DELAY_DECAY
         return False
     ceiling.buffer_delay = max(ceiling.peak_delay, 2 * NOISE_DELAY_S)

@@ -10,7 +10,7 @@ from ltps.protocol.link.credit import CreditAccount, CreditPool
 from ltps.protocol.link.frames import PRIORITY_COUNT, STATUS_FIELD_COUNT
 from ltps.protocol.link.path_mtu import PathMtu
 from ltps.protocol.link.probe_timer import ProbeTimer
-from ltps.protocol.link.rate_ceiling import LossCounter
+from ltps.protocol.link.rate_ceiling import LossCounter, count_packets, get_loss_rate
 from ltps.protocol.link.receive_history import ReceiveHistory, ReplayWindow
 from ltps.protocol.link.scheduler import Scheduler
 
@@ -27,7 +27,7 @@ MTU_REDUCED = 6
 # For these types, the index is a transfer's.
 TRANSFER_SENT, TRANSFER_RELEASED, CHUNKS_OVERSIZED = range(7, 10)
 NOTIFICATION_SIZE = 6
-LOSS_MEMORY_COUNT = 300
+_LOSS_MEMORY_COUNT = 300
 
 
 class TransferState(Record):
@@ -90,6 +90,7 @@ class Path(Record):
     sent_bytes: int
     acknowledged_count: int
     lost_count: int
+    loss: LossCounter
     send_scheduler: Scheduler
     grant_scheduler: Scheduler
 
@@ -207,6 +208,18 @@ def notify_segment(
         add_notification(link, SEGMENT_RECEIVED, index, start, stop)
         words[offset + 4] = priority
         words[offset + 5] = stream_offset
+
+
+@jitable
+def record_loss(connection: Connection, path: Path, packet_count: int, lost_count: int) -> None:
+    count_packets(connection.loss, packet_count, lost_count, _LOSS_MEMORY_COUNT)
+    count_packets(path.loss, packet_count, lost_count, _LOSS_MEMORY_COUNT)
+
+
+@jitable
+def estimate_loss_rate(connection: Connection, path: Path) -> float:
+    """With many peers, the path's rate follows a burst several steps before a connection's."""
+    return max(get_loss_rate(connection.loss), get_loss_rate(path.loss))
 
 
 @jitable

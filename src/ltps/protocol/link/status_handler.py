@@ -13,14 +13,13 @@ from ltps.protocol.link.frames import (
     Status,
 )
 from ltps.protocol.link.probe_timer import record_acknowledgment
-from ltps.protocol.link.rate_ceiling import count_packets
 from ltps.protocol.link.receive_history import UNDELAYED_PEER_COUNT, convert_timestamp_difference
 from ltps.protocol.link.send_queue import count_datagrams, schedule_queue
 from ltps.protocol.link.state import (
-    LOSS_MEMORY_COUNT,
     Connection,
     Link,
     Path,
+    record_loss,
     request_acknowledgment,
 )
 
@@ -65,7 +64,7 @@ def record_feedback(
     connection.acknowledged_count += received_count
     path.acknowledged_count += received_count
     path.lost_count += lost_count
-    count_packets(connection.loss, packet_count, lost_count, LOSS_MEMORY_COUNT)
+    record_loss(connection, path, packet_count, lost_count)
     # With many peers in the site, acknowledgments of data are enough samples.
     has_data = connection.send_time >= connection.acknowledged_time or lost_count < 0
     if has_data or path.is_inter_site or not connection.ack_delay:

@@ -25,7 +25,6 @@ from ltps.protocol.link.frames import (
 )
 from ltps.protocol.link.path_mtu import MIN_PAYLOAD_SIZE
 from ltps.protocol.link.probe_timer import await_acknowledgment
-from ltps.protocol.link.rate_ceiling import get_loss_rate
 from ltps.protocol.link.receive_history import (
     REORDERING_MEMORY_S,
     estimate_host_delay,
@@ -39,7 +38,7 @@ from ltps.protocol.link.send_queue import (
     get_stream_size,
     schedule_queue,
 )
-from ltps.protocol.link.state import Connection, Link, Path
+from ltps.protocol.link.state import Connection, Link, Path, estimate_loss_rate
 from ltps.protocol.link.transmitter import FRAME_KIND, emit_datagram, write_segments
 
 _LOSSY_DOUBLING_S = 0.008
@@ -71,10 +70,10 @@ def _select_small_streams(link: Link, connection: Connection) -> int:
 
 
 @jitable
-def _choose_copy_count(connection: Connection, now: float) -> int:
+def _choose_copy_count(connection: Connection, path: Path, now: float) -> int:
     if not connection.ack_request and not connection.requested_copy_count:
         return 1
-    probe, loss_rate = connection.probe, get_loss_rate(connection.loss)
+    probe, loss_rate = connection.probe, estimate_loss_rate(connection, path)
     count = 1 + (loss_rate > 0.005) + (loss_rate > 0.08)
     if probe.probe_count:
         # More copies outlast a burst of loss. On a clean path the peer is probably just busy.
@@ -99,7 +98,7 @@ def _build_status(
     return Status(
         connection.sent_serial,
         connection.ack_request,
-        _choose_copy_count(connection, now),
+        _choose_copy_count(connection, path, now),
         peer_count,
         path.peer_count,
         connection.account.advertised_limit,

@@ -16,7 +16,6 @@ from ltps.protocol.link.frames import (
     write_integer,
 )
 from ltps.protocol.link.path_mtu import record_sent_size
-from ltps.protocol.link.rate_ceiling import get_loss_rate
 from ltps.protocol.link.recovery import track_span
 from ltps.protocol.link.send_queue import (
     count_datagrams,
@@ -36,6 +35,7 @@ from ltps.protocol.link.state import (
     SendQueue,
     SpanList,
     add_notification,
+    estimate_loss_rate,
     request_acknowledgment,
 )
 from ltps.protocol.memory import get_pointer, memmove
@@ -164,7 +164,7 @@ def send_queued(
         return 0
     # Repeat a short tail on a lossy path: losing it would cost a whole round trip.
     is_tail = queued_count <= min(count, _MAX_REPEATED_TAIL_COUNT) and priority != BULK_PRIORITY
-    copy_count = 2 if is_tail and get_loss_rate(connection.loss) > 0.05 else 1
+    copy_count = 2 if is_tail and estimate_loss_rate(connection, path) > 0.05 else 1
     previous_sent_bytes, connection.send_time = path.sent_bytes, now
     while count and count_datagrams(connection, priority) and has_output_room(link):
         if get_stream_size(queue):
