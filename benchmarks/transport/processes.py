@@ -44,7 +44,9 @@ def _run_process(testbed: Testbed, plan: ProcessPlan, index: int, pipe: Connecti
     identity = Peer(loop.network.peer_id, loop.address, plan.roles[index], index, site)
     loop.network.set_identity(identity)
     pipe.send(identity)
-    peers, start_time = pipe.recv()
+    peers = pipe.recv()
+    pipe.send(None)
+    start_time = pipe.recv()
     node = plan.create_node(loop, identity, peers, start_time, result)
     loop.run(node)
     pipe.send(result)
@@ -66,9 +68,13 @@ def run_processes(
             child_pipe.close()
             pipes.append(pipe)
         peers = [pipe.recv() for pipe in pipes]
+        for pipe in pipes:
+            pipe.send(peers)
+        for pipe in pipes:
+            pipe.recv()
         start_time = time.monotonic() + 0.5 + len(peers) / 300
         for pipe in pipes:
-            pipe.send((peers, start_time))
+            pipe.send(start_time)
         if on_start is not None:
             time.sleep(max(start_time - time.monotonic(), 0))
             on_start()

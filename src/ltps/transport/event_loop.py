@@ -153,7 +153,7 @@ class EventLoop:
         interval = min(
             excess_peer_count * _BATCH_INTERVAL_PER_PEER_S,
             max(timer - self._input_time, _TIMER_BATCH_INTERVAL_S),
-            _TIMER_BATCH_INTERVAL_S if network.has_waiting_senders else _MAX_BATCH_INTERVAL_S,
+            0.0 if network.has_waiting_senders else _MAX_BATCH_INTERVAL_S,
         )
         pause = self._input_time + interval - start_time
         pause = pause if pause > _MIN_PAUSE_S else 0.0

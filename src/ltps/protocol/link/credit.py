@@ -22,10 +22,10 @@ _MAX_BALANCED_FAN_IN = 4
 _MIN_POOL_SIZE = 256
 _MIN_QUANTUM = 44
 """One full GSO packet."""
-_MIN_WINDOW = 128.0
+_MIN_WINDOW = float(INCAST_PEER_COUNT)
 _WINDOW_BACKOFF = 0.7
-_WINDOW_GROWTH = 0.01
-_IDLE_WINDOW_GROWTH = 0.1
+_WINDOW_GROWTH = 0.002
+_IDLE_WINDOW_GROWTH = 0.02
 _MAX_RESERVATION = 1024
 POOL_EXHAUSTED = -1
 
@@ -157,7 +157,9 @@ def grant_credit(
     if controller.has_overflowed:
         # Senders that were late used their grants together, which pacing cannot prevent.
         controller.has_overflowed = False
-        pool.window = max(_WINDOW_BACKOFF * min(pool.window, float(pool_size)), _MIN_WINDOW)
+        pool.window = max(
+            _WINDOW_BACKOFF * min(pool.window, 2.0 * pool.reserved_count), _MIN_WINDOW
+        )
     limit = get_limit(pool, account)
     share = min(max(pool_size // (pool.reservation_count + 1), _MIN_QUANTUM), _MAX_RESERVATION)
     unused_share = share - account.reservation

@@ -5,6 +5,7 @@ import math
 from ltps.protocol.link.burst import BurstHeader
 from ltps.protocol.link.compilation import jitable
 from ltps.protocol.link.congestion import add_delay_sample, add_loss_sample
+from ltps.protocol.link.credit import INCAST_PEER_COUNT
 from ltps.protocol.link.frames import (
     ACK_DELAYED,
     ACK_IMMEDIATE,
@@ -26,8 +27,19 @@ from ltps.protocol.link.state import (
 # Each status is a datagram and a wake-up, so with many peers those that nothing waits for merge.
 _ACK_DELAY_PER_PEER_S = 150e-6
 _MAX_ACK_DELAY_S = 0.025
+_REQUEST_DELAY_PER_PEER_S = 400e-6
+_MAX_REQUEST_DELAY_S = 0.14
 _ACK_TIMER_RESOLUTION_S = 0.004
 """Delayed acknowledgments are due at multiples of this, so that one wake-up sends many."""
+
+
+@jitable
+def get_ack_delay(connection: Connection, status: Status) -> float:
+    """In a large incast, the grant usually serves as the acknowledgment of a request for credit."""
+    excess_count = (connection.max_peer_count - INCAST_PEER_COUNT) * (status.backlog_count > 0)
+    return max(
+        connection.ack_delay, min(excess_count * _REQUEST_DELAY_PER_PEER_S, _MAX_REQUEST_DELAY_S)
+    )
 
 
 @jitable
@@ -44,7 +56,10 @@ def schedule_acknowledgment(
     if status.ack_request >= threshold or not excess_count:
         connection.status_due_time = -math.inf
     elif connection.status_due_time == math.inf:
-        tick = math.floor((arrival_time + connection.ack_delay) / _ACK_TIMER_RESOLUTION_S)
+        # Spread these, because hundreds of acknowledgments at once would delay the grants.
+        extra_delay = get_ack_delay(connection, status) - connection.ack_delay
+        delay = connection.ack_delay + extra_delay * (connection.index & 31) / 32
+        tick = math.floor((arrival_time + delay) / _ACK_TIMER_RESOLUTION_S)
         connection.status_due_time = tick * _ACK_TIMER_RESOLUTION_S
 
 

@@ -39,6 +39,7 @@ from ltps.protocol.link.send_queue import (
     schedule_queue,
 )
 from ltps.protocol.link.state import Connection, Link, Path, estimate_loss_rate
+from ltps.protocol.link.status_handler import get_ack_delay
 from ltps.protocol.link.transmitter import FRAME_KIND, emit_datagram, write_segments
 
 _LOSSY_DOUBLING_S = 0.008
@@ -152,7 +153,9 @@ def send_status_if_due(link: Link, batch: BatchArrays, connection: Connection, n
             size = write_segments(link, batch, connection, priority, size, status.copy_count)
     if status.ack_request:
         track_span(link, connection, create_span(link, NULL, 0, 0), status.copy_count, True)
-        ack_delay = 0.0 if status.ack_request == ACK_IMMEDIATE else connection.ack_delay
+        ack_delay = (
+            0.0 if status.ack_request == ACK_IMMEDIATE else get_ack_delay(connection, status)
+        )
         await_acknowledgment(connection.probe, connection.last_number + 1, ack_delay, path.rtt, now)
         connection.ack_request, connection.announced_demand = ACK_NONE, demand
     emit_datagram(link, batch, connection, FRAME_KIND, size, status.copy_count)
