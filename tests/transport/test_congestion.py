@@ -57,6 +57,36 @@ def test_delay_and_loss_that_senders_did_not_cause_leave_the_rate_high(change):
     assert compute_rate_mbit(results, 5, 8) > 150 * (1 - network.conditions.loss)
 
 
+def test_host_delay_does_not_starve_one_of_many_senders():
+    network = VirtualNetwork(Conditions(host_delay_s=0.008, port_mbit=700))
+    sender, receiver = network.add_pair(sender_count=64)
+    sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(20_000), Priority.BULK)
+    assert network.run_until(lambda: len(receiver.node.chunks) == 20_000, timeout_s=15)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_burst_of_random_loss_leaves_the_rate_high(seed):
+    network = VirtualNetwork(Conditions(0.02, host_delay_s=0.001, port_mbit=700), seed)
+    traffic = Traffic([ProcessSpec(0, (1,), 300), ProcessSpec(1)], 0.1, 50)
+    results = network.start_traffic(traffic, site_count=2)
+    network.run_for(2)
+    network.conditions.loss = 0.2
+    network.run_for(4)
+    assert len(results[1].round_ends) == 50
+    assert summarize_rounds(results, 0.1)["round_p99_ms"] < 60
+
+
+def test_many_senders_with_sparse_feedback_fill_a_site_link():
+    network = VirtualNetwork(Conditions(0.02, site_mbit=1000, queue_size=2 << 20))
+    processes = [ProcessSpec(0, tuple(range(21, 42)), 45)] * 21 + [ProcessSpec(1)] * 21
+    results = network.start_traffic(Traffic(processes, 0.4, 6), site_count=2)
+    network.run_for(1.2)  # The initial rates add up to twice the capacity.
+    network.sent_count = network.overflow_count = 0
+    network.run_for(1.8)
+    assert summarize_rounds(results, 0.4)["round_p50_ms"] < 240 / 0.75
+    assert network.get_overflow_fraction() < 0.02
+
+
 def test_stalls_and_bursts_of_loss_leave_a_broadcast_fast():
     network = VirtualNetwork(Conditions(stall_s=0.02))
     processes = [ProcessSpec(0, tuple(range(1, 65)), 50)] + [ProcessSpec(0)] * 64

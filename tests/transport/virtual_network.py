@@ -158,6 +158,7 @@ class VirtualNetwork:
                 if draw() < conditions.loss:
                     continue
                 total_s = delay_s + conditions.delay_s + conditions.jitter_s * draw()
+                total_s += self._compute_host_delay(destination.peer, now + total_s)
                 total_s += max(conditions.stall_s - now % STALL_PERIOD_S, 0)
                 total_s += copy * conditions.duplicate_delay_s
                 deliveries[total_s // TIME_RESOLUTION_S].append((total_s, index))

@@ -8,6 +8,9 @@ import llvmlite.binding
 import numpy as np
 from numba import njit, types
 
+NO_ALLOCATION: dict[str, Any] = {"_nrt": False, "error_model": "numpy"}
+"""Options for a kernel that allocates nothing, so that it needs no atomic reference counts."""
+
 libc = ctypes.CDLL(None)
 
 

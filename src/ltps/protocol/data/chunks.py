@@ -13,6 +13,7 @@ from numba import njit
 from numpy.typing import NDArray
 
 from ltps.protocol.interfaces import ChunkBatch
+from ltps.protocol.memory import NO_ALLOCATION
 from ltps.tensors.codec import INT8, Records, add_record, get_record_size
 from ltps.tensors.layout import Ids, Layout, Values
 
@@ -219,14 +220,7 @@ def read_records(payloads: Payloads, record_size: int) -> Records:
     return record_bytes.reshape(-1, record_size)
 
 
-# Without `_nrt`, a slice costs no atomic reference count.
-@njit(
-    "void(u1[:, ::1], f4, f4[:, ::1], i8[::1])",
-    cache=True,
-    nogil=True,
-    error_model="numpy",
-    _nrt=False,
-)
+@njit("void(u1[:, ::1], f4, f4[:, ::1], i8[::1])", cache=True, nogil=True, **NO_ALLOCATION)
 def add_values(payloads: Payloads, scale: float, target: Values, positions: Ids) -> None:
     """Add `scale` times block i of the chunks to `target[positions[i]]`, if that is >= 0."""
     index = 0
@@ -270,30 +264,30 @@ def _is_valid(payloads: Payloads, lengths: Lengths, chunk: int, segment_shapes: 
     return last_id < segment_shapes[segment, 0]
 
 
-@njit("i8[:, ::1](u1[:, ::1], i4[::1], i8[:, ::1])", cache=True)
-def _find_runs(payloads: Payloads, lengths: Lengths, segment_shapes: Ids) -> Ids:
-    """Return a row (start, stop, *MessageKey) for each run of valid chunks of one message."""
-    runs = np.empty((len(payloads), 6), np.int64)
-    run_count = 0
-    previous_key = (-1, -1, -1, -1)
-    for chunk in range(len(payloads)):
-        if not _is_valid(payloads, lengths, chunk, segment_shapes):
-            previous_key = (-1, -1, -1, -1)
-            continue
-        key = (
-            _read(payloads, chunk, KIND),
-            _read(payloads, chunk, GENERATION),
-            _read(payloads, chunk, SHARD),
-            _read(payloads, chunk, MESSAGE_ID),
-        )
-        if key != previous_key:
-            runs[run_count, 0] = chunk
-            for index in range(4):
-                runs[run_count, 2 + index] = key[index]
-            run_count += 1
-            previous_key = key
-        runs[run_count - 1, 1] = chunk + 1
-    return runs[:run_count]
+@njit(
+    "Tuple((i8, UniTuple(i8, 4)))(u1[:, ::1], i4[::1], i8[:, ::1], i8)", cache=True, **NO_ALLOCATION
+)
+def _find_run(
+    payloads: Payloads, lengths: Lengths, segment_shapes: Ids, start: int
+) -> tuple[int, tuple[int, ...]]:
+    """Return the end and the `MessageKey` of the run of one message's chunks from `start`.
+
+    The key of invalid chunks is all -1.
+    """
+    run_key = invalid_key = (-1, -1, -1, -1)
+    for chunk in range(start, len(payloads)):
+        key = invalid_key
+        if _is_valid(payloads, lengths, chunk, segment_shapes):
+            key = (
+                _read(payloads, chunk, KIND),
+                _read(payloads, chunk, GENERATION),
+                _read(payloads, chunk, SHARD),
+                _read(payloads, chunk, MESSAGE_ID),
+            )
+        if chunk > start and key != run_key:
+            return chunk, run_key
+        run_key = key
+    return len(payloads), run_key
 
 
 class ChunkParser:
@@ -307,11 +301,13 @@ class ChunkParser:
 
     def split_runs(self, chunks: ChunkBatch) -> Iterator[tuple[MessageKey, ChunkBatch]]:
         """Yield each run of one message's chunks, omitting invalid ones and other generations."""
-        runs = _find_runs(chunks.payloads, chunks.lengths, self._segment_shapes)
-        for start, stop, *fields in runs.tolist():
+        start, count = 0, len(chunks.lengths)
+        while start < count:
+            stop, fields = _find_run(chunks.payloads, chunks.lengths, self._segment_shapes, start)
             key = MessageKey(*fields)
             if key.generation == self._generation:
-                yield key, chunks[start:stop]
+                yield key, chunks if stop - start == count else chunks[start:stop]
+            start = stop
 
 
 def concatenate_chunks(batches: list[ChunkBatch]) -> ChunkBatch:
@@ -328,34 +324,32 @@ def concatenate_chunks(batches: list[ChunkBatch]) -> ChunkBatch:
     return ChunkBatch(payloads, lengths)
 
 
-@njit("Tuple((u1[::1], u1[:, ::1], i4[::1], i8, i8, i8))(u1[:, ::1], i4[::1], u1[::1])", cache=True)
-def _copy_new_chunks(
-    payloads: Payloads, lengths: Lengths, marks: Payloads
-) -> tuple[Payloads, Payloads, Lengths, int, int, int]:
+@njit("UniTuple(i8, 4)(u1[:, ::1], i4[::1], u1[::1])", cache=True, **NO_ALLOCATION)
+def _keep_new_chunks(payloads: Payloads, lengths: Lengths, marks: Payloads) -> tuple[int, ...]:
     """Set bit 0 of `marks[chunk index]` for a first transmission and bit 1 for a retransmission.
 
-    Return `marks` (grown if necessary); the payloads, lengths, block count and oldest step of
-    the previously unmarked chunks; and the number of new first transmissions.
+    Move the previously unmarked chunks to the front. Return their number, block count and oldest
+    step, and the number of new first transmissions. If `marks` is too short, the first is -1.
     """
-    indices = _read_column(payloads, *CHUNK_INDEX)
-    if indices.max() >= len(marks):
-        marks = np.concatenate((marks, np.zeros(indices.max() + 1, np.uint8)))
-    new_payloads, new_lengths = np.empty_like(payloads), np.empty_like(lengths)
+    for chunk in range(len(payloads)):
+        if _read(payloads, chunk, CHUNK_INDEX) >= len(marks):
+            return -1, 0, 0, 0
     count = block_count = first_transmission_count = 0
     oldest_step = NO_STEP
-    for chunk, index in enumerate(indices):
+    for chunk in range(len(payloads)):
+        index = _read(payloads, chunk, CHUNK_INDEX)
         bit = 2 if _read(payloads, chunk, IS_RETRANSMISSION) else 1
         if marks[index] == 0:
-            _copy_bytes(new_payloads[count], payloads[chunk], payloads.shape[1])
-            new_lengths[count] = lengths[chunk]
+            if count < chunk:
+                _copy_bytes(payloads[count], payloads[chunk], payloads.shape[1])
+                lengths[count] = lengths[chunk]
             count += 1
             block_count += _read(payloads, chunk, BLOCK_COUNT)
             oldest_step = min(oldest_step, _read(payloads, chunk, OLDEST_STEP))
         if bit == 1 and not marks[index] & 1:
             first_transmission_count += 1
         marks[index] |= bit
-    new_payloads, new_lengths = new_payloads[:count], new_lengths[:count]
-    return marks, new_payloads, new_lengths, block_count, oldest_step, first_transmission_count
+    return count, block_count, oldest_step, first_transmission_count
 
 
 class ChunkCollector:
@@ -371,16 +365,17 @@ class ChunkCollector:
 
     def add_chunks(self, chunks: ChunkBatch) -> int:
         """Copy the chunks that are new, and return how many there are."""
-        self._marks, payloads, lengths, block_count, oldest_step, first_transmission_count = (
-            _copy_new_chunks(chunks.payloads, chunks.lengths, self._marks)
-        )
-        if len(lengths):
-            self.batches.append(ChunkBatch(payloads, lengths))
-        self.chunk_count += len(lengths)
+        batch = ChunkBatch(chunks.payloads.copy(), chunks.lengths.copy())
+        while (result := _keep_new_chunks(batch.payloads, batch.lengths, self._marks))[0] < 0:
+            self._marks = np.concatenate((self._marks, np.zeros(7 * len(self._marks), np.uint8)))
+        count, block_count, oldest_step, first_transmission_count = result
+        if count:
+            self.batches.append(batch if count == len(batch.lengths) else batch[:count])
+        self.chunk_count += count
         self.block_count += block_count
         self.first_transmission_count += first_transmission_count
         self.oldest_step = min(self.oldest_step, oldest_step)
-        return len(lengths)
+        return count
 
     def get_received_mask(self, chunk_count: int) -> NDArray[np.bool_]:
         is_received = np.zeros(chunk_count, np.bool_)

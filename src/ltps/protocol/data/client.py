@@ -24,7 +24,7 @@ from ltps.tensors.layout import Ids
 
 
 def decode_request_ids(request: RowRequest) -> Ids:
-    return np.frombuffer(request.deltas, f"<u{request.delta_size}").cumsum(dtype=np.int64)
+    return np.frombuffer(request.deltas, f"<u{request.delta_size}").astype(np.int64).cumsum()
 
 
 @dataclass(slots=True)

@@ -30,6 +30,7 @@ MAX_LOGGED_ROW_COUNT = 32
 DISCARD_WINDOW_STEP_COUNT = 16
 MIN_DEFERRED_ATTEMPT_COUNT = 3
 """A part is deferred only if that leaves it this many steps in which to arrive."""
+_NO_POSITIONS = np.empty(0, np.int64)
 
 
 def log_discard(
@@ -206,17 +207,19 @@ class GradientSender:
         if indices := message.retransmitted_indices:
             self._account.repaired_chunk_count += int(np.count_nonzero(~is_missing[indices]))
         compensation = self._context.config.sync.get_compensation()
+        is_complete = accepted_chunk_count == message.chunk_count
         for part, chunk_indices in message.parts:
-            missing = part.select_blocks(is_missing[chunk_indices].nonzero()[0])
-            applied_count = len(part.ids) - len(missing.ids)
+            positions = _NO_POSITIONS if is_complete else is_missing[chunk_indices].nonzero()[0]
+            applied_count = len(part.ids) - len(positions)
             self._account.applied += applied_count
             self._account.pending -= applied_count
             if part.origin_step < receipt.joined_step:
                 self._context.carry_log.add_accepted_blocks(
                     part.origin_step, receipt.joined_step, applied_count
                 )
-            if not len(missing.ids):
+            if not len(positions):
                 continue
+            missing = part.select_blocks(positions)
             if compensation == "residual":
                 self._residual.append(missing)
             elif compensation == "rescale" and accepted_chunk_count:
@@ -225,7 +228,8 @@ class GradientSender:
             else:
                 self._discard_part(missing, "uncompensated")
         for error, chunk_indices in message.rounding_errors:
-            error.values[is_missing[chunk_indices]] = 0
+            if not is_complete:
+                error.values[is_missing[chunk_indices]] = 0
             self._rounding_errors.append(error)
         self.send_messages()
 

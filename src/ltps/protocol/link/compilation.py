@@ -1,6 +1,7 @@
 """Declares the link layer's state as NumPy records, and marks the functions that kernels call."""
 
 import functools
+import itertools
 import typing
 from collections.abc import Callable
 from typing import Any, Self, TypeVar
@@ -9,6 +10,8 @@ import numpy as np
 from numba.extending import register_jitable
 from numpy.typing import NDArray
 
+from ltps.protocol.memory import NO_ALLOCATION
+
 F = TypeVar("F", bound=Callable[..., Any])
 Bytes = NDArray[np.uint8]
 Words = NDArray[np.int64]
@@ -16,8 +19,7 @@ Floats = NDArray[np.float64]
 
 NULL = 0
 """Index 0 of every table is unused, so that zeroed links refer to nothing."""
-# The kernels allocate nothing, so they need no reference counting (`_nrt`).
-JIT_OPTIONS: dict[str, Any] = {"error_model": "numpy", "_nrt": False, "no_cfunc_wrapper": True}
+JIT_OPTIONS = NO_ALLOCATION | {"no_cfunc_wrapper": True}
 
 
 class Record:
@@ -47,9 +49,13 @@ def _get_dtype(annotation: Any) -> np.dtype:
 
 @functools.cache
 def _create_template(record_type: Any) -> np.ndarray:
-    fields = [(name, _get_dtype(value)) for name, value in record_type.__annotations__.items()]
-    template = np.zeros(1, np.dtype((np.record, np.dtype(fields, align=True))))
-    for name, _ in fields:
+    names = list(record_type.__annotations__)
+    formats = list(map(_get_dtype, record_type.__annotations__.values()))
+    # `align=True` has no effect on nested `np.record` fields.
+    *offsets, size = itertools.accumulate((-(-f.itemsize // 8) * 8 for f in formats), initial=0)
+    fields = {"names": names, "formats": formats, "offsets": offsets, "itemsize": size}
+    template = np.zeros(1, np.dtype((np.record, fields)))
+    for name in names:
         if issubclass(template[name].dtype.type, np.void):
             annotation = record_type.__annotations__[name]
             template[name] = _create_template(getattr(annotation, "__metadata__", [annotation])[0])

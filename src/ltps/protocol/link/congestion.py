@@ -26,7 +26,7 @@ _TARGET_DELAY_S = 0.0022
 _HORIZON_S = 0.003
 """The queueing delay that halves the rate, on a path without propagation delay."""
 _MAX_TARGET_DELAY_S = 0.03
-_JITTER_FACTOR = 4
+_STALL_JITTER_FACTOR = 4
 _DERIVATIVE_GAIN = 0.5
 _INTEGRAL_GAIN = 0.05
 _RAMP_FACTOR = 1.2
@@ -58,11 +58,14 @@ class RateController(Record):
     base_rate: float
     delivery_rate: float
     mtu: int
+    tolerates_stalls: bool
+    """For a sender within its site, where it shares no long-lived queue with others."""
     ceiling: RateCeiling
     min_queue_size: float
     smoothed_delay: float
+    jitter: float
     jitter_square: float
-    """The mean square of the differences between consecutive delay samples."""
+    """The mean and the mean square of the differences between consecutive delay samples."""
     target_delay: float = _TARGET_DELAY_S
     sample_time: float = -math.inf
     feedback_expiry: float = -math.inf
@@ -88,6 +91,8 @@ def create_controller(initial_rate: float, mtu: int, sender_count: int = 1) -> R
 
 @jitable
 def get_rate(controller: RateController, now: float) -> float:
+    if now > controller.feedback_expiry + 2 * controller.queue_delay:  # That queue has drained.
+        return min(controller.base_rate, controller.ceiling.rate)
     if now > controller.feedback_expiry:
         return min(min(controller.rate, controller.base_rate), controller.ceiling.rate)
     return min(controller.rate, controller.ceiling.rate)
@@ -101,7 +106,8 @@ def get_max_burst_duration(controller: RateController) -> float:
 
 @jitable
 def is_queue_short(controller: RateController) -> bool:
-    return controller.queue_delay <= min(_TARGET_DELAY_S, controller.ceiling.buffer_delay) / 4
+    max_delay = min(_TARGET_DELAY_S, controller.ceiling.buffer_delay) / 4
+    return controller.queue_delay <= max(max_delay, _compute_noise_delay(controller) / 2)
 
 
 @jitable
@@ -123,15 +129,15 @@ def add_delay_sample(
     controller: RateController, delay: float, send_time: float, min_rtt: float, now: float
 ) -> None:
     """Record the queueing delay of a packet that was sent at about `send_time`."""
-    # A shared queue changes slowly. Delay that jumps between samples comes from stalled hosts, and
-    # a lower rate would not remove it, so it raises the target as far as the buffer allows.
+    # A shared queue changes slowly. Delay that jumps between samples comes from the hosts, so it
+    # lowers the gain. Within a site it also raises the target, as far as the buffer allows.
     change = min(abs(delay - controller.queue_delay), _MAX_TARGET_DELAY_S)
+    controller.jitter += (change - controller.jitter) / 128
     controller.jitter_square += (change * change - controller.jitter_square) / 128
     max_target = min(controller.ceiling.buffer_delay / 2, _MAX_TARGET_DELAY_S)
-    target = min(_JITTER_FACTOR * math.sqrt(controller.jitter_square), max_target)
-    controller.target_delay = target = max(target, _TARGET_DELAY_S)
-    horizon = max(target * _HORIZON_S / _TARGET_DELAY_S, math.sqrt(controller.jitter_square))
-    horizon += min_rtt
+    target = min(_STALL_JITTER_FACTOR * math.sqrt(controller.jitter_square), max_target)
+    controller.target_delay = target = max(target * controller.tolerates_stalls, _TARGET_DELAY_S)
+    horizon = max(target * _HORIZON_S / _TARGET_DELAY_S, 2 * controller.jitter) + min_rtt
     weight = min((now - controller.sample_time) / (2 * horizon), 1.0)
     controller.queue_delay = delay
     controller.smoothed_delay += (delay - controller.smoothed_delay) * weight
@@ -199,19 +205,28 @@ def _adapt_rates(
     if has_overflowed:
         reduce_rate(controller.ceiling, controller.base_rate, controller.delivery_rate)
     elif can_increase and controller.rate >= controller.ceiling.rate:
-        regulate_rate(controller.ceiling)
+        regulate_rate(controller.ceiling, _compute_noise_delay(controller))
     min_delay, mean_delay = controller.interval_min_delay, controller.smoothed_delay
-    tolerated_delay = max(
-        1.5 * controller.target_delay, controller.min_queue_size / controller.base_rate
-    )
-    can_increase &= mean_delay < tolerated_delay + math.sqrt(controller.jitter_square) / 2
+    tolerated_delay = max(1.5 * controller.target_delay, _compute_min_target(controller))
+    can_increase &= mean_delay < tolerated_delay + controller.jitter
     _adapt_base_rate(controller, (min_delay + min(mean_delay, 2 * min_delay)) / 2, can_increase)
+
+
+@jitable
+def _compute_min_target(controller: RateController) -> float:
+    """Return the delay to tolerate because a lower rate might not remove it."""
+    return max(_compute_noise_delay(controller), controller.min_queue_size / controller.base_rate)
+
+
+@jitable
+def _compute_noise_delay(controller: RateController) -> float:
+    return min(_NOISE_JITTER_FACTOR * controller.jitter, _MAX_NOISE_BYTES / controller.base_rate)
 
 
 @jitable
 def _adapt_base_rate(controller: RateController, delay: float, can_increase: bool) -> None:
     target = controller.target_delay * compute_fairness_factor(controller.base_rate)
-    target = max(target, controller.min_queue_size / controller.base_rate)
+    target = max(target, _compute_min_target(controller))
     controller.empty_interval_count = (
         controller.empty_interval_count + 1 if delay < target / 8 else 0
     )

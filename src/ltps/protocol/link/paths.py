@@ -44,6 +44,7 @@ class PathTable:
         transport = self._config.transport
         for scheduler in (path.send_scheduler, path.grant_scheduler):
             scheduler.controller = create_controller(_INITIAL_LOCAL_RATE, transport.mtu)
+        path.send_scheduler.controller.tolerates_stalls = True
         path.send_scheduler.is_controlled = transport.congestion_control
         path.grant_scheduler.first_lane = PRIORITY_COUNT
         self._configure_inter_site_path(site, path)

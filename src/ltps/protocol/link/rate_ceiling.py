@@ -20,12 +20,11 @@ _MAX_CUT = 0.25
 _PEAK_DELAY_DECAY = 0.95
 _BUFFER_DELAY_ACCELERATION = 0.0001
 """The estimate grows ever faster after an overflow, so that a wrong one is soon forgotten."""
-_RECENT_PACKET_COUNT = 100
-_LOSS_GAIN = 8
 _TARGET_FILL = 0.62
 _MAX_MARGIN_S = 0.0008
 _MEMORY_COUNT = 2000
-_RECENT_MEMORY_COUNT = 60
+_RECENT_MEMORY_COUNT = 100
+_LOSS_GAIN = 8
 
 
 @jitable
@@ -60,7 +59,6 @@ class RateCeiling(Record):
     """The queueing delay at which the buffer last overflowed."""
     short_queue: LossCounter
     recent_short_queue: LossCounter
-    """Follows a burst of random loss, which would otherwise look like overflow."""
     long_queue: LossCounter
     late_packets: LossCounter
     mean_delay: float
@@ -85,10 +83,18 @@ def add_sample(
     if send_time >= ceiling.overflow_time:
         counter = ceiling.long_queue if is_long else ceiling.short_queue
         count_packets(counter, packet_count, lost_count, _MEMORY_COUNT // (2 if is_long else 1))
-        if not is_long:
-            count_packets(
-                ceiling.recent_short_queue, packet_count, lost_count, _RECENT_MEMORY_COUNT
-            )
+    if not is_long:
+        _detect_loss_burst(ceiling, packet_count, lost_count)
+
+
+@jitable
+def _detect_loss_burst(ceiling: RateCeiling, packet_count: int, lost_count: int) -> None:
+    """Restart the baseline when random loss rises, which would look like repeated overflows."""
+    recent, baseline = ceiling.recent_short_queue, ceiling.short_queue
+    count_packets(recent, packet_count, lost_count, _RECENT_MEMORY_COUNT)
+    expected_count = get_loss_rate(baseline) * recent.packet_count
+    if recent.lost_count > expected_count + 3 * math.sqrt(expected_count + 1):
+        baseline.packet_count, baseline.lost_count = recent.packet_count, recent.lost_count
 
 
 @jitable
@@ -104,8 +110,7 @@ def detect_overflow(ceiling: RateCeiling, now: float) -> bool:
     margin = (
         0.002 + (1 if is_saturated else 3) * deviation + 2 * get_loss_rate(ceiling.late_packets)
     )
-    random_loss = max(get_loss_rate(short), get_loss_rate(ceiling.recent_short_queue))
-    if get_loss_rate(long) - random_loss <= margin:
+    if get_loss_rate(long) - get_loss_rate(short) <= margin:
         ceiling.peak_delay *= _PEAK_DELAY_DECAY
         return False
     ceiling.buffer_delay = max(ceiling.peak_delay, 2 * NOISE_DELAY_S)
@@ -130,10 +135,12 @@ def reduce_rate(ceiling: RateCeiling, base_rate: float, delivery_rate: float) ->
 
 
 @jitable
-def regulate_rate(ceiling: RateCeiling) -> None:
+def regulate_rate(ceiling: RateCeiling, noise_delay: float) -> None:
     """Steer the mean delay towards a level that leaves room for bursts."""
     target = max(_TARGET_FILL * ceiling.buffer_delay, ceiling.buffer_delay - _MAX_MARGIN_S)
-    target *= compute_fairness_factor(ceiling.rate)
+    # Host noise inflates `buffer_delay` and hides further overflows, but not their loss.
+    hidden_loss = get_loss_rate(ceiling.long_queue) * min(noise_delay / ceiling.buffer_delay, 1.0)
+    target *= compute_fairness_factor(ceiling.rate) / (1 + _LOSS_GAIN * hidden_loss)
     headroom = max(1 - ceiling.mean_delay / target, -0.5)
     gain = _EMPTY_QUEUE_GAIN if headroom > 0.75 and ceiling.rate < _REFERENCE_RATE else _GAIN
     ceiling.rate = max(ceiling.rate * (1 + gain * headroom), ceiling.min_rate)
