@@ -26,7 +26,6 @@ _TARGET_DELAY_S = 0.0022
 _HORIZON_S = 0.003
 """The queueing delay that halves the rate, on a path without propagation delay."""
 _MAX_TARGET_DELAY_S = 0.03
-_STALL_JITTER_FACTOR = 4
 _DERIVATIVE_GAIN = 0.5
 _INTEGRAL_GAIN = 0.05
 _RAMP_FACTOR = 1.2
@@ -58,8 +57,8 @@ class RateController(Record):
     base_rate: float
     delivery_rate: float
     mtu: int
-    tolerates_stalls: bool
-    """For a sender within its site, where it shares no long-lived queue with others."""
+    stall_factor: float
+    """The target delay as a multiple of the RMS jitter, if that is more than the default."""
     ceiling: RateCeiling
     min_queue_size: float
     smoothed_delay: float
@@ -130,13 +129,13 @@ def add_delay_sample(
 ) -> None:
     """Record the queueing delay of a packet that was sent at about `send_time`."""
     # A shared queue changes slowly. Delay that jumps between samples comes from the hosts, so it
-    # lowers the gain. Within a site it also raises the target, as far as the buffer allows.
+    # lowers the gain and raises the target, as far as the buffer allows.
     change = min(abs(delay - controller.queue_delay), _MAX_TARGET_DELAY_S)
     controller.jitter += (change - controller.jitter) / 128
     controller.jitter_square += (change * change - controller.jitter_square) / 128
     max_target = min(controller.ceiling.buffer_delay / 2, _MAX_TARGET_DELAY_S)
-    target = min(_STALL_JITTER_FACTOR * math.sqrt(controller.jitter_square), max_target)
-    controller.target_delay = target = max(target * controller.tolerates_stalls, _TARGET_DELAY_S)
+    target = min(controller.stall_factor * math.sqrt(controller.jitter_square), max_target)
+    controller.target_delay = target = max(target, _TARGET_DELAY_S)
     horizon = max(target * _HORIZON_S / _TARGET_DELAY_S, 2 * controller.jitter) + min_rtt
     weight = min((now - controller.sample_time) / (2 * horizon), 1.0)
     controller.queue_delay = delay

@@ -11,6 +11,9 @@ from ltps.protocol.link.tables import LinkTables
 UNKNOWN_SITE = ""
 _INITIAL_LOCAL_RATE = 100e6
 _INITIAL_INTER_SITE_RATE = 12.5e6
+_LOCAL_STALL_FACTOR = 4.0
+_INTER_SITE_STALL_FACTOR = 1.5
+"""Lower, because many senders share that queue; see journal/message-cost.md."""
 
 
 class PathTable:
@@ -44,7 +47,7 @@ class PathTable:
         transport = self._config.transport
         for scheduler in (path.send_scheduler, path.grant_scheduler):
             scheduler.controller = create_controller(_INITIAL_LOCAL_RATE, transport.mtu)
-        path.send_scheduler.controller.tolerates_stalls = True
+        path.send_scheduler.controller.stall_factor = _LOCAL_STALL_FACTOR
         path.send_scheduler.is_controlled = transport.congestion_control
         path.grant_scheduler.first_lane = PRIORITY_COUNT
         self._configure_inter_site_path(site, path)
@@ -57,6 +60,7 @@ class PathTable:
         path.send_scheduler.controller = create_controller(
             _INITIAL_INTER_SITE_RATE, mtu, sender_count
         )
+        path.send_scheduler.controller.stall_factor = _INTER_SITE_STALL_FACTOR
         path.grant_scheduler.controller = create_controller(2 * _INITIAL_INTER_SITE_RATE, mtu)
         if rate_mbit := self._config.transport.site_rate_mbit:
             path.send_scheduler.max_rate = rate_mbit * 125e3 / sender_count
