@@ -19,7 +19,7 @@ Floats = NDArray[np.float64]
 
 NULL = 0
 """Index 0 of every table is unused, so that zeroed links refer to nothing."""
-JIT_OPTIONS = NO_ALLOCATION | {"no_cfunc_wrapper": True}
+JIT_OPTIONS: dict[str, Any] = NO_ALLOCATION | {"no_cfunc_wrapper": True}
 
 
 class Record:
