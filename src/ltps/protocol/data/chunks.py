@@ -324,6 +324,32 @@ def concatenate_chunks(batches: list[ChunkBatch]) -> ChunkBatch:
     return ChunkBatch(payloads, lengths)
 
 
+@njit("void(u1[:, ::1], i4[::1], u1[:, ::1], i4[::1], i8[::1], i8)", cache=True, **NO_ALLOCATION)
+def _scatter_chunks(
+    payloads: Payloads,
+    lengths: Lengths,
+    target: Payloads,
+    target_lengths: Lengths,
+    positions: Ids,
+    first_index: int,
+) -> None:
+    for chunk in range(len(payloads)):
+        position = positions[chunk]
+        _copy_bytes(target[position], payloads[chunk], payloads.shape[1])
+        _write(target, position, CHUNK_INDEX, first_index + position)
+        target_lengths[position] = lengths[chunk]
+
+
+def shuffle_chunks(batches: list[ChunkBatch], positions: Ids, first_index: int) -> ChunkBatch:
+    """Move chunk i of equally wide `batches` to `positions[i]`, and number the result in order."""
+    payloads = np.empty((len(positions), batches[0].payloads.shape[1]), np.uint8)
+    lengths = np.empty(len(positions), np.int32)
+    for batch in batches:
+        _scatter_chunks(batch.payloads, batch.lengths, payloads, lengths, positions, first_index)
+        positions = positions[len(batch.lengths) :]
+    return ChunkBatch(payloads, lengths)
+
+
 @njit("UniTuple(i8, 4)(u1[:, ::1], i4[::1], u1[::1])", cache=True, **NO_ALLOCATION)
 def _keep_new_chunks(payloads: Payloads, lengths: Lengths, marks: Payloads) -> tuple[int, ...]:
     """Set bit 0 of `marks[chunk index]` for a first transmission and bit 1 for a retransmission.

@@ -78,9 +78,24 @@ def locate_ids(sorted_ids: Ids, ids: Ids) -> tuple[Ids, np.ndarray]:
     return positions, sorted_ids[positions] == ids
 
 
+@njit("void(i8[::1], f4[:, ::1], i8[::1], f4[:, ::1])", cache=True)
+def _add_shared_blocks(ids: Ids, sums: Values, other_ids: Ids, other_values: Values) -> None:
+    """Add to `sums` those of `other_values` whose id is in `ids`. Both id arrays are ascending."""
+    position = 0
+    for row, block_id in enumerate(other_ids):
+        while position < len(ids) and ids[position] < block_id:
+            position += 1
+        if position < len(ids) and ids[position] == block_id:
+            for column in range(sums.shape[1]):
+                sums[position, column] += other_values[row, column]
+
+
 def _sum_parts(parts: list[GradientPart]) -> tuple[Ids, Values, Ids, list[Ids]]:
     """Return the ids, sums and oldest origin steps of the blocks, and each part's positions."""
-    ids = merge_ids([part.ids for part in parts]) if len(parts) > 1 else parts[0].ids
+    if len(parts) == 1:
+        part, count = parts[0], len(parts[0].ids)
+        return part.ids, part.values.copy(), np.full(count, part.origin_step), [np.arange(count)]
+    ids = merge_ids([part.ids for part in parts])
     sums = np.zeros((len(ids), parts[0].values.shape[1]), np.float32)
     origin_steps = np.empty(len(ids), np.int64)
     part_positions = []
@@ -118,8 +133,7 @@ def encode_gradient(
         ids, sums, origin_steps, part_positions = _sum_parts(segment_parts)
         for error in rounding_errors:
             if error.segment == segment:
-                positions, is_sent = locate_ids(ids, error.ids)
-                add_rows(sums, positions[is_sent], error.values[is_sent])
+                _add_shared_blocks(ids, sums, error.ids, error.values)
         chunk_indices = np.empty(len(ids), np.int64)
         for origin_step in {part.origin_step for part in segment_parts}:
             positions = (origin_steps == origin_step).nonzero()[0]
@@ -143,10 +157,9 @@ def encode_gradient(
     if not batches:
         empty = ChunkBatch(np.empty((0, chunk_size), np.uint8), np.empty(0, np.int32))
         return EncodedGradient(empty, [], [])
-    order = generator.permutation(chunk_count)
-    chunks = chunk_format.concatenate_chunks(batches)[order]
-    chunk_format.write_field(chunks, chunk_format.CHUNK_INDEX, first_index + np.arange(chunk_count))
-    shuffled_indices = first_index + order.argsort()
+    shuffled_indices = generator.permutation(chunk_count)
+    chunks = chunk_format.shuffle_chunks(batches, shuffled_indices, first_index)
+    shuffled_indices += first_index
     return EncodedGradient(
         chunks,
         [(part, shuffled_indices[indices]) for part, indices in placed_parts],
