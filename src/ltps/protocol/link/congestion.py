@@ -80,11 +80,14 @@ class RateController(Record):
     drain_end_time: float = -math.inf
 
 
-def create_controller(initial_rate: float, mtu: int, sender_count: int = 1) -> RateController:
+def create_controller(
+    initial_rate: float, mtu: int, stall_factor: float, sender_count: int = 1
+) -> RateController:
     """`sender_count` is the expected number of controllers that share the bottleneck."""
     controller = RateController.create_record()
     controller.rate = controller.base_rate = controller.delivery_rate = initial_rate
     controller.mtu, controller.min_queue_size = mtu, _MIN_QUEUE_BYTES / sender_count
+    controller.stall_factor = stall_factor
     return controller
 
 

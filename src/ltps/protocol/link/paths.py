@@ -46,8 +46,9 @@ class PathTable:
         path: Path = self._tables.paths[index]
         transport = self._config.transport
         for scheduler in (path.send_scheduler, path.grant_scheduler):
-            scheduler.controller = create_controller(_INITIAL_LOCAL_RATE, transport.mtu)
-        path.send_scheduler.controller.stall_factor = _LOCAL_STALL_FACTOR
+            scheduler.controller = create_controller(
+                _INITIAL_LOCAL_RATE, transport.mtu, _LOCAL_STALL_FACTOR
+            )
         path.send_scheduler.is_controlled = transport.congestion_control
         path.grant_scheduler.first_lane = PRIORITY_COUNT
         self._configure_inter_site_path(site, path)
@@ -58,10 +59,11 @@ class PathTable:
         path.is_inter_site = True
         mtu, sender_count = self._config.transport.mtu, _count_site_link_senders(self._config)
         path.send_scheduler.controller = create_controller(
-            _INITIAL_INTER_SITE_RATE, mtu, sender_count
+            _INITIAL_INTER_SITE_RATE, mtu, _INTER_SITE_STALL_FACTOR, sender_count
         )
-        path.send_scheduler.controller.stall_factor = _INTER_SITE_STALL_FACTOR
-        path.grant_scheduler.controller = create_controller(2 * _INITIAL_INTER_SITE_RATE, mtu)
+        path.grant_scheduler.controller = create_controller(
+            2 * _INITIAL_INTER_SITE_RATE, mtu, _INTER_SITE_STALL_FACTOR
+        )
         if rate_mbit := self._config.transport.site_rate_mbit:
             path.send_scheduler.max_rate = rate_mbit * 125e3 / sender_count
 
