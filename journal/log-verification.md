@@ -46,6 +46,18 @@ to recognize independent 20% loss. The factor is estimated instead, and both tes
 | 10%, independent | 1 | 0 | 0 |
 | 3%, and a further 20% for 3 s | 1 | 70 | 70 |
 
+## Unexplained misses in the simulator
+
+In 38 of 10,000 seeds, a miss had no cause. In the three that were examined, the verifier was wrong:
+
+- Seed 77: an epoch's last step waits for every worker, but the log did not mark such steps.
+  `worker_step` now has `is_flush`.
+- Seeds 141 and 545: a worker's slow last step delayed the others' next step, at which it already
+  counted as finished.
+
+After both fixes, 1 of 4,656 seeds has one: seed 2537 misses by 6 ms at 12% loss in bursts, which 40
+steps cannot distinguish from 10%. On a network within the promise, such a miss now fails the seed.
+
 ## Planted bugs
 
 Five of the first eleven appeared to go unnoticed. One was the limit above. The other four never

@@ -1,3 +1,4 @@
+import functools
 import math
 from pathlib import Path
 
@@ -17,6 +18,7 @@ from ltps.simulation import (
 )
 from ltps.simulation.oracle import Oracle
 from ltps.simulation.soak import MAX_GROWTH_BYTES, run_soak
+from ltps.simulation.training_script import TrainingScript
 from ltps.tensors.shard_state import ShardState
 from ltps.transport.faults_file import FaultRule
 
@@ -126,3 +128,27 @@ def test_synchronous_steps_wait_for_a_rejoining_worker(sites):
     assert_finished(result)
     assert result.injected_faults == faults
     assert result.get_records("gradient_discarded") + result.get_records("steps_skipped") == []
+
+
+@pytest.mark.parametrize(
+    ("settings", "options"),
+    [
+        pytest.param(
+            {"cluster.sites": ["a"], "sync.loss_limit": 1}, {"flush_probability": 1}, id="epoch_end"
+        ),
+        pytest.param({}, {"stop_steps": (20, 40, 40)}, id="data_end"),
+    ],
+)
+def test_verifier_attributes_a_miss_to_a_straggler_in_a_last_step(monkeypatch, settings, options):
+    push_gradient = TrainingScript._push_gradient
+
+    def push_after_delay(self, start, ids, now):
+        delay_s = 0.8 if (self._identity.index, start.step) == (0, 19) else 0
+        self._call_later(delay_s, functools.partial(push_gradient, self, start, ids))
+
+    monkeypatch.setattr(TrainingScript, "_push_gradient", push_after_delay)
+    workload = WorkloadOptions(straggler_probability=1e-9, **options)
+    result = run_scenario(Scenario(0, create_config(settings), workload))
+    assert_finished(result)
+    assert result.verification.is_passed
+    assert "slow, starting or absent workers" in result.verification.promises[2].notes[0]

@@ -29,12 +29,6 @@ PROGRESS_TIMEOUT_COUNT = 45
 """In failure timeouts: how long a job may go without a new step once the faults have ended."""
 EXIT_TIMEOUT_COUNT = 8
 RECOVERY_TIMEOUT_COUNT = 2
-EXPECTED_FINDINGS = {
-    # The scenario disabled compensation.
-    "uncompensated_runs": 'sync.compensation = "none"',
-    # The verifier infers from logs whether the deadline was promised; `_check_deadline` knows.
-    "unattributed_miss_runs": "step_deadline_ms =",
-}
 STEP_NEUTRAL_FAULT_KINDS = ("clock_step", "full_disk", "metadata_outage", "metadata_loss")
 
 
@@ -108,7 +102,11 @@ class Simulation:
             self._report_violation(f"a node raised {error!r}\n{traceback.format_exc()}")
         verification = self._verifier.finish()
         log_violations = verification.violations
-        for counter_name, text in EXPECTED_FINDINGS.items():
+        expected_findings = {"uncompensated_runs": 'sync.compensation = "none"'}
+        if not self.scenario.meets_network_assumptions():
+            # The logs of a short run cannot distinguish 12% loss from 10%.
+            expected_findings["unattributed_miss_runs"] = "step_deadline_ms ="
+        for counter_name, text in expected_findings.items():
             self.oracle.counts[counter_name] = any(text in item for item in log_violations)
             log_violations = [item for item in log_violations if text not in item]
         return SimulationResult(

@@ -93,9 +93,11 @@ class Scenario:
 
     def meets_deadline_assumptions(self) -> bool:
         """Return whether every step must meet its deadline, as long as no fault is injected."""
+        return self.meets_network_assumptions() and not self.workload.straggler_probability
+
+    def meets_network_assumptions(self) -> bool:
         return (
             sum(rule.drop + rule.corrupt for rule in self.rules) <= PROMISED_LOSS_FRACTION
             and not any(rule.reorder and rule.reorder_delay_ms > 5 for rule in self.rules)
-            and not self.workload.straggler_probability
             and self.inter_site_mtu is None
         )
