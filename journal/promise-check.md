@@ -69,9 +69,13 @@ without, and `docs/guarantees.md` states the effect. In that run 0.09% were neve
 
 `sync.defer_rows` made the loss-limit check fail: about 96% of a remote site's elements, its table
 rows, were applied one step late. That is the design, since they are part of the next step's
-message. With that setting the check counts a table row as missing after step + 1, also for the
-shard's own site, which the record does not identify. Without it the check is unchanged, and the
-loss tests run both ways.
+message. With that setting the check counts a table row as missing after step + 1. At first this
+included the shard's own site; now the placement is read from the logs, and that site gets the plain
+limit and no deferral. The loss tests run both ways.
+
+Open: the factor of three for remote sites is not implied by the guarantee. One run failed with 19 of
+50 elements late (38.0% against 37.5%), although each message was within the limit: 5 of 50 chunks at
+the aggregator, 3 of 27 in the message with the dense row, and 6 of 49 in that with the deferred rows.
 
 ## Not covered
 
