@@ -20,7 +20,7 @@ LTPS_COMMAND = (sys.executable, "-m", "ltps")
 JOB_TIMEOUT_S = 900
 _HELD_OUT_BATCH_COUNT = 64
 """49,152 candidate lists for the overall loss of a job with three sites."""
-_EVALUATION_THREAD_COUNT = 4
+_EVALUATION_THREAD_COUNT = 8
 
 
 def format_overrides(overrides: Sequence[str]) -> list[str]:

@@ -19,7 +19,7 @@ from ltps.tensors.initializers import generate_rows
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import GroupSpec, ModelSpec, OptimizerKind, ParameterSpec
 from ltps.tensors.optimizers import apply_update, get_slot_count, select_options
-from ltps.worker.lookahead import Lookahead
+from ltps.worker.lookahead import Lookahead, RowLookahead
 from ltps.workloads import train
 from ltps.workloads.data import Batch, RouteDataset
 from ltps.workloads.model import TABLE_NAME, TABLE_WIDTH, build_ranker, compute_loss
@@ -32,6 +32,8 @@ class ShardedBatch(NamedTuple):
     """The unique local rows of each shard, as int32."""
     positions: torch.Tensor
     """The index of each of `batch.segment_ids` in the concatenation of `local_ids`."""
+    keys: np.ndarray
+    """An ascending, table-wide index for each row of that concatenation."""
 
 
 class ParameterShard:
@@ -79,7 +81,7 @@ class ShardedRanker:
         self._dataset = RouteDataset(config, self.options)
         self.model = build_ranker(self.options, config.job.seed)
         self._padding = train.ComputePadding(self.model, self.options.compute_ms)
-        self._table_optimizer, self.tower_optimizer = train.build_optimizers(
+        self.table_optimizer, self.tower_optimizer = train.build_optimizers(
             self.model, self.options
         )
         self.dense = self._split_dense(list(self.model.tower.parameters()))
@@ -95,7 +97,7 @@ class ShardedRanker:
         rows = np.arange(shard, self.options.segment_count, self.shard_count)
         initializer = train.INITIALIZERS[TABLE_NAME]
         values = generate_rows(initializer, self.config.job.seed, TABLE_NAME, rows, TABLE_WIDTH)
-        group = self._table_optimizer.param_groups[0]
+        group = self.table_optimizer.param_groups[0]
         return ParameterShard(torch.from_numpy(values), "rowwise_adagrad", group)
 
     def create_dense_shard(self, shard: int) -> ParameterShard:
@@ -114,6 +116,7 @@ class ShardedRanker:
             batch,
             list(torch.from_numpy(keys.astype(np.int32)).split(counts)),
             torch.from_numpy(positions).view(-1, self.options.route_length),
+            (keys >> 32) * self.options.segment_count + keys.astype(np.int32),
         )
 
     def compute_row_gradients(
@@ -149,6 +152,22 @@ class TowerLookahead:
         dense = self._ranker.dense.view(-1, TABLE_WIDTH).numpy()
         rows = np.arange(len(dense))
         self._lookahead.subtract_update(dense, rows, gradient.view(dense.shape).numpy())
+
+
+class TableLookahead:
+    """The correction that ltps workers apply to rows that are `row_age` steps old."""
+
+    def __init__(self, ranker: ShardedRanker, row_age: int) -> None:
+        self._row_age = row_age
+        self._options = select_options("rowwise_adagrad", ranker.table_optimizer.param_groups[0])
+        self._lookahead = RowLookahead(ranker.options.segment_count, 0, row_age)
+
+    def add_updates(self, batch: ShardedBatch, rows: torch.Tensor, step: int) -> torch.Tensor:
+        first_step = step - self._row_age
+        return torch.from_numpy(self._lookahead.add_updates(batch.keys, rows.numpy(), first_step))
+
+    def record_gradient(self, batch: ShardedBatch, gradient: torch.Tensor, step: int) -> None:
+        self._lookahead.record_gradient(step, batch.keys, gradient.numpy(), [self._options])
 
 
 def save_shard(directory: Path, shard: int, dense: torch.Tensor, table: torch.Tensor) -> None:

@@ -19,7 +19,7 @@ from typing import NamedTuple
 
 import torch
 
-from benchmarks.peers.ranker import ShardedBatch, ShardedRanker, TowerLookahead
+from benchmarks.peers.ranker import ShardedBatch, ShardedRanker, TableLookahead, TowerLookahead
 from ltps.workloads.model import TABLE_WIDTH
 
 _SO_SNDBUFFORCE, _SO_RCVBUFFORCE, _SO_MAX_PACING_RATE = 32, 33, 47
@@ -175,6 +175,7 @@ def run_worker(ranker: ShardedRanker, cluster: TcpCluster, worker: int) -> Itera
     for step in range(cluster.row_age + 1):
         request_rows(step, [_NO_ROWS] * len(connections))
     lookahead, dense_gradient = TowerLookahead(ranker), None
+    table_lookahead = TableLookahead(ranker, cluster.row_age)
     for step in range(ranker.config.job.step_count):
         while not (dense_replies and row_replies):
             receive_reply()
@@ -182,6 +183,7 @@ def run_worker(ranker: ShardedRanker, cluster: TcpCluster, worker: int) -> Itera
         if cluster.dense_age and dense_gradient is not None:
             lookahead.subtract_update(dense_gradient, step - 1)
         batch, rows = batches.popleft(), row_replies.popleft().float()
+        rows = table_lookahead.add_updates(batch, rows, step)
         row_gradients = ranker.compute_row_gradients(ranker.model.tower, batch, rows)
         dense_gradient = ranker.get_dense_gradient()
         for shard in shard_order:
@@ -189,6 +191,7 @@ def run_worker(ranker: ShardedRanker, cluster: TcpCluster, worker: int) -> Itera
         row_counts = list(map(len, batch.local_ids))
         request_rows(step + cluster.row_age + 1, row_gradients.bfloat16().split(row_counts))
         outstanding += [dense_replies, row_replies]
+        table_lookahead.record_gradient(batch, row_gradients, step)
         yield step
     while outstanding:  # Closing a socket with unread data would reset the connection.
         receive_reply()

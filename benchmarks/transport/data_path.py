@@ -77,7 +77,7 @@ class ReplayingWorker:
         part = GradientPart(segment, 0, ids, rng.standard_normal((len(ids), 64), np.float32))
         key, chunk_size = MessageKey(ChunkKind.GRADIENT, 1, 0, 0), loop.network.get_chunk_size()
         self._chunks = encode_gradient(
-            key, [part], [], ENCODING_CODES["bf16"], chunk_size, rng
+            key, [part], [], lambda _: ENCODING_CODES["bf16"], chunk_size, rng
         ).chunks
         hyperparameters = msgspec.msgpack.encode([OPTIONS])
         self._marker = EndMarker(

@@ -8,6 +8,7 @@ from typing import Literal, Self
 from pydantic import BaseModel, ConfigDict, Field, field_validator, model_validator
 
 Encoding = Literal["fp32", "bf16", "int8"]
+RowEncoding = Literal[Encoding, "int4"]
 Compensation = Literal["residual", "rescale", "none"]
 DataScope = Literal["global", "site", "worker"]
 
@@ -112,12 +113,22 @@ class SyncSection(Section):
 class TransportSection(Section):
     encoding: Encoding = "bf16"
     inter_site_encoding: Encoding | None = None
+    inter_site_row_encoding: RowEncoding | None = None
     mtu: int = Field(default=1500, ge=576, le=9000)
     site_rate_mbit: float | None = Field(default=None, gt=0)
     congestion_control: bool = True
 
     def get_inter_site_encoding(self) -> Encoding:
         return self.inter_site_encoding or ("fp32" if self.encoding == "fp32" else "int8")
+
+    def get_inter_site_row_encoding(self) -> RowEncoding:
+        default: RowEncoding = "fp32" if self.encoding == "fp32" else "int4"
+        return self.inter_site_row_encoding or self.inter_site_encoding or default
+
+    def get_encoding(self, is_inter_site: bool, is_table: bool) -> RowEncoding:
+        if not is_inter_site:
+            return self.encoding
+        return self.get_inter_site_row_encoding() if is_table else self.get_inter_site_encoding()
 
 
 class CheckpointSection(Section):
@@ -152,3 +163,10 @@ class JobConfig(Section):
     metadata: MetadataSection = MetadataSection()
     metrics: MetricsSection = MetricsSection()
     logs: LogsSection = LogsSection()
+
+    def has_deferred_rows(self) -> bool:
+        """Return whether aggregators add their table gradients to the next step's message."""
+        sync = self.sync
+        has_aggregators = sync.aggregation and len(self.cluster.sites) > 1
+        can_defer = sync.get_pipeline_depth() > 0 and sync.get_compensation() == "residual"
+        return sync.defer_rows and has_aggregators and can_defer

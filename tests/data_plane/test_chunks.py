@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 from ltps.protocol.data import chunks as chunk_format
 from ltps.protocol.data.chunks import ChunkCollector, ChunkKind, ChunkParser, MessageKey
 from ltps.protocol.data.gradient import GradientPart, encode_gradient, sum_chunks
-from ltps.tensors.codec import BF16, FP32, INT8, encode_records, find_finite_rows
+from ltps.tensors.codec import BF16, FP32, INT4, INT8, encode_records, find_finite_rows
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import ModelSpec, ParameterSpec
 
@@ -36,7 +36,7 @@ def decode_values(chunks, width):
     ids=st.sets(st.integers(0, 300) | st.integers(0, 2**32 - 1), max_size=200),
     width=st.integers(1, 64),
     chunk_size=st.integers(400, 9000),
-    encoding=st.sampled_from([FP32, BF16, INT8]),
+    encoding=st.sampled_from([FP32, BF16, INT8, INT4]),
 )
 def test_chunks_round_trip(ids, width, chunk_size, encoding):
     ids = np.array(sorted(ids), np.int64)
@@ -47,8 +47,8 @@ def test_chunks_round_trip(ids, width, chunk_size, encoding):
     assert key == KEY
     assert chunks.lengths.max() <= chunk_size
     assert np.array_equal(decoded_ids, ids)
-    if encoding == INT8:
-        assert (abs(decoded - values) <= abs(values).max(axis=1, keepdims=True) / 251).all()
+    if divisor := {INT8: 251, INT4: 13.8}.get(encoding):
+        assert (abs(decoded - values) <= abs(values).max(axis=1, keepdims=True) / divisor).all()
     else:
         dtype = torch.float32 if encoding == FP32 else torch.bfloat16
         assert np.array_equal(decoded, torch.from_numpy(values).to(dtype).float().numpy())
@@ -87,21 +87,26 @@ def test_collector_keeps_each_chunk_once():
 def test_residual_ages_only_the_blocks_that_contain_it():
     fresh = GradientPart(1, 9, np.arange(6), np.ones((6, 4), np.float32))
     residual = GradientPart(1, 7, np.array([2, 8]), np.full((2, 4), 2, np.float32))
-    gradient = encode_gradient(KEY, [fresh, residual], [], FP32, 1400, np.random.default_rng(0))
+    gradient = encode_gradient(
+        KEY, [fresh, residual], [], lambda _: FP32, 1400, np.random.default_rng(0)
+    )
     parts = sum_chunks([(gradient.chunks, 1.0)], [64, 4], by_origin=True)
     sums = {p.origin_step: dict(zip(p.ids, p.values[:, 0], strict=True)) for p in parts}
     assert sums == {7: {2: 3, 8: 2}, 9: {0: 1, 1: 1, 3: 1, 4: 1, 5: 1}}
 
 
-def test_int8_rounding_error_is_carried_forward():
+@pytest.mark.parametrize(("encoding", "tolerance"), [(INT8, 0.01), (INT4, 0.1)])
+def test_rounding_error_is_carried_forward(encoding, tolerance):
     values = np.array([[1, 0.001]], np.float32)  # Alone, 0.001 always rounds to zero.
     total, errors = np.zeros((1, 2)), []
     for step in range(1000):
         part = GradientPart(1, step, np.array([5]), values)
-        gradient = encode_gradient(KEY, [part], errors, INT8, 1400, np.random.default_rng(0))
+        gradient = encode_gradient(
+            KEY, [part], errors, lambda _: encoding, 1400, np.random.default_rng(0)
+        )
         errors = [error for error, _ in gradient.rounding_errors]
         total += decode_values(gradient.chunks, 2)[1]
-    assert total[0] == pytest.approx([1000, 1], abs=0.01)
+    assert total[0] == pytest.approx([1000, 1], abs=tolerance)
 
 
 def test_values_that_would_overflow_optimizer_state_are_not_finite():

@@ -159,7 +159,7 @@ class GradientDiscarded(Event, tag="gradient_discarded"):
     reason: DiscardReason
     block_count: int
     rows: dict[str, list[int]]
-    """Row ids by table, for each table with at most 32 discarded rows."""
+    """Row ids by table, for each table with at most 128 discarded rows."""
     is_in_account: bool = True
     """False if a receiver discarded chunks after it had accepted them."""
 

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from ltps.config import DataScope, Encoding, JobConfig
+from ltps.config import DataScope, JobConfig
 from ltps.launcher.connection import NULL_SINK
 from ltps.launcher.scripts import run_script
 from ltps.protocol.assignment import ExitCode, WorkerState
@@ -105,17 +105,15 @@ class _DryRunClient(WorkerClient):
         rows[DENSE_SEGMENT] = gradient.dense_rows
         for segment, ids in rows.items():
             self._union_rows[segment] = np.union1d(self._union_rows[segment], ids)
-        transport = self.config.transport
-        self.worker_bytes.append(self._count_bytes(rows, transport.encoding))
-        self.union_bytes.append(
-            self._count_bytes(self._union_rows, transport.get_inter_site_encoding())
-        )
+        self.worker_bytes.append(self._count_bytes(rows, is_inter_site=False))
+        self.union_bytes.append(self._count_bytes(self._union_rows, is_inter_site=True))
         return True
 
-    def _count_bytes(self, rows: dict[int, Ids], encoding: Encoding) -> int:
+    def _count_bytes(self, rows: dict[int, Ids], is_inter_site: bool) -> int:
         size = 0
         for index, ids in rows.items():
             segment = self._layout.segments[index]
+            encoding = self.config.transport.get_encoding(is_inter_site, index != DENSE_SEGMENT)
             record_size = get_record_size(ENCODING_CODES[encoding], segment.block_width)
             size += len(ids) * segment.blocks_per_row * (record_size + ROW_ID_BYTES)
         return size

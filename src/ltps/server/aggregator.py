@@ -27,7 +27,7 @@ class Aggregator(ShardService):
         super().__init__(context, shard, is_aggregator=True)
         self._account = GradientAccount()
         self._upstream = ShardClient(context, shard, context.shard_servers[shard], self._account)
-        self._encoding = context.get_encoding(self._upstream.server)
+        self._get_encoding = functools.partial(context.get_encoding, self._upstream.server)
         cluster = context.config.cluster
         self._is_cut_through = cluster.worker_count <= MAX_CUT_THROUGH_FAN_OUT * len(cluster.sites)
         self.checkpoint_step: int | None = None
@@ -35,7 +35,7 @@ class Aggregator(ShardService):
         self._caches = {}
         for index in context.layout.table_segments.values():
             segment = context.layout.segments[index]
-            record_size = get_record_size(self._encoding, segment.block_width)
+            record_size = get_record_size(self._get_encoding(index), segment.block_width)
             self._caches[index] = RowCache(
                 self._upstream, index, segment.local_block_count, record_size
             )
@@ -48,11 +48,8 @@ class Aggregator(ShardService):
 
     def handle_closed_step(self, closed: ClosedStep) -> None:
         self._upstream.sender.queue_message(closed.marker, closed.parts)
-        sync = self.context.config.sync
         self._upstream.sender.send_messages(
-            defer_rows=sync.defer_rows
-            and sync.get_pipeline_depth() > 0
-            and sync.get_compensation() == "residual"
+            defer_rows=self.context.config.has_deferred_rows()
             and closed.marker.step + 1 != self.checkpoint_step
         )
         self.context.log_carried_blocks()
@@ -66,7 +63,7 @@ class Aggregator(ShardService):
         self._caches[request.segment].read_blocks(
             decode_request_ids(request),
             request.minimum_version,
-            functools.partial(self.send_rows, client, request, self._encoding),
+            functools.partial(self.send_rows, client, request, self._get_encoding(request.segment)),
         )
 
     def handle_message(self, source: PeerId, message: DataPlaneMessage, now: float) -> None:

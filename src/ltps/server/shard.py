@@ -107,6 +107,6 @@ class Shard(ShardService):
             rows, positions = np.unique(ids // segment.blocks_per_row, return_inverse=True)
             blocks = segment.split_rows(blocks[rows])
             indices = positions * segment.blocks_per_row + ids % segment.blocks_per_row
-        encoding = self.context.get_encoding(client)
+        encoding = self.context.get_encoding(client, request.segment)
         records = encode_records(blocks, indices, encoding)
         self.send_rows(client, request, encoding, ids, records, self.get_version())

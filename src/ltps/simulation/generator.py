@@ -99,8 +99,9 @@ def _add_site_loss(rng: random.Random, scenario: Scenario) -> Scenario:
 
 def _draw_settings(rng: random.Random) -> dict[str, Any]:
     bound = rng.choice([0, 1, 2, 4, 4, 8])
+    job_seed = rng.randrange(1000)
     return {
-        "job.seed": rng.randrange(1000),
+        "job.seed": job_seed,
         "data.scope": rng.choice(["global", "global", "site", "worker"]),
         "cluster.worker_count": rng.choice([1, 2, 2, 3, 3, 4, 6, 9]),
         "cluster.shard_count": rng.choice([1, 2, 2, 3, 3, 3, 4, 5]),
@@ -118,6 +119,7 @@ def _draw_settings(rng: random.Random) -> dict[str, Any]:
         "sync.retransmission": rng.choice(["over_limit", "over_limit", "until_deadline"]),
         "transport.encoding": rng.choice(["fp32", "bf16", "bf16", "int8"]),
         "transport.inter_site_encoding": rng.choice([None, None, "fp32", "bf16"]),
+        "transport.inter_site_row_encoding": [None, None, "int8", "int4"][job_seed % 4],
         "transport.mtu": rng.choice([576, 576, 1500, 1500, 9000]),
         "transport.site_rate_mbit": rng.choice([None, None, None, 50]),
         "transport.congestion_control": rng.random() < 0.9,

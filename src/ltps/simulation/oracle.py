@@ -48,7 +48,11 @@ class Oracle:
         self._report_violation = report_violation
         self._generations: dict[int, _Generation] = {}
         self._finished_workers: dict[PeerId, WorkerNode] = {}
-        encodings = {config.transport.encoding, config.transport.get_inter_site_encoding()}
+        encodings: set[str] = {
+            config.transport.encoding,
+            config.transport.get_inter_site_encoding(),
+        }
+        encodings.add(config.transport.get_inter_site_row_encoding())
         self._tolerance = EXACT_TOLERANCE if encodings == {"fp32"} else QUANTIZED_TOLERANCE
 
     @staticmethod
@@ -59,6 +63,7 @@ class Oracle:
         if number not in self._generations:
             sync, layout, options = self._config.sync, self.workload.layout, self.workload.options
             age = sync.get_pipeline_depth() if sync.extrapolation else 0
+            has_int4 = self._config.transport.get_inter_site_row_encoding() == "int4"
             self._generations[number] = _Generation(
                 CounterOracle(self.workload, sync, self.counts, self._report_violation),
                 {
@@ -66,7 +71,7 @@ class Oracle:
                         layout, DENSE_SEGMENT, options.weight_row_count, age
                     ),
                     EMBEDDING_SEGMENT: ValueHistory(
-                        layout, EMBEDDING_SEGMENT, options.embedding_row_count, 0
+                        layout, EMBEDDING_SEGMENT, options.embedding_row_count, 0, has_int4
                     ),
                 },
             )

@@ -2,19 +2,37 @@
 
 import numpy as np
 
-from ltps.tensors.layout import Ids, Layout, Values
+from ltps.tensors.layout import Ids, Layout, Segment, Values
 from ltps.tensors.shard_state import ShardState
 
 VERSION_CAPACITY = 256
 
 
+def _subtract_int4(segment: Segment, values: Values, candidates: Values) -> Values:
+    """Return the distance of each value from the nearest int4 level of its candidate."""
+    blocks = segment.split_rows(candidates.reshape(-1, segment.row_width))
+    magnitude_bits = np.abs(blocks).max(axis=1).view(np.uint32)
+    units = np.maximum((magnitude_bits + 0xFFFF & 0xFFFF0000).view(np.float32) / 7, 1e-30)
+    units = units.reshape(*candidates.shape[:-1], segment.blocks_per_row)
+    units = units.repeat(segment.block_width, axis=-1)[..., : segment.row_width]
+    # Either level is correct for a candidate halfway between two.
+    levels = [np.rint(candidates / units + offset) for offset in (-1e-4, 1e-4)]
+    return np.abs(values - units * np.array(levels)).min(axis=0)
+
+
 class ValueHistory:
     def __init__(
-        self, layout: Layout, segment: int, row_count: int, extrapolation_age: int
+        self,
+        layout: Layout,
+        segment: int,
+        row_count: int,
+        extrapolation_age: int,
+        has_int4_copies: bool = False,
     ) -> None:
         """Track the first `row_count` rows of `segment`."""
         self._segment = segment
         self._extrapolation_age = extrapolation_age
+        self._int4_segment = layout.segments[segment] if has_int4_copies else None
         local_rows = np.arange(layout.segments[segment].local_row_count)
         shard_rows = (layout.get_global_rows(i, local_rows) for i in range(layout.shard_count))
         self._shard_rows = [rows[rows < row_count] for rows in shard_rows]
@@ -55,6 +73,9 @@ class ValueHistory:
                 [candidates, candidates + self._extrapolation_age * updates]
             )
         differences = values - candidates
+        if self._int4_segment:
+            int4_differences = _subtract_int4(self._int4_segment, values, candidates)
+            differences = np.concatenate([differences, int4_differences])
         if max_offsets is not None:
             factors = np.vecdot(differences, max_offsets) / np.vecdot(max_offsets, max_offsets)
             differences -= factors.clip(0, 1)[..., None] * max_offsets

@@ -1,18 +1,20 @@
 """Wire encodings of one block of values, called a record.
 
 fp32 and bf16 records are little-endian values. An int8 record is the block's largest magnitude
-as bf16, rounded up, followed by each value as a multiple of 1/127 of that magnitude.
+as bf16, rounded up, followed by each value as a multiple of 1/127 of that magnitude. An int4
+record has multiples of 1/7 instead: the first half of the block in the low nibbles, and the rest
+in the high nibbles.
 """
 
 import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
-from ltps.config import Encoding
+from ltps.config import RowEncoding
 from ltps.tensors.layout import Ids, Values
 
-FP32, BF16, INT8 = range(3)
-ENCODING_CODES: dict[Encoding, int] = {"fp32": FP32, "bf16": BF16, "int8": INT8}
+FP32, BF16, INT8, INT4 = range(4)
+ENCODING_CODES: dict[RowEncoding, int] = {"fp32": FP32, "bf16": BF16, "int8": INT8, "int4": INT4}
 MAX_GRADIENT_MAGNITUDE = np.float32(1e18)
 """Optimizers square gradients, so a much larger value would make their state infinite."""
 
@@ -23,11 +25,14 @@ Records = NDArray[np.uint8]
 def get_record_size(encoding: int, width: int) -> int:
     if encoding == INT8:
         return width + 2
+    if encoding == INT4:
+        return (width + 1) // 2 + 2
     return width * (4 if encoding == FP32 else 2)
 
 
 @njit(inline="always")
-def _encode_int8(block: Values, record: Records) -> None:
+def _write_magnitude(block: Values, record: Records, max_level: int) -> np.float32:
+    """Write the record's first two bytes, and return the factor from values to levels."""
     magnitude_bits = np.uint32(0)
     for column in range(len(block)):
         bits = np.uint32(np.float32(block[column]).view(np.uint32) & 0x7FFFFFFF)
@@ -35,10 +40,26 @@ def _encode_int8(block: Values, record: Records) -> None:
     rounded_bits = (magnitude_bits + 0xFFFF) >> 16
     record[0], record[1] = rounded_bits & 0xFF, rounded_bits >> 8
     magnitude = np.uint32(rounded_bits << 16).view(np.float32)
-    scale = np.float32(127) / magnitude if magnitude > 1e-35 else np.float32(0)
+    return np.float32(max_level) / magnitude if magnitude > 1e-35 else np.float32(0)
+
+
+@njit(inline="always")
+def _encode_int8(block: Values, record: Records) -> None:
+    scale = _write_magnitude(block, record, 127)
     levels = record[2:]
     for column in range(len(block)):
         levels[column] = np.int32(np.rint(block[column] * scale))
+
+
+@njit(inline="always")
+def _encode_int4(block: Values, record: Records) -> None:
+    scale = _write_magnitude(block, record, 7)
+    levels = record[2:]
+    for column in range(len(levels)):
+        levels[column] = np.int32(np.rint(block[column] * scale)) & 0xF
+    second_half = block[len(levels) :]
+    for column in range(len(second_half)):
+        levels[column] |= np.int32(np.rint(second_half[column] * scale)) << 4
 
 
 @njit("u1[:, ::1](f4[:, ::1], i8[::1], i8)", cache=True, nogil=True, error_model="numpy")
@@ -50,6 +71,9 @@ def encode_records(values: Values, indices: Ids, encoding: int) -> Records:
     if encoding == INT8:
         for index, source in enumerate(indices):
             _encode_int8(values[source], records[index])
+    elif encoding == INT4:
+        for index, source in enumerate(indices):
+            _encode_int4(values[source], records[index])
     elif encoding == BF16:
         halves = records.view(np.uint16)
         for index, source in enumerate(indices):
@@ -71,13 +95,26 @@ def _read_uint16(record: Records, offset: int) -> np.uint32:
 
 
 @njit(inline="always")
+def _read_magnitude(record: Records) -> np.float32:
+    return np.uint32(_read_uint16(record, 0) << 16).view(np.float32)
+
+
+@njit(inline="always")
 def add_record(record: Records, encoding: int, scale: np.float32, block: Values) -> None:
     """Add `scale` times the values at the start of `record` to `block`."""
     if encoding == INT8:
-        magnitude = np.uint32(_read_uint16(record, 0) << 16).view(np.float32)
-        unit = scale * magnitude / np.float32(127)
+        unit = scale * _read_magnitude(record) / np.float32(127)
         for column in range(len(block)):
             block[column] += unit * np.float32(np.int8(record[np.uint64(column + 2)]))
+    elif encoding == INT4:
+        # A nibble in the high half of an int8 is 16 times its signed value.
+        unit = scale * _read_magnitude(record) / np.float32(7 * 16)
+        byte_count = (len(block) + 1) // 2
+        for column in range(byte_count):
+            block[column] += unit * np.float32(np.int8(record[np.uint64(column + 2)] << 4))
+        second_half = block[byte_count:]
+        for column in range(len(second_half)):
+            second_half[column] += unit * np.float32(np.int8(record[np.uint64(column + 2)] & 0xF0))
     elif encoding == BF16:
         for column in range(len(block)):
             bits = np.uint32(_read_uint16(record, 2 * column) << 16)

@@ -14,6 +14,7 @@ from ltps.protocol.interfaces import Peer
 from ltps.tensors.layout import Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, ModelSpec
 from ltps.worker.gradient import Gradient
+from ltps.worker.lookahead import RowLookahead, create_row_lookaheads
 from ltps.worker.node import StepStart, WorkerNode
 
 OUTCOME_POLL_INTERVAL_S = 0.05
@@ -44,6 +45,7 @@ class WorkerClient:
         self._node = node
         self._loop = loop
         self._start: StepStart | None = None
+        self._row_lookaheads: dict[str, RowLookahead] = {}
         self.config = node.context.config
         self.events = node.context.events
 
@@ -107,6 +109,8 @@ class WorkerClient:
             self.is_restarting = False
             return self._start
         self._start = self._run_operation(lambda set_result, _: self._node.begin_step(set_result))
+        if self._start and self._start.is_restore:
+            self._row_lookaheads = create_row_lookaheads(self._layout.model, self.config.sync)
         return self._start
 
     def get_partition(self, step: int) -> int:
@@ -120,11 +124,15 @@ class WorkerClient:
         """Return the rows with ascending `ids` for the current step, for reading only."""
         rows = self._start and self._start.prefetched_rows.get(table)
         # The node's thread is busy sending the previous gradient, so avoid waiting for it.
-        if rows and (values := rows.gather_rows(ids)) is not None:
-            return values
-        return self._run_operation(
-            lambda set_result, _: self._node.pull_rows(table, ids, set_result)
-        )
+        values = rows.gather_rows(ids) if rows else None
+        if values is None:
+            values = self._run_operation(
+                lambda set_result, _: self._node.pull_rows(table, ids, set_result)
+            )
+        if rows and rows.versions and (lookahead := self._row_lookaheads.get(table)):
+            first_step = min(rows.versions) - self.config.has_deferred_rows()
+            return lookahead.add_updates(ids, values, first_step)
+        return values
 
     def pull_final_rows(self, table: str, ids: Ids) -> Values:
         """Like `pull_rows`, between `finish(retain_shards=True)` and `release_shards`."""
@@ -147,6 +155,9 @@ class WorkerClient:
                 self._node.push_sharded_gradient, sharded, hyperparameters, is_last, is_flush
             )
         )
+        for table, (ids, values) in gradient.tables.items() if sharded.is_finite else ():
+            if self._start and (lookahead := self._row_lookaheads.get(table)):
+                lookahead.record_gradient(self._start.step, ids, values, hyperparameters)
         return sharded.is_finite
 
     def submit_state(self, state: WorkerState) -> None:

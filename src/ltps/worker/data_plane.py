@@ -72,7 +72,8 @@ class WorkerDataPlane:
         self._push_time: float | None = None
         self._fallback_time = math.inf
         self.wait_s = 0.0
-        self.pacer = StartPacer()
+        deadline_s = (context.config.sync.step_deadline_ms or 0) / 1000
+        self.pacer = StartPacer(FALLBACK_DEADLINE_FRACTION * deadline_s)
 
     def handle_message(self, message: DataPlaneMessage) -> None:
         if message.generation != self.context.generation:
@@ -205,7 +206,7 @@ class WorkerDataPlane:
                 for part in parts
                 if part.segment == DENSE_SEGMENT
             }
-        self.pacer.record_push(now)
+        self.pacer.record_push(now, self.wait_s)
         self._record_step(step, partition, is_flush, now)
 
     def _record_step(self, step: int, partition: int, is_flush: bool, now: float) -> None:

@@ -117,7 +117,7 @@ class WorkerNode:
             plane.skip_closed_steps()
             if plane.has_steps_left and (start_time := plane.get_start_time()) > now:
                 return start_time
-            plane.pacer.record_start(now)
+            plane.pacer.record_start(now, plane.wait_s)
             step_start = self._start_step(plane) if plane.has_steps_left else None
             self._caller_generation = plane.context.generation
             on_ready(step_start)

@@ -16,20 +16,25 @@ MAX_COMPUTE_FRACTION = 0.5
 
 
 class StartPacer:
-    def __init__(self) -> None:
+    def __init__(self, max_step_s: float) -> None:
+        self._max_step_s = max_step_s
         self.earliest_start_time = -math.inf
-        self._start_time = 0.0
+        self._start_time = self._start_wait_s = 0.0
         self._push_time: float | None = None
         self._recent_waits_s = deque([0.0, 0.0], maxlen=2)
 
-    def record_start(self, now: float) -> None:
-        self._start_time = now
+    def record_start(self, now: float, wait_s: float) -> None:
+        """`wait_s` is how long the script has been blocked since its previous push."""
+        self._start_time, self._start_wait_s = now, wait_s
         if self._push_time is not None:
             self._recent_waits_s.append(now - self._push_time)
 
-    def record_push(self, now: float) -> None:
+    def record_push(self, now: float, wait_s: float) -> None:
+        compute_s = now - self._start_time - (wait_s - self._start_wait_s)
+        if self._push_time is None:
+            # Workers start unevenly, and the third step waits for the last one's first gradient.
+            delay_s = (self._max_step_s - compute_s) / 2
+        else:
+            delay_s = WAIT_FRACTION * statistics.fmean(self._recent_waits_s)
         self._push_time = now
-        self.earliest_start_time = now + min(
-            WAIT_FRACTION * statistics.fmean(self._recent_waits_s),
-            MAX_COMPUTE_FRACTION * (now - self._start_time),
-        )
+        self.earliest_start_time = now + min(delay_s, MAX_COMPUTE_FRACTION * compute_s)

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from ltps.protocol.interfaces import ChunkBatch
 from ltps.protocol.memory import NO_ALLOCATION
-from ltps.tensors.codec import INT8, Records, add_record, get_record_size
+from ltps.tensors.codec import INT4, Records, add_record, get_record_size
 from ltps.tensors.layout import Ids, Layout, Values
 
 # Header fields as (offset, size); unsigned and little-endian.
@@ -220,29 +220,32 @@ def read_records(payloads: Payloads, record_size: int) -> Records:
     return record_bytes.reshape(-1, record_size)
 
 
-@njit("void(u1[:, ::1], f4, f4[:, ::1], i8[::1])", cache=True, nogil=True, **NO_ALLOCATION)
-def add_values(payloads: Payloads, scale: float, target: Values, positions: Ids) -> None:
-    """Add `scale` times block i of the chunks to `target[positions[i]]`, if that is >= 0."""
+@njit("void(u1[:, ::1], f4, f4[:, ::1], i8[::1], b1)", cache=True, nogil=True, **NO_ALLOCATION)
+def _decode_values(
+    payloads: Payloads, scale: float, target: Values, positions: Ids, overwrite: bool
+) -> None:
     index = 0
     for chunk in range(len(payloads)):
         encoding = _read(payloads, chunk, ENCODING)
         record_size = get_record_size(encoding, target.shape[1])
         for block in range(_read(payloads, chunk, BLOCK_COUNT)):
             if positions[index] >= 0:
+                values = target[positions[index]]
+                for column in range(len(values) if overwrite else 0):
+                    values[column] = 0
                 record = payloads[chunk, HEADER_SIZE + block * record_size :]
-                add_record(record, encoding, np.float32(scale), target[positions[index]])
+                add_record(record, encoding, np.float32(scale), values)
             index += 1
 
 
-@njit("void(u1[:, ::1], i4[::1], f4[:, ::1], i8[::1])", cache=True, nogil=True)
-def store_values(payloads: Payloads, lengths: Lengths, target: Values, rows: Ids) -> None:
-    """Overwrite `target[rows[block_id]]` with each block, one chunk at a time to stay in cache."""
-    for chunk in range(len(payloads)):
-        positions = rows[_read_ids(payloads[chunk : chunk + 1], lengths[chunk : chunk + 1])]
-        for position in positions:
-            for column in range(target.shape[1]):
-                target[position, column] = 0
-        add_values(payloads[chunk : chunk + 1], 1.0, target, positions)
+def add_values(payloads: Payloads, scale: float, target: Values, positions: Ids) -> None:
+    """Add `scale` times block i of the chunks to `target[positions[i]]`."""
+    _decode_values(payloads, scale, target, positions, False)
+
+
+def write_values(payloads: Payloads, target: Values, positions: Ids) -> None:
+    """Write block i of the chunks to `target[positions[i]]`, unless that position is negative."""
+    _decode_values(payloads, 1.0, target, positions, True)
 
 
 @njit(inline="always")
@@ -251,7 +254,7 @@ def _is_valid(payloads: Payloads, lengths: Lengths, chunk: int, segment_shapes: 
         return False
     segment, encoding = _read(payloads, chunk, SEGMENT), _read(payloads, chunk, ENCODING)
     block_count, gap_size = _read(payloads, chunk, BLOCK_COUNT), _read(payloads, chunk, GAP_SIZE)
-    if segment >= len(segment_shapes) or encoding > INT8 or gap_size > 4:
+    if segment >= len(segment_shapes) or encoding > INT4 or gap_size > 4:
         return False
     if block_count == 0:
         return lengths[chunk] == HEADER_SIZE

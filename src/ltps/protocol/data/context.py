@@ -9,7 +9,7 @@ from ltps.protocol.assignment import Assignment
 from ltps.protocol.data.carry_log import CarryLog
 from ltps.protocol.interfaces import Network, NodeContext, Peer
 from ltps.tensors.codec import ENCODING_CODES
-from ltps.tensors.layout import Layout
+from ltps.tensors.layout import DENSE_SEGMENT, Layout
 
 
 @dataclass(frozen=True)
@@ -46,11 +46,9 @@ class DataContext:
     def log_carried_blocks(self) -> None:
         self.carry_log.emit_counts(self.events, self.generation)
 
-    def get_encoding(self, peer: Peer) -> int:
-        transport = self.config.transport
-        if peer.site == self.identity.site:
-            return ENCODING_CODES[transport.encoding]
-        return ENCODING_CODES[transport.get_inter_site_encoding()]
+    def get_encoding(self, peer: Peer, segment: int) -> int:
+        is_inter_site, is_table = peer.site != self.identity.site, segment != DENSE_SEGMENT
+        return ENCODING_CODES[self.config.transport.get_encoding(is_inter_site, is_table)]
 
     def compute_routes(self, site: str) -> list[Peer]:
         """Return the server that the workers of `site` use for each shard.

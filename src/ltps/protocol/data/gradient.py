@@ -2,6 +2,7 @@
 
 import itertools
 from collections import defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
@@ -10,7 +11,7 @@ from numba import njit
 from ltps.protocol.data import chunks as chunk_format
 from ltps.protocol.data.chunks import KEY_ID_BITS, KEY_STEP_BITS, MessageKey
 from ltps.protocol.interfaces import ChunkBatch
-from ltps.tensors.codec import INT8, add_rows, encode_records
+from ltps.tensors.codec import INT4, INT8, add_rows, encode_records
 from ltps.tensors.layout import Ids, Values
 
 
@@ -78,16 +79,29 @@ def locate_ids(sorted_ids: Ids, ids: Ids) -> tuple[Ids, np.ndarray]:
     return positions, sorted_ids[positions] == ids
 
 
-@njit("void(i8[::1], f4[:, ::1], i8[::1], f4[:, ::1])", cache=True)
-def _add_shared_blocks(ids: Ids, sums: Values, other_ids: Ids, other_values: Values) -> None:
-    """Add to `sums` those of `other_values` whose id is in `ids`. Both id arrays are ascending."""
-    position = 0
-    for row, block_id in enumerate(other_ids):
-        while position < len(ids) and ids[position] < block_id:
-            position += 1
-        if position < len(ids) and ids[position] == block_id:
-            for column in range(sums.shape[1]):
-                sums[position, column] += other_values[row, column]
+@njit("i8[::1](i8[::1], i8[::1])", cache=True)
+def _locate_subset(ids: Ids, subset: Ids) -> Ids:
+    """Equivalent to `ids.searchsorted(subset)` for an ascending subset, in linear time."""
+    positions = np.empty(len(subset), np.int64)
+    index = position = 0
+    while index < len(subset):
+        positions[index] = position
+        index += ids[position] == subset[index]
+        position += 1
+    return positions
+
+
+@njit("void(i8[::1], f4[:, ::1], i8[::1], f4[:, ::1])", cache=True, nogil=True)
+def add_matching_rows(target_ids: Ids, target: Values, ids: Ids, values: Values) -> None:
+    """Add each row of `values` to the row of `target` with its id, if any. Ids are ascending."""
+    position = index = 0
+    while position < len(target_ids) and index < len(ids):
+        difference = ids[index] - target_ids[position]
+        if difference == 0:
+            for column in range(values.shape[1]):
+                target[position, column] += values[index, column]
+        position += difference >= 0
+        index += difference <= 0
 
 
 def _sum_parts(parts: list[GradientPart]) -> tuple[Ids, Values, Ids, list[Ids]]:
@@ -101,8 +115,7 @@ def _sum_parts(parts: list[GradientPart]) -> tuple[Ids, Values, Ids, list[Ids]]:
     part_positions = []
     parts.sort(key=lambda part: -part.origin_step)
     for part in parts:
-        is_complete = len(part.ids) == len(ids)
-        positions = np.arange(len(ids)) if is_complete else ids.searchsorted(part.ids)
+        positions = _locate_subset(ids, part.ids)
         add_rows(sums, positions, part.values)
         origin_steps[positions] = part.origin_step
         part_positions.append(positions)
@@ -113,7 +126,7 @@ def encode_gradient(
     key: MessageKey,
     parts: list[GradientPart],
     rounding_errors: list[GradientPart],
-    encoding: int,
+    get_encoding: Callable[[int], int],
     chunk_size: int,
     generator: np.random.Generator,
     first_index: int = 0,
@@ -122,6 +135,7 @@ def encode_gradient(
 
     Blocks share a chunk only if their oldest origin steps are equal, so that a residual does not
     age the blocks beside it. `rounding_errors` are added to the blocks that are sent anyway.
+    `get_encoding` maps a segment to its encoding.
     """
     parts_by_segment = defaultdict(list)
     for part in parts:
@@ -130,10 +144,12 @@ def encode_gradient(
     placed_parts, placed_errors = [], []
     chunk_count = 0
     for segment, segment_parts in parts_by_segment.items():
+        encoding = get_encoding(segment)
+        carries_error = encoding in (INT8, INT4)
         ids, sums, origin_steps, part_positions = _sum_parts(segment_parts)
         for error in rounding_errors:
             if error.segment == segment:
-                _add_shared_blocks(ids, sums, error.ids, error.values)
+                add_matching_rows(ids, sums, error.ids, error.values)
         chunk_indices = np.empty(len(ids), np.int64)
         for origin_step in {part.origin_step for part in segment_parts}:
             positions = (origin_steps == origin_step).nonzero()[0]
@@ -148,11 +164,11 @@ def encode_gradient(
             )
             chunk_count += len(batch)
             batches.append(batch)
-            if encoding == INT8:
+            if carries_error:
                 chunk_format.add_values(batch.payloads, -1.0, sums, positions)
         for part, positions in zip(segment_parts, part_positions, strict=True):
             placed_parts.append((part, chunk_indices[positions]))
-        if encoding == INT8:
+        if carries_error:
             placed_errors.append((GradientPart(segment, key.message_id, ids, sums), chunk_indices))
     if not batches:
         empty = ChunkBatch(np.empty((0, chunk_size), np.uint8), np.empty(0, np.int32))

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from ltps.protocol.data.chunks import ChunkCollector, concatenate_chunks, store_values
+from ltps.protocol.data.chunks import ChunkCollector, concatenate_chunks, read_ids, write_values
 from ltps.protocol.data.context import DataContext
 from ltps.protocol.interfaces import ChunkBatch, Peer, PeerId, Priority, Transfer
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Layout, Values
@@ -71,7 +71,7 @@ class DensePublisher:
 
     def _send_newest(self, subscriber: _Subscriber) -> None:
         if not subscriber.queued_transfer_count and subscriber.sent_version < self.version:
-            chunks = self._get_chunks(self._context.get_encoding(subscriber.peer))
+            chunks = self._get_chunks(self._context.get_encoding(subscriber.peer, DENSE_SEGMENT))
             self._send_chunks(subscriber, self.version, chunks)
 
     def _send_chunks(self, subscriber: _Subscriber, version: int, chunks: ChunkBatch) -> None:
@@ -129,8 +129,11 @@ class DenseCache:
         return concatenate_chunks(self._collectors[self.complete_version].batches)
 
     def decode_rows(self, dense: Values, target_version: int) -> None:
-        """Write the complete version to `dense`, then newer chunks up to `target_version`."""
-        for version, collector in sorted(self._collectors.items()):
+        """Write each row's newest copy up to `target_version`, or of the complete version."""
+        unwritten_rows = self.global_rows.copy()
+        for version, collector in sorted(self._collectors.items(), reverse=True):
             if version <= max(target_version, self.complete_version):
-                for batch in collector.batches:
-                    store_values(batch.payloads, batch.lengths, dense, self.global_rows)
+                chunks = concatenate_chunks(collector.batches)
+                ids = read_ids(chunks)
+                write_values(chunks.payloads, dense, unwritten_rows[ids])
+                unwritten_rows[ids] = -1

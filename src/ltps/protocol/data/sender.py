@@ -6,6 +6,7 @@ Invariants:
 - No chunk contains a part older than `staleness_bound` relative to its message's step.
 """
 
+import functools
 from collections import deque
 from dataclasses import dataclass, field
 
@@ -26,7 +27,7 @@ from ltps.protocol.data.messages import EndMarker, Receipt, RetransmitRequest
 from ltps.protocol.interfaces import ChunkBatch, Peer, Priority, Transfer
 from ltps.tensors.layout import DENSE_SEGMENT, Ids
 
-MAX_LOGGED_ROW_COUNT = 32
+MAX_LOGGED_ROW_COUNT = 128
 DISCARD_WINDOW_STEP_COUNT = 16
 MIN_DEFERRED_ATTEMPT_COUNT = 3
 """A part is deferred only if that leaves it this many steps in which to arrive."""
@@ -155,7 +156,8 @@ class GradientSender:
             MessageKey(ChunkKind.GRADIENT, context.generation, self._shard, step),
             parts,
             rounding_errors,
-            context.get_encoding(self._receiver),
+            # An aggregator rounds to its shard's encoding, so it needs no more precise input.
+            functools.partial(context.get_encoding, context.shard_servers[self._shard]),
             context.chunk_size,
             self._generator,
             first_index=message.chunk_count,
