@@ -38,6 +38,7 @@ CONDITIONS = {
 }
 
 VARIANTS = {
+    "int8": ("transport.inter_site_encoding=int8",),
     "bf16": ("transport.inter_site_encoding=bf16",),
     "direct": ("sync.aggregation=false",),
     "direct-bf16": ("sync.aggregation=false", "transport.inter_site_encoding=bf16"),

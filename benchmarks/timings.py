@@ -18,7 +18,7 @@ _DENSE_SCRIPT = Path(__file__).with_name("dense_model.py")
 _RANKER_SCRIPT = Path(train.__file__)
 MODELS = {
     "tiny": (_DENSE_SCRIPT, ["8", "1"], 500),
-    **{f"dense-{count}m": (_DENSE_SCRIPT, ["1000", str(count)], 20) for count in (4, 6, 8, 25)},
+    **{f"dense-{count}m": (_DENSE_SCRIPT, ["1000", str(count)], 20) for count in (8, 12, 16, 25)},
     "ranker": (_RANKER_SCRIPT, ["reference"], 60),
     "ranker-on-demand": (_RANKER_SCRIPT, ["reference", "--no-prefetch"], 60),
 }

@@ -10,6 +10,7 @@ from ltps.protocol.data.gradient import GradientPart, encode_gradient, sum_chunk
 from ltps.tensors.codec import BF16, FP32, INT4, INT8, encode_records, find_finite_rows
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import ModelSpec, ParameterSpec
+from ltps.worker.gradient import Gradient, split_gradient
 
 KEY = MessageKey(ChunkKind.GRADIENT, generation=70_000, shard=300, message_id=100_000)
 
@@ -112,3 +113,18 @@ def test_rounding_error_is_carried_forward(encoding, tolerance):
 def test_values_that_would_overflow_optimizer_state_are_not_finite():
     values = np.array([[1, -1e18], [np.nan, 0], [0, -np.inf], [1e20, 0]], np.float32)
     assert find_finite_rows(values).tolist() == [True, False, False, False]
+
+
+@pytest.mark.parametrize("max_copy_bytes", [0, 2**30])
+def test_split_gradient_gives_each_row_to_its_shard(monkeypatch, max_copy_bytes):
+    monkeypatch.setattr("ltps.worker.gradient.MAX_COPY_BYTES", max_copy_bytes)
+    layout = Layout(ModelSpec((ParameterSpec("table", (90, 70), None, is_table=True),), ()), 3)
+    ids = np.arange(0, 90, 2)
+    values = np.tile(ids[:, None], 70).astype(np.float32)
+    sharded = split_gradient(layout, Gradient(ids[:0], values[:0], {"table": (ids, values)}), 0)
+    found_ids = []
+    for shard, [part] in enumerate(sharded.parts_by_shard):
+        local_rows, rows = layout.segments[1].join_blocks(part.ids, part.values)
+        assert (rows == layout.get_global_rows(shard, local_rows)[:, None]).all()
+        found_ids += rows[:, 0].tolist()
+    assert sorted(found_ids) == ids.tolist()
