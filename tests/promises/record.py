@@ -22,6 +22,7 @@ DENSE_ROW_COUNT = 3
 ROW_COUNT = TABLE_ROW_COUNT + DENSE_ROW_COUNT
 """Rows per window."""
 THROTTLE_FILE_NAME = "throttle"
+SEEDS = [int(seed) for seed in os.getenv("PROMISE_SEEDS", "0").split()]
 
 
 def get_gradient(generation):

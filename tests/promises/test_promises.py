@@ -4,7 +4,6 @@ To run other seeds: `PROMISE_SEEDS="$(seq 100 139)" pytest tests/promises -k ran
 """
 
 import copy
-import os
 import random
 
 import numpy as np
@@ -115,7 +114,7 @@ def test_promises_hold_through_failures(jobs, failures, settings, is_multi_host)
     job.verify_logs()
 
 
-@pytest.mark.parametrize("seed", [int(seed) for seed in os.getenv("PROMISE_SEEDS", "0").split()])
+@pytest.mark.parametrize("seed", record.SEEDS)
 def test_promises_hold_in_random_scenario(jobs, seed):
     generator = random.Random(seed)
     bound = generator.choice([0, 1, 2, 4, 4])

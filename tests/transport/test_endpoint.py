@@ -126,6 +126,24 @@ def test_cancel_stops_a_transfer_and_its_callback():
     assert network.sent_count - sent_count < 30
 
 
+@pytest.mark.parametrize("is_message", [True, False])
+def test_a_lost_tail_is_repaired_although_the_next_transfer_is_cancelled(is_message):
+    network = VirtualNetwork()
+    sender, receiver = network.add_pair()
+    endpoint, peer_id = sender.endpoint, receiver.peer.peer_id
+    endpoint.send_message(peer_id, NumberedMessage(0))  # Obtains credit.
+    network.run_for(1)
+    if is_message:
+        endpoint.send_message(peer_id, NumberedMessage(1, bytes(2000)), Priority.ROWS)
+    else:
+        endpoint.send_chunks(peer_id, create_chunks(1), Priority.ROWS, repair=True)
+    transfer = endpoint.send_chunks(peer_id, create_chunks(50), Priority.ROWS)
+    endpoint.poll(network.scheduler.now)
+    assert endpoint.take_bursts()  # The pacer's first quantum is lost.
+    transfer.cancel()
+    assert network.run_until(lambda: len(receiver.node.messages + receiver.node.chunks) >= 2)
+
+
 def test_a_higher_priority_overtakes_traffic_to_another_peer_of_the_site():
     network = VirtualNetwork(Conditions(site_mbit=200))
     sender, first = network.add_pair()

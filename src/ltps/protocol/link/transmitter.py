@@ -160,6 +160,9 @@ def send_queued(
     path, queue = link.paths[connection.path_index], connection.queues[priority]
     queued_count = count_datagrams(connection, priority)
     count = min(min(quantum, queued_count), connection.credit_limit - connection.sent_count)
+    if not queued_count and connection.repairable_count:
+        # The rest of the queue was cancelled, so the previous quantum was its tail.
+        request_acknowledgment(connection, ACK_IMMEDIATE_AFTER_LOSS)
     if count <= 0:
         return 0
     # Repeat a short tail on a lossy path: losing it would cost a whole round trip.

@@ -1,0 +1,161 @@
+"""The `Network` contract while peers are replaced, and the link's tables grow and are reused.
+
+To run other seeds: `PROMISE_SEEDS="$(seq 100 139)" pytest tests/promises -k churn -n 4`.
+"""
+
+import functools
+import math
+import random
+from collections import Counter, defaultdict
+
+import numpy as np
+import pytest
+
+from benchmarks.transport.traffic import create_config
+from ltps.protocol.interfaces import ChunkBatch, Priority
+from tests.promises.record import SEEDS
+from tests.transport.support import NumberedMessage, Recorder, list_chunks
+from tests.transport.virtual_network import Conditions, VirtualNetwork, VirtualProcess
+
+
+class ChurningNode(Recorder):
+    """Also sends, cancels and replaces peers from inside the endpoint's callbacks."""
+
+    def __init__(self, cluster: "ChurningCluster", process: VirtualProcess) -> None:
+        super().__init__()
+        self._cluster, self._process = cluster, process
+        self.messages_by_channel = defaultdict(list)
+        self.chunk_counts = Counter()
+        self.transfers = []
+
+    def handle_message(self, source, message, now):
+        self.messages_by_channel[source, message.number].append(message.data)
+        self._cluster.run_nested_operation(self._process)
+
+    def handle_chunks(self, source, chunks, now):
+        self.chunk_counts.update((source, chunk) for chunk in list_chunks(chunks))
+
+
+class ChurningCluster:
+    def __init__(self, network: VirtualNetwork, process_count: int) -> None:
+        self.network, self.random = network, network.random
+        self.processes = [self._add_process() for _ in range(process_count)]
+        self.sent_messages = defaultdict(list)
+        self.sent_chunks = {}
+        """By transfer: source, destination, chunks and `repair`."""
+        self.cancelled_transfers, self.unsent_transfers = set(), set()
+        self._buffers = {}
+
+    def _add_process(self) -> VirtualProcess:
+        process = self.network.add_process(self.random.choice("aabcde"), create_config())
+        process.node = ChurningNode(self, process)
+        return process
+
+    def run_nested_operation(self, source: VirtualProcess) -> None:
+        if source in self.processes and self.random.random() < 0.3:
+            self.run_operation(source)
+
+    def run_operation(self, source: VirtualProcess) -> None:
+        destination = self.random.choice([item for item in self.processes if item is not source])
+        source.endpoint.add_peer(destination.peer)
+        priority, draw = self.random.choice(list(Priority)), self.random.random()
+        if draw < 0.6:
+            data = self.random.randbytes(self.random.choice([8, 8, 8, 300, 1400, 9000]))
+            message = NumberedMessage(int(priority), data)
+            source.endpoint.send_message(destination.peer.peer_id, message, priority)
+            self.sent_messages[source, destination, priority].append(data)
+        elif draw < 0.9:
+            self._send_chunks(source, destination, priority)
+        elif draw < 0.99 and source.node.transfers:
+            # Includes finished transfers, whose index another transfer has by now.
+            transfer = self.random.choice(source.node.transfers[-30:])
+            transfer.cancel()
+            self.cancelled_transfers.add(transfer)
+            self.unsent_transfers.discard(transfer)
+        elif draw >= 0.99 and destination not in self.processes[:2]:
+            self._replace_process(destination)
+
+    def _send_chunks(self, source, destination, priority) -> None:
+        count, repair = self.random.choice([0, 1, 3, 10, 60]), self.random.random() < 0.6
+        generator = np.random.default_rng(self.random.getrandbits(64))
+        batch = ChunkBatch(
+            generator.integers(0, 256, (count, 1400), np.uint8),
+            generator.integers(20, 1401, count, np.int32),
+        )
+
+        def handle_sent():
+            self.unsent_transfers.remove(transfer)
+            self.run_nested_operation(source)
+
+        transfer = source.endpoint.send_chunks(
+            destination.peer.peer_id, batch, priority, repair=repair, on_sent=handle_sent
+        )
+        self.sent_chunks[transfer] = source, destination, list_chunks(batch), repair
+        self.unsent_transfers.add(transfer)
+        source.node.transfers.append(transfer)
+        self._buffers[transfer] = batch.payloads
+
+    def _replace_process(self, process: VirtualProcess) -> None:
+        """The old process keeps sending for a while, as one that was paused and evicted does."""
+        self.processes.remove(process)
+        for other in self.network.processes:
+            if other is not process:
+                other.endpoint.remove_peer(process.peer.peer_id)
+                other.wake_at(0)
+                remove_peer = functools.partial(process.endpoint.remove_peer, other.peer.peer_id)
+                self.network.scheduler.call_later(1, remove_peer)
+        self.processes.append(self._add_process())
+
+    def overwrite_released_buffers(self) -> None:
+        """A kernel that still reads such a buffer then delivers a chunk that was never sent."""
+        for transfer in [transfer for transfer in self._buffers if not transfer.memory]:
+            self._buffers.pop(transfer)[:] = 0
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("process_count", [3, 40])
+def test_churn_loses_and_repeats_nothing(seed, process_count):
+    choose = random.Random(f"{seed} {process_count}").choice
+    conditions = Conditions(
+        duplication=0.2,
+        duplicate_delay_s=choose([0, 3]),
+        jitter_s=choose([0, 0.001, 0.05]),
+        port_mbit=choose([math.inf, 200]),
+        receive_capacity=choose([3640, 184, 25]),
+    )
+    network = VirtualNetwork(conditions, seed)
+    cluster = ChurningCluster(network, process_count)
+    for _ in range(40):
+        conditions.loss = choose([0, 0.1, 0.1, 0.3, 1])
+        conditions.mtu = choose([1500] * 5 + [1300])
+        source = choose([cluster.processes[0], choose(cluster.processes)])
+        for _ in range(choose([1, 10, 30, 300])):
+            cluster.run_operation(source)
+        choose(cluster.processes).block(choose([0, 0.03, 1]))
+        network.run_for(choose([0.001, 0.02, 0.3]))
+        cluster.overwrite_released_buffers()
+    conditions.loss = 0.1
+    network.run_for(120)
+
+    survivors = set(cluster.processes)
+    for (source, destination, priority), expected in cluster.sent_messages.items():
+        received = destination.node.messages_by_channel.pop((source.peer.peer_id, priority), [])
+        is_complete = {source, destination} <= survivors
+        assert received == (expected if is_complete else expected[: len(received)])
+    for transfer, (source, destination, chunks, repair) in cluster.sent_chunks.items():
+        counts = [
+            destination.node.chunk_counts.pop((source.peer.peer_id, chunk), 0) for chunk in chunks
+        ]
+        assert repair or max(counts, default=0) <= 1
+        if {source, destination} <= survivors and transfer not in cluster.cancelled_transfers:
+            assert transfer not in cluster.unsent_transfers
+            assert not repair or all(counts)
+    sent_count = network.sent_count
+    network.run_for(10)
+    assert network.sent_count == sent_count
+    for process in network.processes:
+        assert not process.node.messages_by_channel and not process.node.chunk_counts
+        assert process.endpoint.collect_counters().rejected_datagram_count == 0
+        shared = process.endpoint._tables.shared
+        assert (shared.used_span_count, shared.pool.reserved_count) == (1, 0)
+        assert not process.endpoint._transfers.transfers
