@@ -291,6 +291,16 @@ def test_slow_worker_within_the_loss_limit_does_not_explain_a_deadline_miss():
     assert log.verify_promises().promises[2].status == "violated"
 
 
+@pytest.mark.parametrize(("flush_step", "is_excused"), [(25, False), (30, True), (31, False)])
+def test_one_slow_worker_explains_a_miss_only_from_an_epochs_last_step_on(flush_step, is_excused):
+    log = EditableLog(worker_count=48)
+    log.find_worker_step(flush_step)["is_flush"] = True
+    log.find_closed_step()["interval_ms"] = 300
+    assert log.verify_promises().promises[2].status == "violated"
+    log.find_worker_step()["interval_ms"] = 300
+    assert (log.verify_promises().promises[2].status == "passed") == is_excused
+
+
 @pytest.mark.parametrize(("wait_ms", "is_excused"), [(0, True), (290, False)])
 def test_skipped_step_explains_a_miss_only_if_the_worker_was_slow(wait_ms, is_excused):
     log = EditableLog(is_skipped=lambda worker, step: (step, worker) == (29, 3))

@@ -198,7 +198,8 @@ class AssumptionEvidence:
         present_nodes, finished_nodes = set(), set()
         # A generation's first step and a worker's or an epoch's last step wait for every worker.
         needs_all_workers = step - self._history.get_first_step(generation) <= MAX_CAUSE_DISTANCE
-        needs_all_workers |= any(evidence.is_flush for evidence in window)
+        steps, recent_steps = self._steps[generation], range(step - MAX_CAUSE_DISTANCE, step + 1)
+        needs_all_workers |= any(steps[index].is_flush for index in recent_steps if index in steps)
         participations = self._participations[generation]
         for log, participation in participations.items():
             last_step = participation.spans[-1][1]
