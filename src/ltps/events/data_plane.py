@@ -63,6 +63,8 @@ class StepClosed(Event, tag="step_closed"):
     refused_chunk_count: int
     """Stale, malformed, or received after their message was sealed."""
     hyperparameter_checksum: int | None
+    divisor: int = 1
+    """Of a shard's sum: the largest `worker_count` since `oldest_origin_step`."""
 
 
 class StepDelayed(Event, tag="step_delayed"):

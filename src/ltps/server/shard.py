@@ -56,7 +56,7 @@ class Shard(ShardService):
         previous_dense = dense.copy() if age else None
         parts = {part.segment: part for part in closed.parts}
         for segment in sorted({*marker.segments, *parts}):
-            rows, gradient = self._average_rows(segment, parts.get(segment), marker.worker_count)
+            rows, gradient = self._average_rows(segment, parts.get(segment), closed.divisor)
             self._state.apply_gradient(segment, rows, gradient, self._hyperparameters)
         if previous_dense is None:
             published = dense.copy()
@@ -70,12 +70,12 @@ class Shard(ShardService):
         self._serve_snapshot_request()
 
     def _average_rows(
-        self, segment_index: int, part: GradientPart | None, worker_count: int
+        self, segment_index: int, part: GradientPart | None, divisor: int
     ) -> tuple[Ids, Values]:
         segment = self.context.layout.segments[segment_index]
         if part is None:
             return np.empty(0, np.int64), np.empty((0, segment.row_width), np.float32)
-        part.values /= np.float32(max(1, worker_count))
+        part.values /= np.float32(divisor)
         is_finite = find_finite_rows(part.values)
         if not is_finite.all():
             refused = part.select_blocks(~is_finite)

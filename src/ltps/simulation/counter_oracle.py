@@ -75,7 +75,7 @@ class CounterOracle:
             self._values[state.shard, segment] = values
             if closed is None:
                 continue
-            amounts = (values - previous) * max(1, closed.worker_count)
+            amounts = (values - previous) * closed.divisor
             local_rows, columns = np.nonzero(~(np.abs(amounts) < INCREMENT_TOLERANCE))
             rows = self._layout.get_global_rows(state.shard, local_rows)
             for row, column, amount in zip(

@@ -52,19 +52,26 @@ def _encode_int8(block: Values, record: Records) -> None:
 
 
 @njit(inline="always")
-def _encode_int4(block: Values, record: Records) -> None:
+def _round_level(level: np.float32, phase: int, amplitude: np.float32) -> np.int32:
+    """Round after adding a dither that is uniform for a random `phase` (a Weyl sequence)."""
+    dither = np.float32(np.int32(phase * 0x9E3779B9)) * amplitude
+    return np.int32(np.rint(level + dither))
+
+
+@njit(inline="always")
+def _encode_int4(block: Values, record: Records, phase: int, amplitude: np.float32) -> None:
     scale = _write_magnitude(block, record, 7)
     levels = record[2:]
     for column in range(len(levels)):
-        levels[column] = np.int32(np.rint(block[column] * scale)) & 0xF
-    second_half = block[len(levels) :]
+        levels[column] = _round_level(block[column] * scale, phase + column, amplitude) & 0xF
+    second_half, second_phase = block[len(levels) :], phase + len(levels)
     for column in range(len(second_half)):
-        levels[column] |= np.int32(np.rint(second_half[column] * scale)) << 4
+        level = _round_level(second_half[column] * scale, second_phase + column, amplitude)
+        levels[column] |= level << 4
 
 
-@njit("u1[:, ::1](f4[:, ::1], i8[::1], i8)", cache=True, nogil=True, error_model="numpy")
-def encode_records(values: Values, indices: Ids, encoding: int) -> Records:
-    """Encode the blocks `values[indices]`, rounding to nearest."""
+@njit("u1[:, ::1](f4[:, ::1], i8[::1], i8, i8)", cache=True, nogil=True, error_model="numpy")
+def _encode_records(values: Values, indices: Ids, encoding: int, seed: int) -> Records:
     width = values.shape[1]
     records = np.empty((len(indices), get_record_size(encoding, width)), np.uint8)
     bits = values.view(np.uint32)
@@ -72,8 +79,10 @@ def encode_records(values: Values, indices: Ids, encoding: int) -> Records:
         for index, source in enumerate(indices):
             _encode_int8(values[source], records[index])
     elif encoding == INT4:
+        # Just under half a level, so that a value on a level stays there.
+        amplitude = np.float32(0.9999 / 2**32 if seed else 0)
         for index, source in enumerate(indices):
-            _encode_int4(values[source], records[index])
+            _encode_int4(values[source], records[index], seed + index * width, amplitude)
     elif encoding == BF16:
         halves = records.view(np.uint16)
         for index, source in enumerate(indices):
@@ -86,6 +95,14 @@ def encode_records(values: Values, indices: Ids, encoding: int) -> Records:
             for column in range(width):
                 words[index, column] = bits[source, column]
     return records
+
+
+def encode_records(values: Values, indices: Ids, encoding: int, seed: int = 0) -> Records:
+    """Encode the blocks `values[indices]`, rounding to nearest.
+
+    With a random nonzero `seed`, int4 rounds stochastically instead, which is unbiased.
+    """
+    return _encode_records(values, indices, encoding, seed)
 
 
 @njit(inline="always")

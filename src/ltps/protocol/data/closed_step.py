@@ -18,6 +18,7 @@ class ClosedStep:
     marker: EndMarker
     """The senders' end markers, combined into the one that an aggregator forwards."""
     parts: list[GradientPart]
+    divisor: int
 
 
 def select_hyperparameters(messages: list[SealedMessage], step: int) -> bytes:

@@ -155,7 +155,9 @@ def encode_gradient(
             positions = (origin_steps == origin_step).nonzero()[0]
             if not len(positions):
                 continue
-            records = encode_records(sums, positions, encoding)
+            # An infrequent row's rounding error is dropped, so it must have a mean of zero.
+            seed = int(generator.random() * 2**32) if encoding == INT4 else 0
+            records = encode_records(sums, positions, encoding, seed)
             batch = chunk_format.pack_chunks(
                 key, segment, encoding, ids[positions], records, origin_step, chunk_size
             )

@@ -8,7 +8,7 @@ Invariants:
 import math
 import statistics
 import zlib
-from collections import defaultdict
+from collections import defaultdict, deque
 
 from ltps.events.data_plane import (
     DelayCause,
@@ -54,6 +54,7 @@ class GradientReceiver:
         self._rejoin_steps: dict[int, int] = {}
         self._first_absent_steps: dict[int, int] = defaultdict(lambda: context.first_step)
         self._empty_step_limit = 0
+        self._worker_counts: deque[int] = deque(maxlen=context.config.sync.staleness_bound + 1)
         self._evaluation_time = -math.inf
         self._start_step()
 
@@ -244,6 +245,10 @@ class GradientReceiver:
         ]
         parts = sum_chunks(scaled_batches, self._block_widths, by_origin=self._is_aggregator)
         marker = self._combine_markers(statuses, messages)
+        oldest_step = min((part.origin_step for part in parts), default=step)
+        # Workers that have left still count while parts from their steps arrive.
+        self._worker_counts.append(marker.worker_count)
+        divisor = max(1, *list(self._worker_counts)[oldest_step - step - 1 :])
         sites = [status.counts for status in statuses]
         expected_count = max(1, sum(site.expected for site in sites))
         causes = [cause for _, cause in self._delay_causes]
@@ -263,18 +268,19 @@ class GradientReceiver:
                 sites=sites,
                 messages=group_messages(messages),
                 summed_chunk_count=sum(len(batch) for batch, _ in scaled_batches),
-                oldest_origin_step=min((part.origin_step for part in parts), default=None),
+                oldest_origin_step=oldest_step if parts else None,
                 duplicate_chunk_count=self._inbox.duplicate_count,
                 refused_chunk_count=self._inbox.refused_count,
                 hyperparameter_checksum=(
                     zlib.crc32(marker.hyperparameters) if marker.hyperparameters else None
                 ),
+                divisor=divisor,
             )
         )
         self._monitor_links(messages)
         self.open_step += 1
         self._start_step()
-        return ClosedStep(marker, parts)
+        return ClosedStep(marker, parts, divisor)
 
     def discard_late_messages(self, reason: DiscardReason) -> None:
         """Log the accepted late messages of an open step that will never close."""
