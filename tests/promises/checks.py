@@ -1,5 +1,6 @@
 """Checks a history against the five promises."""
 
+import functools
 import itertools
 from collections import Counter
 from collections.abc import Iterator
@@ -10,7 +11,7 @@ import numpy as np
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import ModelSpec
 from tests.promises.history import NEVER, History
-from tests.promises.record import DENSE_ROW_COUNT, ROW_COUNT, TABLE_ROW_COUNT, WINDOW_STEP_COUNT
+from tests.promises.record import DENSE_ROW_COUNT, TABLE_ROW_COUNT, WINDOW_STEP_COUNT
 from tests.support.jobs import Settings
 
 
@@ -22,6 +23,10 @@ class PromiseChecker:
     """The monotonic time and `saved_step` of each `ltps status` call."""
     shard_sites: dict[tuple[int, int], str]
     """By generation and shard."""
+    site_counts: dict[tuple[int, str, int, str, int], dict]
+    """What receivers logged, by generation, source site, shard, hop and step."""
+    empty_steps: list[tuple[int, int, int]]
+    """The generation, shard and step of each step that closed without a worker."""
 
     def __post_init__(self) -> None:
         self.bound = self.settings.get("sync.staleness_bound", 4)
@@ -42,6 +47,11 @@ class PromiseChecker:
         if self.is_fp32 and not self.settings.get("sync.extrapolation", True):
             self.unrounded += self.history.reads
         self.history.decode_elements(self.unrounded)
+        # A step without workers keeps the learning rate, so its values decode as an earlier step's.
+        self.latest_steps = self.history.applied_steps.copy()
+        for generation, shard, step in sorted(self.empty_steps):
+            steps = self.latest_steps[generation]
+            steps[(steps == step - 1) & (self.shards == shard)[:, None]] = step
         return [
             *self.check_at_most_once(),
             *self.check_worker_versions(),
@@ -65,6 +75,7 @@ class PromiseChecker:
             contributor_counts = (is_on_shard & (ages == 0)).any(axis=3).sum(axis=2)
             index = np.nonzero(is_on_shard & (history.applied_steps < history.step_count))
             minimum = contributor_counts[index[0], history.applied_steps[index]]
+            minimum = np.maximum(minimum, contributor_counts[index[:2]])
             is_overweight[index] = history.divisors[index] < minimum
         for name, mask in {
             "not a single update": is_applied & ~is_decoded,
@@ -101,13 +112,14 @@ class PromiseChecker:
             generations, stop_steps = history.get_lineage(read)
             applied = history.applied_steps[generations, read.origin_steps]
             is_present = (read.values != 0) & (applied != NEVER)
-            is_absent = (read.values == 0) & (applied < stop_steps)
+            latest = self.latest_steps[generations, read.origin_steps]
+            is_absent = (read.values == 0) & (latest < stop_steps)
             by_window = (-1, WINDOW_STEP_COUNT * applied.shape[1], applied.shape[2])
             newest = np.where(is_present, applied, -1).reshape(by_window).max(axis=1, keepdims=True)
             is_sent = history.is_sent[generations, read.origin_steps, :, None]
             for name, mask in {
-                "stale read": is_absent & (applied < read.step - self.bound),
-                "torn row": is_absent & (applied <= newest.repeat(WINDOW_STEP_COUNT, axis=0)),
+                "stale read": is_absent & (latest < read.step - self.bound),
+                "torn row": is_absent & (latest <= newest.repeat(WINDOW_STEP_COUNT, axis=0)),
                 "read from another generation": (is_present & (applied >= stop_steps))
                 | ((read.values != 0) & ~is_sent),
             }.items():
@@ -118,9 +130,14 @@ class PromiseChecker:
         history = self.history
         for checkpoint in history.checkpoints:
             generations, stop_steps = history.get_lineage(checkpoint)
-            applied = history.applied_steps[generations, checkpoint.origin_steps]
-            is_expected = applied < np.minimum(stop_steps, checkpoint.step)
-            if (mask := (checkpoint.values != 0) != is_expected).any():
+            index = generations, checkpoint.origin_steps
+            stop_steps = np.minimum(stop_steps, checkpoint.step)
+            mask = np.where(
+                checkpoint.values,
+                history.applied_steps[index] >= stop_steps,
+                self.latest_steps[index] < stop_steps,
+            )
+            if mask.any():
                 yield f"inexact checkpoint: {checkpoint.describe_element(mask)}"
         for generation, first_step in history.first_steps.items():
             start_time = min(step.time for step in history.steps if step.generation == generation)
@@ -162,23 +179,52 @@ class PromiseChecker:
                     yield site, shard, step, worker_count * applied.shape[1], applied
 
     def check_loss_limit(self) -> Iterator[str]:
-        """The limit counts chunks, so values reveal it only if a chunk holds exactly one row."""
+        """Each late element must be in a chunk that a hop logged as missing, within its limit.
+
+        The limit counts chunks, so values reveal it only if a chunk holds exactly one row.
+        """
         if self.loss_limit and not (self.is_fp32 and self.settings.get("transport.mtu") == 576):
             return
         generations = self.history.get_lineage(self.history.checkpoints[-1])[0]
-        is_table_row = np.arange(ROW_COUNT) < TABLE_ROW_COUNT
         for site, shard, step, element_count, applied in self.measure_sites():
-            is_remote = site != self.shard_sites[generations[step], shard]
-            # An aggregator's hop adds up to twice the limit, with a chunk per row and origin step.
-            hop_factor = 3 if is_remote and self.settings.get("sync.aggregation", True) else 1
+            generation, row_count = generations[step], applied.shape[1]
+            count_missing = functools.partial(self._count_missing_chunks, generation, site, shard)
+            is_remote = site != self.shard_sites[generation, shard]
+            has_aggregator = is_remote and self.settings.get("sync.aggregation", True)
             # Deferred table rows belong to the next step's message, and count against its limit.
-            max_ages = is_table_row * int(is_remote and self.defers_rows)
-            # Residuals from the previous window are additional chunks of the same message.
-            window_count = 2 if step % WINDOW_STEP_COUNT < self.bound else 1
-            due_steps = step + max_ages[self.shards[step] == shard]
-            missing_fraction = np.count_nonzero(applied > due_steps) / element_count
-            if missing_fraction > self.loss_limit * hop_factor * window_count:
-                yield f"over the loss limit: {site=} {shard=} {step=} {missing_fraction=:.3f}"
+            can_defer = has_aggregator and self.defers_rows and step + 1 < len(generations)
+            if can_defer and generations[step + 1] != generation:
+                continue  # A rollback discarded that message.
+            is_deferred = (np.flatnonzero(self.shards[step] == shard) < TABLE_ROW_COUNT) & can_defer
+            late_counts = (applied > step + is_deferred).sum(axis=0)
+            # A worker's chunk has one element of this step, and an aggregator's a whole row.
+            first_hop = "aggregator" if has_aggregator else "shard"
+            allowed_count = count_missing(first_hop, step, element_count)
+            if has_aggregator:
+                # A message has up to two chunks per row: a deferred and a current one.
+                chunk_count = count_missing("shard", step, 2 * row_count)
+                # Rows with an old residual, and all rows before a checkpoint, are not deferred.
+                if can_defer:
+                    chunk_count += count_missing("shard", step + 1, 2 * row_count)
+                allowed_count += int(np.sort(late_counts)[::-1][:chunk_count].sum())
+            if (late_count := int(late_counts.sum())) > allowed_count:
+                yield (
+                    f"over the loss limit: {site=} {shard=} {step=} {late_count=} {allowed_count=}"
+                )
+
+    def _count_missing_chunks(
+        self, generation: int, site: str, shard: int, hop: str, step: int, max_chunk_count: int
+    ) -> int:
+        """Return how many chunks `hop` logged as missing, but no more than its limit allows."""
+        if step % WINDOW_STEP_COUNT < self.bound:
+            max_chunk_count *= 2  # Residuals from the previous window are additional chunks.
+        counts = self.site_counts.get((generation, site, shard, hop, step))
+        if counts is None:  # A killed process loses its last events.
+            return int(self.loss_limit * max_chunk_count)
+        chunk_count = min(counts["expected"], max_chunk_count + counts["absent"])
+        missing_count = min(counts["missing"], int(self.loss_limit * chunk_count))
+        # An absent sender counts by its previous message, whose window may have one row less.
+        return missing_count + len(counts["absent_senders"])
 
     def measure_unapplied_fraction(self) -> float:
         """Return the fraction of gradient elements never applied, on the worst site and shard."""

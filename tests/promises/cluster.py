@@ -29,10 +29,11 @@ class TracedCluster:
         rules: Sequence[Settings],
         seed: int = 0,
         is_multi_host: bool = False,
+        command_prefix: Sequence[str] = (),
     ) -> None:
         self._jobs, self._rules, self._seed = jobs, rules, seed
         self._random = random.Random(seed)
-        self._is_multi_host = is_multi_host
+        self._is_multi_host, self._command_prefix = is_multi_host, command_prefix
         self._record_directory = jobs.directory / "record"
         self._record_directory.mkdir()
         self._settings = {
@@ -69,10 +70,27 @@ class TracedCluster:
 
     def create_checker(self) -> PromiseChecker:
         history = History(self._record_directory, self._settings["job.step_count"])
-        return PromiseChecker(history, self._settings, self._saved_steps, self._read_shard_sites())
+        events = self._hosts["a"].read_events("step_closed")
+        site_counts = {
+            (event["generation"], item["site"], event["shard"], event["hop"], event["step"]): item
+            for event in events
+            for item in event["sites"]
+        }
+        empty_steps = [
+            (event["generation"], event["shard"], event["step"])
+            for event in events
+            if event["hop"] == "shard" and event["hyperparameter_checksum"] is None
+        ]
+        return PromiseChecker(
+            history,
+            self._settings,
+            self._saved_steps,
+            self._read_shard_sites(),
+            site_counts,
+            empty_steps,
+        )
 
     def _read_shard_sites(self) -> dict[tuple[int, int], str]:
-        """Return the placement, which is all that the checker takes from the event logs."""
         job = self._hosts["a"]
         server_sites = {
             event["name"]: event["node_site"] for event in job.read_events("node_joined")
@@ -104,7 +122,9 @@ class TracedCluster:
         jobs = self._jobs
         faults = jobs.write_faults(self._rules, self._seed)
         if not self._is_multi_host:
-            self._hosts["a"] = jobs.start_job(self._job_file, faults=faults)
+            self._hosts["a"] = jobs.start_job(
+                self._job_file, faults=faults, command_prefix=self._command_prefix
+            )
             return
         for site in self._random.sample(SITES, len(SITES)):
             if site not in self._hosts or self._hosts[site].process.poll() is not None:
@@ -178,6 +198,24 @@ class TracedCluster:
         for node in self._random.sample(nodes, 4):
             time.sleep(self._random.uniform(0, 0.3))
             self._signal_node(node, signal.SIGKILL)
+
+    def kill_workers_repeatedly(self) -> None:
+        """Kill up to all workers at once, and again while they rejoin."""
+        for _ in range(4):
+            workers = [node for node in self._get_status()["nodes"] if node["role"] == "worker"]
+            for node in self._random.sample(workers, self._random.randint(0, len(workers))):
+                self._signal_node(node, signal.SIGKILL)
+            time.sleep(self._random.uniform(0, 1.5))
+
+    def kill_workers_after_rollback(self) -> None:
+        self.kill_server()
+        self.kill_workers_repeatedly()
+
+    def kill_workers_without_coordinator(self) -> None:
+        coordinator = self._choose_node("coordinator")
+        self._signal_node(coordinator, signal.SIGSTOP)
+        self.kill_workers_repeatedly()
+        self._signal_node(coordinator, self._random.choice([signal.SIGCONT, signal.SIGKILL]))
 
     def pause_worker(self) -> None:
         self._pause_node("worker")
@@ -262,6 +300,11 @@ PROCESS_FAILURES = [
     TracedCluster.pause_server,
     TracedCluster.pause_coordinator,
     TracedCluster.kill_during_recovery,
+]
+CHURN_FAILURES = [
+    TracedCluster.kill_workers_repeatedly,
+    TracedCluster.kill_workers_after_rollback,
+    TracedCluster.kill_workers_without_coordinator,
 ]
 HOST_FAILURES = [
     TracedCluster.restart_host,

@@ -1,6 +1,6 @@
 """The `Network` contract while peers are replaced, and the link's tables grow and are reused.
 
-To run other seeds: `PROMISE_SEEDS="$(seq 100 139)" pytest tests/promises -k churn -n 4`.
+To run other seeds: `PROMISE_SEEDS="$(seq 100 139)" pytest tests/promises -k link_churn -n 4`.
 """
 
 import functools

@@ -10,7 +10,13 @@ import numpy as np
 import pytest
 
 from tests.promises import record
-from tests.promises.cluster import DISK_FAILURES, HOST_FAILURES, PROCESS_FAILURES, TracedCluster
+from tests.promises.cluster import (
+    CHURN_FAILURES,
+    DISK_FAILURES,
+    HOST_FAILURES,
+    PROCESS_FAILURES,
+    TracedCluster,
+)
 from tests.support.jobs import JobRunner
 
 ONE_ROW_PER_CHUNK = {
@@ -22,6 +28,22 @@ LOSSY_NETWORK = [
     {"drop": 0.1, "duplicate": 0.1, "reorder": 0.1},
     {"duplicate": 0.05, "duplicate_delay_ms": 700},
 ]
+CONGESTED_NETWORK = [
+    {"drop": 0.03, "burst_length": 8, "corrupt": 0.01, "jitter_ms": 3},
+    {"drop": 0.2, "start_s": 1, "duration_s": 3, "period_s": 7},
+    {"reorder": 0.02, "reorder_delay_ms": 1000, "duplicate": 0.2, "duplicate_delay_ms": 3000},
+    {"destination": "server:1", "rate_mbit": 20, "buffer_kb": 16},
+]
+KERNEL_FAULT_SCRIPT = """
+ip link set lo up
+nft 'add table ip faults
+add chain ip faults input { type filter hook prerouting priority 0; }
+add rule ip faults input numgen random mod 100 < 10 dup to 127.0.0.1
+add rule ip faults input numgen random mod 100 < 10 drop'
+exec "$@"
+"""
+KERNEL_FAULT_PREFIX = ["unshare", "--net", "sh", "-ec", KERNEL_FAULT_SCRIPT, "sh"]
+"""Drops and duplicates whole GSO packets. Fault rules would disable the servers' I/O threads."""
 DEADLINE_MS = 10_000
 """Long enough for a loaded machine, so it detects only stalls. Benchmarks measure step times."""
 
@@ -86,6 +108,32 @@ def test_checker_allows_no_deferred_rows_from_the_shards_own_site(lossy_checker)
     assert "site='a' shard=0 step=55" in violation
 
 
+def test_checker_allows_a_remote_site_only_logged_loss_within_each_hops_limit(lossy_checker):
+    checker = copy.deepcopy(lossy_checker)
+    assert checker.find_violations() == []
+    generation = checker.history.checkpoints[-1].generation
+    applied_steps = checker.history.applied_steps[generation]
+    due_step = 55 + checker.defers_rows
+    for hop, step, missing_count, workers, row_count, is_violation in [
+        ("shard", due_step, 0, [2], 1, True),
+        ("aggregator", 55, 6, [2], 6, False),
+        ("aggregator", 55, 7, [2], 7, True),
+        ("shard", due_step, 3, [2, 3], 3, False),
+        ("shard", due_step, 4, [2, 3], 4, True),
+        ("shard", 54, 3, [2, 3], 3, True),
+    ]:
+        # Workers 2 and 3 are in site b. Their link to shard 0 is lossless, except for one message.
+        for key, counts in checker.site_counts.items():
+            if key[1:3] == ("b", 0):
+                counts.update(missing=0, expected=25 if key[3] == "shard" else 50)
+        checker.site_counts[generation, "b", 0, hop, step]["missing"] = missing_count
+        rows = np.flatnonzero(checker.shards[55] == 0)[:row_count]
+        applied_steps[:, 2:4] = np.arange(100)[:, None, None]
+        applied_steps[55][np.ix_(workers, rows)] = due_step + 1
+        violations = ["site='b' shard=0 step=55" in text for text in checker.check_loss_limit()]
+        assert violations == [True] * is_violation, (hop, step, missing_count)
+
+
 def test_flaky_link_causes_no_bias_and_is_reported(jobs, row_settings):
     rules = [{"source": "site:a", "destination": "server:2", "drop": 0.5}]
     cluster = TracedCluster(jobs, row_settings, rules)
@@ -114,11 +162,9 @@ def test_promises_hold_through_failures(jobs, failures, settings, is_multi_host)
     job.verify_logs()
 
 
-@pytest.mark.parametrize("seed", record.SEEDS)
-def test_promises_hold_in_random_scenario(jobs, seed):
-    generator = random.Random(seed)
+def draw_settings(generator):
     bound = generator.choice([0, 1, 2, 4, 4])
-    settings = {
+    return {
         **generator.choice([{}, ONE_ROW_PER_CHUNK]),
         "job.step_count": 140,
         "cluster.shard_count": generator.choice([3, 6]),
@@ -130,8 +176,28 @@ def test_promises_hold_in_random_scenario(jobs, seed):
         "sync.aggregation": generator.random() < 0.7,
         "checkpoint.retention_count": generator.randint(1, 2),
     }
+
+
+@pytest.mark.parametrize("seed", record.SEEDS)
+def test_promises_hold_in_random_scenario(jobs, seed):
+    generator = random.Random(seed)
+    settings = draw_settings(generator)
     cluster = TracedCluster(jobs, settings, LOSSY_NETWORK, seed, generator.random() < 0.5)
     failures = generator.choices(PROCESS_FAILURES + HOST_FAILURES + DISK_FAILURES, k=8)
     job = cluster.run_job(failures)
+    assert cluster.create_checker().find_violations() == []
+    job.verify_logs()
+
+
+@pytest.mark.parametrize("seed", record.SEEDS)
+def test_promises_hold_through_worker_churn(jobs, seed):
+    generator = random.Random(seed)
+    settings = {**draw_settings(generator), "job.step_count": 80}
+    if seed % 2:
+        cluster = TracedCluster(jobs, settings, CONGESTED_NETWORK, seed, generator.random() < 0.5)
+    else:
+        cluster = TracedCluster(jobs, settings, [], seed, command_prefix=KERNEL_FAULT_PREFIX)
+    failures = CHURN_FAILURES + generator.choices(PROCESS_FAILURES + HOST_FAILURES, k=2)
+    job = cluster.run_job(generator.sample(failures, len(failures)))
     assert cluster.create_checker().find_violations() == []
     job.verify_logs()
