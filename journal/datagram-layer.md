@@ -2,6 +2,8 @@
 
 ## Python per burst, Numba per datagram
 
+This was the first design. Statuses turned out not to be few; [message-cost.md](message-cost.md) moved them into kernels.
+
 The endpoint handles plaintext bursts, the datagrams of one peer in one batch, so the simulator runs it without sockets or encryption.
 Kernels do everything per chunk. Statuses and stream segments are MessagePack objects in Python: they are few, and a checkpoint
 is not on the step path.

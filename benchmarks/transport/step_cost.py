@@ -93,7 +93,7 @@ class SyntheticWorker:
         plane.skip_closed_steps()
         if (start_time := plane.get_start_time()) > now:
             return start_time
-        plane.pacer.record_start(now)
+        plane.pacer.record_start(now, now - self.push_times[-1] if self.push_times else 0.0)
         plane.read_dense(self._dense)
         plane.request_rows(plane.step + 2, "table", self._ids)
         self._is_computing, self._resume_time = True, now + COMPUTE_S
@@ -187,6 +187,8 @@ def measure_run(options: argparse.Namespace, testbed: Testbed) -> dict[str, floa
     usages = [result.usage for result in (servers if options.role == "server" else workers)]
     message_count = shard_count * sum(len(result.round_ends) for result in workers)
     intervals = np.concatenate([np.diff([t for _, t in result.round_ends]) for result in workers])
+    if not len(intervals):
+        raise SystemExit(f"no worker finished two steps in --duration-s {options.duration_s}")
     figures = {name: sum(usage[name] for usage in usages) / message_count for name in usages[0]}
     return figures | {f"step_p{q}_ms": float(np.percentile(intervals, q)) * 1e3 for q in (50, 99)}
 

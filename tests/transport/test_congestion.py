@@ -97,6 +97,16 @@ def test_stalls_and_bursts_of_loss_leave_a_broadcast_fast():
     assert summarize_rounds(results, 0.4)["round_p50_ms"] < 100
 
 
+def test_host_delay_does_not_slow_the_grants_of_an_incast():
+    network = VirtualNetwork(
+        Conditions(host_delay_s=0.003, port_mbit=1000, queue_size=8 << 20, wake_latency_s=0.0015)
+    )
+    processes = [ProcessSpec(0)] + [ProcessSpec(0, (0,), 20)] * 171
+    results = network.start_traffic(Traffic(processes, 0.4, 40), site_count=1)
+    network.run_for(16)
+    assert summarize_rounds(results, 0.4)["round_p50_ms"] < 100
+
+
 def test_senders_that_rotate_among_receivers_need_no_grants():
     network = VirtualNetwork(Conditions(delay_s=0.01))
     processes = [ProcessSpec(0)] * 43 + [ProcessSpec(0, tuple(range(43)), 2)] * 171
