@@ -82,4 +82,6 @@ size, and grows five times slower, and the loop does not pause while senders wai
 `wide-site-link` drops 18-33%. The Python link layer with the same restart of the loss baseline dropped 28-34%, and the kernels without it 16% (one run).
 A dump of the controllers shows why: the queue is never short, so 40% loss becomes the baseline, and a delivery rate of 44 MB/s from the first round bounds every cut while the fair share is 6.
 Decaying that maximum by 0.6 at each overflow left 14-26% drops and starved senders (virtual rounds of up to 1.8 s), so it was removed.
+Ignoring samples between 45% and 80% of the mean delay gave 10% and 17%, but brought back the false cuts in a burst of random loss; from 62% it gained nothing.
+Also capping the delivery rate at the sending rate gave 7-12%, with rounds of 0.6-1.4 s.
 Not tried: the loss of the reverse direction as the baseline.

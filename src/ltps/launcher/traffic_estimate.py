@@ -81,6 +81,9 @@ class _DryRunClient(WorkerClient):
         self._start_time = time.monotonic()
         return StepStart(1, step, self._dense, step == 0, {}, needs_state=False, prefetched_rows={})
 
+    def is_step_interrupted(self) -> bool:
+        return False
+
     def get_partition(self, step: int) -> int:
         return step % self.site_worker_count if self.config.data.scope == "global" else 0
 

@@ -212,7 +212,8 @@ class Trainer:
         scalars: dict[str, float | None] = {
             str(name): _convert_scalar(value) for name, value in values.items()
         }
-        if not self.is_skipping:
+        # The lookups of a step that a rollback interrupts return zeros.
+        if not (self.is_skipping or (self._is_step_open and self._client.is_step_interrupted())):
             self._client.events.emit(MetricsLogged(self.step_index, "training", scalars))
 
     def _open_source(self, source: Any, epoch_count: float | None) -> BatchSource:

@@ -113,6 +113,9 @@ class WorkerClient:
             self._row_lookaheads = create_row_lookaheads(self._layout.model, self.config.sync)
         return self._start
 
+    def is_step_interrupted(self) -> bool:
+        return self._node.is_step_interrupted()
+
     def get_partition(self, step: int) -> int:
         return self._node.get_partition(step)
 

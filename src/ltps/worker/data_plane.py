@@ -72,6 +72,8 @@ class WorkerDataPlane:
         self._push_time: float | None = None
         self._fallback_time = math.inf
         self.wait_s = 0.0
+        self.has_backlog = False
+        """Whether only unsent gradients delay the next step. That time is not in `wait_s`."""
         deadline_s = (context.config.sync.step_deadline_ms or 0) / 1000
         self.pacer = StartPacer(FALLBACK_DEADLINE_FRACTION * deadline_s)
 
@@ -101,7 +103,17 @@ class WorkerDataPlane:
         return min([client.dense.complete_version for client in self._clients])
 
     def get_start_time(self) -> float:
-        """Return when the next step can start with the parameters received so far."""
+        """Return when the next step can start."""
+        start_time, target_version = self._get_parameter_time(), self._get_target_version()
+        # Steps close without a worker whose uplink is too slow. It must skip some, or its queue
+        # grows without bound and everything in it arrives stale.
+        self.has_backlog = start_time < math.inf and any(
+            client.sender.has_unsent_chunks(target_version) for client in self._clients
+        )
+        return math.inf if self.has_backlog else start_time
+
+    def _get_parameter_time(self) -> float:
+        """Return when the parameters received so far suffice for the next step."""
         if not self._has_joined:
             return math.inf
         oldest_version = self.get_oldest_version()

@@ -108,6 +108,10 @@ class WorkerNode:
         plane = self._data_plane
         return plane if plane and plane.context.generation == self._caller_generation else None
 
+    def is_step_interrupted(self) -> bool:
+        """Return whether the generation of the caller's step has ended. Safe on its thread."""
+        return self._get_caller_data_plane() is None
+
     def begin_step(self, on_ready: Callable[[StepStart | None], None]) -> None:
         """Call `on_ready` once parameters are fresh enough, or with None if no step is left."""
 
@@ -294,8 +298,9 @@ class WorkerNode:
         return timer
 
     def _poll_operation(self, operation: Callable[[float], float | None], now: float) -> float:
-        if self._data_plane and self._wait_start_time is not None:
-            self._data_plane.wait_s += now - self._wait_start_time
+        plane = self._data_plane
+        if plane and self._wait_start_time is not None and not plane.has_backlog:
+            plane.wait_s += now - self._wait_start_time
         self._operation = self._wait_start_time = None
         timer = operation(now)
         if timer is None:

@@ -90,6 +90,14 @@ class GradientSender:
         """Whether every pushed message has its receipt."""
         return not self._unsent and not self._sent
 
+    def has_unsent_chunks(self, stop_step: int) -> bool:
+        """Return whether a message of a step below `stop_step` still waits for the network."""
+        return any(
+            message.unsent_transfer_count
+            for step, message in self._sent.items()
+            if step < stop_step
+        )
+
     def queue_message(self, marker: EndMarker, parts: list[GradientPart]) -> None:
         """Enter `parts` in the account; `send_messages` encodes and sends them."""
         block_count = sum(len(part.ids) for part in parts)
