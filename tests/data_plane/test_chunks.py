@@ -128,3 +128,15 @@ def test_split_gradient_gives_each_row_to_its_shard(monkeypatch, max_copy_bytes)
         assert (rows == layout.get_global_rows(shard, local_rows)[:, None]).all()
         found_ids += rows[:, 0].tolist()
     assert sorted(found_ids) == ids.tolist()
+
+
+def test_stochastic_int4_is_unbiased_and_keeps_the_largest_value():
+    block = np.array([1.002, -0.5, 0.03, 0.0], np.float32)
+    ids = np.arange(20_000)
+    records = encode_records(np.tile(block, (len(ids), 1)), ids, INT4, seed=12345)
+    key = MessageKey(ChunkKind.GRADIENT, 1, 0, 0)
+    chunks = chunk_format.pack_chunks(key, 1, INT4, ids, records, 0, 1400)
+    decoded = np.zeros((len(ids), len(block)), np.float32)
+    chunk_format.add_values(chunks.payloads, 1.0, decoded, ids)
+    np.testing.assert_allclose(decoded[:, 0], block[0], rtol=2**-7)
+    np.testing.assert_allclose(decoded.mean(0, dtype=np.float64), block, atol=3e-4)

@@ -17,6 +17,7 @@ FP32, BF16, INT8, INT4 = range(4)
 ENCODING_CODES: dict[RowEncoding, int] = {"fp32": FP32, "bf16": BF16, "int8": INT8, "int4": INT4}
 MAX_GRADIENT_MAGNITUDE = np.float32(1e18)
 """Optimizers square gradients, so a much larger value would make their state infinite."""
+_ROUND_UP = -1
 
 Records = NDArray[np.uint8]
 
@@ -31,21 +32,27 @@ def get_record_size(encoding: int, width: int) -> int:
 
 
 @njit(inline="always")
-def _write_magnitude(block: Values, record: Records, max_level: int) -> np.float32:
-    """Write the record's first two bytes, and return the factor from values to levels."""
+def _write_magnitude(block: Values, record: Records, max_level: int, dither: int) -> np.float32:
+    """Write the record's first two bytes, and return the factor from values to levels.
+
+    `dither` is 16 random bits, or `_ROUND_UP`. When the magnitude itself is rounded
+    stochastically, the largest value has exactly `max_level` and cannot lose a whole level.
+    """
     magnitude_bits = np.uint32(0)
     for column in range(len(block)):
         bits = np.uint32(np.float32(block[column]).view(np.uint32) & 0x7FFFFFFF)
         magnitude_bits = max(magnitude_bits, bits)
-    rounded_bits = (magnitude_bits + 0xFFFF) >> 16
+    rounded_bits = (magnitude_bits + (dither & 0xFFFF)) >> 16
     record[0], record[1] = rounded_bits & 0xFF, rounded_bits >> 8
-    magnitude = np.uint32(rounded_bits << 16).view(np.float32)
+    if dither == _ROUND_UP:
+        magnitude_bits = np.uint32(rounded_bits << 16)
+    magnitude = np.uint32(magnitude_bits).view(np.float32)
     return np.float32(max_level) / magnitude if magnitude > 1e-35 else np.float32(0)
 
 
 @njit(inline="always")
 def _encode_int8(block: Values, record: Records) -> None:
-    scale = _write_magnitude(block, record, 127)
+    scale = _write_magnitude(block, record, 127, _ROUND_UP)
     levels = record[2:]
     for column in range(len(block)):
         levels[column] = np.int32(np.rint(block[column] * scale))
@@ -60,7 +67,8 @@ def _round_level(level: np.float32, phase: int, amplitude: np.float32) -> np.int
 
 @njit(inline="always")
 def _encode_int4(block: Values, record: Records, phase: int, amplitude: np.float32) -> None:
-    scale = _write_magnitude(block, record, 7)
+    dither = phase * 0x6A09E667 >> 16 & 0xFFFF if amplitude else _ROUND_UP
+    scale = _write_magnitude(block, record, 7, dither)
     levels = record[2:]
     for column in range(len(levels)):
         levels[column] = _round_level(block[column] * scale, phase + column, amplitude) & 0xF
