@@ -1,0 +1,50 @@
+# Reaching full size
+
+Current figures are in [docs/full-size.md](../docs/full-size.md). Every row here is one run.
+
+## Step time
+
+| Attempt | Machines | No loss, p50 | Bursts, p50 / p99 |
+|---|---|---|---|
+| 64 servers, each a shard and two aggregators | About 145 with six cores | 785 ms | |
+| 192 servers, three per host | The same | 565 ms | 629 / 2,860 ms |
+| Link layer in kernels; rate control that ignores host noise | 209 with three cores | 479 ms | 534 / 824 ms |
+
+The first two were bound by the servers' Python time per message ([message-cost.md](message-cost.md)). Much of the long tail in bursts was probably
+rate control, which took a burst for repeated overflows ([congestion-control.md](congestion-control.md)). The two changes were not measured apart at this size.
+
+The third attempt put five workers on three cores to save machine time. That was a wrong guess: with four, a quarter-size job took 387 ms, but a worker's
+cost grows with the number of shards, and so does that of the tunnel. A slice with two shards and 512 light workers, which gives each server its full load,
+ran at 363-381 ms. More cores per worker were not tried, nor was `pipeline_depth = 2`.
+
+Between two computations, a worker with 64 shards spends about 23 ms on a quiet host. Splitting the gradient in one call per table instead of one per shard took that part from 4.2 to 2.7 ms of CPU time, and
+decoding parameters in one kernel from 5.5 to 4.2 ms. Holding the push until the next step has started saved 4 ms more, but delays every gradient, and was dropped.
+
+The third step of a generation is long (0.8 s with 63 workers, 2.4 s at full size), because it waits for the first exchange. It is not fixed.
+
+## Checkpoints and recovery
+
+At first no checkpoint finished during training, and the final one took 34-87 s. The cause was the rate collapse above; they now take 14-22 s, and 6 s when idle.
+A killed server first cost over 60 s: a healthy server was declared lost during the recovery. The simulator reproduced that with an overflowing coordinator socket
+([control-plane.md](control-plane.md)). It now costs 3.5 s.
+
+## A slow uplink
+
+At least twelve workers grew by up to 7 MiB/s, one to 1,041 MiB. Steps close without 12.5% of a site, so they kept receiving parameters and computing, while
+their send queues reached 35 steps. All of it arrived stale, and the last step waited 5 s.
+
+Simulated, with an uplink that carries about 55% and 40% of the gradients:
+
+| A step starts once | Discarded at 55% | At 40% | Queue, in steps |
+|---|---|---|---|
+| Its parameters have arrived | 57%, and 36% still queued | | 36 and growing |
+| Also, messages older than the previous version have left | 5% | 38% | 3 |
+| Also, messages older than the version that it uses have left (chosen) | 0% | 6% | 2 |
+
+The chosen rule idles the uplink for a quarter of the time, so `ltps verify` no longer saw a full link and called the worker's long steps violations.
+That wait now counts as the worker's own time, like slow computation.
+
+## A loss of 2.0 after each restore
+
+Progress lines showed the loss of an untrained model after every rollback, which looked like a lost table. The mean over workers in steps 100-109 was 1.600 both before and
+after the restore. A few workers had logged the step that the rollback interrupted, whose lookups return zeros. Such steps now log no metrics.
