@@ -28,3 +28,28 @@ root of that count. By itself it took real runs from 27% to 4-5% extra steps. Th
 
 Not measured: a lookahead for optimizers other than Adam, and for depth 2. With workers whose data
 differ, it shifts the fixed point by a term of the order of the learning rate, as a local step does.
+
+## Stale rows
+
+Prefetch depth 2 and deferred rows made rows three steps old and their gradients one step late, and
+real runs needed 6-9% extra steps again. Emulation with the full tower, means of four seeds:
+
+| Rows | Extra steps, % |
+|---|---|
+| Current; only the tower is stale | 1.8 |
+| The same with a tower gain of 1 / 2.2 instead of 1.5 | 2.3 / 4.0 |
+| 1 / 2 steps old | 3.0 / 4.2 |
+| 2 steps old, int4 both ways | 4.5 |
+| 3 steps old and deferred, as in the following lines | 6.3 |
+| Each site's 30 most frequent rows one step old and not deferred | 4.0 |
+| Its 300 most frequent rows extrapolated by their last four updates | 9.7 |
+| Those rows minus the worker's own updates in flight, gain 1.5 | 2.7 |
+| Own updates for the rows of all four recent batches, with the second moment of those steps alone | 4.0 |
+
+Each step of age costs 1.1%, which looked like a lag that extrapolation would remove. It made things
+worse, which suggests that a few frequent rows oscillate, like the tower.
+
+**Decision.** The tower's lookahead, for Adagrad rows that 75% of a worker's gradients contain. It needs no
+traffic. Its step size is `lr / sqrt(step + 1)` rather than a sum that starts at zero, so it stays small
+after a resume. By itself it took a real run at 10% loss from 8.9% to 4.2% (one seed), for about 2 ms of CPU
+time per step. The TCP peer gets it too. Not measured: other table optimizers, and more than 12 workers.

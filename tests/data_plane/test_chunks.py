@@ -115,9 +115,7 @@ def test_values_that_would_overflow_optimizer_state_are_not_finite():
     assert find_finite_rows(values).tolist() == [True, False, False, False]
 
 
-@pytest.mark.parametrize("max_copy_bytes", [0, 2**30])
-def test_split_gradient_gives_each_row_to_its_shard(monkeypatch, max_copy_bytes):
-    monkeypatch.setattr("ltps.worker.gradient.MAX_COPY_BYTES", max_copy_bytes)
+def test_split_gradient_gives_each_row_to_its_shard():
     layout = Layout(ModelSpec((ParameterSpec("table", (90, 70), None, is_table=True),), ()), 3)
     ids = np.arange(0, 90, 2)
     values = np.tile(ids[:, None], 70).astype(np.float32)

@@ -9,9 +9,6 @@ from ltps.protocol.data.gradient import GradientPart
 from ltps.tensors.codec import find_finite_rows
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Layout, Segment, Values
 
-MAX_COPY_BYTES = 30 << 20
-"""A larger segment is copied shard by shard, because glibc never reuses a buffer over 32 MiB."""
-
 
 @dataclass(frozen=True)
 class Gradient:
@@ -54,16 +51,8 @@ def split_gradient(layout: Layout, gradient: Gradient, step: int) -> ShardedGrad
     for index, (rows, values) in segments.items():
         segment = layout.segments[index]
         order, block_ids, slices = sort_rows_by_shard(layout, segment, rows)
-        is_large = values.nbytes > MAX_COPY_BYTES
-        for group in ({shard: span} for shard, span in slices.items()) if is_large else [slices]:
-            start = min((span.start for span in group.values()), default=0)
-            stop = max((span.stop for span in group.values()), default=0)
-            positions = order[start // segment.blocks_per_row : stop // segment.blocks_per_row]
-            blocks = segment.split_rows(values.take(positions, axis=0))
-            is_finite = is_finite and bool(find_finite_rows(blocks).all())
-            for shard, span in group.items():
-                part_values = blocks[span.start - start : span.stop - start]
-                parts_by_shard[shard].append(
-                    GradientPart(index, step, block_ids[span], part_values)
-                )
+        blocks = segment.split_rows(values.take(order, axis=0))
+        is_finite = is_finite and bool(find_finite_rows(blocks).all())
+        for shard, span in slices.items():
+            parts_by_shard[shard].append(GradientPart(index, step, block_ids[span], blocks[span]))
     return ShardedGradient(parts_by_shard, sorted(segments), is_finite)
