@@ -3,6 +3,7 @@
 **Problem.** `ltps verify` trusts the event logs, and the simulator has no launcher, sockets or
 PyTorch. This check was written separately from the product. It runs real `ltps run` and `ltps node`
 jobs, and judges only what scripts send and read, exported checkpoints and `ltps status`.
+From the logs it takes the placement, the steps without workers, and the missing counts that it tests.
 
 ## Method
 
@@ -62,7 +63,7 @@ With 10% loss everywhere and a further 15% on one link, 1,000 steps of a constan
 The first loss-limit check allowed twice the limit for two hops, and failed on 28 steps and links of
 a 100-step run: up to 32% of a site's elements were deferred, although each hop was within 12.5% of
 its chunks. An aggregator's message has a chunk per row and origin step, here up to twice as many
-chunks as rows. The check now allows three times the limit with aggregators and the limit itself
+chunks as rows. The check then allowed three times the limit with aggregators and the limit itself
 without, and `docs/guarantees.md` states the effect. In that run 0.09% were never applied.
 
 ## Deferred rows
@@ -73,9 +74,40 @@ message. With that setting the check counts a table row as missing after step + 
 included the shard's own site; now the placement is read from the logs, and that site gets the plain
 limit and no deferral. The loss tests run both ways.
 
-Open: the factor of three for remote sites is not implied by the guarantee. One run failed with 19 of
-50 elements late (38.0% against 37.5%), although each message was within the limit: 5 of 50 chunks at
-the aggregator, 3 of 27 in the message with the dense row, and 6 of 49 in that with the deferred rows.
+The factor of three for remote sites was wrong too. One run failed with 19 of 50 elements late (38.0%
+against 37.5%), although each message was within the limit: 5 of 50 chunks at the aggregator, 3 of 27
+in the message with the dense row, and 6 of 49 in that with the deferred rows. The guarantee is per
+hop, so the system was right. Now the late elements must fit in the chunks that the hops logged as
+missing, each capped by its limit, which also detects unlogged loss. On that run it allows a mean of
+9.5 elements instead of 25.7, and more than before in 1 of 534 cases, the failed one.
+
+## Second round
+
+After the link layer moved to Numba kernels, with int4 rows and row corrections. The audit found two
+gaps: fault rules disable the servers' I/O threads, so no scenario had used them, and no scenario
+killed many workers at once. The worker churn scenario does both, with nftables loss or with bursts,
+corruption and a 16 KiB queue. `test_link_churn.py` replaces peers and cancels transfers from inside
+callbacks, and overwrites released buffers.
+
+| Observed | Cause | Fix |
+|---|---|---|
+| A lost reliable message or repairable chunk waited for unrelated traffic (2 of 12 link runs) | The transfer behind it was cancelled between two quanta, so no acknowledgment was requested | Request one when the scheduler finds the queue empty |
+| Gradients had up to 6 times their weight after workers died (7 of 14 runs); rows got 1.67 times their update when half of the workers finished | Deferred rows and residuals were divided by the applying step's worker count | Divide by the largest count since the oldest part's step |
+| In infrequent rows, columns at 5% of the largest got a third of their gradient | int4 rounded other sites' values to zero, and errors are carried only for rows in the next message | Stochastic rounding. Held-out loss of `reference` at 10% loss, one seed: 1.5403 before, 1.5402 after |
+| `ltps verify` excused a miss by one straggler if an epoch ended up to 3 steps later | Its window extended in both directions | Only the same or an earlier step counts |
+
+With the fixes, 12 worker churn and 60 link runs passed under `NUMBA_BOUNDSCHECK=1`,
+`MALLOC_PERTURB_=165` and `PYTHONMALLOC=malloc`, and 12 random and 10 churn runs without. The final
+pass, on `54380cd`, was all of `tests/promises` with seeds 0, 1 and 400 to 405: 50 tests passed.
+
+These one-off checks ran at 10% loss with duplicates, on commits from `61184eb` to `686ca54`:
+
+| Check | Result |
+|---|---|
+| 3,000 steps with a 300 ms deadline, by fault rules and by nftables | No miss; at most 137 and 98 ms |
+| The same job with 267 worker restarts | One server's peak memory went from 130 to 133 MiB. Connection indices are never reused |
+| 10 DataLoader jobs with 7 to 12 kills each | Items that were never applied did not exceed `batches_skipped` |
+| The tracer with Adagrad, through three rollbacks | Corrections held only the worker's own recent steps of that generation, and the final checkpoint had none |
 
 ## Not covered
 
