@@ -95,7 +95,7 @@ class Lookahead:
 
 
 class RowLookahead:
-    """Applies to a table with Adagrad or row-wise Adagrad."""
+    """Applies to a table with Adagrad or row-wise Adagrad whose accumulators start at zero."""
 
     def __init__(self, row_count: int, group_index: int, staleness_bound: int) -> None:
         self._group_index = group_index
@@ -109,7 +109,7 @@ class RowLookahead:
         self, step: int, ids: Ids, gradient: Values, hyperparameters: Hyperparameters
     ) -> None:
         options = hyperparameters[self._group_index]
-        if options["lr_decay"] or options["initial_accumulator_value"]:
+        if options["lr_decay"]:
             return  # The shard's step size would be below the estimate.
         slots = ids % len(self._row_counts)
         self._gradient_count += 1
@@ -145,4 +145,5 @@ def create_row_lookaheads(model: ModelSpec, sync: SyncSection) -> dict[str, RowL
         if table.is_table
         and table.group_index is not None
         and model.groups[table.group_index].optimizer in ("adagrad", "rowwise_adagrad")
+        and not model.groups[table.group_index].options.get("initial_accumulator_value")
     }
