@@ -80,7 +80,7 @@ class Membership:
         self._overflow_meter = OverflowMeter(context.network, clock)
         self._start_time = self._newest_echo = clock.now
         self._is_successor = False
-        """Whether an earlier leader started the job."""
+        """Whether an earlier leader started or ended the job."""
         self._contact_since: float | None = None
         self._waiting: dict[PeerId, messages.Register] = {}
         self._by_role: dict[Role, dict[int, Member]] = {"server": {}, "worker": {}, "launcher": {}}
@@ -135,6 +135,8 @@ class Membership:
                 return
         if registration.has_job_started and not self.has_job_started:
             self.has_job_started = self._is_successor = True
+        # A launcher may learn the outcome of a short job without ever having seen a step.
+        self._is_successor |= registration.job_outcome is not None
         if registration.server_status:
             for peer_id in registration.server_status.fenced:
                 self.evict(peer_id, "fenced by an earlier coordinator")
