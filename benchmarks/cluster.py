@@ -22,9 +22,9 @@ from benchmarks.step_times import (
     summarize_step_times,
 )
 from benchmarks.testbed import Testbed
-from ltps.config import JobConfig
-from ltps.config_loading import load_config
-from ltps.event_log import EventFollower, read_events
+from ltps.config.loading import load_config
+from ltps.config.schema import JobConfig
+from ltps.logs.event_log import EventFollower, read_events
 
 _COORDINATOR_PORT = 7000
 _SAMPLE_INTERVAL_S = 2

@@ -12,7 +12,7 @@ import psutil
 import safetensors.torch
 import torch
 
-from ltps.config import JobConfig
+from ltps.config.schema import JobConfig
 from ltps.workloads.evaluate import evaluate_state
 from ltps.workloads.options import parse_options
 

@@ -17,7 +17,7 @@ from typing import NamedTuple
 from benchmarks import jobs
 from benchmarks.results import append_result, print_table, read_results
 from benchmarks.scenarios import VARIANTS
-from ltps.config_loading import load_config
+from ltps.config.loading import load_config
 
 JOB = "reference"
 STEP_COUNT, SHORT_STEP_COUNT = 300, 240

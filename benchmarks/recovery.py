@@ -12,7 +12,7 @@ from typing import Annotated
 
 import typer
 
-from ltps.event_log import Record
+from ltps.logs.event_log import Record
 from tests.support.jobs import Job, JobRunner
 
 WARM_UP_STEP_COUNT = 30

@@ -11,7 +11,7 @@ from pathlib import Path
 from benchmarks import jobs
 from benchmarks.results import append_result
 from benchmarks.step_times import select_step_times, summarize_step_times
-from ltps.event_log import read_events
+from ltps.logs.event_log import read_events
 from ltps.workloads import train
 
 _DENSE_SCRIPT = Path(__file__).with_name("dense_model.py")

@@ -6,7 +6,7 @@ Site links carry on/off bursts that must fill the link at once, in both directio
 block for 5-30 ms. A server has up to 512 senders that start together. Overflow is not harmless: it adds to the missing
 fraction, whose limit is 12.5%.
 
-Figures marked *virtual* come from `tests/transport/virtual_network.py`, one seed each. The others come from
+Figures marked *virtual* come from `tests/link/virtual_network.py`, one seed each. The others come from
 `benchmarks.transport.scenarios` on a machine with a load average of 28-180, so only large differences count.
 
 ## Rate, not window

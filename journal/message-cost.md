@@ -5,7 +5,7 @@
 At full size a step took 565 ms without loss, and the p99 was 2,860 ms with bursts of loss. `benchmarks.transport.step_cost` reproduces one server's
 and one worker's load. Without loss, a pair exchanged 11 statuses per step, and each side made about 1,200 Python calls for it. No function dominated.
 
-Real figures come from 10 vCPUs of a loaded machine, where identical runs differ by up to 40%. *Virtual* ones come from `tests/transport/virtual_network.py`, one seed each.
+Real figures come from 10 vCPUs of a loaded machine, where identical runs differ by up to 40%. *Virtual* ones come from `tests/link/virtual_network.py`, one seed each.
 
 | Event loop, µs per pair and step; three alternating runs | Before | After all changes below |
 |---|---|---|

@@ -21,8 +21,8 @@ from benchmarks.peers import gloo, tcp
 from benchmarks.peers.ranker import ShardedRanker, save_shard
 from benchmarks.step_times import read_peer_step_times, summarize_step_times
 from benchmarks.testbed import TUNED_TCP_SYSCTLS, run_command
-from ltps.config import JobConfig
-from ltps.config_loading import load_config
+from ltps.config.loading import load_config
+from ltps.config.schema import JobConfig
 from ltps.launcher.runtime import configure_allocator
 
 

@@ -13,13 +13,13 @@ import torch
 from torch.nn.functional import embedding_bag, pad
 from torch.nn.utils import parameters_to_vector, vector_to_parameters
 
-from ltps.config import JobConfig
+from ltps.config.schema import JobConfig
+from ltps.exchange.lookahead import Lookahead, RowLookahead
 from ltps.tensors.codec import add_rows
 from ltps.tensors.initializers import generate_rows
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import GroupSpec, ModelSpec, OptimizerKind, ParameterSpec
 from ltps.tensors.optimizers import apply_update, get_slot_count, select_options
-from ltps.worker.lookahead import Lookahead, RowLookahead
 from ltps.workloads import train
 from ltps.workloads.data import Batch, RouteDataset
 from ltps.workloads.model import TABLE_NAME, TABLE_WIDTH, build_ranker, compute_loss

@@ -20,19 +20,19 @@ import numpy as np
 from benchmarks.testbed import Testbed, run_command
 from benchmarks.transport.processes import ProcessPlan, run_processes
 from benchmarks.transport.traffic import ProcessResult
-from ltps.config import ClusterSection, JobConfig, JobSection
+from ltps.config.schema import ClusterSection, JobConfig, JobSection
+from ltps.exchange.assignment import Assignment
+from ltps.exchange.chunks import MESSAGE_ID, OLDEST_STEP, ChunkKind, MessageKey, write_field
+from ltps.exchange.gradient import GradientPart, encode_gradient
+from ltps.exchange.messages import EndMarker, Receipt
+from ltps.exchange.server_exchange import ServerExchange
 from ltps.launcher.runtime import configure_allocator
-from ltps.protocol.assignment import Assignment
-from ltps.protocol.data.chunks import MESSAGE_ID, OLDEST_STEP, ChunkKind, MessageKey, write_field
-from ltps.protocol.data.gradient import GradientPart, encode_gradient
-from ltps.protocol.data.messages import EndMarker, Receipt
-from ltps.protocol.interfaces import ChunkBatch, Message, Node, NodeContext, Peer, PeerId, Priority
-from ltps.server.data_plane import ServerDataPlane
+from ltps.link.interfaces import ChunkBatch, Message, Node, NodeContext, Peer, PeerId, Priority
+from ltps.link.transport.event_loop import EventLoop
 from ltps.tensors.codec import ENCODING_CODES
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import GroupSpec, ModelSpec, ParameterSpec
 from ltps.tensors.shard_state import ShardState
-from ltps.transport.event_loop import EventLoop
 
 ROW_COUNT = 300_000
 LOOKUP_COUNT = 28_000
@@ -108,7 +108,7 @@ class ReplayingWorker:
         return self._end_time
 
 
-class MeasuredShard(ServerDataPlane):
+class MeasuredShard(ServerExchange):
     def __init__(
         self,
         loop: EventLoop,
@@ -119,9 +119,9 @@ class MeasuredShard(ServerDataPlane):
     ) -> None:
         *workers, server = peers
         context = NodeContext(config, loop.network, loop.executor, ProcessResult(), [], "0", "", 0)
-        founders = frozenset(worker.peer_id for worker in workers)
+        initial_workers = frozenset(worker.peer_id for worker in workers)
         chunk_size, sites = loop.network.get_chunk_size(), ["0"] * len(workers)
-        assignment = Assignment(1, 0, chunk_size, [server], workers, founders, sites)
+        assignment = Assignment(1, 0, chunk_size, [server], workers, initial_workers, sites)
         super().__init__(context, server, assignment, LAYOUT, {0: ShardState(LAYOUT, 0)})
         self._loop = loop
         self._sample_times = [start_time + WARM_UP_S, end_time, math.inf]

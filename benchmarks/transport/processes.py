@@ -10,10 +10,10 @@ from multiprocessing.connection import Connection
 
 from benchmarks.testbed import Testbed
 from benchmarks.transport.traffic import ProcessResult, Traffic, TrafficNode
-from ltps.config import JobConfig
-from ltps.protocol.interfaces import Node, Peer, Role
-from ltps.transport.datagram_socket import DEFAULT_BUFFER_SIZE
-from ltps.transport.event_loop import EventLoop
+from ltps.config.schema import JobConfig
+from ltps.link.interfaces import Node, Peer, Role
+from ltps.link.transport.datagram_socket import DEFAULT_BUFFER_SIZE
+from ltps.link.transport.event_loop import EventLoop
 
 STOCK_BUFFER_SIZE = 212992
 

@@ -30,7 +30,7 @@ from benchmarks.transport.traffic import (
     create_site_link_processes,
     summarize_rounds,
 )
-from ltps.transport.datagram_socket import DEFAULT_BUFFER_SIZE
+from ltps.link.transport.datagram_socket import DEFAULT_BUFFER_SIZE
 
 Figures = dict[str, float]
 

@@ -19,11 +19,14 @@ import numpy as np
 from benchmarks.testbed import Testbed
 from benchmarks.transport.processes import ProcessPlan, run_processes
 from benchmarks.transport.traffic import ProcessResult
-from ltps.config import ClusterSection, JobConfig, JobSection, SyncSection, TransportSection
+from ltps.config.schema import ClusterSection, JobConfig, JobSection, SyncSection, TransportSection
+from ltps.exchange.assignment import Assignment
+from ltps.exchange.context import DataContext
+from ltps.exchange.server_exchange import ServerExchange
+from ltps.exchange.worker_exchange import WorkerExchange
+from ltps.exchange.worker_gradient import Gradient, split_gradient
 from ltps.launcher.runtime import configure_allocator
-from ltps.protocol.assignment import Assignment
-from ltps.protocol.data.context import DataContext
-from ltps.protocol.interfaces import (
+from ltps.link.interfaces import (
     ChunkBatch,
     DataPlaneMessage,
     Message,
@@ -33,13 +36,10 @@ from ltps.protocol.interfaces import (
     PeerId,
     Role,
 )
-from ltps.server.data_plane import ServerDataPlane
+from ltps.link.transport.event_loop import EventLoop
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import GroupSpec, ModelSpec, ParameterSpec
 from ltps.tensors.shard_state import ShardState
-from ltps.transport.event_loop import EventLoop
-from ltps.worker.data_plane import WorkerDataPlane
-from ltps.worker.gradient import Gradient, split_gradient
 
 PEER_COUNTS = {"server": 171, "worker": 64}
 DENSE_ROWS_PER_SHARD = 244
@@ -56,7 +56,7 @@ class SyntheticWorker:
     """Follows the Trainer's sequence of calls, and sleeps instead of computing."""
 
     def __init__(self, context: DataContext, start_time: float) -> None:
-        self._plane = WorkerDataPlane(context, is_founding=True)
+        self._plane = WorkerExchange(context, is_initial=True)
         self._layout = layout = context.layout
         rng = np.random.default_rng(context.identity.index)
         dense, table = layout.segments
@@ -150,9 +150,11 @@ def create_plan(options: argparse.Namespace, worker_count: int, shard_count: int
     ) -> Node:
         network, workers, servers = loop.network, peers[:worker_count], peers[-shard_count:]
         context = NodeContext(config, network, loop.executor, result, [], identity.site, "", 0)
-        founders, sites = frozenset(peer.peer_id for peer in workers), ["0"] * worker_count
+        initial_workers, sites = frozenset(peer.peer_id for peer in workers), ["0"] * worker_count
         chunk_size, aggregators = network.get_chunk_size(), peers[worker_count:-shard_count]
-        assignment = Assignment(1, 0, chunk_size, servers, workers, founders, sites, aggregators)
+        assignment = Assignment(
+            1, 0, chunk_size, servers, workers, initial_workers, sites, aggregators
+        )
         node: Node
         if identity.role == "worker":
             data_context = DataContext.from_assignment(context, identity, assignment, layout)
@@ -160,7 +162,7 @@ def create_plan(options: argparse.Namespace, worker_count: int, shard_count: int
         else:
             shards = [shard for shard, server in enumerate(servers) if server == identity]
             states = {shard: ShardState(layout, shard) for shard in shards}
-            node = ServerDataPlane(context, identity, assignment, layout, states)
+            node = ServerExchange(context, identity, assignment, layout, states)
             peer_count = worker_count
         for _ in range(PEER_COUNTS[identity.role] - peer_count):
             network.add_peer(Peer(os.urandom(16), loop.address, "launcher", 0, identity.site))

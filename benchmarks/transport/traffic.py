@@ -10,10 +10,10 @@ from typing import Any
 
 import numpy as np
 
-from ltps.config import ClusterSection, JobConfig, JobSection, TransportSection
-from ltps.events.base import Event
-from ltps.events.transport import TransportCounters
-from ltps.protocol.interfaces import ChunkBatch, Message, Network, Peer, PeerId, Priority
+from ltps.config.schema import ClusterSection, JobConfig, JobSection, TransportSection
+from ltps.link.interfaces import ChunkBatch, Message, Network, Peer, PeerId, Priority
+from ltps.logs.base import Event
+from ltps.logs.link_events import TransportCounters
 
 FRAME_BITS = 1514 * 8
 """A full chunk datagram in an Ethernet frame."""

@@ -5,9 +5,9 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import SupportsFloat
 
-from ltps.config import JobConfig
-from ltps.events.base import EventSink
-from ltps.events.training import MetricsLogged
+from ltps.config.schema import JobConfig
+from ltps.logs.base import EventSink
+from ltps.logs.training_events import MetricsLogged
 
 
 @dataclass(frozen=True)

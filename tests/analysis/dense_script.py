@@ -8,11 +8,11 @@ import time
 
 import numpy as np
 
-from ltps.protocol.assignment import WorkerState
+from ltps.exchange.assignment import WorkerState
+from ltps.exchange.worker_gradient import Gradient
 from ltps.tensors.layout import DENSE_WIDTH
 from ltps.tensors.model import GroupSpec, ModelSpec, ParameterSpec
 from ltps.worker.client import get_current_client
-from ltps.worker.gradient import Gradient
 
 VALUES = np.ones((1200, DENSE_WIDTH), np.float32)
 OPTIONS = {"lr": 0.01}

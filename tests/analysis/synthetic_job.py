@@ -9,11 +9,11 @@ import msgspec
 import numpy as np
 
 from ltps.analysis.summary import JobSummary
-from ltps.config import JobConfig
-from ltps.event_log import LogClosed, get_log_root
-from ltps.events import control
-from ltps.events.base import Event
-from ltps.events.data_plane import (
+from ltps.config.schema import JobConfig
+from ltps.logs import control_events
+from ltps.logs.base import Event
+from ltps.logs.event_log import LogClosed, get_log_root
+from ltps.logs.exchange_events import (
     AccountClosed,
     GradientAccount,
     MessageGroup,
@@ -22,9 +22,9 @@ from ltps.events.data_plane import (
     StepsSkipped,
     WorkerStep,
 )
-from ltps.events.training import MetricsLogged
-from ltps.events.transport import TransportCounters
-from ltps.log_segments import SegmentWriter
+from ltps.logs.link_events import TransportCounters
+from ltps.logs.segments import SegmentWriter
+from ltps.logs.training_events import MetricsLogged
 
 START_TIME = 1_700_000_000.0
 STEP_TIME_MS = 100.0
@@ -91,10 +91,10 @@ class SyntheticJob:
         nodes = ["coordinator:0", *(f"server:{index}" for index in range(self.shard_count))]
         nodes += [f"worker:{index}" for index in range(self.worker_count)]
         for pid, node in enumerate(nodes, 1000):
-            yield node, control.ProcessStarted(pid, "host", f"/data/{node}")
-        yield nodes[0], control.JobStarted(self.get_config().model_dump(mode="json"))
+            yield node, control_events.ProcessStarted(pid, "host", f"/data/{node}")
+        yield nodes[0], control_events.JobStarted(self.get_config().model_dump(mode="json"))
         servers = list(range(self.shard_count))
-        yield nodes[0], control.GenerationStarted(1, 0, None, "start", servers)
+        yield nodes[0], control_events.GenerationStarted(1, 0, None, "start", servers)
         for step in range(self.step_count):
             self._elapsed_s += STEP_TIME_MS / 1000
             yield from self._generate_step(step)
@@ -102,7 +102,7 @@ class SyntheticJob:
                 yield from self._generate_checkpoint(step + 1)
         for index, account in enumerate(self._accounts):
             yield f"worker:{index}", AccountClosed(1, None, account)
-        yield nodes[0], control.JobEnded(0, "finished", self.step_count)
+        yield nodes[0], control_events.JobEnded(0, "finished", self.step_count)
         for node in nodes:
             yield node, LogClosed()
 
@@ -172,9 +172,9 @@ class SyntheticJob:
             replicas[part] = [f"store{server}" for server in servers]
             for server in servers:
                 checksum = f"{part}@{step}"
-                event = control.PartStored(1, step, part, checksum, f"store{server}")
+                event = control_events.PartStored(1, step, part, checksum, f"store{server}")
                 yield f"server:{server}", event
-        yield "coordinator:0", control.CheckpointSaved(1, step, 0.1, replicas)
+        yield "coordinator:0", control_events.CheckpointSaved(1, step, 0.1, replicas)
         value = step / (step + 50)
         values = {self.metric_name: value, f"{self.metric_name}/site:{self.sites[0]}": value - 0.05}
         yield "evaluator:0", MetricsLogged(step, "evaluation", values)

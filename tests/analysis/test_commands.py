@@ -16,7 +16,7 @@ from ltps.analysis.series import DurationHistogram
 from ltps.analysis.status import read_status
 from ltps.analysis.summary import JobSummary
 from ltps.analysis.summary_file import SUMMARY_FILE_NAME, load_summary
-from ltps.config import MetricsSection
+from ltps.config.schema import MetricsSection
 from tests.analysis.synthetic_job import (
     SyntheticJob,
     create_loss_matrix,

@@ -112,7 +112,7 @@ def test_slow_worker_is_named_as_slow(jobs):
 
 SMALL_SOCKET_BUFFER = """
 import socket
-from ltps.event_log import EventWriter
+from ltps.logs.event_log import EventWriter
 
 sockets, bind, set_node_name = [], socket.socket.bind, EventWriter.set_node_name
 

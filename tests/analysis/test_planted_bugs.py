@@ -10,13 +10,15 @@ import pytest
 from ltps.coordinator import replicas
 from ltps.coordinator.catalog import Catalog
 from ltps.coordinator.recovery import RecoveryAttempt
-from ltps.protocol.data import inbox, receiver, sender
-from ltps.protocol.data.chunks import OLDEST_STEP, ChunkCollector
+from ltps.exchange import gradient_receiver as receiver
+from ltps.exchange import gradient_sender as sender
+from ltps.exchange import inbox
+from ltps.exchange.chunks import OLDEST_STEP, ChunkCollector
+from ltps.exchange.worker_exchange import WorkerExchange
+from ltps.link.transport.faults_file import FaultRule
 from ltps.server import restore
 from ltps.simulation import Fault, Scenario, create_config, run_scenario
 from ltps.simulation.workload import WorkloadOptions
-from ltps.transport.faults_file import FaultRule
-from ltps.worker.data_plane import WorkerDataPlane
 
 LOSSY = Scenario(
     seed=1,
@@ -84,8 +86,8 @@ def carry_accepted_chunks_forward(monkeypatch):
 
 
 def compute_without_waiting_for_parameters(monkeypatch):
-    monkeypatch.setattr(WorkerDataPlane, "_get_target_version", lambda self: 0)
-    monkeypatch.setattr(WorkerDataPlane, "_get_minimum_version", lambda self, step: 0)
+    monkeypatch.setattr(WorkerExchange, "_get_target_version", lambda self: 0)
+    monkeypatch.setattr(WorkerExchange, "_get_minimum_version", lambda self, step: 0)
 
 
 def close_a_step_late(monkeypatch):

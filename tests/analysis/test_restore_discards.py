@@ -5,11 +5,11 @@ import numpy as np
 import pytest
 
 from ltps.analysis.summary import JobSummary
+from ltps.exchange.worker_gradient import Gradient
+from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
 from ltps.simulation.counter_oracle import CounterOracle
 from ltps.simulation.workload import CELL_REUSE_PERIOD, ROW_COUNTERS, CountingWorkload
-from ltps.transport.faults_file import FaultRule
-from ltps.worker.gradient import Gradient
 from tests.analysis.synthetic_job import summarize_records
 
 SERVER_KILL = Fault("kill", "server:1", delay_s=0.4, trigger_event="checkpoint_saved")

@@ -7,9 +7,9 @@ import msgspec
 import pytest
 
 from ltps.analysis.verification import VerificationResult, verify_records
-from ltps.events.base import Event
-from ltps.events.control import GenerationStarted, JobStarted, ShardRestored
-from ltps.events.transport import PeerUnresponsive, ProcessStalled
+from ltps.logs.base import Event
+from ltps.logs.control_events import GenerationStarted, JobStarted, ShardRestored
+from ltps.logs.link_events import PeerUnresponsive, ProcessStalled
 from tests.analysis.synthetic_job import SyntheticJob
 
 

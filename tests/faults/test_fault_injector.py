@@ -3,11 +3,11 @@ import re
 import numpy as np
 import pytest
 
-from ltps.config import ClusterSection
-from ltps.config_loading import ConfigError
-from ltps.protocol.interfaces import ChunkBatch, Peer
-from ltps.transport.faults import IP_UDP_HEADER_SIZE, FaultInjector
-from ltps.transport.faults_file import FaultFile, FaultRule, load_fault_file
+from ltps.config.loading import ConfigError
+from ltps.config.schema import ClusterSection
+from ltps.link.interfaces import ChunkBatch, Peer
+from ltps.link.transport.faults import IP_UDP_HEADER_SIZE, FaultInjector
+from ltps.link.transport.faults_file import FaultFile, FaultRule, load_fault_file
 
 WORKER = Peer(b"w", ("127.0.0.1", 1), "worker", 3, "c")
 SERVER = Peer(b"s", ("127.0.0.1", 2), "server", 2, "a")

@@ -6,8 +6,8 @@ from pathlib import Path
 
 import pytest
 
-from ltps.config import JobConfig, parse_stop_time
-from ltps.config_loading import ConfigError, load_config
+from ltps.config.loading import ConfigError, load_config
+from ltps.config.schema import JobConfig, parse_stop_time
 from tests.support.jobs import run_ltps
 
 JOB_TEXT = '[job]\nscript = "träin.py"\n[cluster]\nworker_count = 2\nshard_count = 1\n'

@@ -6,16 +6,16 @@ import threading
 import numpy as np
 import pytest
 
-from ltps import log_segments
-from ltps.event_log import EventFollower, EventWriter, get_log_root, read_events
-from ltps.events.control import NodeLost
-from ltps.events.data_plane import AccountClosed, GradientAccount
-from ltps.events.training import MetricsLogged
-from ltps.events.transport import PeerUnresponsive
 from ltps.launcher.fault_state import FaultState
 from ltps.launcher.log_shipping import LogBatch, LogCollector, LogShipper
-from ltps.log_segments import SegmentWriter
-from ltps.transport.faults_file import FaultFile, FaultRule
+from ltps.link.transport.faults_file import FaultFile, FaultRule
+from ltps.logs import segments as log_segments
+from ltps.logs.control_events import NodeLost
+from ltps.logs.event_log import EventFollower, EventWriter, get_log_root, read_events
+from ltps.logs.exchange_events import AccountClosed, GradientAccount
+from ltps.logs.link_events import PeerUnresponsive
+from ltps.logs.segments import SegmentWriter
+from ltps.logs.training_events import MetricsLogged
 
 LOG_NAME = "worker-0a"
 UNLIMITED_BYTES = 2**40

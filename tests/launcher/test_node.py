@@ -10,9 +10,9 @@ import psutil
 import pytest
 from safetensors.numpy import load_file
 
-from ltps.event_log import read_events
+from ltps.exchange.assignment import ExitCode
 from ltps.launcher.addresses import LOOPBACK_HOST, find_free_port
-from ltps.protocol.assignment import ExitCode
+from ltps.logs.event_log import read_events
 from tests.launcher.scripts import (
     ENDLESS_STEP_COUNT,
     EVALUATION_SCRIPT,
@@ -169,7 +169,7 @@ from ltps.launcher.runtime import configure_environment
 
 configure_environment()
 from ltps.cli.main import main
-from ltps.event_log import read_events
+from ltps.logs.event_log import read_events
 from ltps.launcher import host
 
 start_download = host.start_download

@@ -9,7 +9,7 @@ import psutil
 import pytest
 from safetensors.numpy import load_file
 
-from ltps.protocol.assignment import ExitCode
+from ltps.exchange.assignment import ExitCode
 from tests.launcher.scripts import (
     ENDLESS_STEP_COUNT,
     EVALUATION_SCRIPT,

@@ -12,10 +12,10 @@ import numpy as np
 import pytest
 
 from benchmarks.transport.traffic import create_config
-from ltps.protocol.interfaces import ChunkBatch, Priority
+from ltps.link.interfaces import ChunkBatch, Priority
+from tests.link.support import NumberedMessage, Recorder, list_chunks
+from tests.link.virtual_network import Conditions, VirtualNetwork, VirtualProcess
 from tests.promises.record import SEEDS
-from tests.transport.support import NumberedMessage, Recorder, list_chunks
-from tests.transport.virtual_network import Conditions, VirtualNetwork, VirtualProcess
 
 
 class ChurningNode(Recorder):

@@ -4,8 +4,8 @@ import signal
 import time
 from pathlib import Path
 
-from ltps.event_log import Record
-from ltps.protocol.assignment import ExitCode
+from ltps.exchange.assignment import ExitCode
+from ltps.logs.event_log import Record
 from tests.recovery import workload
 from tests.support.jobs import Job, JobRunner, Settings, run_ltps
 

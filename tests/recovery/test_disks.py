@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from ltps.protocol.assignment import ExitCode
+from ltps.exchange.assignment import ExitCode
 from tests.recovery.support import (
     EXACT,
     assert_no_saved_step_lost,

@@ -6,8 +6,8 @@ import time
 
 import numpy as np
 
+from ltps.exchange.assignment import ExitCode
 from ltps.launcher.addresses import LOOPBACK_HOST, find_free_port
-from ltps.protocol.assignment import ExitCode
 from tests.recovery.support import (
     EXACT,
     SITES,

@@ -3,7 +3,7 @@ from unittest.mock import Mock
 from ltps.control import messages
 from ltps.control.clock import ActiveClock
 from ltps.coordinator.membership import Membership
-from ltps.protocol.assignment import ExitCode, Outcome
+from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.simulation import create_config
 
 

@@ -4,7 +4,7 @@ import os
 import signal
 import time
 
-from ltps.protocol.assignment import ExitCode
+from ltps.exchange.assignment import ExitCode
 from tests.recovery.support import (
     EXACT,
     assert_no_saved_step_lost,

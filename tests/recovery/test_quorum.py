@@ -22,8 +22,8 @@ def test_every_read_set_meets_every_quorum(voters, readers, writers):
 
 @given(STORE_IDS, STORE_IDS.filter(bool))
 def test_active_stores_are_a_majority_of_the_next_voters(previous, active):
-    census = quorum.count_voters([create_voters(previous)], create_voters(active))
-    voters = quorum.choose_voters(census, create_voters(active))
+    voter_count = quorum.count_voters([create_voters(previous)], create_voters(active))
+    voters = quorum.choose_voters(voter_count, create_voters(active))
     assert quorum.has_quorum([voters], active)
     assert len(voters) <= max(len(previous), len(active))
 
@@ -38,6 +38,6 @@ def test_voter_change_needs_a_majority_of_both_sets():
 def test_empty_store_succeeds_only_the_voter_of_its_own_slot():
     voters = create_voters("abc")
     present = create_voters("ax") | {"y": voters["b"]}
-    census = quorum.count_voters([voters], present)
-    assert [list(voters) for voters in census.voter_sets] == [["a", "y", "c"]]
-    assert list(census.absent) == ["c"]
+    voter_count = quorum.count_voters([voters], present)
+    assert [list(voters) for voters in voter_count.voter_sets] == [["a", "y", "c"]]
+    assert list(voter_count.absent) == ["c"]

@@ -5,10 +5,10 @@ import math
 
 import pytest
 
+from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Fault, Scenario, create_config, run_scenario
 from ltps.simulation.runner import SimulationResult
 from ltps.simulation.workload import WorkloadOptions
-from ltps.transport.faults_file import FaultRule
 
 
 def simulate_job(settings: dict, compute_s: float, drop: float, **options) -> SimulationResult:

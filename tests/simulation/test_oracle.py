@@ -8,14 +8,14 @@ import msgspec
 import pytest
 
 from ltps.coordinator.catalog import Catalog
-from ltps.protocol.data import sender
-from ltps.protocol.data.row_cache import RowCache
+from ltps.exchange import gradient_sender as sender
+from ltps.exchange.row_cache import RowCache
+from ltps.exchange.worker_exchange import WorkerExchange
+from ltps.link.transport.faults_file import FaultRule
 from ltps.server import restore
 from ltps.simulation import Fault, Scenario, create_config, run_scenario
 from ltps.simulation.disk import OpenFile, ProcessKilled, SimulatedDisk
 from ltps.simulation.metadata import SimulatedMetadataStore
-from ltps.transport.faults_file import FaultRule
-from ltps.worker.data_plane import WorkerDataPlane
 
 SCENARIO = Scenario(
     config=create_config({"job.step_count": 50, "sync.staleness_bound": 1, "sync.loss_limit": 0.4}),
@@ -63,12 +63,12 @@ def test_stale_cached_rows_are_found(monkeypatch):
 
 
 def test_stale_dense_parameters_are_found(monkeypatch):
-    read_dense = WorkerDataPlane.read_dense
+    read_dense = WorkerExchange.read_dense
 
     def read_every_fourth_step(self, dense):
         read_dense(self, dense.copy() if self.step % 4 else dense)
 
-    monkeypatch.setattr(WorkerDataPlane, "read_dense", read_every_fourth_step)
+    monkeypatch.setattr(WorkerExchange, "read_dense", read_every_fourth_step)
     assert_violation("of segment 0, whose values match no version")
 
 

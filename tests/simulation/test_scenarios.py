@@ -7,7 +7,8 @@ import pytest
 from ltps.checkpoint.format import CheckpointId, Manifest, get_part_names
 from ltps.checkpoint.parts import encode_shard_part, encode_workers_part
 from ltps.checkpoint.store import CheckpointStore
-from ltps.protocol.assignment import ExitCode
+from ltps.exchange.assignment import ExitCode
+from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import (
     Fault,
     Scenario,
@@ -20,7 +21,6 @@ from ltps.simulation.oracle import Oracle
 from ltps.simulation.soak import MAX_GROWTH_BYTES, run_soak
 from ltps.simulation.training_script import TrainingScript
 from ltps.tensors.shard_state import ShardState
-from ltps.transport.faults_file import FaultRule
 
 LOSS = [FaultRule(drop=0.1)]
 

@@ -5,7 +5,7 @@ from typing import get_args
 
 import pytest
 
-from ltps.config import SyncSection, TransportSection
+from ltps.config.schema import SyncSection, TransportSection
 from ltps.simulation import Simulation, generate_scenario
 from ltps.simulation.scenario import FaultKind
 

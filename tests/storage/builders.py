@@ -9,7 +9,7 @@ from ltps.checkpoint.file_system import LocalFileSystem
 from ltps.checkpoint.format import WORKERS_PART, CheckpointId, Manifest, get_shard_part_name
 from ltps.checkpoint.parts import encode_shard_part, encode_workers_part
 from ltps.checkpoint.store import CheckpointStore
-from ltps.protocol.assignment import WorkerState
+from ltps.exchange.assignment import WorkerState
 from ltps.tensors.initializers import create_initial_state
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import GroupSpec, Initializer, ModelSpec, ParameterSpec

@@ -21,7 +21,7 @@ from ltps.checkpoint.format import (
 )
 from ltps.checkpoint.parts import load_shard_part
 from ltps.checkpoint.store import CheckpointStore
-from ltps.protocol.assignment import WorkerState
+from ltps.exchange.assignment import WorkerState
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import ModelSpec, ParameterSpec
 from ltps.tensors.shard_state import ShardState

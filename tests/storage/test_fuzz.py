@@ -13,7 +13,7 @@ from ltps.checkpoint.parts import (
     encode_workers_part,
     load_shard_part,
 )
-from ltps.protocol.assignment import WorkerState
+from ltps.exchange.assignment import WorkerState
 from tests.storage.builders import create_states, encode_state, save_checkpoint
 
 INPUT_COUNT = int(os.environ.get("LTPS_FUZZ_COUNT", 3000))

@@ -15,7 +15,7 @@ from ltps.checkpoint.parts import (
     get_source_shards,
     load_shard_part,
 )
-from ltps.protocol.assignment import WorkerState
+from ltps.exchange.assignment import WorkerState
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import GroupSpec, ModelSpec, ParameterSpec
 from ltps.tensors.shard_state import ShardState

@@ -21,8 +21,8 @@ from typing import Any, TypeVar
 import numpy as np
 from safetensors.numpy import load_file
 
-from ltps.event_log import EventFollower, Record
 from ltps.launcher.addresses import LOOPBACK_HOST, find_free_port
+from ltps.logs.event_log import EventFollower, Record
 
 T = TypeVar("T")
 Settings = Mapping[str, Any]

@@ -3,7 +3,7 @@ import math
 import pytest
 from safetensors.numpy import load_file
 
-from ltps.protocol.assignment import ExitCode
+from ltps.exchange.assignment import ExitCode
 from ltps.torch.divergence import DivergenceMonitor
 from tests.support.jobs import run_ltps
 from tests.training.settings import EXACT_MODE

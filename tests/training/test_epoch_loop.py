@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from ltps.protocol.assignment import ExitCode
+from ltps.exchange.assignment import ExitCode
 from tests.training.settings import EXACT_MODE
 
 EPOCH_SCRIPT = """

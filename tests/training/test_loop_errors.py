@@ -3,7 +3,7 @@
 import pytest
 import torch
 
-from ltps.protocol.assignment import ExitCode
+from ltps.exchange.assignment import ExitCode
 from tests.training.scripts import regression
 from tests.training.settings import EXACT_MODE
 

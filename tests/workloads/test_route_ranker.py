@@ -11,7 +11,7 @@ import safetensors.torch
 import torch
 
 from benchmarks.peers.ranker import load_state
-from ltps.config_loading import find_job_file, load_config
+from ltps.config.loading import find_job_file, load_config
 from ltps.launcher.addresses import LOOPBACK_HOST, find_free_port
 from ltps.workloads import train
 from ltps.workloads.data import CANDIDATE_COUNT, RouteDataset

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 import msgspec
 
 from ltps.analysis.delivery import format_link
-from ltps.events.data_plane import LinkDegraded, LinkEvent
+from ltps.logs.exchange_events import LinkDegraded, LinkEvent
 
 MAX_BURST_DURATION_S = 30.0
 MAX_SEPARATE_LINK_COUNT = 4

@@ -20,8 +20,8 @@ from ltps.analysis.prometheus import MetricsServer
 from ltps.analysis.report import build_report
 from ltps.analysis.status import STATUS_FILE_NAME, JobStatus, build_status, find_current_bias
 from ltps.analysis.summary_file import read_saved_summary, replace_file, save_summary
-from ltps.config import JobConfig
-from ltps.event_log import EventFollower
+from ltps.config.schema import JobConfig
+from ltps.logs.event_log import EventFollower
 
 if TYPE_CHECKING:
     from ltps.analysis.tensorboard import ScalarWriter

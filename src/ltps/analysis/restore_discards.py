@@ -2,8 +2,8 @@
 
 import msgspec
 
-from ltps.events.control import GenerationStarted
-from ltps.events.data_plane import GradientCarried
+from ltps.logs.control_events import GenerationStarted
+from ltps.logs.exchange_events import GradientCarried
 
 
 class RestoreDiscards(msgspec.Struct):

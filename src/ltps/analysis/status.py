@@ -12,7 +12,7 @@ from ltps.analysis.delivery import DeliverySeries, parse_link
 from ltps.analysis.series import divide_or_zero
 from ltps.analysis.summary import JobSummary
 from ltps.analysis.summary_file import load_summary
-from ltps.protocol.assignment import ExitCode
+from ltps.exchange.assignment import ExitCode
 
 STATUS_FILE_NAME = "status.json"
 MAX_STATUS_AGE_S = 3.0

@@ -20,10 +20,15 @@ from ltps.analysis.delivery import (
 from ltps.analysis.records import Header, parse_record
 from ltps.analysis.restore_discards import RestoreDiscards
 from ltps.analysis.series import DurationHistogram, StepSeries, StepSet
-from ltps.events import control, data_plane
-from ltps.events.data_plane import GradientAccount
-from ltps.events.training import BatchesSkipped, MetricsLogged, ScriptFailed, StepCountEstimated
-from ltps.events.transport import ProcessStalled, TransportCounters
+from ltps.logs import control_events, exchange_events
+from ltps.logs.exchange_events import GradientAccount
+from ltps.logs.link_events import ProcessStalled, TransportCounters
+from ltps.logs.training_events import (
+    BatchesSkipped,
+    MetricsLogged,
+    ScriptFailed,
+    StepCountEstimated,
+)
 
 MAX_METRIC_NAME_COUNT = 256
 MAX_EVALUATION_COUNT = 1000
@@ -35,7 +40,7 @@ class ProcessSummary(msgspec.Struct):
 
     header: Header
     start_time: float
-    started: control.ProcessStarted | None = None
+    started: control_events.ProcessStarted | None = None
     is_from_earlier_run: bool = False
     generation: int = -1
     step: int = 0
@@ -74,7 +79,7 @@ def _create_timeline() -> StepSeries:
 
 class JobSummary(msgspec.Struct):
     config: dict[str, Any] = {}
-    ended: control.JobEnded | None = None
+    ended: control_events.JobEnded | None = None
     generation: int = -1
     generation_count: int = 0
     first_step: int = 0
@@ -169,28 +174,28 @@ class JobSummary(msgspec.Struct):
         process.is_from_earlier_run = False
 
         match event:
-            case data_plane.WorkerStep():
+            case exchange_events.WorkerStep():
                 self._add_worker_step(process, event)
-            case data_plane.StepClosed():
+            case exchange_events.StepClosed():
                 self._add_closed_step(process, event)
             case MetricsLogged():
                 self._add_metrics(event)
-            case data_plane.GradientForwarded() | data_plane.AccountClosed():
+            case exchange_events.GradientForwarded() | exchange_events.AccountClosed():
                 self._add_account(process, event.generation, event.shard, event.account)
-            case data_plane.StepDelayed():
+            case exchange_events.StepDelayed():
                 self.delayed_steps.add(event.generation, event.step)
                 self._get_shard(event.shard).delayed_steps.add(event.generation, event.step)
             case TransportCounters():
                 self._add_counters(process, event)
-            case data_plane.GradientDiscarded():
+            case exchange_events.GradientDiscarded():
                 _increment_count(self.discarded_block_counts, event.reason, event.block_count)
-            case data_plane.GradientCarried():
+            case exchange_events.GradientCarried():
                 self.restore_discards.add_event(event)
-            case data_plane.StepsSkipped():
+            case exchange_events.StepsSkipped():
                 self._add_skipped_steps(header.node, event)
             case BatchesSkipped():
                 self.skipped_batch_count += event.step_count
-            case data_plane.LinkEvent():
+            case exchange_events.LinkEvent():
                 self._add_link_event(process, event)
             case StepCountEstimated():
                 process.estimated_step_count = event.step_count
@@ -198,42 +203,42 @@ class JobSummary(msgspec.Struct):
                 process.script_failure = event.reason
             case ProcessStalled():
                 process.stalled_ms += event.duration_ms
-            case control.ProcessStarted():
+            case control_events.ProcessStarted():
                 process.started = event
             case _:
                 self._add_control_event(header, event)
 
     def _add_control_event(self, header: Header, event: object) -> None:
         match event:
-            case control.JobStarted():
+            case control_events.JobStarted():
                 if self.generation_count:
                     self._add_incident(header, f"{header.node} became the leader")
                 self.config, self.ended = event.config, None
-            case control.JobEnded():
+            case control_events.JobEnded():
                 self.ended = event
                 if event.saved_step is not None:
                     self.saved_step = max(self.saved_step or 0, event.saved_step)
-            case control.CheckpointSaved():
+            case control_events.CheckpointSaved():
                 self.checkpoint_count += 1
                 if event.step >= (self.saved_step or 0):
                     self.saved_step, self.saved_time = event.step, header.time
-            case control.GenerationStarted():
+            case control_events.GenerationStarted():
                 self._add_generation(header, event)
-            case control.NodeLost():
+            case control_events.NodeLost():
                 self.lost_nodes.add(event.name)
                 self._add_incident(header, f"{event.name} was lost: {event.reason}")
-            case control.NodeJoined() if event.name in self.lost_nodes:
+            case control_events.NodeJoined() if event.name in self.lost_nodes:
                 self.lost_nodes.remove(event.name)
                 self._add_incident(header, f"{event.name} rejoined")
-            case control.RecoveryBlocked():
+            case control_events.RecoveryBlocked():
                 self._add_incident(header, f"cannot start training yet: {event.reason}")
-            case control.CheckpointDelayed():
+            case control_events.CheckpointDelayed():
                 self._add_incident(header, f"checkpoint {event.step} is delayed: {event.reason}")
-            case control.StoreFailed():
+            case control_events.StoreFailed():
                 server = event.server or header.node
                 self._add_incident(header, f"the store of {server} failed: {event.reason}")
 
-    def _add_generation(self, header: Header, event: control.GenerationStarted) -> None:
+    def _add_generation(self, header: Header, event: control_events.GenerationStarted) -> None:
         self._advance_generation(event.generation)
         self.restore_discards.add_event(event)
         if event.generation == self.generation:
@@ -264,7 +269,7 @@ class JobSummary(msgspec.Struct):
     def _get_shard(self, index: int) -> ShardSummary:
         return self.shards.get(index) or self.shards.setdefault(index, ShardSummary())
 
-    def _add_closed_step(self, process: ProcessSummary, event: data_plane.StepClosed) -> None:
+    def _add_closed_step(self, process: ProcessSummary, event: exchange_events.StepClosed) -> None:
         self._advance_generation(event.generation)
         if process.generation != event.generation:
             process.counters_step = event.step
@@ -301,7 +306,7 @@ class JobSummary(msgspec.Struct):
             return self.delivery, self.recent_delivery
         return (self.delivery,)
 
-    def _add_worker_step(self, process: ProcessSummary, event: data_plane.WorkerStep) -> None:
+    def _add_worker_step(self, process: ProcessSummary, event: exchange_events.WorkerStep) -> None:
         self._advance_generation(event.generation)
         process.generation, process.step = event.generation, event.step
         self._add_account(process, event.generation, None, event.account)
@@ -350,7 +355,7 @@ class JobSummary(msgspec.Struct):
                     process.step, process.header.node, (lost_count, sealed_count)
                 )
 
-    def _add_skipped_steps(self, worker: str, event: data_plane.StepsSkipped) -> None:
+    def _add_skipped_steps(self, worker: str, event: exchange_events.StepsSkipped) -> None:
         self.skipped_batch_count += event.step_count
         for step in range(event.first_step, event.first_step + event.step_count):
             self.delivery.worker_steps.add(step, worker, (1, 1))
@@ -371,7 +376,7 @@ class JobSummary(msgspec.Struct):
                 for step in steps:
                     series.sockets.add(step, process.header.node, counts)
 
-    def _add_link_event(self, process: ProcessSummary, event: data_plane.LinkEvent) -> None:
+    def _add_link_event(self, process: ProcessSummary, event: exchange_events.LinkEvent) -> None:
         link = self.degraded_links.setdefault(
             format_link(event.source, event.destination),
             DegradedLink(event.source, event.destination, event.step),

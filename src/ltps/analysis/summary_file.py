@@ -6,7 +6,7 @@ import msgspec
 
 from ltps.analysis.records import require_logs
 from ltps.analysis.summary import JobSummary
-from ltps.event_log import read_events
+from ltps.logs.event_log import read_events
 
 SUMMARY_FILE_NAME = "summary.msgpack"
 

@@ -23,7 +23,7 @@ from ltps.checkpoint.format import (
 )
 from ltps.checkpoint.parts import decode_buffers, decode_workers_part
 from ltps.checkpoint.store import CHECKPOINTS_DIRECTORY, StoreReader
-from ltps.protocol.assignment import WorkerState
+from ltps.exchange.assignment import WorkerState
 from ltps.tensors.layout import Layout, Values
 from ltps.tensors.model import ParameterSpec
 from ltps.tensors.safetensors_header import create_entry, encode_header, read_header

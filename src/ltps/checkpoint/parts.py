@@ -8,7 +8,7 @@ import numpy as np
 from ltps.checkpoint.file_system import Buffer
 from ltps.checkpoint.format import FORMAT_VERSION, CheckpointError, CorruptDataError
 from ltps.checkpoint.store import PIECE_SIZE
-from ltps.protocol.assignment import WorkerState
+from ltps.exchange.assignment import WorkerState
 from ltps.tensors.layout import DENSE_SEGMENT, Layout, Values
 from ltps.tensors.optimizers import MAX_SLOT_COUNT
 from ltps.tensors.safetensors_header import (

@@ -15,7 +15,7 @@ import msgspec
 
 from ltps.checkpoint.format import CheckpointError, CheckpointId, PartInfo
 from ltps.checkpoint.store import AtomicWriter, CheckpointStore
-from ltps.protocol.interfaces import Executor, Message, Network, Peer, PeerId, Priority
+from ltps.link.interfaces import Executor, Message, Network, Peer, PeerId, Priority
 
 RANGE_SIZE = 256 << 10
 WINDOW_RANGE_COUNT = 16

@@ -9,11 +9,11 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from ltps.cli.options import SECRET_FILE_OPTION, Overrides
-from ltps.config import ClusterSection, JobConfig, JobSection
-from ltps.config_loading import ConfigError, load_config
+from ltps.config.loading import ConfigError, load_config
+from ltps.config.schema import ClusterSection, JobConfig, JobSection
 from ltps.launcher.addresses import get_bind_error, parse_address
 from ltps.launcher.launch_record import read_secret
-from ltps.protocol.interfaces import Address
+from ltps.link.interfaces import Address
 
 if TYPE_CHECKING:
     from ltps.launcher.diagnostics import Finding
@@ -82,7 +82,7 @@ def _collect_findings(
 def _answer_probes(config: JobConfig, secret: bytes, address: Address) -> None:
     from ltps.launcher.connection import NULL_SINK
     from ltps.launcher.path_probe import ProbeResponder
-    from ltps.transport.event_loop import EventLoop
+    from ltps.link.transport.event_loop import EventLoop
 
     loop = EventLoop(config, secret, address, NULL_SINK)
     typer.echo(f"listening on {loop.address[0]}:{loop.address[1]}")

@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from ltps.config_loading import ConfigError
+from ltps.config.loading import ConfigError
 from ltps.launcher.launch_record import find_running_job
 
 

@@ -7,10 +7,10 @@ from typing import Annotated
 import typer
 
 from ltps.cli.options import load_faults, validate_selectors
-from ltps.config_loading import ConfigError, parse_assignment, validate_document
+from ltps.config.loading import ConfigError, parse_assignment, validate_document
 from ltps.launcher.fault_state import read_active_faults, write_active_faults
 from ltps.launcher.launch_record import find_running_job
-from ltps.transport.faults_file import FaultFile, FaultRule
+from ltps.link.transport.faults_file import FaultFile, FaultRule
 
 
 def change_faults(

@@ -10,16 +10,16 @@ import typer
 
 from ltps.analysis.summary_file import load_summary
 from ltps.cli.options import SECRET_FILE_OPTION, FaultsPath, Job, Overrides, PortRange, load_faults
-from ltps.config import JobConfig
-from ltps.config_loading import ConfigError, load_config
-from ltps.event_log import list_logs
+from ltps.config.loading import ConfigError, load_config
+from ltps.config.schema import JobConfig
+from ltps.exchange.assignment import ExitCode
 from ltps.launcher import addresses, directories
 from ltps.launcher.fault_state import FaultState, write_active_faults
 from ltps.launcher.launch_record import LaunchRecord, read_secret, write_launch_record
 from ltps.launcher.output import print_error, print_if_slow
-from ltps.protocol.assignment import ExitCode
-from ltps.protocol.interfaces import Address
-from ltps.transport.faults_file import FaultFile
+from ltps.link.interfaces import Address
+from ltps.link.transport.faults_file import FaultFile
+from ltps.logs.event_log import list_logs
 
 AUXILIARY_PORT_COUNT = 5
 """The launcher, the coordinator, the log collector, the evaluation and `ltps export`."""

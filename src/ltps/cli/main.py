@@ -31,8 +31,8 @@ def create_app() -> typer.Typer:
 def main() -> None:
     configure_environment()  # Must precede the first import of NumPy.
     from ltps.checkpoint.format import CheckpointError
-    from ltps.config_loading import ConfigError
-    from ltps.protocol.assignment import ExitCode
+    from ltps.config.loading import ConfigError
+    from ltps.exchange.assignment import ExitCode
 
     try:
         create_app()(prog_name="ltps")

@@ -5,9 +5,9 @@ from typing import Annotated
 
 import typer
 
-from ltps.config import JobConfig
-from ltps.config_loading import ConfigError
-from ltps.transport.faults_file import FaultFile, load_fault_file
+from ltps.config.loading import ConfigError
+from ltps.config.schema import JobConfig
+from ltps.link.transport.faults_file import FaultFile, load_fault_file
 
 Job = Annotated[
     str,

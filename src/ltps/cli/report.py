@@ -10,8 +10,8 @@ from ltps.analysis.status import has_live_process
 from ltps.analysis.summary_file import load_summary
 from ltps.analysis.verification import verify_records
 from ltps.cli.log_commands import JsonOption, OutputDirectoryArgument, print_json
-from ltps.config_loading import ConfigError
-from ltps.event_log import read_events
+from ltps.config.loading import ConfigError
+from ltps.logs.event_log import read_events
 
 
 def write_report(

@@ -5,8 +5,8 @@ import typer
 from ltps.analysis.records import require_logs
 from ltps.analysis.verification import VerificationResult, verify_records
 from ltps.cli.log_commands import JsonOption, OutputDirectoryArgument, print_json
-from ltps.event_log import read_events
-from ltps.protocol.assignment import ExitCode
+from ltps.exchange.assignment import ExitCode
+from ltps.logs.event_log import read_events
 
 _STATUS_COLORS = {"passed": "green", "violated": "red"}
 

@@ -1,6 +1,6 @@
 """The clock that all control-plane timeouts use."""
 
-from ltps.config import ClusterSection
+from ltps.config.schema import ClusterSection
 
 HEARTBEATS_PER_TIMEOUT = 15
 """At 20% loss, 15 consecutive heartbeats are lost with probability 3e-11."""

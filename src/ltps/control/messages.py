@@ -6,9 +6,9 @@ import msgspec
 
 from ltps.checkpoint.format import CheckpointId, GenerationBase, Manifest, PartInfo
 from ltps.checkpoint.replication import PartLocation
-from ltps.config import DataScope, JobConfig
-from ltps.protocol.assignment import Outcome, WorkerState
-from ltps.protocol.interfaces import Message, Peer, PeerId, Role
+from ltps.config.schema import DataScope, JobConfig
+from ltps.exchange.assignment import Outcome, WorkerState
+from ltps.link.interfaces import Message, Peer, PeerId, Role
 from ltps.tensors.model import ModelSpec
 
 
@@ -70,7 +70,7 @@ class ServerStatus(msgspec.Struct, frozen=True):
     stores: list[StoreReport]
     placement: Placement | None
     workers: list[Peer]
-    founding_workers: list[PeerId]
+    initial_workers: list[PeerId]
     fenced: list[PeerId]
 
 
@@ -210,7 +210,7 @@ class AssignmentChanged(Message, frozen=True):
     number: int
     placement: Placement | None
     """None if the receiver has it."""
-    is_founding: bool
+    is_initial: bool
     workers: PeerDelta
 
 
@@ -222,7 +222,7 @@ class AssignmentApplied(Message, frozen=True):
 class WorkerStatesRequest(Message, frozen=True):
     generation: int
     index: int
-    is_founding: bool
+    is_initial: bool
 
 
 class WorkerStatesReply(Message, frozen=True):

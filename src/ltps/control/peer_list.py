@@ -1,8 +1,8 @@
 """Peer lists that the coordinator replicates to nodes as deltas."""
 
 from ltps.control.messages import AssignmentChanged, PeerDelta, Placement
-from ltps.protocol.assignment import Assignment
-from ltps.protocol.interfaces import Peer, PeerId
+from ltps.exchange.assignment import Assignment
+from ltps.link.interfaces import Peer, PeerId
 
 PeerList = dict[PeerId, Peer]
 """Never modified in place, so that the coordinator can share one among many members."""
@@ -40,13 +40,13 @@ class AssignmentDecoder:
     def __init__(self) -> None:
         self.placement: Placement | None = None
         self.workers: PeerList = {}
-        self.founding_workers: list[PeerId] = []
+        self.initial_workers: list[PeerId] = []
 
     def apply_change(self, change: AssignmentChanged) -> Assignment:
         self.workers = apply_delta(self.workers, change.workers)
         if change.placement and change.placement != self.placement:
             self.placement = change.placement
-            self.founding_workers = list(self.workers) if change.is_founding else []
+            self.initial_workers = list(self.workers) if change.is_initial else []
         if self.placement is None:
             raise ValueError("the first AssignmentChanged message has no placement")
         return Assignment(
@@ -55,7 +55,7 @@ class AssignmentDecoder:
             chunk_size=self.placement.chunk_size,
             shard_servers=self.placement.shard_servers,
             workers=sorted(self.workers.values(), key=lambda peer: peer.index),
-            founding_workers=frozenset(self.founding_workers),
+            initial_workers=frozenset(self.initial_workers),
             partition_sites=self.placement.partition_sites,
             spare_servers=self.placement.spare_servers,
         )

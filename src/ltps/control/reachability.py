@@ -3,7 +3,7 @@
 from ltps.control.clock import ActiveClock
 from ltps.control.messages import ReachabilityProbe
 from ltps.control.peer_list import PeerList
-from ltps.protocol.interfaces import Network, PeerId
+from ltps.link.interfaces import Network, PeerId
 
 UNREACHABLE_TIMEOUT_COUNT = 2
 """A probe needs both directions, so it gets twice as many attempts as a heartbeat."""

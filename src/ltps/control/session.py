@@ -7,8 +7,8 @@ from ltps.control import messages
 from ltps.control.clock import HEARTBEATS_PER_TIMEOUT, WORKER_IDLE_TICK_COUNT, ActiveClock
 from ltps.control.peer_list import PeerList, apply_delta
 from ltps.control.reachability import ReachabilityMonitor
-from ltps.protocol.assignment import ExitCode, Outcome
-from ltps.protocol.interfaces import ChunkBatch, Message, NodeContext, Peer, PeerId, Role
+from ltps.exchange.assignment import ExitCode, Outcome
+from ltps.link.interfaces import ChunkBatch, Message, NodeContext, Peer, PeerId, Role
 
 MAX_FENCED_COUNT = 4096
 EXPORTING_EXIT_CODES = (ExitCode.FINISHED, ExitCode.STOP_TIME)

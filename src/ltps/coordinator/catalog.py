@@ -19,7 +19,7 @@ from ltps.coordinator import quorum
 from ltps.coordinator.errors import JobError, RecoveryBlockedError, format_names
 from ltps.coordinator.leadership import JobMetadata, Leadership
 from ltps.coordinator.membership import Member, Membership
-from ltps.protocol.assignment import ExitCode
+from ltps.exchange.assignment import ExitCode
 
 
 @dataclass
@@ -80,13 +80,13 @@ class Catalog:
         if self._retention and self._retention.older_than < older_than:
             self._retention = messages.Retention(self._retention.keep, older_than)
 
-    def take_census(self, servers: list[Member]) -> quorum.VoterCensus:
+    def count_voters(self, servers: list[Member]) -> quorum.VoterCount:
         present = {report.store_id: member.slot for member in servers for report in member.stores}
         return quorum.count_voters(self.record.voter_sets if self.record else [], present)
 
     def has_majority(self, servers: list[Member]) -> bool:
         store_ids = {report.store_id for member in servers for report in member.stores}
-        return bool(servers) and quorum.has_quorum(self.take_census(servers).voter_sets, store_ids)
+        return bool(servers) and quorum.has_quorum(self.count_voters(servers).voter_sets, store_ids)
 
     def needs_new_voters(self, servers: list[Member]) -> bool:
         """Return whether a majority exists only once erased stores are replaced by a grant."""
@@ -98,7 +98,7 @@ class Catalog:
         """Raise unless the stores of `servers` show which checkpoint was saved last."""
         if self.record and not self.has_majority(servers) and self._has_imported_copy(servers):
             self.record = msgspec.structs.replace(self.record, voter_sets=[])
-        absent = self.take_census(servers).absent
+        absent = self.count_voters(servers).absent
         names = format_names(map(self._get_slot_name, absent.values()))
         manifest = self.manifest
         if not self.has_majority(servers):

@@ -11,7 +11,7 @@ from ltps.coordinator.errors import format_names
 from ltps.coordinator.generation import RunningGeneration
 from ltps.coordinator.membership import Member
 from ltps.coordinator.replicas import ReplicaSet
-from ltps.events.control import CheckpointDelayed, CheckpointSaved, CheckpointStarted
+from ltps.logs.control_events import CheckpointDelayed, CheckpointSaved, CheckpointStarted
 
 _MIN_LEAD_TICK_COUNT = 2
 _MAX_LEAD_TICK_COUNT = 64

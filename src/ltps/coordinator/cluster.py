@@ -5,7 +5,7 @@ from ltps.coordinator.catalog import Catalog
 from ltps.coordinator.leadership import Leadership
 from ltps.coordinator.membership import Member, Membership
 from ltps.coordinator.placement import Connectivity
-from ltps.protocol.interfaces import NodeContext
+from ltps.link.interfaces import NodeContext
 from ltps.tensors.model import ModelSpec
 
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from ltps.protocol.assignment import ExitCode, Outcome
+from ltps.exchange.assignment import ExitCode, Outcome
 
 _MAX_LISTED_COUNT = 8
 

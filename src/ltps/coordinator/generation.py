@@ -9,9 +9,9 @@ from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.errors import JobError, format_names
 from ltps.coordinator.membership import Member
 from ltps.coordinator.placement import select_servers
-from ltps.events.control import NodeLost
-from ltps.protocol.assignment import ExitCode
-from ltps.protocol.interfaces import Peer, PeerId
+from ltps.exchange.assignment import ExitCode
+from ltps.link.interfaces import Peer, PeerId
+from ltps.logs.control_events import NodeLost
 
 _REBALANCE_TIMEOUT_COUNT = 4
 """Exceeds the time that it takes to detect a partition around a server that has just joined."""
@@ -31,7 +31,7 @@ class RunningGeneration:
         self._membership = cluster.membership
         self._server_peers = placement.servers
         self._workers: DeltaEncoder | None = None
-        self._founding_workers: set[PeerId] = set()
+        self._initial_workers: set[PeerId] = set()
         self._change_number = 0
         self._applied_numbers: dict[Member, int] = {}
         self._finish_steps: dict[int, int] = {}
@@ -48,7 +48,7 @@ class RunningGeneration:
         self.is_adopted = False
         self.servers = list(dict.fromkeys(servers))
         self._workers = DeltaEncoder({member.peer.peer_id: member.peer for member in workers})
-        self._founding_workers = set(self.workers)
+        self._initial_workers = set(self.workers)
         self._send_changes(self.servers, self._workers)
 
     def handle_acknowledgment(self, member: Member, applied: messages.AssignmentApplied) -> None:
@@ -185,7 +185,7 @@ class RunningGeneration:
         for member in self.servers:
             if status := member.registration.server_status:
                 workers |= {peer.peer_id: peer for peer in status.workers}
-                self._founding_workers.update(status.founding_workers)
+                self._initial_workers.update(status.initial_workers)
         return DeltaEncoder(workers)
 
     def _retain_worker(self, peer: Peer) -> bool:
@@ -232,7 +232,7 @@ class RunningGeneration:
             change = messages.AssignmentChanged(
                 number=self._change_number,
                 placement=None if member.generation == self.number else self.placement,
-                is_founding=is_server or member.peer.peer_id in self._founding_workers,
+                is_initial=is_server or member.peer.peer_id in self._initial_workers,
                 workers=workers.get_delta(member.known_workers),
             )
             member.known_workers, member.generation = workers.peers, self.number

@@ -3,7 +3,7 @@
 import itertools
 from collections.abc import Callable
 
-from ltps.config import ClusterSection
+from ltps.config.schema import ClusterSection
 from ltps.control.messages import Slot
 from ltps.coordinator.leadership import IndexRecord
 

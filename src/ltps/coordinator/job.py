@@ -5,7 +5,7 @@ import math
 import msgspec
 
 from ltps.checkpoint.replication import PartLocation
-from ltps.config import DataScope
+from ltps.config.schema import DataScope
 from ltps.control import messages
 from ltps.control.peer_list import PeerList
 from ltps.coordinator.checkpoints import CheckpointScheduler
@@ -17,9 +17,9 @@ from ltps.coordinator.membership import Member
 from ltps.coordinator.recovery import RecoveryAttempt
 from ltps.coordinator.replicas import list_replicas, sort_replicas
 from ltps.coordinator.shutdown import Shutdown
-from ltps.events.control import JobEnded, JobStarted, RecoveryBlocked, StoreFailed
-from ltps.protocol.assignment import ExitCode, Outcome
-from ltps.protocol.interfaces import Message, PeerId
+from ltps.exchange.assignment import ExitCode, Outcome
+from ltps.link.interfaces import Message, PeerId
+from ltps.logs.control_events import JobEnded, JobStarted, RecoveryBlocked, StoreFailed
 from ltps.tensors.model import describe_model_difference
 
 _STOP_TIMEOUT_COUNT = 10

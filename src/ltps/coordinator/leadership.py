@@ -8,7 +8,7 @@ import msgspec
 from ltps.checkpoint.format import CheckpointError, Manifest, decode_record, encode_record
 from ltps.control.messages import GenerationRecord, Slot
 from ltps.coordinator.metadata import MetadataError, MetadataStore
-from ltps.protocol.interfaces import NodeContext
+from ltps.link.interfaces import NodeContext
 
 _MIN_LEASE_DURATION_S = 2.0
 """etcd's minimum."""

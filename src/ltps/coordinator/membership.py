@@ -14,9 +14,9 @@ from ltps.control.session import MAX_FENCED_COUNT
 from ltps.coordinator.indexes import IndexTable
 from ltps.coordinator.leadership import IndexRecord
 from ltps.coordinator.overflow_meter import OverflowMeter
-from ltps.events.control import NodeJoined, NodeLost
-from ltps.protocol.assignment import ExitCode, Outcome
-from ltps.protocol.interfaces import Message, NodeContext, Peer, PeerId, Role
+from ltps.exchange.assignment import ExitCode, Outcome
+from ltps.link.interfaces import Message, NodeContext, Peer, PeerId, Role
+from ltps.logs.control_events import NodeJoined, NodeLost
 
 _SILENCE_TIMEOUT_COUNT = 1 + 3 / HEARTBEATS_PER_TIMEOUT
 """A pause just below the failure timeout is preceded and followed by a heartbeat interval."""

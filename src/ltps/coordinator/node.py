@@ -8,8 +8,8 @@ from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.job import JobController
 from ltps.coordinator.leadership import Leadership
 from ltps.coordinator.metadata import MetadataStore
-from ltps.protocol.assignment import ExitCode, Outcome
-from ltps.protocol.interfaces import ChunkBatch, Message, NodeContext, Peer, PeerId
+from ltps.exchange.assignment import ExitCode, Outcome
+from ltps.link.interfaces import ChunkBatch, Message, NodeContext, Peer, PeerId
 
 _MIN_UPDATE_INTERVAL_S = 0.002
 _UPDATE_INTERVAL_PER_MEMBER_S = 50e-6

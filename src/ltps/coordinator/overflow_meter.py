@@ -1,7 +1,7 @@
 """Measures the time for which the coordinator's full socket buffer dropped its input."""
 
 from ltps.control.clock import ActiveClock
-from ltps.protocol.interfaces import Network
+from ltps.link.interfaces import Network
 
 
 class OverflowMeter:

@@ -3,7 +3,7 @@
 from collections import Counter
 
 from ltps.checkpoint.format import get_shard_part_name
-from ltps.config import JobConfig
+from ltps.config.schema import JobConfig
 from ltps.control.clock import ActiveClock
 from ltps.control.messages import Slot
 from ltps.control.reachability import UNREACHABLE_TIMEOUT_COUNT

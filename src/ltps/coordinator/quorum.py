@@ -18,13 +18,13 @@ def intersects_every_quorum(voter_sets: list[Voters], store_ids: Collection[str]
 
 
 @dataclass(frozen=True)
-class VoterCensus:
+class VoterCount:
     voter_sets: list[Voters]
     """The recorded sets, in which each erased store is replaced by its successor."""
     absent: Voters
 
 
-def count_voters(voter_sets: list[Voters], present: Voters) -> VoterCensus:
+def count_voters(voter_sets: list[Voters], present: Voters) -> VoterCount:
     """Compare the recorded voters with the `present` stores.
 
     A voter is erased if the server in its slot has an unknown store in its place. It can never vote
@@ -45,16 +45,16 @@ def count_voters(voter_sets: list[Voters], present: Voters) -> VoterCensus:
                 current[store_id] = absent[store_id] = slot
         if current not in result:
             result.append(current)
-    return VoterCensus(result, absent)
+    return VoterCount(result, absent)
 
 
-def choose_voters(census: VoterCensus, active: Voters) -> Voters:
+def choose_voters(voter_count: VoterCount, active: Voters) -> Voters:
     """Return the next voter set: the `active` stores, and absent voters that none replaces.
 
     Keeping an absent voter lets it form a majority again after a later failure.
     """
-    previous = census.voter_sets[-1] if census.voter_sets else {}
-    absent = [store_id for store_id in previous if store_id in census.absent]
+    previous = voter_count.voter_sets[-1] if voter_count.voter_sets else {}
+    absent = [store_id for store_id in previous if store_id in voter_count.absent]
     kept_count = max(0, min(len(previous) - len(active), len(active) - 1))
     return active | {store_id: previous[store_id] for store_id in absent[:kept_count]}
 

@@ -28,8 +28,8 @@ from ltps.coordinator.replicas import (
     list_replicas,
     sort_replicas,
 )
-from ltps.events.control import GenerationStarted
-from ltps.protocol.assignment import ExitCode
+from ltps.exchange.assignment import ExitCode
+from ltps.logs.control_events import GenerationStarted
 from ltps.tensors.model import ModelSpec, describe_model_difference
 
 # How long to wait for missing processes, in failure timeouts since the last one arrived or exited.
@@ -53,14 +53,14 @@ class RecoveryAttempt:
         self._start_time = cluster.clock.now
         self._model = self._check_processes()
         self._find_replicas()
-        census = self._catalog.take_census(self._servers)
+        voter_count = self._catalog.count_voters(self._servers)
         active = {key: member.slot for key, member in get_active_stores(self._servers).items()}
-        voters = quorum.choose_voters(census, active)
+        voters = quorum.choose_voters(voter_count, active)
         previous, history_id = self._catalog.record, self._catalog.history_id
         self._record = messages.GenerationRecord(
             history_id=cluster.peer_id.hex() if history_id is None else history_id,
             generation=self._catalog.generation + 1,
-            voter_sets=[*(other for other in census.voter_sets if other != voters), voters],
+            voter_sets=[*(other for other in voter_count.voter_sets if other != voters), voters],
             base_generation=previous.base_generation if previous else 0,
             base=previous.base if previous else None,
         )
@@ -151,7 +151,7 @@ class RecoveryAttempt:
                 member.peer.role == "server" and not member.is_responsive
                 for member in self._cluster.membership.members.values()
             )
-            if has_unresponsive_server or self._catalog.take_census(self._servers).absent:
+            if has_unresponsive_server or self._catalog.count_voters(self._servers).absent:
                 raise RecoveryBlockedError(reason, ExitCode.CHECKPOINT_LOST)
             raise JobError(ExitCode.CHECKPOINT_LOST, reason)
         return replicas

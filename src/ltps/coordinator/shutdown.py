@@ -4,8 +4,8 @@ from ltps.control import messages
 from ltps.control.session import EXPORTING_EXIT_CODES
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.membership import Member
-from ltps.protocol.assignment import Outcome
-from ltps.protocol.interfaces import PeerId
+from ltps.exchange.assignment import Outcome
+from ltps.link.interfaces import PeerId
 
 
 class Shutdown:

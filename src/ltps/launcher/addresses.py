@@ -7,8 +7,8 @@ from pathlib import Path
 
 import psutil
 
-from ltps.config_loading import ConfigError
-from ltps.protocol.interfaces import Address
+from ltps.config.loading import ConfigError
+from ltps.link.interfaces import Address
 
 LOOPBACK_HOST = "127.0.0.1"
 STABLE_PORTS = range(2000, 16384)

@@ -8,12 +8,12 @@ import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 
-from ltps.events.base import Event, EventSink
 from ltps.launcher.addresses import parse_port_range
 from ltps.launcher.launch_record import LaunchRecord, read_secret
-from ltps.protocol.interfaces import Address, Node, NodeContext
-from ltps.transport.event_loop import EventLoop
-from ltps.transport.faults import FaultInjector
+from ltps.link.interfaces import Address, Node, NodeContext
+from ltps.link.transport.event_loop import EventLoop
+from ltps.link.transport.faults import FaultInjector
+from ltps.logs.base import Event, EventSink
 
 
 class NullSink:

@@ -9,15 +9,15 @@ from typing import Literal, NamedTuple
 
 import psutil
 
-from ltps.config import JobConfig
+from ltps.config.schema import JobConfig
 from ltps.launcher.addresses import find_source_host
 from ltps.launcher.connection import NULL_SINK
 from ltps.launcher.path_probe import PathMeasurement, PathProber
 from ltps.launcher.traffic_estimate import TrafficEstimate
-from ltps.protocol.interfaces import Address
-from ltps.transport import socket_abi
-from ltps.transport.datagram_socket import DEFAULT_BUFFER_SIZE
-from ltps.transport.event_loop import EventLoop
+from ltps.link.interfaces import Address
+from ltps.link.transport import socket_abi
+from ltps.link.transport.datagram_socket import DEFAULT_BUFFER_SIZE
+from ltps.link.transport.event_loop import EventLoop
 
 
 class Finding(NamedTuple):

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import quote
 
-from ltps.config_loading import ConfigError
+from ltps.config.loading import ConfigError
 
 MODEL_FILE_NAME = "model.safetensors"
 COLLECTED_STORE_NAME = "collected-checkpoint"

@@ -18,7 +18,7 @@ from ltps.coordinator.metadata import MetadataStore
 from ltps.coordinator.metadata_sqlite import SqliteMetadataStore
 from ltps.coordinator.node import Coordinator
 from ltps.evaluation import Checkpoint, set_current_checkpoint
-from ltps.events.training import ScriptFailed
+from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.launcher import runtime
 from ltps.launcher.connection import Connection
 from ltps.launcher.directories import MODEL_FILE_NAME
@@ -32,7 +32,7 @@ from ltps.launcher.process_messages import (
     ProcessSpec,
 )
 from ltps.launcher.scripts import describe_exception, finalize_script, run_script
-from ltps.protocol.assignment import ExitCode, Outcome
+from ltps.logs.training_events import ScriptFailed
 from ltps.server.node import ServerNode
 from ltps.worker.client import JobEndedError, ScriptRestart, WorkerClient, set_current_client
 from ltps.worker.node import WorkerNode

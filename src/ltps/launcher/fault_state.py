@@ -9,8 +9,8 @@ from pathlib import Path
 import msgspec
 
 from ltps.analysis.summary_file import replace_file
-from ltps.transport.faults import FaultInjector
-from ltps.transport.faults_file import FaultFile
+from ltps.link.transport.faults import FaultInjector
+from ltps.link.transport.faults_file import FaultFile
 
 RuleRevision = tuple[int, str]
 """A revision number and the JSON of a FaultFile."""

@@ -11,8 +11,9 @@ from importlib.util import find_spec
 
 from ltps.checkpoint.export import NoCheckpointError
 from ltps.checkpoint.format import CheckpointError
-from ltps.config import parse_stop_time
+from ltps.config.schema import parse_stop_time
 from ltps.control.session import EXPORTING_EXIT_CODES
+from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.launcher.connection import run_in_background
 from ltps.launcher.directories import MODEL_FILE_NAME
 from ltps.launcher.entry_points import ProcessMain
@@ -23,7 +24,6 @@ from ltps.launcher.model_export import export_from_stores, start_download
 from ltps.launcher.output import TracebackPrinter, print_error, run_monitor
 from ltps.launcher.process_messages import ProcessRole, ProcessSpec
 from ltps.launcher.supervisor import Process, Supervisor
-from ltps.protocol.assignment import ExitCode, Outcome
 
 POLL_INTERVAL_S = 0.02
 PROCESS_EXIT_TIMEOUT_S = 20.0

@@ -7,7 +7,7 @@ from ltps.launcher.connection import Connection
 from ltps.launcher.directories import COLLECTED_STORE_NAME, HostDirectory
 from ltps.launcher.fault_state import FaultState
 from ltps.launcher.process_messages import ProcessSpec, ReportChannel
-from ltps.protocol.interfaces import Address
+from ltps.link.interfaces import Address
 
 
 @dataclass(frozen=True)

@@ -6,10 +6,10 @@ from pathlib import Path
 from pydantic import BaseModel
 
 from ltps.analysis.summary_file import replace_file
-from ltps.config import JobConfig
-from ltps.config_loading import ConfigError
+from ltps.config.loading import ConfigError
+from ltps.config.schema import JobConfig
 from ltps.launcher.directories import is_job_running
-from ltps.protocol.interfaces import Address
+from ltps.link.interfaces import Address
 
 MIN_SECRET_BYTES = 16
 _FILE_NAME = "launch.json"

@@ -4,11 +4,11 @@ import functools
 import math
 import time
 
-from ltps.coordinator.client import CoordinatorClient
+from ltps.coordinator.launcher_session import CoordinatorClient
 from ltps.launcher.launch import Launch
 from ltps.launcher.log_shipping import LogAcknowledgment, LogBatch, LogCollector, LogShipper
 from ltps.launcher.output import print_error
-from ltps.protocol.interfaces import Message, NodeContext, Peer, PeerId, Priority
+from ltps.link.interfaces import Message, NodeContext, Peer, PeerId, Priority
 
 NOTICE_DELAY_S = 3.0
 

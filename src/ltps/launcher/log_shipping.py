@@ -11,10 +11,10 @@ import zlib
 from collections.abc import Callable
 from pathlib import Path
 
-from ltps.event_log import LOG_NAME_PATTERN, get_log_root, list_logs
 from ltps.launcher.fault_state import FaultState, RuleRevision
-from ltps.log_segments import SEGMENT_BYTES, SegmentReader, SegmentWriter
-from ltps.protocol.interfaces import Message, PeerId
+from ltps.link.interfaces import Message, PeerId
+from ltps.logs.event_log import LOG_NAME_PATTERN, get_log_root, list_logs
+from ltps.logs.segments import SEGMENT_BYTES, SegmentReader, SegmentWriter
 
 BATCH_INTERVAL_S = 0.5
 SILENCE_TIMEOUT_S = 5.0

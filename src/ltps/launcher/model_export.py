@@ -11,9 +11,9 @@ from ltps.checkpoint.export import NoCheckpointError, export_checkpoint, find_ne
 from ltps.checkpoint.file_system import LocalFileSystem
 from ltps.checkpoint.format import CheckpointError, Manifest
 from ltps.checkpoint.store import CheckpointStore
-from ltps.coordinator.client import CoordinatorClient
+from ltps.coordinator.launcher_session import CoordinatorClient
 from ltps.launcher.connection import Connection, run_in_background
-from ltps.transport.event_loop import EventLoop
+from ltps.link.transport.event_loop import EventLoop
 
 
 def export_from_stores(directories: Sequence[Path], output_path: Path) -> int:

@@ -6,10 +6,7 @@ import socket
 import time
 from collections.abc import Callable
 
-from ltps.event_log import EventWriter
-from ltps.events.base import Event
-from ltps.events.control import ProcessStarted
-from ltps.events.data_plane import StepClosed, WorkerStep
+from ltps.exchange.assignment import Outcome
 from ltps.launcher.launch import Launch
 from ltps.launcher.process_messages import (
     FirstStepReached,
@@ -19,8 +16,11 @@ from ltps.launcher.process_messages import (
     LoopStarted,
     ProcessSpec,
 )
-from ltps.protocol.assignment import Outcome
-from ltps.protocol.interfaces import ChunkBatch, Message, Node, PeerId
+from ltps.link.interfaces import ChunkBatch, Message, Node, PeerId
+from ltps.logs.base import Event
+from ltps.logs.control_events import ProcessStarted
+from ltps.logs.event_log import EventWriter
+from ltps.logs.exchange_events import StepClosed, WorkerStep
 
 FAULT_POLL_INTERVAL_S = 0.02
 

@@ -10,7 +10,7 @@ from pathlib import Path
 from rich.console import Console
 
 from ltps.analysis.monitor import JobMonitor
-from ltps.config import JobConfig
+from ltps.config.schema import JobConfig
 
 MONITOR_INTERVAL_S = 0.25
 MAX_TRACEBACK_COUNT = 20

@@ -7,8 +7,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from ltps.protocol.interfaces import Address, ChunkBatch, Message, Network, Peer, PeerId, Priority
-from ltps.protocol.link.burst import PACKET_OVERHEAD, get_row_size
+from ltps.link.burst import PACKET_OVERHEAD, get_row_size
+from ltps.link.interfaces import Address, ChunkBatch, Message, Network, Peer, PeerId, Priority
 
 CONNECT_TIMEOUT_S = 5.0
 LOSS_PROBE_COUNT = 1000

@@ -8,8 +8,8 @@ from typing import Literal
 
 import msgspec
 
-from ltps.protocol.assignment import Outcome
-from ltps.protocol.interfaces import PeerId
+from ltps.exchange.assignment import Outcome
+from ltps.link.interfaces import PeerId
 
 MAX_MESSAGE_BYTES = 2**17
 ProcessRole = Literal["coordinator", "server", "worker", "evaluation"]

@@ -6,6 +6,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 from ltps.control.clock import ActiveClock
+from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.launcher.fork_server import ForkServer
 from ltps.launcher.launch import Launch
 from ltps.launcher.output import TracebackPrinter, print_error
@@ -20,8 +21,7 @@ from ltps.launcher.process_messages import (
     ProcessRole,
     ProcessSpec,
 )
-from ltps.protocol.assignment import ExitCode, Outcome
-from ltps.protocol.interfaces import PeerId
+from ltps.link.interfaces import PeerId
 
 STABLE_UPTIME_S = 10.0
 """A process that ran for this long restarts without backoff."""

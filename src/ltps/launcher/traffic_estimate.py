@@ -8,16 +8,16 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from ltps.config import DataScope, JobConfig
+from ltps.config.schema import DataScope, JobConfig
+from ltps.exchange.assignment import ExitCode, WorkerState
+from ltps.exchange.worker_gradient import Gradient
 from ltps.launcher.connection import NULL_SINK
 from ltps.launcher.scripts import run_script
-from ltps.protocol.assignment import ExitCode, WorkerState
-from ltps.protocol.interfaces import Peer
+from ltps.link.interfaces import Peer
 from ltps.tensors.codec import ENCODING_CODES, get_record_size
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, ModelSpec
 from ltps.worker.client import WorkerClient, set_current_client
-from ltps.worker.gradient import Gradient
 from ltps.worker.node import StepStart
 
 MIN_STEP_COUNT = 4

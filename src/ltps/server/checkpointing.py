@@ -7,9 +7,9 @@ from ltps.checkpoint.format import WORKERS_PART, CheckpointId, get_shard_part_na
 from ltps.checkpoint.parts import encode_shard_part, encode_workers_part
 from ltps.control import messages
 from ltps.control.clock import ActiveClock
-from ltps.protocol.assignment import WorkerState
-from ltps.protocol.interfaces import Message, Peer
-from ltps.server.data_plane import ServerDataPlane
+from ltps.exchange.assignment import WorkerState
+from ltps.exchange.server_exchange import ServerExchange
+from ltps.link.interfaces import Message, Peer
 from ltps.server.store_service import StoreService
 from ltps.tensors.shard_state import ShardState
 
@@ -35,7 +35,7 @@ class WorkerStateTable:
         self, request: messages.WorkerStatesRequest, version: int
     ) -> dict[int, WorkerState]:
         """Return the worker's state and the lowest index's, neither later than its first step."""
-        states = self._restored if request.is_founding else self.select_states(version)
+        states = self._restored if request.is_initial else self.select_states(version)
         indexes = [min(states, default=request.index), request.index]
         return {index: states[index] for index in indexes if index in states}
 
@@ -56,7 +56,7 @@ class WorkerStateTable:
 class PartCreator:
     def __init__(
         self,
-        data_plane: ServerDataPlane,
+        data_plane: ServerExchange,
         stores: StoreService,
         worker_states: WorkerStateTable,
         clock: ActiveClock,

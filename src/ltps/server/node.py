@@ -8,8 +8,9 @@ from ltps.checkpoint.store import CheckpointStore
 from ltps.control import messages
 from ltps.control.peer_list import AssignmentDecoder
 from ltps.control.session import SessionNode
-from ltps.protocol.assignment import Assignment, ExitCode, Outcome
-from ltps.protocol.interfaces import (
+from ltps.exchange.assignment import Assignment, ExitCode, Outcome
+from ltps.exchange.server_exchange import ServerExchange
+from ltps.link.interfaces import (
     ChunkBatch,
     DataPlaneMessage,
     Message,
@@ -18,7 +19,6 @@ from ltps.protocol.interfaces import (
     PeerId,
 )
 from ltps.server.checkpointing import PartCreator, WorkerStateTable
-from ltps.server.data_plane import ServerDataPlane
 from ltps.server.restore import ShardRestore
 from ltps.server.store_service import StoreService
 
@@ -35,7 +35,7 @@ class ServerNode(SessionNode):
     ) -> None:
         """`extra_stores` are restore sources, and hold second replicas if no other server runs."""
         super().__init__(context, "server")
-        self.data_plane: ServerDataPlane | None = None
+        self.data_plane: ServerExchange | None = None
         self._stores = StoreService(context, [store, *extra_stores], self._send_to_leader)
         self._assignments = AssignmentDecoder()
         self._restore: ShardRestore | None = None
@@ -99,7 +99,7 @@ class ServerNode(SessionNode):
                 stores=reports,
                 placement=self._assignments.placement if self.data_plane else None,
                 workers=list(self._assignments.workers.values()),
-                founding_workers=self._assignments.founding_workers,
+                initial_workers=self._assignments.initial_workers,
                 fenced=list(self._fenced),
             )
             if session_number == self._session_number:
@@ -196,7 +196,7 @@ class ServerNode(SessionNode):
         self._parameter_bytes = sum(
             array.nbytes for state in states.values() for array in state.parameters
         )
-        self.data_plane = ServerDataPlane(
+        self.data_plane = ServerExchange(
             self._context, self.identity, assignment, restore.layout, states
         )
         worker_count = self._context.config.cluster.worker_count

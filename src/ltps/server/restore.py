@@ -18,9 +18,9 @@ from ltps.checkpoint.parts import (
 )
 from ltps.checkpoint.replication import STORAGE_ERRORS, Download, MemorySink, PartLocation
 from ltps.control.messages import PartLoaded, RestoreEnded, RestoreShards, StopRequested
-from ltps.events.control import ShardRestored
-from ltps.protocol.assignment import ExitCode, Outcome, WorkerState
-from ltps.protocol.interfaces import Message, NodeContext, T
+from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
+from ltps.link.interfaces import Message, NodeContext, T
+from ltps.logs.control_events import ShardRestored
 from ltps.server.store_service import StoreService
 from ltps.tensors.initializers import InitialStateError, create_initial_state
 from ltps.tensors.layout import Layout

@@ -22,9 +22,9 @@ from ltps.checkpoint.replication import (
 )
 from ltps.checkpoint.store import CheckpointStore, StaleGenerationError
 from ltps.control import messages
-from ltps.events.control import PartStored, StoreFailed
-from ltps.protocol.assignment import ExitCode, Outcome
-from ltps.protocol.interfaces import Message, NodeContext
+from ltps.exchange.assignment import ExitCode, Outcome
+from ltps.link.interfaces import Message, NodeContext
+from ltps.logs.control_events import PartStored, StoreFailed
 
 _MAX_REPORTED_MANIFEST_COUNT = 4
 

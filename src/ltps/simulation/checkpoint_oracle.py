@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from ltps.events.control import CheckpointSaved, GenerationStarted, PartStored
+from ltps.logs.control_events import CheckpointSaved, GenerationStarted, PartStored
 from ltps.simulation.disk import SimulatedDisk
 from ltps.tensors.shard_state import ShardState
 

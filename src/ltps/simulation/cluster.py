@@ -5,10 +5,11 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from ltps.checkpoint.store import CheckpointStore
-from ltps.coordinator.client import CoordinatorClient
+from ltps.coordinator.launcher_session import CoordinatorClient
 from ltps.coordinator.node import Coordinator
-from ltps.protocol.assignment import ExitCode
-from ltps.protocol.interfaces import Address, NodeContext, Peer, Role
+from ltps.exchange.assignment import ExitCode
+from ltps.link.interfaces import Address, NodeContext, Peer, Role
+from ltps.link.transport.faults import matches_selector
 from ltps.server.node import ServerNode
 from ltps.simulation.disk import SimulatedDisk
 from ltps.simulation.metadata import MetadataService, SimulatedMetadataStore
@@ -17,7 +18,6 @@ from ltps.simulation.process import Environment, SimulatedProcess
 from ltps.simulation.scenario import Scenario
 from ltps.simulation.scheduler import HostClock
 from ltps.simulation.training_script import TrainingScript
-from ltps.transport.faults import matches_selector
 from ltps.worker.node import WorkerNode
 
 MAX_START_DELAY_S = 0.1

@@ -7,10 +7,10 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from ltps.config import SyncSection
-from ltps.events.data_plane import GradientDiscarded, StepClosed
-from ltps.protocol.data.sender import MAX_LOGGED_ROW_COUNT
-from ltps.protocol.interfaces import Peer, PeerId
+from ltps.config.schema import SyncSection
+from ltps.exchange.gradient_sender import MAX_LOGGED_ROW_COUNT
+from ltps.link.interfaces import Peer, PeerId
+from ltps.logs.exchange_events import GradientDiscarded, StepClosed
 from ltps.simulation.workload import ROW_COUNTER_SEGMENT, ROW_COUNTERS, Cell, CountingWorkload
 from ltps.tensors.layout import DENSE_SEGMENT
 from ltps.tensors.shard_state import ShardState

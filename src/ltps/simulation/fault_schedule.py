@@ -5,15 +5,15 @@ import math
 from collections import deque
 from collections.abc import Callable, Iterator
 
-from ltps.coordinator.client import CoordinatorClient
+from ltps.coordinator.launcher_session import CoordinatorClient
 from ltps.coordinator.metadata import VersionedValue
 from ltps.coordinator.node import Coordinator
-from ltps.protocol.assignment import ExitCode
+from ltps.exchange.assignment import ExitCode
+from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation.cluster import Cluster, Slot
 from ltps.simulation.disk import Directory, SimulatedDisk
 from ltps.simulation.process import Environment
 from ltps.simulation.scenario import DATA_LOSS_KINDS, Fault, Scenario
-from ltps.transport.faults_file import FaultRule
 
 BACKUP_EVENTS = ("generation_started", "checkpoint_saved")
 MAX_BACKUP_COUNT = 4

@@ -5,10 +5,10 @@ import math
 import random
 from typing import Any
 
-from ltps.config import JobConfig
+from ltps.config.schema import JobConfig
+from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation.scenario import DATA_LOSS_KINDS, Fault, FaultKind, Scenario, create_config
 from ltps.simulation.workload import WorkloadOptions
-from ltps.transport.faults_file import FaultRule
 
 FAULT_WEIGHTS: dict[FaultKind, int] = {
     "kill": 12,

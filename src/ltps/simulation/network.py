@@ -5,16 +5,16 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
-from ltps.protocol.interfaces import Address, Peer
-from ltps.protocol.link.burst import (
+from ltps.link.burst import (
     IP_UDP_HEADER_SIZE,
     PACKET_OVERHEAD,
     TIMESTAMP_MODULUS,
     Burst,
     Kind,
 )
+from ltps.link.interfaces import Address, Peer
+from ltps.link.transport.faults import FaultInjector
 from ltps.simulation.scheduler import HostClock, Scheduler
-from ltps.transport.faults import FaultInjector
 
 LOCAL_DELAY_S = 50e-6
 

@@ -6,12 +6,12 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from ltps.config import JobConfig
-from ltps.events.base import Event
-from ltps.events.control import CheckpointSaved, GenerationStarted
-from ltps.events.data_plane import GradientDiscarded, StepClosed
-from ltps.protocol.assignment import ExitCode, WorkerState
-from ltps.protocol.interfaces import Peer, PeerId
+from ltps.config.schema import JobConfig
+from ltps.exchange.assignment import ExitCode, WorkerState
+from ltps.link.interfaces import Peer, PeerId
+from ltps.logs.base import Event
+from ltps.logs.control_events import CheckpointSaved, GenerationStarted
+from ltps.logs.exchange_events import GradientDiscarded, StepClosed
 from ltps.server.node import ServerNode
 from ltps.simulation.checkpoint_oracle import CheckpointOracle
 from ltps.simulation.counter_oracle import CounterOracle

@@ -12,15 +12,15 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from ltps.config import JobConfig
-from ltps.coordinator.client import CoordinatorClient
+from ltps.config.schema import JobConfig
+from ltps.coordinator.launcher_session import CoordinatorClient
 from ltps.coordinator.node import Coordinator
-from ltps.event_log import LogClosed
-from ltps.events.base import Event
-from ltps.events.transport import ProcessStalled
-from ltps.protocol.assignment import Outcome
-from ltps.protocol.interfaces import ChunkBatch, Message, Peer, PeerId
-from ltps.protocol.link.endpoint import Endpoint
+from ltps.exchange.assignment import Outcome
+from ltps.link.endpoint import Endpoint
+from ltps.link.interfaces import ChunkBatch, Message, Peer, PeerId
+from ltps.logs.base import Event
+from ltps.logs.event_log import LogClosed
+from ltps.logs.link_events import ProcessStalled
 from ltps.server.node import ServerNode
 from ltps.simulation.disk import ProcessKilled
 from ltps.simulation.network import SimulatedNetwork, Socket

@@ -9,10 +9,12 @@ from dataclasses import dataclass
 from typing import Any
 
 from ltps.analysis.verification import VerificationResult, Verifier
-from ltps.events.base import Event
-from ltps.events.control import GenerationStarted, JobEnded, PartStored
-from ltps.events.data_plane import StepClosed, WorkerStep
-from ltps.protocol.assignment import ExitCode, Outcome
+from ltps.exchange.assignment import ExitCode, Outcome
+from ltps.link.transport.faults import FaultInjector
+from ltps.link.transport.faults_file import FaultFile
+from ltps.logs.base import Event
+from ltps.logs.control_events import GenerationStarted, JobEnded, PartStored
+from ltps.logs.exchange_events import StepClosed, WorkerStep
 from ltps.simulation.cluster import Cluster
 from ltps.simulation.fault_schedule import FaultSchedule
 from ltps.simulation.network import SimulatedNetwork
@@ -21,8 +23,6 @@ from ltps.simulation.process import Environment, SimulatedProcess
 from ltps.simulation.scenario import Fault, Scenario
 from ltps.simulation.scheduler import Scheduler
 from ltps.simulation.workload import CountingWorkload
-from ltps.transport.faults import FaultInjector
-from ltps.transport.faults_file import FaultFile
 
 MAX_VIOLATION_COUNT = 20
 PROGRESS_TIMEOUT_COUNT = 45

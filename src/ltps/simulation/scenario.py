@@ -4,10 +4,10 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Literal
 
-from ltps.config import JobConfig
-from ltps.protocol.link.endpoint import STOCK_RECEIVE_CAPACITY
+from ltps.config.schema import JobConfig
+from ltps.link.endpoint import STOCK_RECEIVE_CAPACITY
+from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation.workload import WorkloadOptions
-from ltps.transport.faults_file import FaultRule
 
 FaultKind = Literal[
     "kill",

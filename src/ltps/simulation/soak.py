@@ -7,11 +7,11 @@ from typing import Annotated
 
 import typer
 
+from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation.process import SimulatedProcess
 from ltps.simulation.runner import Simulation, SimulationResult
 from ltps.simulation.scenario import Scenario, create_config
 from ltps.simulation.workload import WorkloadOptions
-from ltps.transport.faults_file import FaultRule
 
 SAMPLE_COUNT = 24
 MAX_GROWTH_BYTES = 32 << 10

@@ -5,8 +5,8 @@ from collections.abc import Callable
 
 import numpy as np
 
-from ltps.protocol.assignment import WorkerState
-from ltps.protocol.interfaces import Peer
+from ltps.exchange.assignment import WorkerState
+from ltps.link.interfaces import Peer
 from ltps.simulation.oracle import Oracle
 from ltps.simulation.workload import EMBEDDING_SEGMENT, EMBEDDINGS
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values

@@ -11,10 +11,10 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from ltps.config import JobConfig
+from ltps.config.schema import JobConfig
+from ltps.exchange.worker_gradient import Gradient
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout
 from ltps.tensors.model import GroupSpec, Initializer, ModelSpec, ParameterSpec
-from ltps.worker.gradient import Gradient
 
 CELL_REUSE_PERIOD = DENSE_WIDTH // 2
 ROW_COUNTERS, ROW_COUNTER_SEGMENT = "row_counters", 1

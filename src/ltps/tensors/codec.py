@@ -10,7 +10,7 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
-from ltps.config import RowEncoding
+from ltps.config.schema import RowEncoding
 from ltps.tensors.layout import Ids, Values
 
 FP32, BF16, INT8, INT4 = range(4)

@@ -8,7 +8,7 @@ import safetensors.torch
 import torch
 from torch import Tensor, nn
 
-from ltps.protocol.assignment import WorkerState
+from ltps.exchange.assignment import WorkerState
 from ltps.tensors.model import ModelSpec
 from ltps.torch.serialization import decode_value, encode_tensors, encode_value
 

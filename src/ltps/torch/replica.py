@@ -7,11 +7,11 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
+from ltps.exchange.worker_gradient import Gradient
 from ltps.tensors.layout import Ids, Layout, Values
 from ltps.tensors.model import ModelSpec
 from ltps.torch.dense_parameters import DenseParameters
 from ltps.torch.remote_table import RemoteTable
-from ltps.worker.gradient import Gradient
 
 _NORM_SAMPLE_ROW_COUNT = 256
 

@@ -10,9 +10,9 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
-from ltps.config import DataScope, JobConfig
-from ltps.events.training import BatchesSkipped, MetricsLogged, StepCountEstimated
-from ltps.protocol.assignment import ExitCode, Outcome, WorkerState
+from ltps.config.schema import DataScope, JobConfig
+from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
+from ltps.logs.training_events import BatchesSkipped, MetricsLogged, StepCountEstimated
 from ltps.tensors.layout import Ids, Values
 from ltps.tensors.model import Initializer
 from ltps.tensors.state_file import StateFile

@@ -8,13 +8,13 @@ from typing import Any, NoReturn, Protocol
 
 import numpy as np
 
-from ltps.config import DataScope
-from ltps.protocol.assignment import ExitCode, Outcome, WorkerState
-from ltps.protocol.interfaces import Peer
+from ltps.config.schema import DataScope
+from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
+from ltps.exchange.lookahead import RowLookahead, create_row_lookaheads
+from ltps.exchange.worker_gradient import Gradient
+from ltps.link.interfaces import Peer
 from ltps.tensors.layout import Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, ModelSpec
-from ltps.worker.gradient import Gradient
-from ltps.worker.lookahead import RowLookahead, create_row_lookaheads
 from ltps.worker.node import StepStart, WorkerNode
 
 OUTCOME_POLL_INTERVAL_S = 0.05

@@ -7,12 +7,12 @@ import numpy as np
 from ltps.checkpoint.format import WORKERS_PART, CheckpointError, get_part_names
 from ltps.checkpoint.parts import encode_workers_part
 from ltps.checkpoint.replication import RANGE_SIZE, PartExchange, PartRangeRequest, slice_range
-from ltps.config import DataScope
+from ltps.config.schema import DataScope
 from ltps.control import messages
 from ltps.control.peer_list import AssignmentDecoder
 from ltps.control.session import SessionNode
-from ltps.protocol.assignment import Assignment, ExitCode, Outcome, WorkerState
-from ltps.protocol.interfaces import Message, NodeContext, Peer, PeerId, Priority
+from ltps.exchange.assignment import Assignment, ExitCode, Outcome, WorkerState
+from ltps.link.interfaces import Message, NodeContext, Peer, PeerId, Priority
 from ltps.tensors.initializers import encode_initial_rows
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import ModelSpec
@@ -180,7 +180,7 @@ class WorkerControl(SessionNode):
                 request = messages.WorkerStatesRequest(
                     assignment.generation,
                     self.identity.index,
-                    self.identity.peer_id in assignment.founding_workers,
+                    self.identity.peer_id in assignment.initial_workers,
                 )
                 self._network.add_peer(server)
                 self._network.send_message(server.peer_id, request)

@@ -9,10 +9,13 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from ltps.config import DataScope
-from ltps.protocol.assignment import Assignment, Outcome, WorkerState
-from ltps.protocol.data.context import DataContext
-from ltps.protocol.interfaces import (
+from ltps.config.schema import DataScope
+from ltps.exchange.assignment import Assignment, Outcome, WorkerState
+from ltps.exchange.context import DataContext
+from ltps.exchange.step_rows import StepRows
+from ltps.exchange.worker_exchange import WorkerExchange
+from ltps.exchange.worker_gradient import Gradient, ShardedGradient, split_gradient
+from ltps.link.interfaces import (
     ChunkBatch,
     DataPlaneMessage,
     Message,
@@ -23,10 +26,7 @@ from ltps.protocol.interfaces import (
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, ModelSpec
 from ltps.worker.control import WorkerControl
-from ltps.worker.data_plane import WorkerDataPlane
-from ltps.worker.gradient import Gradient, ShardedGradient, split_gradient
 from ltps.worker.partitions import PartitionRotation
-from ltps.worker.rows import StepRows
 
 FINAL_PULL_TIMEOUT_COUNT = 10
 """In failure timeouts. No recovery replaces a server that is lost after the job has finished."""
@@ -57,7 +57,7 @@ class WorkerNode:
         self.control = WorkerControl(context)
         self.control.has_final_parameters = self._has_version
         self._assignment: Assignment | None = None
-        self._data_plane: WorkerDataPlane | None = None
+        self._data_plane: WorkerExchange | None = None
         self._caller_generation: int | None = None
         """The generation of the caller's last step; what it computes for another is dropped."""
         self._captured_checkpoint: tuple[int, int] | None = None
@@ -104,7 +104,7 @@ class WorkerNode:
         if self._assignment and self.control.identity:
             self._rotation = PartitionRotation(self.control.identity, self._assignment, data_scope)
 
-    def _get_caller_data_plane(self) -> WorkerDataPlane | None:
+    def _get_caller_data_plane(self) -> WorkerExchange | None:
         plane = self._data_plane
         return plane if plane and plane.context.generation == self._caller_generation else None
 
@@ -129,7 +129,7 @@ class WorkerNode:
 
         self._operation = try_begin
 
-    def _start_step(self, plane: WorkerDataPlane) -> StepStart:
+    def _start_step(self, plane: WorkerExchange) -> StepStart:
         generation, checkpoint_step = plane.context.generation, self.control.checkpoint_step
         plane.read_dense(self.dense)
         self.control.step = self._caller_step = plane.step
@@ -279,7 +279,7 @@ class WorkerNode:
         if self._data_plane:
             self._data_plane.close("rollback")
         context = DataContext.from_assignment(self.context, identity, assignment, self._layout)
-        self._data_plane = WorkerDataPlane(context, identity.peer_id in assignment.founding_workers)
+        self._data_plane = WorkerExchange(context, identity.peer_id in assignment.initial_workers)
         self._wait_start_time = None
 
     def poll(self, now: float) -> float:

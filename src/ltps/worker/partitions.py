@@ -1,8 +1,8 @@
 """The choice of a data partition while some workers are absent."""
 
-from ltps.config import DataScope
-from ltps.protocol.assignment import Assignment
-from ltps.protocol.interfaces import Peer
+from ltps.config.schema import DataScope
+from ltps.exchange.assignment import Assignment
+from ltps.link.interfaces import Peer
 
 
 class PartitionRotation:

@@ -11,7 +11,7 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from ltps.config import JobConfig
+from ltps.config.schema import JobConfig
 from ltps.workloads.options import RankerOptions
 
 CANDIDATE_COUNT = 8

@@ -12,7 +12,7 @@ import numpy as np
 import safetensors.torch
 import torch
 
-from ltps.config import JobConfig
+from ltps.config.schema import JobConfig
 from ltps.evaluation import open_checkpoint
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import ModelSpec

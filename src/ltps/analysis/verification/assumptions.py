@@ -17,9 +17,9 @@ from ltps.analysis.verification.loss_statistics import (
     DispersionEstimator,
     compute_log_likelihood_ratio,
 )
-from ltps.events.base import Event
-from ltps.events.data_plane import AccountClosed, StepClosed, StepDelayed, WorkerStep
-from ltps.events.transport import PeerUnresponsive, ProcessStalled, TransportCounters
+from ltps.logs.base import Event
+from ltps.logs.exchange_events import AccountClosed, StepClosed, StepDelayed, WorkerStep
+from ltps.logs.link_events import PeerUnresponsive, ProcessStalled, TransportCounters
 
 LINK_WINDOW_DECAY = 0.98
 MAX_RTT_DEADLINE_FRACTION = 0.125

@@ -5,8 +5,8 @@ from dataclasses import dataclass, field
 
 from ltps.analysis.verification.check import PromiseCheck, describe_step
 from ltps.analysis.verification.history import History, ProcessLog, format_names
-from ltps.events.base import Event
-from ltps.events.data_plane import (
+from ltps.logs.base import Event
+from ltps.logs.exchange_events import (
     AccountClosed,
     GradientAccount,
     GradientDiscarded,

@@ -6,8 +6,8 @@ from typing import ClassVar, Literal
 import msgspec
 
 from ltps.analysis.verification.history import History, ProcessLog
-from ltps.events.base import Event
-from ltps.events.data_plane import StepClosed
+from ltps.logs.base import Event
+from ltps.logs.exchange_events import StepClosed
 
 MAX_LISTED_VIOLATION_COUNT = 20
 FRACTION_TOLERANCE = 1e-4

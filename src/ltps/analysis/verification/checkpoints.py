@@ -5,8 +5,8 @@ from typing import NamedTuple
 
 from ltps.analysis.verification.check import PromiseCheck
 from ltps.analysis.verification.history import History, ProcessLog
-from ltps.events.base import Event
-from ltps.events.control import (
+from ltps.logs.base import Event
+from ltps.logs.control_events import (
     CheckpointSaved,
     GenerationStarted,
     JobEnded,

@@ -11,9 +11,9 @@ from ltps.analysis.verification.check import (
     describe_step,
 )
 from ltps.analysis.verification.history import History, ProcessLog, format_names
-from ltps.events.base import Event
-from ltps.events.control import GenerationStarted
-from ltps.events.data_plane import (
+from ltps.logs.base import Event
+from ltps.logs.control_events import GenerationStarted
+from ltps.logs.exchange_events import (
     AccountClosed,
     GradientAccount,
     GradientCarried,

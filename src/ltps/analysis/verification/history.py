@@ -5,9 +5,9 @@ from dataclasses import dataclass, field
 import msgspec
 
 from ltps.analysis.records import Header
-from ltps.events.base import Event
-from ltps.events.control import GenerationStarted, JobStarted, ProcessStarted
-from ltps.events.data_plane import StepClosed, WorkerStep
+from ltps.logs.base import Event
+from ltps.logs.control_events import GenerationStarted, JobStarted, ProcessStarted
+from ltps.logs.exchange_events import StepClosed, WorkerStep
 
 
 class SyncSettings(msgspec.Struct):

@@ -4,8 +4,8 @@ from collections import Counter
 
 from ltps.analysis.verification.check import FRACTION_TOLERANCE, PromiseCheck, describe_step
 from ltps.analysis.verification.history import History, ProcessLog
-from ltps.events.base import Event
-from ltps.events.data_plane import GradientDiscarded, GradientForwarded, StepClosed, StepDelayed
+from ltps.logs.base import Event
+from ltps.logs.exchange_events import GradientDiscarded, GradientForwarded, StepClosed, StepDelayed
 
 DISCARD_WINDOW_STEP_COUNT = 64
 

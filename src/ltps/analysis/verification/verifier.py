@@ -14,8 +14,8 @@ from ltps.analysis.verification.deadline import DeadlineCheck
 from ltps.analysis.verification.history import History
 from ltps.analysis.verification.loss_limit import LossLimitCheck
 from ltps.analysis.verification.versions import VersionCheck
-from ltps.events.control import CheckpointSaved
-from ltps.events.data_plane import GradientDiscarded, GradientForwarded, StepClosed, WorkerStep
+from ltps.logs.control_events import CheckpointSaved
+from ltps.logs.exchange_events import GradientDiscarded, GradientForwarded, StepClosed, WorkerStep
 
 _EVENTS_WITH_SETTINGS = (
     WorkerStep,

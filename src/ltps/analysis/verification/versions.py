@@ -4,9 +4,9 @@ from collections import defaultdict
 
 from ltps.analysis.verification.check import PromiseCheck, PromiseStatus, describe_step
 from ltps.analysis.verification.history import History, ProcessLog
-from ltps.events.base import Event
-from ltps.events.control import GenerationStarted, ShardRestored
-from ltps.events.data_plane import StepClosed, WorkerStep
+from ltps.logs.base import Event
+from ltps.logs.control_events import GenerationStarted, ShardRestored
+from ltps.logs.exchange_events import StepClosed, WorkerStep
 
 Version = tuple[int, int]
 

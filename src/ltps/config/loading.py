@@ -1,0 +1,115 @@
+"""Reads job files. Every invalid input raises ConfigError with one line that names the key."""
+
+import difflib
+import tomllib
+from collections.abc import Sequence
+from importlib import resources
+from pathlib import Path
+from typing import Any, TypeVar
+
+from pydantic import BaseModel, ValidationError
+
+from ltps.config.schema import JobConfig
+
+Model = TypeVar("Model", bound=BaseModel)
+PATH_KEYS = ("script", "initial_state", "evaluation_script")
+
+
+class ConfigError(ValueError):
+    """A job file, fault file or command option is invalid."""
+
+
+def read_toml(path: Path) -> dict[str, Any]:
+    try:
+        return tomllib.loads(path.read_text(encoding="utf-8-sig"))
+    except OSError as error:
+        raise ConfigError(f"{path}: {error.strerror}") from None
+    except UnicodeDecodeError as error:
+        raise ConfigError(
+            f"{path}: invalid UTF-8 at byte {error.start}; save it as UTF-8"
+        ) from None
+    except tomllib.TOMLDecodeError as error:
+        raise ConfigError(f"{path}: invalid TOML: {error}") from None
+
+
+def validate_document(model: type[Model], document: dict[str, Any], source: object) -> Model:
+    """Validate `document` without type coercion; `source` prefixes the error message."""
+    try:
+        return model.model_validate(document, strict=True)
+    except ValidationError as error:
+        # A misspelled required key is also reported as missing; the misspelling is the cause.
+        detail = min(error.errors(), key=lambda detail: detail["type"] != "extra_forbidden")
+    key = "".join(f"[{part}]" if isinstance(part, int) else f".{part}" for part in detail["loc"])[
+        1:
+    ]
+    if detail["type"] == "extra_forbidden":
+        problem = "unknown key" + _suggest_key(model, str(detail["loc"][-1]))
+    elif detail["type"] == "missing":
+        problem = "required key is missing"
+    elif detail["type"] == "value_error":
+        problem = str(detail["ctx"]["error"])
+    elif detail["type"] == "model_type":
+        problem = f"should be a table, got {detail['input']!r}"
+    else:
+        problem = f"{detail['msg'].removeprefix('Input ')}, got {detail['input']!r}"
+    raise ConfigError(": ".join(str(part) for part in (source, key, problem) if part))
+
+
+def _suggest_key(model: type[BaseModel], name: str) -> str:
+    keys = {section: section for section in model.model_fields}
+    for section, field in model.model_fields.items():
+        keys |= {key: f"{section}.{key}" for key in getattr(field.annotation, "model_fields", ())}
+    matches = difflib.get_close_matches(name, keys, n=1)
+    return f" (did you mean {keys[matches[0]]}?)" if matches else ""
+
+
+def find_job_file(job: str | Path) -> Path:
+    """Return the path of `job`, which is a file or the name of a bundled job."""
+    if Path(job).is_file():
+        return Path(job)
+    directory = Path(str(resources.files("ltps"))) / "workloads" / "jobs"
+    bundled_jobs = {path.stem: path for path in sorted(directory.glob("*.toml"))}
+    if str(job) not in bundled_jobs:
+        raise ConfigError(f"{job}: neither a file nor a bundled job ({', '.join(bundled_jobs)})")
+    return bundled_jobs[str(job)]
+
+
+def parse_assignment(assignment: str) -> tuple[str, Any]:
+    """Parse KEY=VALUE. A VALUE that is not a TOML value is a string."""
+    key, separator, text = (part.strip() for part in assignment.partition("="))
+    if not key or not separator:
+        raise ConfigError(f"expected KEY=VALUE, got {assignment!r}")
+    try:
+        return key, tomllib.loads(f"value = {text}")["value"]
+    except tomllib.TOMLDecodeError:
+        return key, text
+
+
+def load_config(
+    job: str | Path, overrides: Sequence[str] = (), required_paths: Sequence[str] = PATH_KEYS
+) -> JobConfig:
+    """Load `job` with `overrides` (SECTION.KEY=VALUE) applied and its paths made absolute.
+
+    Paths in the file are relative to the file, and paths in `overrides` to the working directory.
+    The files under the `job` keys in `required_paths` must exist.
+    """
+    path = find_job_file(job)
+    document: dict[str, Any] = {"job": {}, "cluster": {}} | read_toml(path)
+    assignments = dict(map(parse_assignment, overrides))
+    for key, value in assignments.items():
+        section, _, name = key.partition(".")
+        if not name or section not in JobConfig.model_fields:
+            raise ConfigError(f"--set {key}: unknown key{_suggest_key(JobConfig, name or key)}")
+        if isinstance(document.setdefault(section, {}), dict):
+            document[section][name] = value
+    for name in PATH_KEYS:
+        if isinstance(document["job"], dict) and name in document["job"]:
+            value = document["job"][name]
+            if not isinstance(value, str):
+                raise ConfigError(f"{job}: job.{name}: should be a path string, got {value!r}")
+            base_directory = Path() if f"job.{name}" in assignments else path.parent
+            file_path = (base_directory / Path(value).expanduser()).absolute()
+            if name in required_paths and not file_path.is_file():
+                raise ConfigError(f"{job}: job.{name}: no such file: {file_path}")
+            document["job"][name] = file_path
+    return validate_document(JobConfig, document, job)

@@ -1,0 +1,171 @@
+"""A launcher's connection to the leading coordinator."""
+
+from collections import deque
+from collections.abc import Callable
+from concurrent.futures import Future
+from dataclasses import dataclass, field
+
+from ltps.checkpoint.format import Manifest
+from ltps.checkpoint.replication import (
+    STORAGE_ERRORS,
+    Download,
+    PartExchange,
+    PartLocation,
+    StoreSink,
+)
+from ltps.checkpoint.store import CheckpointStore
+from ltps.control import messages
+from ltps.control.session import SessionNode
+from ltps.link.interfaces import Message, NodeContext, Peer, PeerId, Role
+
+DownloadCallback = Callable[[Manifest | None, str | None], None]
+
+_CONCURRENT_PART_COUNT = 4
+_MAX_ATTEMPT_COUNT = 5
+
+
+@dataclass
+class _CheckpointDownload:
+    store: CheckpointStore
+    on_done: DownloadCallback
+    attempt_count: int = 0
+    failure_time: float | None = None
+    """Set between a failed attempt and its retry."""
+    queued_parts: list[PartLocation] = field(default_factory=list)
+    active_parts: dict[str, Download] = field(default_factory=dict)
+
+
+class CoordinatorClient(SessionNode):
+    """`outcome` is the job's. Servers and the coordinator outlive a collector until `release`."""
+
+    def __init__(self, context: NodeContext, is_collector: bool = False) -> None:
+        super().__init__(context, "launcher", is_collector)
+        self._exchange = PartExchange(context.network, context.executor)
+        self._downloads: deque[_CheckpointDownload] = deque()
+        self._request_number = 0
+
+    @property
+    def step(self) -> int | None:
+        return self.job_step
+
+    @property
+    def collectors(self) -> list[Peer]:
+        return list(self._peers.values())
+
+    @property
+    def is_stopping(self) -> bool:
+        """Whether the leader is about to end the job."""
+        return self._reply.is_stopping
+
+    def request_checkpoint(self) -> None:
+        """Ask for a checkpoint that is newer than `saved_step`."""
+        self._send_persistent(messages.CheckpointRequested((self.saved_step or 0) + 1))
+
+    def report_process_exit(
+        self, role: Role, local_index: int, peer_id: PeerId | None, reason: str
+    ) -> None:
+        """Spare the coordinator the failure timeout for a child process that has exited."""
+        slot = messages.Slot(self._context.host_id, role, local_index)
+        self._send_to_leader(messages.ChildExited(slot, peer_id, reason))
+
+    def download_checkpoint(self, store: CheckpointStore, on_done: DownloadCallback) -> None:
+        """Copy the newest saved checkpoint into `store`, then call `on_done(manifest, error)`.
+
+        Both arguments are None if no checkpoint is saved. Downloads run one at a time.
+        """
+        self._downloads.append(_CheckpointDownload(store, on_done))
+        if len(self._downloads) == 1:
+            self._locate_checkpoint()
+
+    def release(self) -> None:
+        """Let the servers and the coordinator exit once the job has ended."""
+        self._send_persistent(messages.EndAcknowledged())
+
+    def _handle_leader_message(self, message: Message) -> None:
+        match message:
+            case messages.EndJob():
+                self._set_outcome(message.outcome)
+                if not self._is_collector:
+                    self.release()
+            case messages.CheckpointLocated() if message.number == self._request_number:
+                if self._persistent_messages.pop(messages.LocateCheckpoint, None) is None:
+                    return
+                if message.manifest is None:
+                    self._finish_download(None, None)
+                else:
+                    self._downloads[0].queued_parts = list(message.locations)
+                    self._download_parts(message.manifest)
+
+    def _handle_peer_message(self, source: PeerId, message: Message) -> None:
+        self._exchange.handle_message(source, message)
+
+    def _handle_tick(self) -> None:
+        clock = self._clock
+        self._exchange.expire_downloads(clock.tick_interval_s, 3 * clock.failure_timeout_s)
+        if not self._downloads:
+            return
+        failure_time = self._downloads[0].failure_time
+        if failure_time is not None and clock.has_elapsed(failure_time, 0.5):
+            self._locate_checkpoint()
+        elif (
+            self.outcome
+            and clock.has_elapsed(self._reply_time, 3)
+            and self._persistent_messages.pop(messages.LocateCheckpoint, None)
+        ):
+            self._finish_download(None, "the job has ended and no coordinator answers")
+
+    def _locate_checkpoint(self) -> None:
+        self._downloads[0].attempt_count += 1
+        self._downloads[0].failure_time = None
+        self._request_number += 1
+        self._send_persistent(messages.LocateCheckpoint(self._request_number))
+
+    def _download_parts(self, manifest: Manifest) -> None:
+        download = self._downloads[0]
+        if not download.queued_parts and not download.active_parts:
+            self._write_manifest(download.store, manifest)
+        while download.queued_parts and len(download.active_parts) < _CONCURRENT_PART_COUNT:
+            self._download_part(download, manifest, download.queued_parts.pop())
+
+    def _download_part(
+        self, download: _CheckpointDownload, manifest: Manifest, location: PartLocation
+    ) -> None:
+        def finish_part(error: str | None) -> None:
+            del download.active_parts[location.part]
+            if error:
+                self._fail_attempt(error)
+            else:
+                self._download_parts(manifest)
+
+        part = Download(location, StoreSink(download.store, location), finish_part)
+        download.active_parts[location.part] = part
+        self._exchange.start_download(part)
+
+    def _write_manifest(self, store: CheckpointStore, manifest: Manifest) -> None:
+        def handle_result(future: Future[None], now: float) -> None:
+            try:
+                future.result()
+            except STORAGE_ERRORS as error:
+                self._finish_download(None, f"cannot write the manifest: {error}")
+            else:
+                self._finish_download(manifest, None)
+
+        self._context.executor.submit(
+            lambda: store.write_manifest(manifest, store.granted_generation), handle_result
+        )
+
+    def _fail_attempt(self, error: str) -> None:
+        """Retry with new locations: a server may have failed, or pruned the checkpoint."""
+        download = self._downloads[0]
+        for part in download.active_parts.values():
+            self._exchange.cancel_download(part)
+        download.active_parts, download.queued_parts = {}, []
+        download.failure_time = self._clock.now
+        if download.attempt_count == _MAX_ATTEMPT_COUNT:
+            self._finish_download(None, error)
+
+    def _finish_download(self, manifest: Manifest | None, error: str | None) -> None:
+        download = self._downloads.popleft()
+        if self._downloads:
+            self._locate_checkpoint()
+        download.on_done(manifest, error)

@@ -1,0 +1,169 @@
+"""Reassembly and sealing of the gradient messages that one receiver gets.
+
+A message is *ended* when its end marker has arrived and its chunks have either all arrived or
+had time to. A *sealed* message has a receipt and accepts nothing more.
+"""
+
+import heapq
+import itertools
+import math
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from ltps.exchange.chunks import (
+    CHUNK_INDEX,
+    OLDEST_STEP,
+    ChunkCollector,
+    concatenate_chunks,
+    read_field,
+)
+from ltps.exchange.context import DataContext
+from ltps.exchange.messages import EndMarker, Receipt, RetransmitRequest
+from ltps.link.interfaces import ChunkBatch, Peer
+
+MAX_REORDER_WINDOW_S = 0.025
+REORDER_WINDOW_DECAY = 0.9
+
+
+@dataclass(eq=False)
+class Sender:
+    peer: Peer
+    first_step: float
+    """Infinite until a rejoining worker has joined."""
+    is_established: bool
+    """False while no step waits for a rejoining worker, because its first message may be late."""
+    stop_step: float = math.inf
+    last_ended_step: int = -1
+    last_marked: "IncomingMessage | None" = None
+    messages: dict[int, "IncomingMessage"] = field(default_factory=dict)
+
+
+@dataclass(eq=False)
+class IncomingMessage:
+    sender: Sender
+    step: int
+    collector: ChunkCollector = field(default_factory=ChunkCollector)
+    marker: EndMarker = field(init=False)
+    marker_time: float | None = None
+    is_ended: bool = False
+    requested_indices: set[int] = field(default_factory=set)
+
+    @property
+    def missing_count(self) -> int:
+        return self.marker.chunk_count - self.collector.chunk_count
+
+    def find_unrequested_indices(self) -> list[int]:
+        missing = (~self.collector.get_received_mask(self.marker.chunk_count)).nonzero()[0].tolist()
+        return [index for index in missing if index not in self.requested_indices]
+
+
+@dataclass(slots=True)
+class SealedMessage:
+    peer: Peer
+    marker: EndMarker
+    batches: list[ChunkBatch]
+    accepted_count: int
+    lost_count: int
+    """Chunks whose first transmission did not arrive."""
+
+
+class Inbox:
+    def __init__(self, context: DataContext, shard: int) -> None:
+        self._context = context
+        self._shard = shard
+        self.duplicate_count = 0
+        self.refused_count = 0
+        self._reorder_window_s = 0.0
+        self._end_timers: list[tuple[float, int, IncomingMessage]] = []
+        self._timer_ids = itertools.count()
+
+    def add_chunks(self, sender: Sender, step: int, chunks: ChunkBatch, now: float) -> bool:
+        """Store `chunks`. Return whether they belong to a message that has already ended."""
+        message, last_marked = sender.messages.get(step), sender.last_marked
+        if message is None and last_marked is not None and step <= last_marked.step:
+            self.refused_count += len(chunks)
+            if step == last_marked.step:
+                self._collect_chunks(last_marked, chunks, now)
+                last_marked.collector.batches = []
+            return False
+        message = self._get_message(sender, step)
+        self.duplicate_count += len(chunks) - self._collect_chunks(message, chunks, now)
+        if message.marker_time is not None and not message.is_ended and not message.missing_count:
+            self._schedule_end(message, now)
+        return message.is_ended
+
+    def _get_message(self, sender: Sender, step: int) -> IncomingMessage:
+        if step not in sender.messages:
+            sender.messages[step] = IncomingMessage(sender, step)
+        return sender.messages[step]
+
+    def _collect_chunks(self, message: IncomingMessage, chunks: ChunkBatch, now: float) -> int:
+        """Widen the reorder window if the end marker overtook any of `chunks`."""
+        previous_count = message.collector.first_transmission_count
+        new_count = message.collector.add_chunks(chunks)
+        has_first_transmissions = message.collector.first_transmission_count > previous_count
+        if message.marker_time is not None and has_first_transmissions:
+            window_s = min(1.25 * (now - message.marker_time), MAX_REORDER_WINDOW_S)
+            self._reorder_window_s = max(self._reorder_window_s, window_s)
+        return new_count
+
+    def add_marker(self, sender: Sender, marker: EndMarker, now: float) -> None:
+        message = sender.last_marked = self._get_message(sender, marker.step)
+        message.marker, message.marker_time = marker, now
+        self._schedule_end(message, now + self._reorder_window_s if message.missing_count else now)
+
+    def _schedule_end(self, message: IncomingMessage, time: float) -> None:
+        heapq.heappush(self._end_timers, (time, next(self._timer_ids), message))
+
+    def get_timer(self) -> float:
+        return self._end_timers[0][0] if self._end_timers else math.inf
+
+    def pop_ended_messages(self, now: float) -> list[IncomingMessage]:
+        ended = []
+        while self.get_timer() <= now:
+            message = heapq.heappop(self._end_timers)[2]
+            if message.is_ended or message.step not in message.sender.messages:
+                continue
+            if message.marker.is_flush and message.missing_count:
+                self.request_chunks(message, message.missing_count)
+            else:
+                message.is_ended = True
+                ended.append(message)
+        return ended
+
+    def request_chunks(self, message: IncomingMessage, chunk_count: int) -> int:
+        """Request up to `chunk_count` further missing chunks, and return how many that is."""
+        # The sender assigns indices in shuffled order, so the lowest ones are a random sample.
+        if indices := message.find_unrequested_indices()[:chunk_count]:
+            message.requested_indices.update(indices)
+            self._context.network.send_message(
+                message.sender.peer.peer_id,
+                RetransmitRequest(self._context.generation, self._shard, message.step, indices),
+            )
+        return len(indices)
+
+    def seal_message(self, message: IncomingMessage, open_step: int) -> SealedMessage:
+        """Accept the chunks that are fresh enough for `open_step`, and send the receipt."""
+        context, collector, marker = self._context, message.collector, message.marker
+        del message.sender.messages[message.step]
+        is_accepted = collector.get_received_mask(marker.chunk_count)
+        batches, collector.batches = collector.batches, []
+        oldest_step = open_step - context.config.sync.staleness_bound
+        if collector.oldest_step < oldest_step:
+            chunks = concatenate_chunks(batches)
+            is_stale = read_field(chunks, OLDEST_STEP) < oldest_step
+            is_accepted[read_field(chunks, CHUNK_INDEX)[is_stale]] = False
+            self.refused_count += int(is_stale.sum())
+            batches = [] if is_stale.all() else [chunks[~is_stale]]
+        peer = message.sender.peer
+        bitmap = np.packbits(is_accepted).tobytes()
+        context.network.send_message(
+            peer.peer_id, Receipt(context.generation, self._shard, message.step, bitmap, open_step)
+        )
+        lost_count = marker.chunk_count - collector.first_transmission_count
+        return SealedMessage(peer, marker, batches, int(np.count_nonzero(is_accepted)), lost_count)
+
+    def start_step(self) -> None:
+        self.duplicate_count = self.refused_count = 0
+        self._reorder_window_s *= REORDER_WINDOW_DECAY

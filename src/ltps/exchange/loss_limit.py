@@ -1,0 +1,83 @@
+"""Enforcement of the loss limit on one source site's messages for the open step."""
+
+import math
+import statistics
+from dataclasses import dataclass
+
+from ltps.config.schema import SyncSection
+from ltps.exchange.inbox import Inbox, IncomingMessage, Sender
+from ltps.logs.exchange_events import DelayCause, SiteCounts
+
+RETRANSMISSION_MARGIN = 1.5
+"""Requesting more than the excess usually saves the round trip that repairs a lost copy."""
+
+
+@dataclass(slots=True)
+class SiteStatus:
+    counts: SiteCounts
+    messages: list[IncomingMessage]
+    absent_senders: list[Sender]
+
+
+def measure_site(site: str, senders: list[Sender], step: int) -> SiteStatus:
+    """Count the chunks of `senders`. One without an ended message counts by its usual size."""
+    messages, absent_senders = [], []
+    for sender in senders:
+        message = sender.messages.get(step)
+        if message is not None and message.is_ended:
+            messages.append(message)
+        else:
+            absent_senders.append(sender)
+    announced = sum(message.marker.chunk_count for message in messages)
+    mean_size = announced // max(1, len(messages))
+    absent = sum(
+        max(1, sender.last_marked.marker.chunk_count if sender.last_marked else mean_size)
+        for sender in absent_senders
+    )
+    counts = SiteCounts(
+        site,
+        expected=announced + absent,
+        absent=absent,
+        lost=announced - sum(message.collector.first_transmission_count for message in messages),
+        missing=absent + sum(message.missing_count for message in messages),
+        absent_senders=[sender.peer.name for sender in absent_senders],
+    )
+    return SiteStatus(counts, messages, absent_senders)
+
+
+def enforce_loss_limit(status: SiteStatus, sync: SyncSection, inbox: Inbox) -> DelayCause | None:
+    """Return why the step cannot close, after requesting the retransmissions that can help."""
+    allowed_count = math.floor(sync.loss_limit * status.counts.expected)
+    if status.counts.absent > allowed_count or not status.messages:
+        return "absent_senders"
+    cause: DelayCause | None = None
+    if sync.get_compensation() == "rescale":
+        for message in status.messages:
+            if message.missing_count and not message.collector.chunk_count:
+                inbox.request_chunks(message, 0 if message.requested_indices else 1)
+                cause = "loss"
+    discarded_fractions = [message.marker.discarded_fraction for message in status.messages]
+    if statistics.fmean(discarded_fractions or [0]) > sync.loss_limit and request_excess(
+        status, status.counts.absent, inbox
+    ):
+        return "discards"
+    return "loss" if request_excess(status, allowed_count, inbox) else cause
+
+
+def request_excess(status: SiteStatus, allowed_count: int, inbox: Inbox) -> bool:
+    """Return whether more than `allowed_count` chunks are missing, and if so request enough."""
+    excess_count = status.counts.missing - allowed_count
+    if excess_count <= 0:
+        return False
+    incomplete = [message for message in status.messages if message.missing_count]
+    for message in incomplete:
+        if message.requested_indices:
+            excess_count -= message.missing_count - len(message.find_unrequested_indices())
+    if excess_count > 0:
+        request_count = math.ceil(excess_count * RETRANSMISSION_MARGIN)
+        incomplete.sort(key=lambda message: -message.missing_count / message.marker.chunk_count)
+        for message in incomplete:
+            request_count -= inbox.request_chunks(message, request_count)
+            if not request_count:
+                break
+    return True

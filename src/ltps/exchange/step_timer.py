@@ -1,0 +1,39 @@
+"""The timer after which a step closes without its slow senders."""
+
+import math
+import statistics
+
+from ltps.config.schema import JobConfig
+
+DEADLINE_FRACTION = 0.7
+"""The rest of the deadline is left for retransmission, the next hop and the pull."""
+WARM_UP_STEP_COUNT = 20
+WARM_UP_MEDIAN_FACTOR = 3
+MIN_AUTOMATIC_TIMEOUT_S = 0.25
+
+
+class StepTimer:
+    def __init__(self, config: JobConfig) -> None:
+        deadline_ms = config.sync.step_deadline_ms
+        self.timeout_s = DEADLINE_FRACTION * deadline_ms / 1000 if deadline_ms else math.inf
+        self.expiry_time = math.inf
+        self._first_step_timeout_s = max(self.timeout_s, config.cluster.failure_timeout_s)
+        self._close_time: float | None = None
+        self._warm_up_intervals: list[float] = []
+
+    def record_message(self, now: float) -> None:
+        """Start the first step's timer, which is longer because workers start unevenly."""
+        if self._close_time is None:
+            self.expiry_time = min(self.expiry_time, now + self._first_step_timeout_s)
+
+    def record_close(self, now: float) -> float | None:
+        """Restart the timer. Return the milliseconds since the previous close, if there is one."""
+        interval_s = None if self._close_time is None else now - self._close_time
+        if interval_s is not None and self.timeout_s == math.inf:
+            self._warm_up_intervals.append(interval_s)
+            if len(self._warm_up_intervals) == WARM_UP_STEP_COUNT:
+                median_s = statistics.median(self._warm_up_intervals)
+                self.timeout_s = max(WARM_UP_MEDIAN_FACTOR * median_s, MIN_AUTOMATIC_TIMEOUT_S)
+        self._close_time = now
+        self.expiry_time = now + self.timeout_s
+        return None if interval_s is None else round(interval_s * 1000, 3)

@@ -1,0 +1,372 @@
+"""The `Network` of one process, as a state machine over batches of plaintext datagrams.
+
+The owner repeats: `receive_batch`, `Node.poll`, `poll`, `take_batch`. Kernels handle datagrams and
+statuses; Python runs only per message, per transfer and per burst of chunks.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from ltps.config.schema import JobConfig
+from ltps.link import state, tables
+from ltps.link.burst import (
+    PACKET_OVERHEAD,
+    UNKNOWN_PEER_ID,
+    Burst,
+    BurstBatch,
+    get_row_size,
+)
+from ltps.link.compilation import NULL
+from ltps.link.credit import INCAST_PEER_COUNT, configure_pool
+from ltps.link.frames import ACK_IMMEDIATE, FRAME_TYPE_SIZE, UNRELIABLE_FRAME
+from ltps.link.interfaces import (
+    Address,
+    ChunkBatch,
+    Message,
+    Node,
+    Peer,
+    PeerId,
+    Priority,
+    Transfer,
+)
+from ltps.link.message_codec import ProtocolError, decode_message, encode_message
+from ltps.link.paths import UNKNOWN_SITE, PathTable
+from ltps.link.stream import ReceiveStream, encode_record
+from ltps.link.transfers import TransferTable
+from ltps.logs.base import EventSink
+from ltps.logs.link_events import PathMtuReduced, PeerUnresponsive, TransportCounters
+
+STOCK_RECEIVE_CAPACITY = 184
+"""Datagrams of 1,500 bytes that a socket holds with Linux's default `net.core.rmem_max`."""
+
+
+@dataclass(slots=True)
+class _Remote:
+    """The part of a connection's state that kernels do not use."""
+
+    peer_id: PeerId
+    address: Address
+    peer: Peer | None = None
+    has_contact: bool = False
+    is_closed: bool = False
+    unverified_message: bytes | None = None
+    streams: dict[int, ReceiveStream] = field(default_factory=lambda: defaultdict(ReceiveStream))
+
+    def get_name(self) -> str:
+        return self.peer.name if self.peer else f"{self.address[0]}:{self.address[1]}"
+
+    def get_site(self) -> str:
+        return self.peer.site if self.peer else UNKNOWN_SITE
+
+
+class Endpoint:
+    """Implements `Network`."""
+
+    def __init__(
+        self,
+        config: JobConfig,
+        peer_id: PeerId,
+        events: EventSink,
+        receive_capacity: int = STOCK_RECEIVE_CAPACITY,
+        get_overflow_count: Callable[[], int] = lambda: 0,
+    ) -> None:
+        self.peer_id = peer_id
+        self.identity: Peer | None = None
+        self.destinations: list[tuple[PeerId, Address]] = []
+        """By connection index. Indices are never reused."""
+        self.peer_count = 0
+        """The number of peers that share this process's receive capacity."""
+        self.has_waiting_senders = False
+        """Whether any peer waited for credit at the last `poll`."""
+        self._config = config
+        self._events = events
+        self._get_overflow_count = get_overflow_count
+        self._receive_capacity, self._ring_capacity = receive_capacity, 0
+        self._max_payload_size = config.transport.mtu - PACKET_OVERHEAD
+        self._tables = tables.LinkTables()
+        self._tables.shared.max_payload_size = self._max_payload_size
+        self._paths = PathTable(config, self._tables)
+        self._transfers = TransferTable(self._tables)
+        self._output = BurstBatch(self._max_payload_size)
+        self._input: BurstBatch | None = None
+        self._is_output_taken = True
+        self._remotes: list[_Remote] = []
+        self._indices: dict[PeerId, int] = {}
+        self._discovery_indices: dict[Address, int] = {}
+        self._removed_addresses: dict[PeerId, Address | None] = {}
+        self._active_peer_count = 0
+        self._close_connection(self._create_connection(UNKNOWN_PEER_ID, ("0.0.0.0", 0)))  # NULL
+        self._update_peer_count()
+
+    def set_identity(self, identity: Peer) -> None:
+        self.identity = identity
+        self._paths.set_local_site(identity.site)
+
+    def set_ring_capacity(self, capacity: int) -> None:
+        """Declare that a thread moves up to `capacity` datagrams out of the socket buffer."""
+        self._ring_capacity, self.peer_count = capacity, 0
+        self._update_peer_count()
+
+    def add_peer(self, peer: Peer) -> None:
+        index = self.resolve_source(peer.peer_id, peer.address)
+        remote = self._remotes[index]
+        if index and remote.peer != peer:
+            self._paths.count_peer(remote.get_site(), -1)
+            remote.peer, remote.unverified_message = peer, None
+            connection = self._tables.connections[index]
+            connection.path_index = self._paths.count_peer(peer.site, 1)
+            connection.is_unverified = False
+
+    def resolve_source(self, peer_id: PeerId, address: Address) -> int:
+        """Return the index of a peer's connection, which is created if necessary."""
+        index = self._indices.get(peer_id, NULL)
+        if not index and peer_id not in self._removed_addresses:
+            index = self._indices[peer_id] = self._create_connection(peer_id, address)
+            self._paths.count_peer(UNKNOWN_SITE, 1)
+            self._update_peer_count()
+        return index
+
+    def remove_peer(self, peer_id: PeerId) -> None:
+        index = self._indices.pop(peer_id, NULL)
+        remote = self._remotes[index]
+        self._removed_addresses.setdefault(peer_id, remote.address if index else None)
+        if index:
+            self._close_connection(index)
+            self._paths.count_peer(remote.get_site(), -1)
+            self._active_peer_count -= remote.has_contact
+            self._update_peer_count()
+
+    def get_peer(self, peer_id: PeerId) -> Peer | None:
+        """Return what `add_peer` was given for `peer_id`, if anything."""
+        return self._remotes[self._indices.get(peer_id, NULL)].peer
+
+    def get_address(self, peer_id: PeerId) -> Address:
+        return self._removed_addresses.get(peer_id) or self._remotes[self._indices[peer_id]].address
+
+    def get_chunk_size(self) -> int:
+        sizes = self._tables.connections["path_mtu"]["payload_size"][list(self._indices.values())]
+        return int(sizes.min(initial=self._max_payload_size))
+
+    def get_receive_counts(self) -> tuple[int, int]:
+        return int(self._tables.shared.received_count), self._get_overflow_count()
+
+    def send_unreliable(self, destination: PeerId | Address, message: Message) -> None:
+        data = encode_message(message, self._max_payload_size - FRAME_TYPE_SIZE)
+        if not isinstance(destination, bytes):
+            indices = self._discovery_indices
+            if destination not in indices:
+                indices[destination] = self._create_connection(UNKNOWN_PEER_ID, destination)
+            self._transfers.add_bytes(indices[destination], data, 0, state.DISCOVERY)
+        elif index := self._find_connection(destination):
+            self._transfers.add_bytes(index, bytes([UNRELIABLE_FRAME]) + data, 0, state.UNRELIABLE)
+
+    def send_message(
+        self, peer_id: PeerId, message: Message, priority: Priority = Priority.CONTROL
+    ) -> None:
+        if index := self._find_connection(peer_id):
+            data = encode_record(encode_message(message))
+            self._transfers.add_bytes(index, data, priority, state.STREAM)
+
+    def send_chunks(
+        self,
+        peer_id: PeerId,
+        chunks: ChunkBatch,
+        priority: Priority,
+        *,
+        repair: bool = False,
+        on_sent: Callable[[], None] | None = None,
+    ) -> Transfer:
+        index = self._find_connection(peer_id)
+        return self._transfers.add_chunks(index, chunks, priority, repair, on_sent)
+
+    def receive_batch(self, batch: BurstBatch, node: Node, now: float) -> None:
+        """Process authenticated datagrams and pass their messages and chunks to `node`."""
+        count = tables.receive_batch(self._tables.arrays, (batch.arrays, batch.burst_count, now))
+        for kind, index, start, stop, priority, offset in self._tables.list_notifications(count):
+            if kind > state.FIRST_CONTACT:
+                self._handle_notification(kind, index, start, stop)
+                continue
+            remote = self._remotes[index]
+            if remote.is_closed:
+                continue
+            if kind == state.CHUNKS_RECEIVED:
+                node.handle_chunks(remote.peer_id, batch.get_chunks(start, stop), now)
+            elif kind == state.SEGMENT_RECEIVED:
+                try:
+                    records = remote.streams[priority].add_segment(offset, batch.view[start:stop])
+                except ProtocolError:
+                    self._tables.shared.rejected_count += 1
+                    continue
+                for data, is_chunk in records:
+                    self._deliver_record(remote, data, is_chunk, node, now)
+            elif kind == state.FIRST_CONTACT:
+                self._handle_first_contact(remote, node, now)
+            elif kind == state.MESSAGE_RECEIVED or remote.has_contact or remote.peer:
+                self._deliver_record(remote, bytes(batch.view[start:stop]), False, node, now)
+            else:
+                self._verify_source(index, bytes(batch.view[start:stop]))
+
+    def receive_burst(self, burst: Burst, node: Node, now: float) -> None:
+        """`receive_batch` for a simulator."""
+        if self._input is None:
+            self._input = BurstBatch(self._max_payload_size)
+        self._input.load_burst(burst, self.resolve_source(burst.peer_id, burst.address))
+        self.receive_batch(self._input, node, now)
+
+    def poll(
+        self,
+        now: float,
+        input_time: float = math.inf,
+        can_send_data: bool = True,
+        output_delay: float = 0.0,
+    ) -> float:
+        """Run timers, queue what may be sent now and return the time of the next call.
+
+        The result is `now` after an `on_sent` callback, so that the node is polled again.
+        Timeouts after `input_time`, when the socket was last read, wait for the next call.
+        Without `can_send_data`, only statuses are sent. `output_delay`, the age of the oldest
+        datagram that the owner has taken but not yet sent, extends probe timeouts.
+        """
+        output, transfers = self._output, self._transfers
+        options = now, min(now, input_time), can_send_data, output_delay
+        has_called_back = False
+        while True:
+            next_time, output.burst_count, count, span_count, self.has_waiting_senders, is_due = (
+                tables.fill_batch(
+                    self._tables.arrays, (output.arrays, self._is_output_taken, *options)
+                )
+            )
+            self._is_output_taken = False
+            notifications = self._tables.list_notifications(count) if count else ()
+            self._tables.reserve_spans(span_count)
+            for kind, index, start, stop, _, _ in notifications:
+                self._handle_notification(kind, index, start, stop)
+            if not is_due and not transfers.empty_transfers:
+                return now if has_called_back else next_time
+            has_called_back = True
+            empty_transfers, transfers.empty_transfers = transfers.empty_transfers, []
+            for transfer in empty_transfers:
+                transfer.notify_sent()
+
+    def take_batch(self) -> BurstBatch:
+        """Remove and return the bursts to transmit. The result is valid until the next `poll`."""
+        if self._is_output_taken:
+            self._output.burst_count = 0
+        self._is_output_taken = True
+        return self._output
+
+    def take_bursts(self) -> list[Burst]:
+        """`take_batch` for a simulator."""
+        batch = self.take_batch()
+        return batch.copy_bursts(self.destinations) if batch.burst_count else []
+
+    def has_undelivered_messages(self) -> bool:
+        return any(
+            transfer.mode == state.STREAM and not self._remotes[transfer.connection_index].is_closed
+            for transfer in self._transfers.transfers.values()
+        )
+
+    def collect_counters(self) -> TransportCounters:
+        """Return the counters, with zero for those of the fault layer and the process."""
+        shared, paths = self._tables.shared, self._paths
+        min_rtts = self._tables.connections["interval_min_rtt"]
+        max_rtt = float(min_rtts.max(initial=0.0, where=min_rtts < math.inf))
+        min_rtts[:] = math.inf
+        return TransportCounters(
+            sent_datagram_count=int(shared.sent_count),
+            received_datagram_count=int(shared.received_count),
+            sent_bytes_by_site=paths.read_counter("sent_bytes"),
+            rejected_datagram_count=int(shared.rejected_count),
+            socket_overflow_count=self._get_overflow_count(),
+            fault_counts={},
+            cpu_s=0.0,
+            max_rss_bytes=0,
+            duplicate_datagram_count=int(shared.duplicate_count),
+            acknowledged_datagrams_by_site=paths.read_counter("acknowledged_count"),
+            lost_datagrams_by_site=paths.read_counter("lost_count"),
+            max_rtt_ms=max_rtt * 1e3,
+            rate_limited_s=float(self._tables.paths["send_scheduler"]["limited_duration"].max()),
+        )
+
+    def _find_connection(self, peer_id: PeerId) -> int:
+        """Return the connection's index, or `NULL` if the peer was removed."""
+        index = self._indices.get(peer_id, NULL)
+        if not index and peer_id not in self._removed_addresses:
+            raise KeyError(f"peer_id {peer_id.hex()} is unknown: add_peer was not called")
+        return index
+
+    def _create_connection(self, peer_id: PeerId, address: Address) -> int:
+        connection, cluster = self._tables.add_connection(), self._config.cluster
+        connection.path_mtu.payload_size = self._max_payload_size
+        connection.max_peer_count = cluster.worker_count + cluster.get_server_count()
+        # The loss rate starts at 5%, so that the first statuses are sent twice.
+        connection.loss.packet_count, connection.loss.lost_count = 20, 1
+        self._remotes.append(_Remote(peer_id, address))
+        self.destinations.append((peer_id, address))
+        return len(self._remotes) - 1
+
+    def _close_connection(self, index: int) -> None:
+        self._remotes[index].is_closed = True
+        self._remotes[index].streams.clear()
+        tables.discard_transfers(self._tables.arrays, (index, NULL))
+
+    def _update_peer_count(self) -> None:
+        # Peers that have been silent so far count only where they could cause incast.
+        known_count = len(self._indices)
+        count = known_count if known_count > INCAST_PEER_COUNT else max(self._active_peer_count, 1)
+        if count != self.peer_count:
+            self.peer_count, is_enabled = count, self._config.transport.congestion_control
+            capacities = self._receive_capacity, self._ring_capacity
+            configure_pool(self._tables.shared.pool, *capacities, count, is_enabled)
+
+    def _handle_notification(self, kind: int, index: int, start: int, stop: int) -> None:
+        transfers = self._transfers
+        if kind == state.TRANSFER_RELEASED:
+            transfers.release_transfer(index)
+        elif kind == state.TRANSFER_SENT:
+            transfers.transfers[index].notify_sent()
+        elif kind == state.CHUNKS_OVERSIZED:
+            if not self._remotes[transfers.transfers[index].connection_index].is_closed:
+                transfers.move_to_stream(index, start, stop)
+        elif kind == state.PEER_UNRESPONSIVE:
+            self._events.emit(PeerUnresponsive(self._remotes[index].get_name(), start / 1e3, stop))
+        else:
+            self._events.emit(PathMtuReduced(self._remotes[index].get_name(), start))
+
+    def _verify_source(self, index: int, message: bytes) -> None:
+        # A discovery datagram is not bound to this incarnation, so it may be a recording of an
+        # earlier run. Only a live sender can answer a status.
+        self._remotes[index].unverified_message = message
+        connection = self._tables.connections[index]
+        connection.is_unverified = not connection.history.received_count
+        state.request_acknowledgment(connection, ACK_IMMEDIATE)
+
+    def _handle_first_contact(self, remote: _Remote, node: Node, now: float) -> None:
+        remote.has_contact = True
+        self._active_peer_count += 1
+        self._update_peer_count()
+        data, remote.unverified_message = remote.unverified_message, None
+        if data is not None:
+            self._deliver_record(remote, data, False, node, now)
+
+    def _deliver_record(
+        self, remote: _Remote, data: bytes | bytearray, is_chunk: bool, node: Node, now: float
+    ) -> None:
+        if remote.is_closed:
+            return
+        if is_chunk:
+            payloads = np.zeros((1, get_row_size(len(data))), np.uint8)
+            payloads[0, : len(data)] = np.frombuffer(data, np.uint8)
+            chunks = ChunkBatch(payloads, np.array([len(data)], np.int32))
+            node.handle_chunks(remote.peer_id, chunks, now)
+            return
+        try:
+            message = decode_message(data)
+        except ProtocolError:
+            self._tables.shared.rejected_count += 1
+        else:
+            node.handle_message(remote.peer_id, message, now)

@@ -1,0 +1,166 @@
+"""The boundary between node logic and whatever runs it: real sockets or the simulator.
+
+All methods are called on one thread. `now` is a monotonic time in seconds.
+"""
+
+import enum
+from collections.abc import Callable
+from concurrent.futures import Future
+from dataclasses import dataclass
+from typing import Literal, Protocol, TypeVar
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from ltps.config.schema import JobConfig
+from ltps.logs.base import EventSink
+
+T = TypeVar("T")
+Role = Literal["coordinator", "server", "worker", "launcher"]
+Address = tuple[str, int]
+PeerId = bytes
+"""An incarnation: 128 random bits that identify one process for its lifetime."""
+
+
+class Peer(msgspec.Struct, frozen=True, array_like=True):
+    peer_id: PeerId
+    address: Address
+    role: Role
+    index: int
+    site: str
+
+    @property
+    def name(self) -> str:
+        return f"{self.role}:{self.index}"
+
+
+class Message(msgspec.Struct, frozen=True, tag=True, array_like=True):
+    """Base of all reliable messages. The class name is the wire tag and must be unique."""
+
+
+class DataPlaneMessage(Message, frozen=True):
+    """Base of the messages that belong to one shard in one generation."""
+
+    generation: int
+    shard: int
+
+
+class Priority(enum.IntEnum):
+    """Send order across all peers that share a bottleneck; the lowest value goes first."""
+
+    CONTROL = 0
+    PARAMETERS = 1
+    GRADIENTS = 2
+    ROWS = 3
+    DEFERRED_GRADIENTS = 4
+    BULK = 5
+
+
+@dataclass(slots=True)
+class ChunkBatch:
+    """Chunk i is `payloads[i, :lengths[i]]`. `payloads` is C-contiguous."""
+
+    payloads: NDArray[np.uint8]
+    lengths: NDArray[np.int32]
+
+    def __len__(self) -> int:
+        return len(self.lengths)
+
+    def __getitem__(self, selection: slice | np.ndarray) -> "ChunkBatch":
+        return ChunkBatch(self.payloads[selection], self.lengths[selection])
+
+
+class Transfer(Protocol):
+    def cancel(self) -> None:
+        """Stop sending and repairing. Idempotent; a pending `on_sent` is never called."""
+
+
+class Network(Protocol):
+    """Queues outgoing traffic. No method blocks or calls back into the node."""
+
+    peer_id: PeerId
+
+    def set_identity(self, identity: Peer) -> None:
+        """Set this process's role, index and site."""
+
+    def add_peer(self, peer: Peer) -> None:
+        """Make `peer` addressable. Idempotent. The source of received traffic already is."""
+
+    def remove_peer(self, peer_id: PeerId) -> None:
+        """Permanently drop all traffic from and to a dead incarnation, and free its state."""
+
+    def get_address(self, peer_id: PeerId) -> Address:
+        """Return the source address of the peer's datagrams."""
+
+    def get_chunk_size(self) -> int:
+        """Return the largest chunk, in bytes, that all paths probed so far deliver."""
+
+    def get_receive_counts(self) -> tuple[int, int]:
+        """Return how many datagrams were received, and how many the full socket buffer dropped."""
+
+    def send_unreliable(self, destination: PeerId | Address, message: Message) -> None:
+        """Send a one-datagram message once: for discovery and heartbeats."""
+
+    def send_message(
+        self, peer_id: PeerId, message: Message, priority: Priority = Priority.CONTROL
+    ) -> None:
+        """Deliver `message` (up to 64 MiB) exactly once, in order per peer and priority."""
+
+    def send_chunks(
+        self,
+        peer_id: PeerId,
+        chunks: ChunkBatch,
+        priority: Priority,
+        *,
+        repair: bool = False,
+        on_sent: Callable[[], None] | None = None,
+    ) -> Transfer:
+        """Send one paced datagram per chunk, in order. `chunks` is shared and never modified.
+
+        With `repair`, a chunk that acknowledgments show as lost is sent again until the transfer
+        is cancelled. `on_sent` is called once every chunk has been sent for the first time; a
+        message that it sends leaves after those chunks. Chunks may arrive more than once.
+        """
+
+
+class Executor(Protocol):
+    def submit(
+        self, function: Callable[[], T], on_done: Callable[[Future[T], float], None]
+    ) -> None:
+        """Run blocking `function` in the background, in submission order.
+
+        `on_done(future, now)` is called on the node's thread.
+        """
+
+
+class Node(Protocol):
+    def handle_message(self, source: PeerId, message: Message, now: float) -> None:
+        """Handle `message`, or ignore it if its type belongs to another component."""
+
+    def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
+        """Handle authenticated chunks. `chunks` is valid only during the call."""
+
+    def poll(self, now: float) -> float:
+        """Do pending work and return the time of the next timer, or `math.inf`.
+
+        Called after every batch of inputs and when the returned time is reached.
+        """
+
+
+@dataclass(frozen=True)
+class NodeContext:
+    """What a coordinator, server or worker receives from the process that hosts it."""
+
+    config: JobConfig
+    network: Network
+    executor: Executor
+    events: EventSink
+    coordinator_addresses: list[Address]
+    site: str
+    host_id: str
+    """Identifies the launcher; stable across its restarts."""
+    local_index: int
+    """Index among the host's processes of this role; stable across restarts."""
+    requested_index: int | None = None
+    """Cluster-wide index, or None to let the coordinator assign one."""

@@ -1,0 +1,93 @@
+"""Runs the timers, and fills the output batch with what may be sent now."""
+
+import math
+
+from ltps.link.burst import BatchArrays
+from ltps.link.compilation import jitable
+from ltps.link.grants import schedule_grant, serve_grants
+from ltps.link.recovery import get_recovery_timer, handle_timeouts
+from ltps.link.scheduler import (
+    charge_bytes,
+    pop_item,
+    select_priority,
+    start_service,
+)
+from ltps.link.state import Link, request_flush
+from ltps.link.status_sender import send_status_if_due
+from ltps.link.transmitter import (
+    has_output_room,
+    send_mtu_probe,
+    send_queued,
+    send_unreliable,
+)
+
+_MAX_DATA_ROW_COUNT = 512
+"""No quantum starts beyond this row, which leaves room for statuses."""
+
+
+@jitable
+def fill_batch(
+    link: Link,
+    batch: BatchArrays,
+    is_empty: bool,
+    now: float,
+    input_time: float,
+    can_send: bool,
+    output_delay: float,
+) -> tuple[float, int, int, int, bool, bool]:
+    """Append to `batch`, or with `is_empty` start at its first row.
+
+    Return the time of the next call; the numbers of bursts, notifications and used spans; whether
+    senders wait for credit; and whether to call again after the notifications. Statuses wait for
+    that call, so that they carry the messages that `on_sent` callbacks queue.
+    """
+    shared, connections = link.shared, link.connections
+    shared.has_due_callback, shared.output_delay = False, output_delay
+    if is_empty:
+        shared.output_burst_count = shared.output_row_count = 0
+    for index in range(shared.connection_count):
+        if connections[index].timer <= input_time:
+            request_flush(connections[index])
+            handle_timeouts(link, connections[index], input_time)
+            schedule_grant(link, connections[index])  # The allowance may have shrunk.
+    grant_time, has_waiting_senders = serve_grants(link, now)
+    next_time, has_flushed = now, True
+    while has_flushed:  # A flush hands long messages to the pacer.
+        next_time, has_flushed = grant_time, False
+        for index in range(len(link.paths) if can_send else 0):
+            scheduler = link.paths[index].send_scheduler
+            if not scheduler.item_count:
+                continue
+            quantum = start_service(scheduler, now)
+            while select_priority(scheduler, now):
+                if shared.output_row_count >= _MAX_DATA_ROW_COUNT or not has_output_room(link):
+                    next_time = now
+                    break
+                connection = connections[pop_item(scheduler, link.successors)]
+                size = send_queued(link, batch, connection, scheduler.priority, quantum, now)
+                charge_bytes(scheduler, size, now)
+            next_time = min(next_time, scheduler.resume_time)
+        for index in range(0 if shared.has_due_callback else shared.connection_count):
+            connection = connections[index]
+            while connection.timer == -math.inf and has_output_room(link):
+                has_flushed = True
+                if connection.is_closed:
+                    connection.timer = math.inf
+                elif connection.unreliable_spans.head:
+                    send_unreliable(link, batch, connection)
+                elif connection.path_mtu.probe_size:
+                    send_mtu_probe(link, batch, connection)
+                else:
+                    send_status_if_due(link, batch, connection, now)
+                    recovery_time = get_recovery_timer(link, connection)
+                    connection.timer = min(connection.status_due_time, recovery_time)
+            next_time = min(next_time, connection.timer)
+    notification_count, shared.notification_count = shared.notification_count, 0
+    return (
+        max(next_time, now),
+        shared.output_burst_count,
+        notification_count,
+        shared.used_span_count,
+        has_waiting_senders,
+        shared.has_due_callback,
+    )

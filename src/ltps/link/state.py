@@ -1,0 +1,238 @@
+"""The tables that hold an endpoint's state, and the notifications that kernels leave for Python."""
+
+import math
+from typing import Annotated, NamedTuple
+
+import numpy as np
+
+from ltps.link.compilation import Record, Words, jitable
+from ltps.link.credit import CreditAccount, CreditPool
+from ltps.link.frames import PRIORITY_COUNT, STATUS_FIELD_COUNT
+from ltps.link.path_mtu import PathMtu
+from ltps.link.probe_timer import ProbeTimer
+from ltps.link.rate_ceiling import LossCounter, count_packets, get_loss_rate
+from ltps.link.receive_history import ReceiveHistory, ReplayWindow
+from ltps.link.scheduler import Scheduler
+
+# How a transfer is delivered.
+CHUNKS_ONCE, CHUNKS_REPAIRED, STREAM, UNRELIABLE, DISCOVERY = range(5)
+
+# A notification is (type, index, start, stop, priority, stream offset). For these types, the index
+# is a connection's. `start` and `stop` are rows of the input batch for chunks, and otherwise bytes.
+CHUNKS_RECEIVED, SEGMENT_RECEIVED, MESSAGE_RECEIVED, DISCOVERY_RECEIVED, FIRST_CONTACT = range(5)
+PEER_UNRESPONSIVE = 5
+"""`start` is the duration in microseconds, and `stop` the number of unacknowledged datagrams."""
+MTU_REDUCED = 6
+"""`start` is the new MTU."""
+# For these types, the index is a transfer's.
+TRANSFER_SENT, TRANSFER_RELEASED, CHUNKS_OVERSIZED = range(7, 10)
+NOTIFICATION_SIZE = 6
+_LOSS_MEMORY_COUNT = 300
+
+
+class TransferState(Record):
+    """Chunks or bytes in memory that Python keeps alive until `TRANSFER_RELEASED`."""
+
+    priority: int
+    mode: int
+    data_pointer: int
+    lengths_pointer: int
+    row_size: int
+    stream_offset: int
+    span_count: int
+    has_callback: bool
+
+
+class Span(Record):
+    """Chunk indices or bytes of a transfer: queued, or sent in one datagram and its copies.
+
+    A span without a transfer stands for an ack-eliciting status.
+    """
+
+    successor: int
+    transfer_index: int
+    start: int
+    stop: int
+    last_number: int
+    """The packet number of the last copy, or 0 before the first transmission."""
+    copy_count: int
+    loss_time: float
+    is_in_status: bool
+
+
+class SpanList(Record):
+    head: int
+    tail: int
+    span_count: int
+    item_count: int
+    """The chunks or bytes in all spans."""
+
+
+class SendQueue(Record):
+    """What one connection has yet to send at one priority, in this order."""
+
+    lost_segments: SpanList
+    segments: SpanList
+    lost_chunks: SpanList
+    chunks: SpanList
+    stream_offset: int
+    """Of the next message."""
+
+
+class Path(Record):
+    """What the connections to one site share."""
+
+    peer_count: int
+    is_inter_site: bool
+    rtt: float = 0.005
+    """The RTT that a connection assumes until it has its own sample."""
+    feedback_request_time: float = -math.inf
+    sent_bytes: int
+    acknowledged_count: int
+    lost_count: int
+    loss: LossCounter
+    send_scheduler: Scheduler
+    grant_scheduler: Scheduler
+
+
+class Connection(Record):
+    timer: float = math.inf
+    """When the connection needs a flush; -inf after any change that may require a status."""
+    index: int
+    path_index: int
+    is_closed: bool
+    is_unverified: bool
+    """Only a discovery datagram has arrived, so the peer is not probed."""
+    has_new_segments: bool
+    has_unreported_loss: bool
+    queued_priorities: int
+    """A bit is set for each queue that may have data."""
+    last_number: int
+    sent_count: int
+    credit_limit: int
+    announced_demand: int
+    repairable_count: int
+    """The spans in `sent_spans` that are not in a status."""
+    ack_request: int
+    """For the next status. Any value but `ACK_NONE` makes a status due."""
+    requested_copy_count: int
+    sent_serial: int
+    received_serial: int
+    last_serial: int
+    """Of the status that arrived last, to skip its copies."""
+    acknowledged_largest: int
+    acknowledged_count: int
+    unanswered_count: int
+    max_peer_count: int
+    ack_delay: float
+    interval_min_rtt: float = math.inf
+    """Since the counters were last collected."""
+    send_time: float = -math.inf
+    feedback_time: float = -math.inf
+    data_time: float = -math.inf
+    acknowledged_time: float = -math.inf
+    status_due_time: float = math.inf
+    loss: LossCounter
+    """Of both directions."""
+    sent_spans: SpanList
+    unreliable_spans: SpanList
+    probe: ProbeTimer
+    path_mtu: PathMtu
+    account: CreditAccount
+    history: ReceiveHistory
+    queues: Annotated[list[SendQueue], SendQueue, PRIORITY_COUNT]
+    discovery_window: ReplayWindow
+
+
+class SharedState(Record):
+    max_payload_size: int
+    connection_count: int
+    notification_count: int
+    has_due_callback: bool
+    output_delay: float
+    """How long datagrams currently wait in this process before they are sent."""
+    output_burst_count: int
+    output_row_count: int
+    used_span_count: int = 1
+    free_span_index: int
+    """The head of the list of freed spans. If it is empty, the used spans are the first ones."""
+    first_grant_path: int
+    discovery_number: int
+    sent_count: int
+    received_count: int
+    duplicate_count: int
+    rejected_count: int
+    pool: CreditPool
+    scratch: Annotated[Words, int, STATUS_FIELD_COUNT]
+
+
+class Link(NamedTuple):
+    """All state of one endpoint."""
+
+    shared: SharedState
+    connections: np.ndarray
+    paths: np.ndarray
+    transfers: np.ndarray
+    spans: np.ndarray
+    successors: Words
+    """The links of the schedulers' queues."""
+    notifications: Words
+
+
+@jitable
+def add_notification(link: Link, notification_type: int, index: int, start: int, stop: int) -> None:
+    offset, words = link.shared.notification_count * NOTIFICATION_SIZE, link.notifications
+    words[offset] = notification_type
+    words[offset + 1] = index
+    words[offset + 2] = start
+    words[offset + 3] = stop
+    link.shared.notification_count += 1
+
+
+@jitable
+def notify_segment(
+    link: Link, index: int, start: int, stop: int, priority: int, stream_offset: int
+) -> None:
+    """Add `SEGMENT_RECEIVED`, or extend the previous notification if the segment continues it."""
+    offset, words = link.shared.notification_count * NOTIFICATION_SIZE, link.notifications
+    previous = offset - NOTIFICATION_SIZE
+    if (
+        offset
+        and words[previous] == SEGMENT_RECEIVED
+        and words[previous + 3] == start
+        and words[previous + 4] == priority
+        and words[previous + 5] + start - words[previous + 2] == stream_offset
+    ):
+        words[previous + 3] = stop
+    else:
+        add_notification(link, SEGMENT_RECEIVED, index, start, stop)
+        words[offset + 4] = priority
+        words[offset + 5] = stream_offset
+
+
+@jitable
+def record_loss(connection: Connection, path: Path, packet_count: int, lost_count: int) -> None:
+    count_packets(connection.loss, packet_count, lost_count, _LOSS_MEMORY_COUNT)
+    count_packets(path.loss, packet_count, lost_count, _LOSS_MEMORY_COUNT)
+
+
+@jitable
+def estimate_loss_rate(connection: Connection, path: Path) -> float:
+    """With many peers, the path's rate follows a burst several steps before a connection's."""
+    return max(get_loss_rate(connection.loss), get_loss_rate(path.loss))
+
+
+@jitable
+def request_flush(connection: Connection) -> None:
+    connection.timer = -math.inf
+
+
+@jitable
+def request_status(connection: Connection) -> None:
+    connection.timer = connection.status_due_time = -math.inf
+
+
+@jitable
+def request_acknowledgment(connection: Connection, ack_request: int) -> None:
+    connection.ack_request = max(connection.ack_request, ack_request)
+    request_flush(connection)

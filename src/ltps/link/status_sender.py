@@ -1,0 +1,164 @@
+"""Decides when a connection sends a status, and writes it.
+
+Liveness invariant: an ack-eliciting status is repeated until one is acknowledged. One is sent
+- after the last datagram of a priority or of the credit, which reveals a lost tail;
+- when the backlog exceeds the credit;
+- when new credit unblocks the peer.
+"""
+
+import math
+
+from ltps.link.burst import BatchArrays
+from ltps.link.compilation import NULL, jitable
+from ltps.link.credit import get_limit, is_sender_blocked
+from ltps.link.frames import (
+    ACK_DELAYED,
+    ACK_IMMEDIATE,
+    ACK_NONE,
+    BULK_PRIORITY,
+    MAX_COPY_COUNT,
+    MAX_SEGMENT_COUNT,
+    PRIORITY_COUNT,
+    STATUS_OVERHEAD,
+    Status,
+    write_status,
+)
+from ltps.link.path_mtu import MIN_PAYLOAD_SIZE
+from ltps.link.probe_timer import await_acknowledgment
+from ltps.link.receive_history import (
+    REORDERING_MEMORY_S,
+    estimate_host_delay,
+    get_bitmap_size,
+    write_bitmap,
+)
+from ltps.link.recovery import track_span
+from ltps.link.send_queue import (
+    count_datagrams,
+    create_span,
+    get_stream_size,
+    schedule_queue,
+)
+from ltps.link.state import Connection, Link, Path, estimate_loss_rate
+from ltps.link.status_handler import get_ack_delay
+from ltps.link.transmitter import FRAME_KIND, emit_datagram, write_segments
+
+_LOSSY_DOUBLING_S = 0.008
+_CLEAN_DOUBLING_S = 0.04
+_PROBE_DATAGRAM_BUDGET = 640
+"""The most copies that all peers of a stalled process send in one round of probes."""
+
+
+@jitable
+def _select_small_streams(link: Link, connection: Connection) -> int:
+    """Return a bit for each stream that fits in a status, and leave the others to the pacer."""
+    # Later probes are small: they have many copies and must pass a path MTU black hole.
+    is_small = connection.probe.probe_count > 3
+    free_size = MIN_PAYLOAD_SIZE if is_small else connection.path_mtu.payload_size
+    free_size -= STATUS_OVERHEAD + get_bitmap_size(connection.history)
+    free_count, priorities = MAX_SEGMENT_COUNT, 0
+    for priority in range(PRIORITY_COUNT):
+        queue = connection.queues[priority]
+        size = get_stream_size(queue)
+        if size:
+            count = queue.lost_segments.span_count + queue.segments.span_count
+            if size <= free_size and count <= free_count and priority != BULK_PRIORITY:
+                priorities |= 1 << priority
+                free_size -= size
+                free_count -= count
+            else:
+                schedule_queue(link, connection, priority)
+    return priorities
+
+
+@jitable
+def _choose_copy_count(connection: Connection, path: Path, now: float) -> int:
+    if not connection.ack_request and not connection.requested_copy_count:
+        return 1
+    probe, loss_rate = connection.probe, estimate_loss_rate(connection, path)
+    count = 1 + (loss_rate > 0.005) + (loss_rate > 0.08)
+    if probe.probe_count:
+        # More copies outlast a burst of loss. On a clean path the peer is probably just busy.
+        doubling_s = _LOSSY_DOUBLING_S if loss_rate > 0.002 else _CLEAN_DOUBLING_S
+        exponent = min((now - probe.wait_start_time) / doubling_s, float(MAX_COPY_COUNT))
+        max_count = min(_PROBE_DATAGRAM_BUDGET // connection.max_peer_count, MAX_COPY_COUNT)
+        count = max(count, min(int(2.0**exponent), max_count))
+    return max(count, connection.requested_copy_count)
+
+
+@jitable
+def _build_status(
+    connection: Connection,
+    path: Path,
+    peer_count: int,
+    backlog_count: int,
+    backlog_priority: int,
+    now: float,
+) -> Status:
+    history = connection.history
+    connection.sent_serial += 1
+    return Status(
+        connection.sent_serial,
+        connection.ack_request,
+        _choose_copy_count(connection, path, now),
+        peer_count,
+        path.peer_count,
+        connection.account.advertised_limit,
+        connection.sent_count,
+        backlog_count,
+        backlog_priority,
+        history.window.largest,
+        history.received_count,
+        max(history.payload_size, history.previous_payload_size),
+        history.transit_us,
+        int(history.queue_delay * 1e6),
+        int(history.peak_queue_delay * 1e6),
+        int(estimate_host_delay(history, peer_count) * 1e6),
+        int(now - history.reordering_time < REORDERING_MEMORY_S),
+        get_bitmap_size(history),
+    )
+
+
+@jitable
+def send_status_if_due(link: Link, batch: BatchArrays, connection: Connection, now: float) -> None:
+    """The status carries the messages that fit in it."""
+    priorities = _select_small_streams(link, connection) if connection.has_new_segments else 0
+    connection.has_new_segments = False
+    backlog_count, backlog_priority = 0, BULK_PRIORITY
+    for priority in range(PRIORITY_COUNT):
+        count = count_datagrams(connection, priority)
+        if count and not priorities >> priority & 1:
+            backlog_count += count
+            backlog_priority = min(backlog_priority, priority)
+    demand = connection.sent_count + backlog_count
+    is_eliciting = priorities != 0
+    if demand != connection.announced_demand:
+        connection.announced_demand = -1
+        is_eliciting |= backlog_count > 0 and demand > connection.credit_limit
+    if not (is_eliciting or connection.ack_request or now >= connection.status_due_time):
+        return
+
+    pool, account, path = link.shared.pool, connection.account, link.paths[connection.path_index]
+    was_blocked = is_sender_blocked(account)
+    if connection.history.received_count:
+        account.advertised_limit = get_limit(pool, account)
+    if is_eliciting or (was_blocked and not is_sender_blocked(account)):
+        connection.ack_request = max(connection.ack_request, ACK_DELAYED)
+    status = _build_status(connection, path, pool.peer_count, backlog_count, backlog_priority, now)
+    start = link.shared.output_row_count * batch.row_size
+    offset = write_status(batch.data, start, status)
+    write_bitmap(connection.history, batch.data, offset, status.bitmap_size)
+    size = offset + status.bitmap_size - start
+    for priority in range(PRIORITY_COUNT):
+        if priorities >> priority & 1:
+            size = write_segments(link, batch, connection, priority, size, status.copy_count)
+    if status.ack_request:
+        track_span(link, connection, create_span(link, NULL, 0, 0), status.copy_count, True)
+        ack_delay = (
+            0.0 if status.ack_request == ACK_IMMEDIATE else get_ack_delay(connection, status)
+        )
+        await_acknowledgment(connection.probe, connection.last_number + 1, ack_delay, path.rtt, now)
+        connection.ack_request, connection.announced_demand = ACK_NONE, demand
+    emit_datagram(link, batch, connection, FRAME_KIND, size, status.copy_count)
+    connection.feedback_time, connection.status_due_time = now, math.inf
+    connection.requested_copy_count = 0
+    connection.has_unreported_loss = False

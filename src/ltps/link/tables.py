@@ -1,0 +1,119 @@
+"""Allocates and grows the arrays of a `Link`, and compiles the kernels for their types."""
+
+import hashlib
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import numba
+import numpy as np
+
+from ltps.link import input_kernel, output_kernel, transfer_kernels
+from ltps.link.burst import MAX_BATCH_SIZE, BurstBatch
+from ltps.link.compilation import JIT_OPTIONS, Record
+from ltps.link.frames import MAX_SEGMENT_COUNT
+from ltps.link.scheduler import QUEUE_COUNT
+from ltps.link.state import (
+    NOTIFICATION_SIZE,
+    Connection,
+    Link,
+    SharedState,
+    Span,
+    TransferState,
+)
+from ltps.link.state import Path as PathState
+
+_MIN_FREE_SPAN_COUNT = 512
+
+
+def _resize_table(table: np.ndarray, record_type: type[Record], count: int) -> np.ndarray:
+    resized = record_type.create_array(count)
+    resized[: len(table)] = table
+    return resized
+
+
+class LinkTables:
+    """A record that was read from a table is valid until that table grows."""
+
+    def __init__(self) -> None:
+        self._shared = SharedState.create_array(1)
+        self.shared: SharedState = self._shared[0]
+        self.connections = Connection.create_array(8)
+        self.paths = PathState.create_array(0)
+        self._transfers = TransferState.create_array(256)
+        self._spans = Span.create_array(2 * _MIN_FREE_SPAN_COUNT)
+        self._successors = np.zeros(len(self.connections) * QUEUE_COUNT, np.int64)
+        self._notifications = np.empty((0, NOTIFICATION_SIZE), np.int64)
+        self._update_arrays()
+
+    def add_connection(self) -> Connection:
+        index = int(self.shared.connection_count)
+        if index == len(self.connections):
+            self.connections = _resize_table(self.connections, Connection, 2 * index)
+            self._successors = np.pad(self._successors, (0, len(self._successors)))
+            self._update_arrays()
+        self.shared.connection_count = index + 1
+        connection = self.connections[index]
+        connection.index = index
+        return connection
+
+    def add_path(self) -> int:
+        self.paths = _resize_table(self.paths, PathState, len(self.paths) + 1)
+        self._update_arrays()
+        return len(self.paths) - 1
+
+    def reserve_transfer(self, index: int) -> None:
+        if index == len(self._transfers):
+            self._transfers = _resize_table(self._transfers, TransferState, 2 * index)
+            self._update_arrays()
+
+    def reserve_spans(self, used_count: int) -> None:
+        if used_count + _MIN_FREE_SPAN_COUNT > len(self._spans):
+            self._spans = _resize_table(self._spans, Span, 2 * len(self._spans))
+            self._update_arrays()
+
+    def list_notifications(self, count: int) -> list[list[int]]:
+        return self._notifications[:count].tolist()
+
+    def _update_arrays(self) -> None:
+        # The most notifications that can accumulate until the end of one input or output kernel.
+        count = (MAX_SEGMENT_COUNT + 2) * MAX_BATCH_SIZE
+        count += len(self.connections) + 2 * len(self._transfers) + len(self._spans)
+        if count > len(self._notifications):
+            pending = self._notifications[: self.shared.notification_count]
+            self._notifications = np.empty((count * 5 // 4, NOTIFICATION_SIZE), np.int64)
+            self._notifications[: len(pending)] = pending
+        self.arrays = (
+            self._shared,
+            self.connections,
+            self.paths,
+            self._transfers,
+            self._spans,
+            self._successors,
+            self._notifications.reshape(-1),
+        )
+
+
+def _compile_kernel(function: Callable[..., Any], *examples: Any) -> Callable[..., Any]:
+    """Compile `function(link, *examples)` into a function of `(LinkTables.arrays, examples)`.
+
+    The result keeps the GIL, and does not check the types of its array arguments.
+    """
+    sources = b"".join(path.read_bytes() for path in sorted(Path(__file__).parent.glob("*.py")))
+    source_hash = int.from_bytes(hashlib.blake2b(sources, digest_size=7).digest())
+
+    # Numba's cache key covers a closure's variables, but not the other files that it calls into.
+    def run_kernel(arrays: Any, arguments: Any) -> Any:
+        _ = source_hash
+        return function(Link(arrays[0][0], *arrays[1:]), *arguments)
+
+    run_kernel.__qualname__ = function.__name__
+    signature = numba.typeof(LinkTables().arrays), numba.typeof(examples)
+    return numba.njit(cache=True, **JIT_OPTIONS)(run_kernel).compile(signature)
+
+
+_BATCH = BurstBatch(1).arrays
+receive_batch = _compile_kernel(input_kernel.receive_batch, _BATCH, 0, 0.0)
+fill_batch = _compile_kernel(output_kernel.fill_batch, _BATCH, True, 0.0, 0.0, True, 0.0)
+add_transfer = _compile_kernel(transfer_kernels.add_transfer, 0, 0, 0, 0, True, (0, 0, 0, 0))
+discard_transfers = _compile_kernel(transfer_kernels.discard_transfers, 0, 0)

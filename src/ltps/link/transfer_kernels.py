@@ -1,0 +1,57 @@
+"""Adds transfers to a connection's queues, and removes them."""
+
+import math
+
+from ltps.link.compilation import NULL, jitable
+from ltps.link.credit import release_account, set_balanced
+from ltps.link.frames import PRIORITY_COUNT
+from ltps.link.send_queue import append_span, create_span, discard_spans, enqueue_span
+from ltps.link.state import CHUNKS_ONCE, STREAM, Link, request_flush
+
+
+@jitable
+def add_transfer(
+    link: Link,
+    transfer_index: int,
+    connection_index: int,
+    priority: int,
+    mode: int,
+    has_callback: bool,
+    source: tuple[int, int, int, int],
+) -> int:
+    """Return the number of used spans.
+
+    `source` is the number of chunks or bytes, the data pointer, and for chunks the pointer to
+    their lengths and their row size.
+    """
+    transfer, connection = link.transfers[transfer_index], link.connections[connection_index]
+    item_count, transfer.data_pointer, transfer.lengths_pointer, transfer.row_size = source
+    transfer.priority, transfer.mode, transfer.has_callback = priority, mode, has_callback
+    span_index = create_span(link, transfer_index, 0, item_count)
+    if mode == STREAM:
+        queue = connection.queues[priority]
+        transfer.stream_offset = queue.stream_offset
+        queue.stream_offset += item_count
+    if mode <= STREAM:
+        enqueue_span(link, connection, span_index)
+    else:
+        append_span(link, connection.unreliable_spans, span_index)
+        request_flush(connection)
+    return link.shared.used_span_count
+
+
+@jitable
+def discard_transfers(link: Link, connection_index: int, transfer_index: int) -> None:
+    """Cancel one transfer of chunks, or with `NULL` all transfers, and close the connection."""
+    connection = link.connections[connection_index]
+    link.transfers[transfer_index].mode = CHUNKS_ONCE
+    for priority in range(PRIORITY_COUNT):
+        queue = connection.queues[priority]
+        for spans in (queue.lost_segments, queue.segments, queue.lost_chunks, queue.chunks):
+            discard_spans(link, spans, transfer_index)
+    if transfer_index == NULL:
+        for spans in (connection.sent_spans, connection.unreliable_spans):
+            discard_spans(link, spans, transfer_index)
+        connection.is_closed, connection.probe.expiry_time = True, math.inf
+        release_account(link.shared.pool, connection.account)
+        set_balanced(link.shared.pool, connection.account, False)

@@ -1,0 +1,134 @@
+"""Keeps the memory of outgoing transfers alive while kernels refer to it."""
+
+from collections.abc import Callable
+
+import numpy as np
+from numba import njit, types
+from numpy.typing import NDArray
+
+from ltps.link.compilation import NULL, Bytes
+from ltps.link.interfaces import ChunkBatch
+from ltps.link.state import CHUNKS_ONCE, CHUNKS_REPAIRED, STREAM
+from ltps.link.stream import encode_record
+from ltps.link.tables import LinkTables, add_transfer, discard_transfers
+from ltps.tensors.memory import get_pointer
+
+SentCallback = Callable[[], None] | None
+_SOURCE_TYPE = types.UniTuple(types.int64, 4)
+
+
+@njit(
+    _SOURCE_TYPE(
+        types.Array(types.uint8, 2, "C", readonly=True),
+        types.Array(types.int32, 1, "C", readonly=True),
+    ),
+    cache=True,
+)
+def _describe_chunks(payloads: Bytes, lengths: NDArray[np.int32]) -> tuple[int, int, int, int]:
+    for index in range(len(lengths)):
+        if index >= len(payloads) or not 0 <= lengths[index] <= payloads.shape[1]:
+            raise ValueError("chunks.lengths exceeds the shape of chunks.payloads")
+    return len(lengths), get_pointer(payloads), get_pointer(lengths), payloads.shape[1]
+
+
+@njit(_SOURCE_TYPE(types.Array(types.uint8, 1, "C", readonly=True)), cache=True)
+def _describe_bytes(data: Bytes) -> tuple[int, int, int, int]:
+    return len(data), get_pointer(data), 0, 0
+
+
+class OutgoingTransfer:
+    """Implements `Transfer`. `index` is `NULL` while no kernel refers to the memory."""
+
+    __slots__ = ("_tables", "connection_index", "index", "memory", "mode", "on_sent", "priority")
+
+    def __init__(
+        self,
+        tables: LinkTables,
+        connection_index: int,
+        priority: int,
+        mode: int,
+        on_sent: SentCallback,
+    ) -> None:
+        self._tables = tables
+        self.connection_index = connection_index
+        self.priority = priority
+        self.mode = mode
+        self.on_sent = on_sent
+        self.index = NULL
+        self.memory: tuple[np.ndarray, ...] = ()
+
+    def cancel(self) -> None:
+        self.on_sent = None
+        if self.index:
+            discard_transfers(self._tables.arrays, (self.connection_index, self.index))
+
+    def notify_sent(self) -> None:
+        on_sent, self.on_sent = self.on_sent, None
+        if on_sent is not None:
+            on_sent()
+
+
+class TransferTable:
+    def __init__(self, tables: LinkTables) -> None:
+        self._tables = tables
+        self.transfers: dict[int, OutgoingTransfer] = {}
+        self.empty_transfers: list[OutgoingTransfer] = []
+        """Those that have nothing to send, so that their callback is due."""
+        self._free_indices: list[int] = []
+
+    def add_chunks(
+        self,
+        connection_index: int,
+        chunks: ChunkBatch,
+        priority: int,
+        repair: bool,
+        on_sent: SentCallback,
+    ) -> OutgoingTransfer:
+        mode = CHUNKS_REPAIRED if repair else CHUNKS_ONCE
+        transfer = OutgoingTransfer(self._tables, connection_index, priority, mode, on_sent)
+        if connection_index and len(chunks.lengths):
+            transfer.memory = chunks.payloads, chunks.lengths
+            self._enqueue_transfer(transfer, _describe_chunks(*transfer.memory))
+        else:
+            self.empty_transfers.append(transfer)
+        return transfer
+
+    def add_bytes(
+        self,
+        connection_index: int,
+        data: bytes,
+        priority: int,
+        mode: int,
+        on_sent: SentCallback = None,
+    ) -> None:
+        transfer = OutgoingTransfer(self._tables, connection_index, priority, mode, on_sent)
+        transfer.memory = (np.frombuffer(data, np.uint8),)
+        self._enqueue_transfer(transfer, _describe_bytes(*transfer.memory))
+
+    def move_to_stream(self, index: int, start: int, stop: int) -> None:
+        """Send chunks that exceed the path MTU as records of the reliable stream."""
+        transfer = self.transfers[index]
+        payloads, lengths = transfer.memory
+        data = b"".join(
+            encode_record(payloads[row, : lengths[row]].tobytes(), is_chunk=True)
+            for row in range(start, stop)
+        )
+        on_sent = transfer.notify_sent if stop == len(lengths) else None
+        self.add_bytes(transfer.connection_index, data, transfer.priority, STREAM, on_sent)
+
+    def release_transfer(self, index: int) -> None:
+        transfer = self.transfers.pop(index)
+        transfer.index, transfer.memory = NULL, ()
+        self._free_indices.append(index)
+
+    def _enqueue_transfer(self, transfer: OutgoingTransfer, source: tuple[int, ...]) -> None:
+        tables = self._tables
+        if self._free_indices:
+            index = self._free_indices.pop()
+        else:
+            index = len(self.transfers) + 1
+            tables.reserve_transfer(index)
+        self.transfers[index], transfer.index = transfer, index
+        has_callback = transfer.on_sent is not None
+        fields = index, transfer.connection_index, transfer.priority, transfer.mode
+        tables.reserve_spans(add_transfer(tables.arrays, (*fields, has_callback, source)))

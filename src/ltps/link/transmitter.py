@@ -1,0 +1,222 @@
+"""Turns a connection's queues into numbered datagrams in the output batch, within credit."""
+
+from ltps.link.burst import MAX_BATCH_SIZE, PACKET_OVERHEAD, BatchArrays, Kind
+from ltps.link.compilation import NULL, jitable
+from ltps.link.frames import (
+    ACK_DELAYED,
+    ACK_IMMEDIATE,
+    ACK_IMMEDIATE_AFTER_LOSS,
+    BULK_PRIORITY,
+    FRAME_TYPE_SIZE,
+    MAX_COPY_COUNT,
+    MAX_SEGMENT_COUNT,
+    PADDING_FRAME,
+    SEGMENT_OVERHEAD,
+    SEGMENTS_FRAME,
+    write_integer,
+)
+from ltps.link.path_mtu import record_sent_size
+from ltps.link.recovery import track_span
+from ltps.link.send_queue import (
+    count_datagrams,
+    create_span,
+    free_span,
+    get_stream_size,
+    remove_span,
+    schedule_queue,
+)
+from ltps.link.state import (
+    CHUNKS_OVERSIZED,
+    CHUNKS_REPAIRED,
+    DISCOVERY,
+    TRANSFER_SENT,
+    Connection,
+    Link,
+    SendQueue,
+    SpanList,
+    add_notification,
+    estimate_loss_rate,
+    request_acknowledgment,
+)
+from ltps.tensors.memory import get_pointer, memmove
+
+CHUNK_KIND, FRAME_KIND, DISCOVERY_KIND = map(int, Kind)
+_MAX_REPEATED_TAIL_COUNT = 3
+_MTU_PROBE_COPY_COUNT = 2
+_LOCAL_FEEDBACK_INTERVAL_S = 0.003
+
+
+@jitable
+def has_output_room(link: Link) -> bool:
+    """Return whether the batch and the span table hold any one frame and its copies."""
+    shared = link.shared
+    has_rows = shared.output_row_count + MAX_COPY_COUNT <= MAX_BATCH_SIZE
+    return has_rows and shared.used_span_count + MAX_SEGMENT_COUNT < len(link.spans)
+
+
+@jitable
+def emit_datagram(
+    link: Link, batch: BatchArrays, connection: Connection, kind: int, size: int, copy_count: int
+) -> None:
+    """Number the payload that was written to the batch's next row, and add its copies."""
+    shared = link.shared
+    first_row = shared.output_row_count
+    header = batch.headers[max(shared.output_burst_count - 1, 0)]
+    if not first_row or header.connection_index != connection.index or header.kind != kind:
+        header = batch.headers[shared.output_burst_count]
+        header.connection_index, header.kind, header.start = connection.index, kind, first_row
+        shared.output_burst_count += 1
+    header.stop = shared.output_row_count = first_row + copy_count
+    pointer = get_pointer(batch.data)
+    for row in range(first_row, header.stop):
+        memmove(pointer + row * batch.row_size, pointer + first_row * batch.row_size, size)
+        connection.last_number += 1
+        batch.packet_numbers[row] = connection.last_number
+        batch.lengths[row] = size
+    record_sent_size(connection.path_mtu, size, connection.last_number)
+    shared.sent_count += copy_count
+    link.paths[connection.path_index].sent_bytes += (size + PACKET_OVERHEAD) * copy_count
+
+
+@jitable
+def _take_items(link: Link, spans: SpanList, count: int) -> int:
+    """Remove `count` items of the first span, and return a span that holds them."""
+    span = link.spans[spans.head]
+    if count < span.stop - span.start:
+        span.start += count
+        spans.item_count -= count
+        return create_span(link, span.transfer_index, span.start - count, span.start)
+    if not span.last_number and link.transfers[span.transfer_index].has_callback:
+        add_notification(link, TRANSFER_SENT, span.transfer_index, 0, 0)
+        link.shared.has_due_callback = True
+    return remove_span(link, spans, NULL)
+
+
+@jitable
+def write_segments(
+    link: Link,
+    batch: BatchArrays,
+    connection: Connection,
+    priority: int,
+    size: int,
+    copy_count: int,
+) -> int:
+    """Append segments to the next row's frame, which has `size` bytes. Return its new size."""
+    queue, data = connection.queues[priority], batch.data
+    start = link.shared.output_row_count * batch.row_size
+    is_in_status = data[start] != SEGMENTS_FRAME
+    offset, free_size = start + size, connection.path_mtu.payload_size - size
+    for _ in range(MAX_SEGMENT_COUNT):
+        spans = queue.lost_segments if queue.lost_segments.head else queue.segments
+        if not spans.head or free_size <= SEGMENT_OVERHEAD:
+            break
+        span = link.spans[spans.head]
+        transfer = link.transfers[span.transfer_index]
+        count = min(span.stop - span.start, free_size - SEGMENT_OVERHEAD)
+        for value in (priority, transfer.stream_offset + span.start, count):
+            offset = write_integer(data, offset, value)
+        memmove(get_pointer(data) + offset, transfer.data_pointer + span.start, count)
+        offset += count
+        free_size -= SEGMENT_OVERHEAD + count
+        track_span(link, connection, _take_items(link, spans, count), copy_count, is_in_status)
+    return offset - start
+
+
+@jitable
+def _send_chunk(
+    link: Link, batch: BatchArrays, connection: Connection, queue: SendQueue, copy_count: int
+) -> bool:
+    """Send the queue's next chunk. Return False if it must move to the stream instead."""
+    shared = link.shared
+    spans = queue.lost_chunks
+    if not spans.head:
+        spans, copy_count = queue.chunks, 1
+    span = link.spans[spans.head]
+    transfer = link.transfers[span.transfer_index]
+    scratch = shared.scratch
+    memmove(get_pointer(scratch), transfer.lengths_pointer + 4 * span.start, 4)
+    size = scratch[0] & 0xFFFFFFFF
+    if size > connection.path_mtu.payload_size:
+        add_notification(link, CHUNKS_OVERSIZED, span.transfer_index, span.start, span.stop)
+        shared.has_due_callback = True
+        free_span(link, remove_span(link, spans, NULL))
+        return False
+    row_pointer = get_pointer(batch.data) + shared.output_row_count * batch.row_size
+    memmove(row_pointer, transfer.data_pointer + span.start * transfer.row_size, size)
+    index = _take_items(link, spans, 1)
+    if transfer.mode == CHUNKS_REPAIRED:
+        track_span(link, connection, index, copy_count, False)
+    else:
+        free_span(link, index)
+    emit_datagram(link, batch, connection, CHUNK_KIND, size, copy_count)
+    return True
+
+
+@jitable
+def send_queued(
+    link: Link, batch: BatchArrays, connection: Connection, priority: int, quantum: int, now: float
+) -> int:
+    """Send up to `quantum` datagrams of `priority` and return their size on the wire."""
+    path, queue = link.paths[connection.path_index], connection.queues[priority]
+    queued_count = count_datagrams(connection, priority)
+    count = min(min(quantum, queued_count), connection.credit_limit - connection.sent_count)
+    if not queued_count and connection.repairable_count:
+        # The rest of the queue was cancelled, so the previous quantum was its tail.
+        request_acknowledgment(connection, ACK_IMMEDIATE_AFTER_LOSS)
+    if count <= 0:
+        return 0
+    # Repeat a short tail on a lossy path: losing it would cost a whole round trip.
+    is_tail = queued_count <= min(count, _MAX_REPEATED_TAIL_COUNT) and priority != BULK_PRIORITY
+    copy_count = 2 if is_tail and estimate_loss_rate(connection, path) > 0.05 else 1
+    previous_sent_bytes, connection.send_time = path.sent_bytes, now
+    while count and count_datagrams(connection, priority) and has_output_room(link):
+        if get_stream_size(queue):
+            batch.data[link.shared.output_row_count * batch.row_size] = SEGMENTS_FRAME
+            size = write_segments(link, batch, connection, priority, FRAME_TYPE_SIZE, copy_count)
+            emit_datagram(link, batch, connection, FRAME_KIND, size, copy_count)
+        elif not _send_chunk(link, batch, connection, queue, copy_count):
+            break
+        connection.sent_count += 1
+        count -= 1
+    if connection.sent_count < connection.credit_limit and count_datagrams(connection, priority):
+        schedule_queue(link, connection, priority)
+    else:
+        ack_request = ACK_IMMEDIATE_AFTER_LOSS if connection.repairable_count else ACK_DELAYED
+        if path.is_inter_site or now > path.feedback_request_time + _LOCAL_FEEDBACK_INTERVAL_S:
+            path.feedback_request_time = now  # Rate control needs a recent sample.
+            ack_request = ACK_IMMEDIATE
+        request_acknowledgment(connection, ack_request)
+    return path.sent_bytes - previous_sent_bytes
+
+
+@jitable
+def send_unreliable(link: Link, batch: BatchArrays, connection: Connection) -> None:
+    """Send the connection's first unreliable or discovery message."""
+    shared = link.shared
+    index = remove_span(link, connection.unreliable_spans, NULL)
+    span = link.spans[index]
+    transfer = link.transfers[span.transfer_index]
+    row_pointer = get_pointer(batch.data) + shared.output_row_count * batch.row_size
+    memmove(row_pointer, transfer.data_pointer, span.stop)
+    kind = FRAME_KIND
+    if transfer.mode == DISCOVERY:
+        # All discovery datagrams have the same key, so they share one sequence of nonces.
+        kind, connection.last_number = DISCOVERY_KIND, shared.discovery_number
+        shared.discovery_number += 1
+    else:
+        connection.unanswered_count += 1
+        # After two unanswered heartbeats, probes find out whether the path still works.
+        if connection.unanswered_count == 3:
+            request_acknowledgment(connection, ACK_IMMEDIATE)
+    emit_datagram(link, batch, connection, kind, span.stop, 1)
+    free_span(link, index)
+
+
+@jitable
+def send_mtu_probe(link: Link, batch: BatchArrays, connection: Connection) -> None:
+    size, connection.path_mtu.probe_size = connection.path_mtu.probe_size, 0
+    start = link.shared.output_row_count * batch.row_size
+    for offset in range(start, start + size):
+        batch.data[offset] = PADDING_FRAME
+    emit_datagram(link, batch, connection, FRAME_KIND, size, _MTU_PROBE_COPY_COUNT)
+    request_acknowledgment(connection, ACK_IMMEDIATE)

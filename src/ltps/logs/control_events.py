@@ -1,0 +1,105 @@
+"""Events of the coordinator, the checkpoint stores and the launcher."""
+
+from typing import Any
+
+from ltps.logs.base import Event
+
+
+class JobStarted(Event, tag="job_started"):
+    """A coordinator became the leader."""
+
+    config: dict[str, Any]
+
+
+class JobEnded(Event, tag="job_ended"):
+    exit_code: int
+    reason: str
+    saved_step: int | None
+
+
+class ProcessStarted(Event, tag="process_started"):
+    """Written by each process once its cluster-wide index is known."""
+
+    pid: int
+    host: str
+    data_directory: str
+
+
+class NodeJoined(Event, tag="node_joined"):
+    name: str
+    node_site: str
+    node_host: str
+
+
+class NodeLost(Event, tag="node_lost"):
+    name: str
+    reason: str
+
+
+class GenerationStarted(Event, tag="generation_started"):
+    generation: int
+    first_step: int
+    restored_generation: int | None
+    """The generation that saved the restored checkpoint; None for initial values."""
+    reason: str
+    shard_servers: list[int]
+
+
+class ShardRestored(Event, tag="shard_restored"):
+    generation: int
+    shard: int
+    shard_count: int
+    step: int
+    checksum: str | None
+    """Of the restored state, comparable with PartStored; None for initial values."""
+
+
+class PartStored(Event, tag="part_stored"):
+    """A store made one part of a checkpoint durable."""
+
+    generation: int
+    step: int
+    part: str
+    """Either "shard-N" or "workers"."""
+    checksum: str
+    store_id: str
+
+
+class CheckpointSaved(Event, tag="checkpoint_saved"):
+    """The coordinator acknowledged a checkpoint."""
+
+    generation: int
+    step: int
+    duration_s: float
+    replicas: dict[str, list[str]]
+    """Store ids by part."""
+
+
+class CheckpointStarted(Event, tag="checkpoint_started"):
+    """The coordinator announced the step of a checkpoint."""
+
+    generation: int
+    step: int
+
+
+class CheckpointDelayed(Event, tag="checkpoint_delayed"):
+    """A checkpoint still lacks a part, a replica or a majority for its manifest."""
+
+    generation: int
+    step: int
+    reason: str
+
+
+class StoreFailed(Event, tag="store_failed"):
+    """A store could not write a file, or holds a corrupt replica."""
+
+    store_id: str
+    reason: str
+    server: str | None = None
+    """The store's server, if it is not the node that logged this event."""
+
+
+class RecoveryBlocked(Event, tag="recovery_blocked"):
+    """The coordinator cannot start a generation yet."""
+
+    reason: str

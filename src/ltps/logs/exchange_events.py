@@ -1,0 +1,185 @@
+"""Events of shards, aggregators and workers."""
+
+from typing import Literal
+
+import msgspec
+
+from ltps.logs.base import Event
+
+Hop = Literal["shard", "aggregator"]
+DelayCause = Literal["loss", "absent_senders", "discards"]
+DiscardReason = Literal["expired", "non_finite", "uncompensated", "rollback", "shutdown"]
+
+
+class MessageGroup(msgspec.Struct):
+    """The sealed messages of one site and one message step."""
+
+    site: str
+    step: int
+    sender_role: str
+    senders: list[tuple[int, int]]
+    """Inclusive ranges of sender indices."""
+    sent_chunk_count: int
+    accepted_chunk_count: int
+    """Bits set in the receipts."""
+
+
+class SiteCounts(msgspec.Struct):
+    """Chunk counts of one source site's messages for the closed step."""
+
+    site: str
+    expected: int
+    """Announced by end markers, plus `absent`."""
+    absent: int
+    """The usual message sizes of `absent_senders`."""
+    lost: int
+    """Announced chunks whose first transmission did not arrive."""
+    missing: int
+    """`absent` plus the announced chunks that were not accepted, after retransmission."""
+    absent_senders: list[str]
+
+
+class StepClosed(Event, tag="step_closed"):
+    """A shard applied `step` and has version `step + 1`, or an aggregator summed it."""
+
+    hop: Hop
+    generation: int
+    shard: int
+    step: int
+    interval_ms: float | None
+    """Time since the previous close; None for a generation's first step."""
+    missing_fraction: float
+    """Before retransmission."""
+    end_to_end_missing_fraction: float
+    """After retransmission, including what aggregators missed."""
+    delay_cause: DelayCause | None
+    worker_count: int
+    sites: list[SiteCounts]
+    messages: list[MessageGroup]
+    """Includes late messages, whose step is lower."""
+    summed_chunk_count: int
+    oldest_origin_step: int | None
+    duplicate_chunk_count: int
+    refused_chunk_count: int
+    """Stale, malformed, or received after their message was sealed."""
+    hyperparameter_checksum: int | None
+    divisor: int = 1
+    """Of a shard's sum: the largest `worker_count` since `oldest_origin_step`."""
+
+
+class StepDelayed(Event, tag="step_delayed"):
+    hop: Hop
+    generation: int
+    shard: int
+    step: int
+    source_site: str
+    missing_fraction: float
+    cause: DelayCause
+    absent_senders: list[str]
+
+
+class LinkEvent(Event):
+    source: str
+    """Example: "site:c"."""
+    destination: str
+    """Example: "server:2"."""
+    shard: int
+    step: int
+    loss_fraction: float
+
+
+class LinkDegraded(LinkEvent, tag="link_degraded"):
+    pass
+
+
+class LinkRecovered(LinkEvent, tag="link_recovered"):
+    pass
+
+
+class GradientAccount(msgspec.Struct):
+    """A sender's cumulative counts in one generation.
+
+    In blocks, computed = applied + rescaled + pending + discarded. `applied` means accepted by
+    the next hop, and `rescaled` means lost and compensated by the receiver.
+    """
+
+    computed: int = 0
+    applied: int = 0
+    rescaled: int = 0
+    pending: int = 0
+    discarded: int = 0
+    sent_chunk_count: int = 0
+    retransmitted_chunk_count: int = 0
+    accepted_chunk_count: int = 0
+    sealed_chunk_count: int = 0
+    """The chunks of all messages that have a receipt."""
+    repaired_chunk_count: int = 0
+    """Accepted chunks that were retransmitted."""
+
+
+class WorkerStep(Event, tag="worker_step"):
+    """A worker pushed its gradient for `step`."""
+
+    generation: int
+    step: int
+    partition: int
+    interval_ms: float | None
+    """Time since the previous push; None for this incarnation's first in the generation."""
+    wait_ms: float
+    """The part of the interval spent waiting for parameters and rows."""
+    dense_version: int
+    """The step of the oldest dense chunk used."""
+    row_version: int | None
+    """The step of the oldest row used."""
+    account: GradientAccount
+    is_flush: bool = False
+    """Whether the step may be the worker's last, so that it waits for every worker."""
+
+
+class GradientForwarded(Event, tag="gradient_forwarded"):
+    """An aggregator passed its sum for `step` to its sender."""
+
+    generation: int
+    shard: int
+    step: int
+    account: GradientAccount
+
+
+class AccountClosed(Event, tag="account_closed"):
+    """The final account of a worker (`shard` is None) or an aggregator."""
+
+    generation: int
+    shard: int | None
+    account: GradientAccount
+
+
+class GradientDiscarded(Event, tag="gradient_discarded"):
+    generation: int
+    shard: int | None
+    """None if the event covers all of a worker's shards."""
+    origin_step: int
+    reason: DiscardReason
+    block_count: int
+    rows: dict[str, list[int]]
+    """Row ids by table, for each table with at most 128 discarded rows."""
+    is_in_account: bool = True
+    """False if a receiver discarded chunks after it had accepted them."""
+
+
+class GradientCarried(Event, tag="gradient_carried"):
+    """Blocks of earlier steps missed the checkpoint at `step`, so its restore discards them.
+
+    The counts of one process's events for one checkpoint add up.
+    """
+
+    generation: int
+    step: int
+    block_count: int
+
+
+class StepsSkipped(Event, tag="steps_skipped"):
+    """A lagging worker skipped the batches of `step_count` steps."""
+
+    generation: int
+    first_step: int
+    step_count: int

@@ -1,0 +1,51 @@
+"""Events of the datagram layer."""
+
+import msgspec
+
+from ltps.logs.base import Event
+
+
+class TransportCounters(Event, tag="transport_counters"):
+    """Cumulative counters of one process, written every few seconds and at exit."""
+
+    sent_datagram_count: int
+    received_datagram_count: int
+    sent_bytes_by_site: dict[str, int]
+    """IP packet bytes by destination site."""
+    rejected_datagram_count: int
+    """Malformed, forged or foreign."""
+    socket_overflow_count: int
+    fault_counts: dict[str, int]
+    cpu_s: float
+    max_rss_bytes: int
+    duplicate_datagram_count: int = 0
+    """Authentic but duplicated or replayed."""
+    acknowledged_datagrams_by_site: dict[str, int] = msgspec.field(default_factory=dict)
+    lost_datagrams_by_site: dict[str, int] = msgspec.field(default_factory=dict)
+    """By destination site, from acknowledgments. A late arrival decrements the count."""
+    max_rtt_ms: float = 0.0
+    """The maximum over peers of their minimum network RTT since the previous event."""
+    rate_limited_s: float = 0.0
+    """Time that step traffic waited for the pacer, to the site for which it is longest."""
+
+
+class ProcessStalled(Event, tag="process_stalled"):
+    """The event loop was runnable but did not run: the process was paused or starved of CPU."""
+
+    duration_ms: float
+
+
+class PeerUnresponsive(Event, tag="peer_unresponsive"):
+    """At least 6 consecutive probes and 100 ms went unanswered. Written once per outage."""
+
+    peer: str
+    duration_ms: float
+    datagram_count: int = 7
+    """Consecutive unacknowledged datagrams: at least one status and its probes."""
+
+
+class PathMtuReduced(Event, tag="path_mtu_reduced"):
+    """The path to `peer` drops large datagrams, so IP packets are now at most `mtu` bytes."""
+
+    peer: str
+    mtu: int

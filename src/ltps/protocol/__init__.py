@@ -1,1 +1,0 @@
-"""Protocol state machines. They perform no I/O and take the time as an argument."""

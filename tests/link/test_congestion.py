@@ -1,0 +1,160 @@
+"""Rate control and credit against finite queues, on a virtual clock."""
+
+import pytest
+
+from benchmarks.transport.traffic import (
+    BULK_PROCESSES,
+    INCAST_PROCESSES,
+    SATURATING_PROCESSES,
+    ProcessSpec,
+    Traffic,
+    compute_rate_mbit,
+    create_site_link_processes,
+    summarize_rounds,
+)
+from ltps.link.interfaces import Priority
+from tests.link.support import create_chunks
+from tests.link.virtual_network import Conditions, VirtualNetwork
+
+
+@pytest.mark.parametrize("receive_capacity", [184, 3640])
+@pytest.mark.parametrize("loss", [0, 0.2])
+def test_bursts_fill_a_site_link_despite_random_loss(loss, receive_capacity):
+    network = VirtualNetwork(Conditions(loss, site_mbit=200, receive_capacity=receive_capacity))
+    results = network.start_traffic(Traffic(create_site_link_processes(), 0.1, 30), site_count=2)
+    network.run_for(3)
+    assert sum(len(result.round_ends) for result in results) == 30 * 8
+    assert summarize_rounds(results, 0.1)["round_p50_ms"] < 64 / 0.9
+    assert network.get_overflow_fraction() < 0.005
+
+
+def test_the_rate_follows_the_capacity():
+    network = VirtualNetwork(Conditions(0.02))
+    results = network.start_traffic(Traffic(SATURATING_PROCESSES, 0.1, 120), site_count=2)
+    for rate_mbit in (200, 100, 200):
+        network.conditions.site_mbit = rate_mbit
+        network.run_for(4)
+        now = network.scheduler.now
+        assert compute_rate_mbit(results, now - 4, now) > 0.9 * rate_mbit
+    assert network.get_overflow_fraction() < 0.005
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        {"delay_s": 0.02},
+        {"jitter_s": 0.005},
+        {"loss": 0.4},
+        {"loss": 0.1, "duplication": 0.2, "duplicate_delay_s": 0.7},
+    ],
+)
+def test_delay_and_loss_that_senders_did_not_cause_leave_the_rate_high(change):
+    network = VirtualNetwork(Conditions(site_mbit=200))
+    results = network.start_traffic(Traffic(SATURATING_PROCESSES, 0.1, 80), site_count=2)
+    network.run_for(1)
+    network.conditions = Conditions(site_mbit=200, **change)
+    network.run_for(7)
+    assert compute_rate_mbit(results, 5, 8) > 150 * (1 - network.conditions.loss)
+
+
+def test_host_delay_does_not_starve_one_of_many_senders():
+    network = VirtualNetwork(Conditions(host_delay_s=0.008, port_mbit=700))
+    sender, receiver = network.add_pair(sender_count=64)
+    sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(20_000), Priority.BULK)
+    assert network.run_until(lambda: len(receiver.node.chunks) == 20_000, timeout_s=15)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_burst_of_random_loss_leaves_the_rate_high(seed):
+    network = VirtualNetwork(Conditions(0.02, host_delay_s=0.001, port_mbit=700), seed)
+    traffic = Traffic([ProcessSpec(0, (1,), 300), ProcessSpec(1)], 0.1, 50)
+    results = network.start_traffic(traffic, site_count=2)
+    network.run_for(2)
+    network.conditions.loss = 0.2
+    network.run_for(4)
+    assert len(results[1].round_ends) == 50
+    assert summarize_rounds(results, 0.1)["round_p99_ms"] < 60
+
+
+def test_many_senders_with_sparse_feedback_fill_a_site_link():
+    network = VirtualNetwork(Conditions(0.02, site_mbit=1000, queue_size=2 << 20))
+    processes = [ProcessSpec(0, tuple(range(21, 42)), 45)] * 21 + [ProcessSpec(1)] * 21
+    results = network.start_traffic(Traffic(processes, 0.4, 6), site_count=2)
+    network.run_for(1.2)  # The initial rates add up to twice the capacity.
+    network.sent_count = network.overflow_count = 0
+    network.run_for(1.8)
+    assert summarize_rounds(results, 0.4)["round_p50_ms"] < 240 / 0.75
+    assert network.get_overflow_fraction() < 0.02
+
+
+def test_stalls_and_bursts_of_loss_leave_a_broadcast_fast():
+    network = VirtualNetwork(Conditions(stall_s=0.02))
+    processes = [ProcessSpec(0, tuple(range(1, 65)), 50)] + [ProcessSpec(0)] * 64
+    results = network.start_traffic(Traffic(processes, 0.4, 30), site_count=1)
+    for loss in (0.02, 0.2, 0.02, 0.2):
+        network.conditions.loss = loss
+        network.run_for(3)
+    assert summarize_rounds(results, 0.4)["round_p50_ms"] < 100
+
+
+def test_host_delay_does_not_slow_the_grants_of_an_incast():
+    network = VirtualNetwork(
+        Conditions(host_delay_s=0.003, port_mbit=1000, queue_size=8 << 20, wake_latency_s=0.0015)
+    )
+    processes = [ProcessSpec(0)] + [ProcessSpec(0, (0,), 20)] * 171
+    results = network.start_traffic(Traffic(processes, 0.4, 40), site_count=1)
+    network.run_for(16)
+    assert summarize_rounds(results, 0.4)["round_p50_ms"] < 100
+
+
+def test_senders_that_rotate_among_receivers_need_no_grants():
+    network = VirtualNetwork(Conditions(delay_s=0.01))
+    processes = [ProcessSpec(0)] * 43 + [ProcessSpec(0, tuple(range(43)), 2)] * 171
+    results = network.start_traffic(Traffic(processes, 0.4, 3), site_count=1)
+    network.run_for(1.2)
+    assert summarize_rounds(results, 0.4)["round_p50_ms"] < 20
+
+
+def test_bulk_data_progresses_and_yields():
+    network = VirtualNetwork(Conditions(0.02, site_mbit=200))
+    traffic = Traffic(create_site_link_processes() + BULK_PROCESSES, 0.1, 30)
+    results = network.start_traffic(traffic, site_count=2)
+    network.run_for(3)
+    assert summarize_rounds(results, 0.1)["round_p50_ms"] < 64 / 0.8
+    assert compute_rate_mbit(results[5:], 0, 3) > 10
+
+
+def test_bulk_data_is_capped_only_while_steps_run():
+    network = VirtualNetwork()
+    sender, receiver = network.add_pair()
+    sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(1), Priority.GRADIENTS)
+    sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(20_000), Priority.BULK)
+    network.run_for(0.5)
+    assert len(receiver.node.chunks) == pytest.approx(4000, 0.05)
+    network.run_for(0.7)
+    assert len(receiver.node.chunks) == 20_001
+
+
+def test_site_rate_cap():
+    network = VirtualNetwork()
+    sender, receiver = network.add_pair(site_rate_mbit=12)
+    sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(3000), Priority.GRADIENTS)
+    network.run_for(2)
+    assert len(receiver.node.chunks) == pytest.approx(2000, 0.02)
+
+
+@pytest.mark.parametrize("receive_capacity", [184, 3640])
+def test_incast_of_512_senders(receive_capacity):
+    network = VirtualNetwork(Conditions(port_mbit=1000, receive_capacity=receive_capacity))
+    results = network.start_traffic(Traffic(INCAST_PROCESSES, 0.4, 10), site_count=3)
+    network.run_for(4)
+    received_count = sum(count for time, count in results[0].arrivals if time >= 0.8)
+    assert 0.99 < received_count / (8 * 512 * 34) <= 1
+    assert summarize_rounds(results, 0.4)["round_p50_ms"] < 211 / 0.85
+
+
+def test_incast_collapses_without_credit_and_pacing():
+    network = VirtualNetwork(Conditions(port_mbit=1000))
+    network.start_traffic(Traffic(INCAST_PROCESSES, 0.4, 2, congestion_control=False), site_count=3)
+    network.run_for(1)
+    assert network.get_overflow_fraction() > 0.5

@@ -1,0 +1,239 @@
+"""The `Network` contract, on a virtual clock."""
+
+import math
+
+import numpy as np
+import pytest
+from hypothesis import Phase, given, settings
+from hypothesis import strategies as st
+
+from benchmarks.transport.traffic import create_config
+from ltps.link.burst import PACKET_OVERHEAD
+from ltps.link.interfaces import Priority
+from ltps.link.message_codec import MAX_MESSAGE_SIZE
+from ltps.logs.link_events import PathMtuReduced, PeerUnresponsive
+from tests.link.support import NumberedMessage, create_chunks, list_chunks
+from tests.link.virtual_network import Conditions, VirtualNetwork
+
+CONDITIONS = st.builds(
+    Conditions,
+    loss=st.sampled_from([0, 0.02, 0.2, 0.5]),
+    duplication=st.sampled_from([0, 0.3]),
+    duplicate_delay_s=st.sampled_from([0, 3]),
+    jitter_s=st.sampled_from([0, 0.001, 0.05]),
+    port_mbit=st.sampled_from([math.inf, 50]),
+    queue_size=st.sampled_from([256_000, 30_000]),
+    mtu=st.sampled_from([math.inf, 1300, 576]),
+    receive_capacity=st.sampled_from([3640, 184, 25, 5]),
+)
+OPERATIONS = st.tuples(
+    st.permutations(range(3)),
+    st.sampled_from(["message", "chunks", "cancelled_chunks", "block"]),
+    st.sampled_from(Priority),
+    st.sampled_from([0, 1, 2, 7, 40, 300]),
+    st.sampled_from([0, 0.001, 0.05, 2]),
+)
+
+
+@settings(max_examples=200, deadline=None, phases=[Phase.generate])
+@given(CONDITIONS, st.lists(OPERATIONS, min_size=5, max_size=25), st.integers(0, 2**16))
+def test_everything_reliable_arrives_and_traffic_then_stops(conditions, operations, seed):
+    network = VirtualNetwork(conditions, seed)
+    processes = [network.add_process(site, create_config()) for site in "aab"]
+    messages, chunks, unsent_numbers = [], [], set()
+    for number, (indices, kind, priority, size, pause_s) in enumerate(operations):
+        source, destination = processes[indices[0]], processes[indices[1]]
+        endpoint, peer_id = source.endpoint, destination.peer.peer_id
+        endpoint.add_peer(destination.peer)
+        batch = create_chunks(size, 20, 1400 - number)
+        if kind == "block":
+            source.block(size / 1000)
+        elif kind == "message":
+            message = NumberedMessage(number, network.random.randbytes(size * size))
+            endpoint.send_message(peer_id, message, priority)
+            messages.append(((source, destination, priority), message))
+        elif kind == "chunks":
+            unsent_numbers.add(number)
+            endpoint.send_chunks(
+                peer_id,
+                batch,
+                priority,
+                repair=True,
+                on_sent=lambda n=number: unsent_numbers.remove(n),
+            )
+            chunks.append((destination, batch))
+        else:
+            transfer = endpoint.send_chunks(peer_id, batch, priority, repair=True)
+            network.run_for(pause_s)
+            transfer.cancel()
+        network.run_for(pause_s)
+    network.run_for(120)
+
+    assert not unsent_numbers
+    for channel, _ in messages:
+        expected = [message for key, message in messages if key == channel]
+        assert [message for message in channel[1].node.messages if message in expected] == expected
+    for destination, batch in chunks:
+        assert set(list_chunks(batch)) <= set(destination.node.chunks)
+    sent_count = network.sent_count
+    iteration_counts = [process.iteration_count + 1 for process in processes]
+    network.run_for(60)
+    assert network.sent_count == sent_count
+    assert [process.iteration_count for process in processes] == iteration_counts
+    for process in processes:
+        assert not process.endpoint.has_undelivered_messages()
+        assert process.endpoint.collect_counters().rejected_datagram_count == 0
+
+
+def test_chunks_without_repair_are_sent_once():
+    network = VirtualNetwork(Conditions(loss=0.2, duplication=0.5))
+    sender, receiver = network.add_pair()
+    sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(5000), Priority.GRADIENTS)
+    network.run_for(5)
+    # A datagram is missing if it and any duplicate are lost: 0.2 * (0.5 + 0.5 * 0.2) = 0.12.
+    assert len(receiver.node.chunks) == len(set(receiver.node.chunks)) == pytest.approx(4400, 0.03)
+    counters = sender.endpoint.collect_counters()
+    lost_fraction = counters.lost_datagrams_by_site["b"] / counters.sent_datagram_count
+    assert lost_fraction == pytest.approx(0.12, abs=0.03)
+    assert counters.sent_bytes_by_site["b"] == pytest.approx(5000 * (1400 + PACKET_OVERHEAD), 0.02)
+
+
+def test_a_message_from_on_sent_follows_the_chunks():
+    network = VirtualNetwork(Conditions(receive_capacity=184))
+    sender, receiver = network.add_pair()
+    endpoint, peer_id, chunks = sender.endpoint, receiver.peer.peer_id, create_chunks(500)
+    endpoint.send_chunks(
+        peer_id,
+        chunks,
+        Priority.ROWS,
+        on_sent=lambda: endpoint.send_message(peer_id, NumberedMessage(0)),
+    )
+    assert network.run_until(lambda: receiver.node.messages)
+    assert receiver.node.chunks == list_chunks(chunks)
+
+
+def test_cancel_stops_a_transfer_and_its_callback():
+    network = VirtualNetwork(Conditions(loss=0.2))
+    sender, receiver = network.add_pair()
+    transfer = sender.endpoint.send_chunks(
+        receiver.peer.peer_id, create_chunks(5000), Priority.ROWS, repair=True, on_sent=pytest.fail
+    )
+    assert network.run_until(lambda: len(receiver.node.chunks) > 100)
+    transfer.cancel()
+    transfer.cancel()
+    sent_count = network.sent_count
+    network.run_for(5)
+    assert network.sent_count - sent_count < 30
+
+
+@pytest.mark.parametrize("is_message", [True, False])
+def test_a_lost_tail_is_repaired_although_the_next_transfer_is_cancelled(is_message):
+    network = VirtualNetwork()
+    sender, receiver = network.add_pair()
+    endpoint, peer_id = sender.endpoint, receiver.peer.peer_id
+    endpoint.send_message(peer_id, NumberedMessage(0))  # Obtains credit.
+    network.run_for(1)
+    if is_message:
+        endpoint.send_message(peer_id, NumberedMessage(1, bytes(2000)), Priority.ROWS)
+    else:
+        endpoint.send_chunks(peer_id, create_chunks(1), Priority.ROWS, repair=True)
+    transfer = endpoint.send_chunks(peer_id, create_chunks(50), Priority.ROWS)
+    endpoint.poll(network.scheduler.now)
+    assert endpoint.take_bursts()  # The pacer's first quantum is lost.
+    transfer.cancel()
+    assert network.run_until(lambda: len(receiver.node.messages + receiver.node.chunks) >= 2)
+
+
+def test_a_higher_priority_overtakes_traffic_to_another_peer_of_the_site():
+    network = VirtualNetwork(Conditions(site_mbit=200))
+    sender, first = network.add_pair()
+    second = network.add_process("b", create_config())
+    sender.endpoint.add_peer(second.peer)
+    sender.endpoint.send_chunks(first.peer.peer_id, create_chunks(400), Priority.ROWS)
+    sender.endpoint.send_chunks(second.peer.peer_id, create_chunks(400), Priority.PARAMETERS)
+    assert network.run_until(lambda: len(second.node.chunks) == 400)
+    assert len(first.node.chunks) < 50
+
+
+def test_a_removed_peer_is_fenced_in_both_directions():
+    network = VirtualNetwork()
+    local, removed = network.add_pair()
+    local.endpoint.send_message(removed.peer.peer_id, NumberedMessage(0), Priority.BULK)
+    local.endpoint.remove_peer(removed.peer.peer_id)
+    local.endpoint.add_peer(removed.peer)
+    local.endpoint.send_message(removed.peer.peer_id, NumberedMessage(1))
+    removed.endpoint.send_message(local.peer.peer_id, NumberedMessage(2))
+    network.run_for(5)
+    assert local.node.messages == removed.node.messages == []
+    assert local.endpoint.collect_counters().sent_datagram_count == 0
+
+
+def test_misuse_raises():
+    sender, receiver = VirtualNetwork().add_pair()
+    with pytest.raises(KeyError, match="add_peer"):
+        sender.endpoint.send_message(bytes(range(16)), NumberedMessage(0))
+    with pytest.raises(ValueError, match="NumberedMessage has"):
+        sender.endpoint.send_unreliable(receiver.peer.peer_id, NumberedMessage(0, bytes(1500)))
+    with pytest.raises(ValueError, match="NumberedMessage has"):
+        sender.endpoint.send_message(
+            receiver.peer.peer_id, NumberedMessage(0, bytes(MAX_MESSAGE_SIZE))
+        )
+
+
+def test_a_64_mib_message_arrives():
+    network = VirtualNetwork(Conditions(loss=0.03))
+    sender, receiver = network.add_pair()
+    message = NumberedMessage(0, network.random.randbytes(64 * 2**20))
+    sender.endpoint.send_message(receiver.peer.peer_id, message, Priority.BULK)
+    assert network.run_until(lambda: receiver.node.messages == [message])
+
+
+def test_a_partition_is_reported_once_and_delivery_resumes_quickly():
+    network = VirtualNetwork(Conditions(loss=1))
+    sender, receiver = network.add_pair()
+    sender.endpoint.send_message(receiver.peer.peer_id, NumberedMessage(0))
+    network.run_for(100)
+    assert [type(event) for event in sender.node.events] == [PeerUnresponsive]
+    assert sender.node.events[0].datagram_count > 7  # Later probes have several copies.
+    assert sender.iteration_count < 100 / 0.25 + 20
+    network.conditions.loss = 0
+    assert network.run_until(lambda: receiver.node.messages, timeout_s=0.3)
+
+
+def test_probes_outlast_a_burst_of_loss():
+    network = VirtualNetwork(Conditions(burst_length=100))
+    sender, receiver = network.add_pair()
+    sender.endpoint.send_message(receiver.peer.peer_id, NumberedMessage(0))
+    assert network.run_until(lambda: receiver.node.messages, timeout_s=0.12)
+
+
+def test_a_new_black_hole_reduces_the_chunk_size_and_still_carries_large_chunks():
+    network = VirtualNetwork()
+    sender, receiver = network.add_pair()
+    chunks = create_chunks(50)
+    for mtu in (1500, 1290, 1290, 1290):
+        network.conditions.mtu = mtu
+        receiver.node.chunks.clear()
+        sender.endpoint.send_chunks(receiver.peer.peer_id, chunks, Priority.GRADIENTS)
+        network.run_for(2)
+    assert receiver.node.chunks == list_chunks(chunks)
+    assert sender.node.events[-1] == PathMtuReduced("server:1", 1280)
+    assert sender.endpoint.get_chunk_size() == 1280 - PACKET_OVERHEAD
+
+
+@pytest.mark.parametrize(("size", "max_round_trip_count"), [(100, 4), (10_000, 8)])
+@pytest.mark.parametrize("duplication", [0, 0.2])
+def test_control_messages_have_a_short_tail_at_20_percent_loss(
+    size, max_round_trip_count, duplication
+):
+    network = VirtualNetwork(Conditions(0.2, duplication, duplicate_delay_s=3, delay_s=0.001))
+    sender, receiver = network.add_pair()
+    latencies = []
+    for number in range(2000):
+        start_time = network.scheduler.now
+        sender.endpoint.send_message(receiver.peer.peer_id, NumberedMessage(number, bytes(size)))
+        assert network.run_until(lambda: len(receiver.node.messages) > len(latencies))
+        latencies.append(network.scheduler.now - start_time)
+        network.run_for(0.05)
+    assert np.percentile(latencies, 99.8) < max_round_trip_count * 0.0024
+    assert sender.node.events == []

@@ -1,0 +1,210 @@
+"""Event loops on loopback sockets, each in its own thread."""
+
+import os
+import socket
+import threading
+import time
+from concurrent.futures import Future
+
+import numpy as np
+import pytest
+
+from benchmarks.transport.processes import STOCK_BUFFER_SIZE
+from benchmarks.transport.traffic import create_config
+from ltps.link.interfaces import Peer, Priority
+from ltps.link.transport.event_loop import EventLoop
+from ltps.link.transport.faults import FaultInjector
+from ltps.link.transport.faults_file import FaultRule
+from ltps.logs.link_events import ProcessStalled, TransportCounters
+from tests.link.support import (
+    NumberedMessage,
+    Recorder,
+    create_chunks,
+    list_chunks,
+)
+
+
+class Host:
+    def __init__(self, index, role, secret=b"secret", mtu=1500, rule=None):
+        self.node = Recorder()
+        faults = FaultInjector(stream_name=str(index))
+        config, address = create_config(mtu=mtu), ("127.0.0.1", 0)
+        self.loop = EventLoop(
+            config, secret, address, self.node, faults, buffer_size=STOCK_BUFFER_SIZE
+        )
+        self.network = self.loop.network
+        self.peer = Peer(self.network.peer_id, self.loop.address, role, index, "a")
+        self.network.set_identity(self.peer)
+        self.thread = threading.Thread(target=self.loop.run, args=(self.node,))
+        self.thread.start()
+        self.call_in_loop(faults.set_rules, [rule] if rule else [])
+
+    def call_in_loop(self, function, *arguments, **options):
+        future = Future()
+        self.loop.call_soon(lambda now: future.set_result(function(*arguments, **options)))
+        return future.result(60)
+
+    def send_message(self, peer, message, priority=Priority.CONTROL):
+        self.call_in_loop(self.network.add_peer, peer)
+        self.call_in_loop(self.network.send_message, peer.peer_id, message, priority)
+
+    def send_chunks(self, peer, chunks, **options):
+        self.call_in_loop(self.network.add_peer, peer)
+        self.call_in_loop(self.network.send_chunks, peer.peer_id, chunks, Priority.ROWS, **options)
+
+    def get_counters(self):
+        return self.call_in_loop(self.loop.collect_counters)
+
+    def stop(self):
+        self.loop.stop()
+        self.thread.join()
+        self.loop.close()
+
+
+@pytest.fixture(params=["worker", "server"])
+def create_host(request):
+    """A server uses I/O threads and a worker does not."""
+    hosts = []
+
+    def create(**options):
+        hosts.append(Host(len(hosts), request.param, **options))
+        return hosts[-1]
+
+    yield create
+    for host in hosts:
+        host.stop()
+
+
+@pytest.fixture
+def plain_socket():
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as udp_socket:
+        udp_socket.bind(("127.0.0.1", 0))
+        udp_socket.settimeout(60)
+        yield udp_socket
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + 120
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.002)
+
+
+def capture_datagram(sender, peer_id, plain_socket):
+    """Return an authentic datagram that `sender` encrypted for `peer_id`."""
+    peer = Peer(peer_id, plain_socket.getsockname(), "server", 9, "a")
+    sender.call_in_loop(sender.network.add_peer, peer)
+    sender.call_in_loop(sender.network.send_unreliable, peer_id, NumberedMessage(1, b"plaintext"))
+    return plain_socket.recv(2000)
+
+
+@pytest.mark.parametrize("mtu", [576, 1500, 9000])
+def test_messages_and_repaired_chunks_survive_all_faults(create_host, mtu):
+    rule = FaultRule(drop=0.2, duplicate=0.1, duplicate_delay_ms=20, reorder=0.1, corrupt=0.05)
+    sender, receiver = create_host(mtu=mtu, rule=rule), create_host(mtu=mtu, rule=rule)
+    chunks = create_chunks(2000, 16, sender.network.get_chunk_size())
+    messages = [NumberedMessage(number, os.urandom(number**3)) for number in range(60)]
+    sender.send_chunks(receiver.peer, chunks, repair=True)
+    for message in messages:
+        sender.send_message(receiver.peer, message)
+    wait_until(lambda: len(receiver.node.messages) >= 60 and len(set(receiver.node.chunks)) >= 2000)
+    assert receiver.node.messages == messages
+    assert set(receiver.node.chunks) == set(list_chunks(chunks))
+    assert receiver.get_counters().rejected_datagram_count > 0
+    assert sender.get_counters().fault_counts["dropped"] > 0
+
+
+def test_credit_protects_a_stock_buffer_while_the_receiver_blocks(create_host):
+    receiver, senders = create_host(), [create_host() for _ in range(4)]
+    for sender in senders:
+        sender.send_chunks(receiver.peer, create_chunks(3000))
+    for _ in range(3):
+        receiver.call_in_loop(time.sleep, 0.1)
+    wait_until(lambda: len(receiver.node.chunks) == 12000)
+    assert receiver.get_counters().socket_overflow_count == 0
+    assert any(isinstance(event, ProcessStalled) for event in receiver.node.events)
+
+
+def test_discovery_makes_the_source_addressable(create_host):
+    client, server = create_host(), create_host()
+    client.call_in_loop(client.network.send_unreliable, server.loop.address, NumberedMessage(1))
+    wait_until(lambda: server.node.messages)
+    source = server.node.sources[0]
+    assert server.network.get_address(source) == client.loop.address
+    server.call_in_loop(server.network.send_message, source, NumberedMessage(2))
+    wait_until(lambda: client.node.messages == [NumberedMessage(2)])
+
+
+def test_another_jobs_datagrams_are_rejected(create_host):
+    sender, receiver = create_host(secret=b"another"), create_host()
+    sender.send_message(receiver.peer, NumberedMessage(1))
+    sender.call_in_loop(sender.network.send_unreliable, receiver.loop.address, NumberedMessage(2))
+    wait_until(lambda: receiver.get_counters().rejected_datagram_count >= 8)
+    assert receiver.node.messages == []
+
+
+def test_a_datagram_is_accepted_once_and_by_one_incarnation(create_host, plain_socket):
+    sender, receiver, restarted = create_host(), create_host(), create_host()
+    datagram = capture_datagram(sender, receiver.peer.peer_id, plain_socket)
+    assert b"plaintext" not in datagram
+    for host in (receiver, receiver, restarted, sender):
+        plain_socket.sendto(datagram, host.loop.address)
+    wait_until(lambda: receiver.get_counters().duplicate_datagram_count == 1)
+    wait_until(lambda: restarted.get_counters().rejected_datagram_count == 1)
+    wait_until(lambda: sender.get_counters().rejected_datagram_count == 1)
+    assert [len(host.node.messages) for host in (receiver, restarted, sender)] == [1, 0, 0]
+
+
+def test_discovery_from_an_earlier_run_is_not_delivered(create_host, plain_socket):
+    earlier, receiver = create_host(), create_host()
+    address = plain_socket.getsockname()
+    earlier.call_in_loop(earlier.network.send_unreliable, address, NumberedMessage(1))
+    plain_socket.sendto(plain_socket.recv(2000), receiver.loop.address)
+    plain_socket.recv(2000)  # The status that only a live sender can answer.
+    assert receiver.get_counters().received_datagram_count == 1
+    assert receiver.node.messages == []
+
+
+def test_mutated_and_random_datagrams_are_rejected(create_host, plain_socket):
+    """Set LTPS_FUZZ_DATAGRAM_COUNT for a longer run."""
+    sender, receiver = create_host(), create_host()
+    original = capture_datagram(sender, receiver.peer.peer_id, plain_socket)
+    rng = np.random.default_rng(0)
+    for count in range(1, int(os.environ.get("LTPS_FUZZ_DATAGRAM_COUNT", 4000)) + 1):
+        flipped = bytearray(original)
+        flipped[count // 32 % len(original)] ^= 1 << count // 4 % 8
+        prefix = original[: rng.integers(len(original) - 8)]
+        noise = rng.bytes(int(rng.integers(1, 1600 if count % 100 != 1 else 60000)))
+        mutations = (flipped, prefix + noise, prefix, original + noise)
+        plain_socket.sendto(mutations[count % 4], receiver.loop.address)
+        if count % 50 == 0:
+            wait_until(lambda n=count: receiver.get_counters().rejected_datagram_count == n)
+    assert receiver.node.messages == []
+    plain_socket.sendto(original, receiver.loop.address)
+    wait_until(lambda: receiver.node.messages == [NumberedMessage(1, b"plaintext")])
+
+
+def test_executor_reports_results_in_order_on_the_loop_thread(create_host):
+    host, results = create_host(), []
+
+    def record_result(future, now):
+        results.append((threading.current_thread(), type(future.exception())))
+
+    for function in (lambda: time.sleep(0.05), lambda: 1 / 0):
+        host.call_in_loop(host.loop.executor.submit, function, record_result)
+    wait_until(lambda: len(results) == 2)
+    assert results == [(host.thread, type(None)), (host.thread, ZeroDivisionError)]
+
+
+def test_stop_sends_queued_messages_and_logs_counters(create_host):
+    sender, receiver = create_host(), create_host()
+
+    def send_and_stop(now):
+        sender.network.add_peer(receiver.peer)
+        sender.network.send_message(receiver.peer.peer_id, NumberedMessage(1))
+        sender.loop.stop()
+
+    sender.loop.call_soon(send_and_stop)
+    sender.thread.join()
+    wait_until(lambda: receiver.node.messages)
+    assert isinstance(sender.node.events[-1], TransportCounters)

@@ -1,0 +1,202 @@
+"""Endpoints on a virtual clock, behind one tail-drop queue per site pair and one per host port."""
+
+import math
+import random
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from benchmarks.transport.traffic import ProcessResult, Traffic, TrafficNode, create_config
+from ltps.config.schema import JobConfig
+from ltps.link.burst import PACKET_OVERHEAD, TIMESTAMP_MODULUS, Burst
+from ltps.link.endpoint import Endpoint
+from ltps.link.interfaces import Peer
+from ltps.simulation.scheduler import Scheduler
+from tests.link.support import Recorder
+
+ETHERNET_HEADER_SIZE = 14
+TIME_RESOLUTION_S = 250e-6
+STALL_PERIOD_S = 0.037
+
+
+@dataclass
+class Conditions:
+    """Mutable while the network runs."""
+
+    loss: float = 0.0
+    duplication: float = 0.0
+    duplicate_delay_s: float = 0.0
+    burst_length: int = 0
+    """This many of the next datagrams are lost."""
+    delay_s: float = 50e-6
+    jitter_s: float = 0.0
+    host_delay_s: float = 0.0
+    """The mean of a delay in the receiving host that keeps packets in order, at any load."""
+    site_mbit: float = math.inf
+    port_mbit: float = math.inf
+    queue_size: int = 256 * 1024
+    mtu: float = math.inf
+    wake_latency_s: float = 200e-6
+    """The mean of an exponential distribution."""
+    receive_capacity: int = 3640
+    stall_s: float = 0.0
+    """The network holds all datagrams for this long, once in every `STALL_PERIOD_S`."""
+
+
+class VirtualProcess:
+    def __init__(self, network: "VirtualNetwork", index: int, site: str, config: JobConfig):
+        self.node = Recorder()
+        self.peer = Peer(network.random.randbytes(16), ("192.0.2.1", index), "server", index, site)
+        capacity = network.conditions.receive_capacity
+        self.endpoint = Endpoint(config, self.peer.peer_id, self.node, capacity)
+        self.endpoint.set_identity(self.peer)
+        self.iteration_count = 0
+        self.clock_offset_us = network.random.randrange(TIMESTAMP_MODULUS)
+        self._network, self._scheduler = network, network.scheduler
+        self._bursts: list[Burst] = []
+        self._queued_count = 0
+        self._wake_time, self._resume_time = math.inf, 0.0
+
+    def block(self, duration_s: float) -> None:
+        self._resume_time = self._scheduler.now + duration_s
+
+    def enqueue_burst(self, burst: Burst) -> None:
+        count = 0
+        for size in burst.get_payload_sizes():
+            if self._queued_count < self._network.conditions.receive_capacity:
+                # Linux charges 832 bytes for a small datagram and 2,304 for a large one.
+                self._queued_count += 1 if size > 200 else 0.36
+                count += 1
+        self._network.overflow_count += len(burst) - count
+        if not count:
+            return
+        self._bursts.append(burst if count == len(burst) else burst.select_datagrams(range(count)))
+        if len(self._bursts) == 1:
+            self.wake_at(self._scheduler.now)
+
+    def wake_at(self, time: float) -> None:
+        latency_s = self._network.random.expovariate(1 / self._network.conditions.wake_latency_s)
+        time = max(time, self._scheduler.now, self._resume_time) + latency_s
+        if time < self._wake_time:
+            self._wake_time = time
+            self._scheduler.call_later(time - self._scheduler.now, self._run_iteration, time)
+
+    def _run_iteration(self, now: float) -> None:
+        if now != self._wake_time:
+            return
+        self._wake_time, timer = math.inf, now
+        if now >= self._resume_time:
+            self.iteration_count += 1
+            bursts, self._bursts, self._queued_count = self._bursts, [], 0
+            for burst in bursts:
+                self.endpoint.receive_burst(burst, self.node, now)
+            timer = min(self.node.poll(now), self.endpoint.poll(now))
+            for burst in self.endpoint.take_bursts():
+                self._network.send_burst(self, burst)
+        self.wake_at(timer)
+
+
+class VirtualNetwork:
+    def __init__(self, conditions: Conditions | None = None, seed: int = 0) -> None:
+        self.conditions = conditions or Conditions()
+        self.scheduler = Scheduler()
+        self.random = random.Random(seed)
+        self.processes: list[VirtualProcess] = []
+        self.sent_count = self.overflow_count = 0
+        self._idle_times: defaultdict[object, float] = defaultdict(float)
+        self._host_batches: dict[Peer, tuple[float, float]] = {}
+
+    def add_process(self, site: str, config: JobConfig) -> VirtualProcess:
+        self.processes.append(VirtualProcess(self, len(self.processes), site, config))
+        return self.processes[-1]
+
+    def add_pair(self, **transport_options) -> tuple[VirtualProcess, VirtualProcess]:
+        first, second = (
+            self.add_process(site, create_config(**transport_options)) for site in "ab"
+        )
+        first.endpoint.add_peer(second.peer)
+        second.endpoint.add_peer(first.peer)
+        return first, second
+
+    def run_until(self, is_done: Callable[[], object], timeout_s: float = 60) -> bool:
+        for process in self.processes:
+            process.wake_at(self.scheduler.now)
+        return self.scheduler.run_until(is_done, timeout_s)
+
+    def run_for(self, duration_s: float) -> None:
+        self.run_until(lambda: False, duration_s)
+
+    def start_traffic(self, traffic: Traffic, site_count: int) -> list[ProcessResult]:
+        for spec in traffic.processes:
+            site = str(spec.host % site_count)
+            self.add_process(site, traffic.create_config())
+        results = [ProcessResult() for _ in self.processes]
+        for index, process in enumerate(self.processes):
+            peers = [self.processes[other].peer for other in traffic.list_neighbors(index)]
+            process.node = TrafficNode(traffic, index, process.endpoint, peers, 0, results[index])
+            process.node.block = process.block
+        return results
+
+    def get_overflow_fraction(self) -> float:
+        return self.overflow_count / self.sent_count
+
+    def send_burst(self, source: VirtualProcess, burst: Burst) -> None:
+        conditions, now, draw = self.conditions, self.scheduler.now, self.random.random
+        destination = self.processes[burst.address[1]]
+        deliveries = defaultdict(list)
+        for index, size in enumerate(burst.get_payload_sizes()):
+            self.sent_count += 1
+            size += PACKET_OVERHEAD
+            assert size <= 1500
+            delay_s = self._enqueue_packet(source.peer, destination.peer, size)
+            if conditions.burst_length:
+                conditions.burst_length -= 1
+                continue
+            if delay_s is None or size > conditions.mtu:
+                continue
+            for copy in range(1 + (draw() < conditions.duplication)):
+                if draw() < conditions.loss:
+                    continue
+                total_s = delay_s + conditions.delay_s + conditions.jitter_s * draw()
+                total_s += self._compute_host_delay(destination.peer, now + total_s)
+                total_s += max(conditions.stall_s - now % STALL_PERIOD_S, 0)
+                total_s += copy * conditions.duplicate_delay_s
+                deliveries[total_s // TIME_RESOLUTION_S].append((total_s, index))
+        for entries in deliveries.values():
+            entries.sort()
+            delay_s = entries[-1][0]
+            part = burst.select_datagrams([index for _, index in entries])
+            part.peer_id, part.address = source.peer.peer_id, source.peer.address
+            offset_us = destination.clock_offset_us - source.clock_offset_us
+            part.arrival_time = now + delay_s
+            part.transit_us = (int(delay_s * 1e6) + offset_us) % TIMESTAMP_MODULUS
+            self.scheduler.call_later(delay_s, destination.enqueue_burst, part)
+
+    def _compute_host_delay(self, host: Peer, time: float) -> float:
+        """A host collects packets for 1 ms, and delivers each batch after a random delay."""
+        if not (mean_s := self.conditions.host_delay_s):
+            return 0.0
+        end_time, delivery_time = self._host_batches.get(host, (0.0, 0.0))
+        if time > end_time:
+            end_time = time + 0.001
+            delivery_time = max(delivery_time, end_time + self.random.expovariate(1 / mean_s))
+            self._host_batches[host] = end_time, delivery_time
+        return delivery_time - time
+
+    def _enqueue_packet(self, source: Peer, destination: Peer, size: int) -> float | None:
+        """Return the delay in the path's longest queue, or None if a queue is full."""
+        conditions, now = self.conditions, self.scheduler.now
+        queues = [(("egress", source.index), conditions.port_mbit)]
+        if source.site != destination.site:
+            queues.append(((source.site, destination.site), conditions.site_mbit))
+        queues.append((("ingress", destination.index), conditions.port_mbit))
+        max_delay_s = 0.0
+        for queue, rate_mbit in queues:
+            rate = rate_mbit * 125e3
+            delay_s = max(self._idle_times[queue] - now, 0) + (size + ETHERNET_HEADER_SIZE) / rate
+            if delay_s > conditions.queue_size / rate:
+                self.overflow_count += 1
+                return None
+            self._idle_times[queue] = now + delay_s
+            max_delay_s = max(max_delay_s, delay_s)
+        return max_delay_s
