@@ -85,7 +85,7 @@ class SyncSection(Section):
     loss_limit: float = Field(default=0.125, ge=0, le=1)
     compensation: Compensation | None = None
     pipeline_depth: int | None = Field(default=None, ge=0, le=2)
-    prefetch_depth: int = Field(default=2, ge=0, le=4)
+    prefetch_depth: int = Field(default=0, ge=0, le=4)
     extrapolation: bool = True
     aggregation: bool = True
     defer_rows: bool = True
@@ -106,7 +106,7 @@ class SyncSection(Section):
         return self.compensation or ("residual" if self.staleness_bound else "rescale")
 
     def get_pipeline_depth(self) -> int:
-        depth = 1 if self.pipeline_depth is None else self.pipeline_depth
+        depth = self.pipeline_depth or 0
         return min(depth, self.staleness_bound)
 
 
@@ -122,7 +122,7 @@ class TransportSection(Section):
         return self.inter_site_encoding or ("fp32" if self.encoding == "fp32" else "int8")
 
     def get_inter_site_row_encoding(self) -> RowEncoding:
-        default: RowEncoding = "fp32" if self.encoding == "fp32" else "int4"
+        default: RowEncoding = "fp32" if self.encoding == "fp32" else "int8"
         return self.inter_site_row_encoding or self.inter_site_encoding or default
 
     def get_encoding(self, is_inter_site: bool, is_table: bool) -> RowEncoding:
