@@ -33,6 +33,8 @@ class Segment:
     row_width: int
     local_row_count: int
     """Rows per shard. On some shards the last local row is padding."""
+    is_dynamic: bool = False
+    """The table is keyed by any int64. Its `row_count` and `local_row_count` are 0."""
 
     @property
     def blocks_per_row(self) -> int:
@@ -89,9 +91,9 @@ class Layout:
         self.table_segments = {table.name: index for index, table in enumerate(tables, 1)}
 
     def locate_rows(self, rows: Ids) -> tuple[Ids, Ids]:
-        """Return the shard and the local row of each of `rows`."""
-        local_rows = rows // self.shard_count
-        return (rows + _hash_rows(local_rows)) % self.shard_count, local_rows
+        """Return the shard and the local row of each of `rows`, which may be any int64."""
+        local_rows, offsets = np.divmod(rows, self.shard_count)
+        return (offsets + _hash_rows(local_rows)) % self.shard_count, local_rows
 
     def get_global_rows(self, shard: int, local_rows: Ids) -> Ids:
         """Invert `locate_rows`. A result at or above the segment's row_count is padding."""

@@ -10,6 +10,7 @@ from ltps.tensors import optimizers
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, OptimizerKind, ParameterSpec
 from ltps.tensors.optimizer_kernels import mark_large_rows
+from ltps.tensors.row_kernels import compute_local_rows
 
 _MIN_VELOCITY = 1e-20
 """A table row whose momentum has decayed below this is no longer updated on every step."""
@@ -43,6 +44,28 @@ class ShardState:
         for parameter in layout.model.parameters:
             if parameter.group_index is not None:
                 self._add_to_group(parameter, parameter.group_index)
+
+    def read_rows(self, segment: int, ids: Ids) -> Values:
+        """Return a copy of the rows with global `ids`. Raises IndexError if one is out of range."""
+        return self.parameters[segment].take(self._locate_rows(segment, ids), axis=0, mode="clip")
+
+    def apply_rows(
+        self, segment: int, ids: Ids, gradient: Values, hyperparameters: Hyperparameters, step: int
+    ) -> None:
+        """Run optimizer step `step` on the rows with global `ids` (unique, in any order).
+
+        Call it at most once per segment and step. Frozen rows are ignored.
+        """
+        local_rows = self._locate_rows(segment, ids)
+        if len(self.group_rows[segment]) and (local_rows[1:] < local_rows[:-1]).any():
+            order = local_rows.argsort()
+            local_rows, gradient = local_rows[order], gradient[order]
+        self.apply_gradient(segment, local_rows, gradient, hyperparameters)
+
+    def _locate_rows(self, segment: int, ids: Ids) -> Ids:
+        shard_count = self.layout.shard_count
+        padded_row_count = self.layout.segments[segment].local_row_count * shard_count
+        return compute_local_rows(ids, padded_row_count, shard_count)
 
     def apply_gradient(
         self, segment: int, local_rows: Ids, gradient: Values, hyperparameters: Hyperparameters
