@@ -178,6 +178,7 @@ class Endpoint:
         priority: Priority,
         *,
         repair: bool = False,
+        protect: bool = False,
         on_sent: Callable[[], None] | None = None,
     ) -> Transfer:
         index = self._find_connection(peer_id)

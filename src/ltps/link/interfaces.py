@@ -63,12 +63,14 @@ class ChunkBatch:
 
     payloads: NDArray[np.uint8]
     lengths: NDArray[np.int32]
+    is_recovered: bool = False
+    """The datagrams were lost, and the receiver computed these chunks from parity."""
 
     def __len__(self) -> int:
         return len(self.lengths)
 
     def __getitem__(self, selection: slice | np.ndarray) -> "ChunkBatch":
-        return ChunkBatch(self.payloads[selection], self.lengths[selection])
+        return ChunkBatch(self.payloads[selection], self.lengths[selection], self.is_recovered)
 
 
 class Transfer(Protocol):
@@ -114,6 +116,7 @@ class Network(Protocol):
         priority: Priority,
         *,
         repair: bool = False,
+        protect: bool = False,
         on_sent: Callable[[], None] | None = None,
     ) -> Transfer:
         """Send one paced datagram per chunk, in order. `chunks` is shared and never modified.
@@ -121,6 +124,9 @@ class Network(Protocol):
         With `repair`, a chunk that acknowledgments show as lost is sent again until the transfer
         is cancelled. `on_sent` is called once every chunk has been sent for the first time; a
         message that it sends leaves after those chunks. Chunks may arrive more than once.
+
+        With `protect`, parity datagrams follow the chunks on a lossy path, and `on_sent` is called
+        after them. The receiver recovers lost chunks from them without a round trip.
         """
 
 
