@@ -28,7 +28,29 @@ class MetricsLogged(Event, tag="metrics"):
 
 
 class BatchesSkipped(Event, tag="batches_skipped"):
-    """A restarted worker skipped the batches of the `step_count` steps of its absence."""
+    """A restarted worker skipped the batches of the `step_count` steps of its absence.
+
+    StepsSkipped counts those of a lagging worker. The two never overlap.
+    """
 
     first_step: int
     step_count: int
+    generation: int | None = None
+    partition: int | None = None
+
+
+class ReadersChanged(Event, tag="readers_changed"):
+    """The coordinator's view of the unfinished partitions, until the generation's next such event.
+
+    A generation starts with none absent.
+    """
+
+    generation: int
+    step: int
+    """The lowest shard version, as of the latest heartbeats."""
+    absent: dict[str, list[int]]
+    """By site: the partitions whose own worker is absent. Each costs one batch per step."""
+    unread: dict[str, list[int]]
+    """By site: those of `absent` that no live worker can read under `data.scope`."""
+    is_waiting: bool
+    """Whether training waits: `unread` exceeds `sync.loss_limit`, or includes a whole site."""
