@@ -1,6 +1,6 @@
 """Events of the coordinator, the checkpoint stores and the launcher."""
 
-from typing import Any
+from typing import Any, Literal
 
 from ltps.logs.base import Event
 
@@ -103,3 +103,76 @@ class RecoveryBlocked(Event, tag="recovery_blocked"):
     """The coordinator cannot start a generation yet."""
 
     reason: str
+
+
+class PlacementChanged(Event, tag="placement_changed"):
+    """The coordinator moved shards or aggregators, or added a server, without a rollback."""
+
+    generation: int
+    epoch: int
+    reason: str
+    shard_servers: list[int]
+
+
+class HandoverStarted(Event, tag="handover_started"):
+    generation: int
+    shard: int
+    source: str
+    target: str
+
+
+class HandoverCancelled(Event, tag="handover_cancelled"):
+    generation: int
+    shard: int
+    reason: str
+
+
+class ShardFrozen(Event, tag="shard_frozen"):
+    """The owner stopped the shard at version `step`, and sends its last changes."""
+
+    generation: int
+    shard: int
+    step: int
+    delta_bytes: int
+
+
+class ShardStaged(Event, tag="shard_staged"):
+    """The target of a handover holds the whole shard, and waits for the next placement."""
+
+    generation: int
+    shard: int
+
+
+class ShardReleased(Event, tag="shard_released"):
+    """The previous owner dropped the shard at version `step`."""
+
+    generation: int
+    epoch: int
+    shard: int
+    step: int
+    frozen_ms: float
+
+
+class ShardActivated(Event, tag="shard_activated"):
+    """The new owner continues the shard from version `step`."""
+
+    generation: int
+    epoch: int
+    shard: int
+    step: int
+
+
+class SlowServerDetected(Event, tag="slow_server_detected"):
+    name: str
+    cause: Literal["cpu", "link", "disk"]
+    reason: str
+
+
+class DrainStarted(Event, tag="drain_started"):
+    name: str
+
+
+class ServerDrained(Event, tag="server_drained"):
+    """The server can be stopped without a rollback or the loss of a replica."""
+
+    name: str
