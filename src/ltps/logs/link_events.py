@@ -30,9 +30,12 @@ class TransportCounters(Event, tag="transport_counters"):
 
 
 class ProcessStalled(Event, tag="process_stalled"):
-    """The event loop was runnable but did not run: the process was paused or starved of CPU."""
+    """The event loop was delayed since the previous event of this kind."""
 
     duration_ms: float
+    """Time for which the process was paused or starved of CPU."""
+    busy_ms: float = 0.0
+    """Time that one iteration spent in the code of ltps, computing or blocked."""
 
 
 class PeerUnresponsive(Event, tag="peer_unresponsive"):

@@ -18,8 +18,9 @@ from ltps.link.receive_history import UNDELAYED_PEER_COUNT
 from ltps.link.transport.datagram_socket import DEFAULT_BUFFER_SIZE, DatagramSocket
 from ltps.link.transport.faults import FaultInjector
 from ltps.link.transport.socket_reader import RING_SIZE
+from ltps.link.transport.stalls import StallDetector
 from ltps.logs.base import EventSink
-from ltps.logs.link_events import ProcessStalled, TransportCounters
+from ltps.logs.link_events import TransportCounters
 
 T = TypeVar("T")
 
@@ -35,7 +36,6 @@ _MAX_BATCH_INTERVAL_S = 0.002
 _TIMER_BATCH_INTERVAL_S = 0.001
 _MIN_PAUSE_S = 0.0002
 _MAX_OUTPUT_DELAY_S = 0.001
-_STALL_THRESHOLD_S = 0.02
 _GIL_SWITCH_INTERVAL_S = 0.0005
 """Python's default of 5 ms would delay every acknowledgment while the script runs bytecode."""
 
@@ -119,6 +119,7 @@ class EventLoop:
         sys.setswitchinterval(min(sys.getswitchinterval(), _GIL_SWITCH_INTERVAL_S))
         timer = time.monotonic()
         counter_time = timer + _COUNTER_INTERVAL_S
+        self._stalls = StallDetector(self._events)
         try:
             while not self._is_stopping:
                 timer = self._run_iteration(node, min(timer, counter_time))
@@ -130,6 +131,7 @@ class EventLoop:
             while self.network.has_undelivered_messages() and time.monotonic() < end_time:
                 timer = self._run_iteration(_DiscardingNode(), min(timer, end_time))
         finally:
+            self._stalls.close()
             self._socket.sender.drain()
             self._is_stopping = False
             self._events.emit(self.collect_counters())
@@ -145,7 +147,7 @@ class EventLoop:
     def _run_iteration(self, node: Node, timer: float) -> float:
         """Wait for input until `timer`, process it, and return the next timer."""
         network = self.network
-        start_time, start_cpu_time = time.monotonic(), time.thread_time()
+        start_time = time.monotonic()
         if not self._has_chosen_threads and network.identity is not None:
             self._choose_threads(network.identity)
         # With many peers, a minimum interval between iterations makes their batches larger.
@@ -160,9 +162,7 @@ class EventLoop:
         timeout = min(max(timer - start_time - pause, 0.0), _MAX_WAIT_S)
         batch = self._socket.receiver.receive_batch(network.resolve_source, timeout, pause)
         self._input_time = now = time.monotonic()
-        ready_time = min(start_time + pause + timeout, now)
         if batch.burst_count:
-            ready_time = min(ready_time, *batch.arrival_times[: batch.burst_count].tolist())
             network.receive_batch(batch, node, now)
         # The node may compute for a long time. A few peers should not wait for acknowledgments;
         # with many, it is cheaper to send them together with the node's replies.
@@ -171,11 +171,7 @@ class EventLoop:
         for _ in range(len(self._callbacks)):
             self._callbacks.popleft()(time.monotonic())
         timer = min(node.poll(time.monotonic()), self._send_output())
-        elapsed = time.monotonic() - max(ready_time, start_time)
-        if elapsed >= _STALL_THRESHOLD_S:
-            stall = elapsed - (time.thread_time() - start_cpu_time)
-            if stall >= _STALL_THRESHOLD_S:
-                self._events.emit(ProcessStalled(stall * 1e3))
+        self._stalls.record_iteration(now)
         return timer
 
     def _choose_threads(self, identity: Peer) -> None:
