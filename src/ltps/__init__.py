@@ -4,9 +4,13 @@ import importlib
 from types import ModuleType
 from typing import TYPE_CHECKING
 
+from ltps.kernel_cache import install_kernel_locator
+
 if TYPE_CHECKING:
     from ltps import evaluation as evaluation
     from ltps import torch as torch
+
+install_kernel_locator()
 
 
 def __getattr__(name: str) -> ModuleType:

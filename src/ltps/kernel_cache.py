@@ -1,0 +1,190 @@
+"""Tells Numba where ltps's compiled kernels are cached, and when they are stale.
+
+Numba checks only a kernel's own source file, although it compiles in the functions that the kernel
+calls and the constants that it reads. Here a digest of all of them is part of the cache file's
+name. This applies to every `njit(cache=True)` in the package and to no function outside it.
+"""
+
+import ast
+import builtins
+import dis
+import enum
+import functools
+import hashlib
+import importlib.util
+import os
+import re
+import shutil
+import sys
+from collections.abc import Iterator
+from importlib.machinery import ModuleSpec
+from pathlib import Path
+from types import CodeType, FunctionType, ModuleType
+from typing import Any, Self
+
+_PACKAGE_DIRECTORY = Path(__file__).parent
+_CACHING_MODULE = "numba.core.caching"
+_NUMBA_IMPORT = re.compile(rb"^(from|import) numba\b", re.MULTILINE)
+
+
+def _is_own_module(name: object) -> bool:
+    return str(name).partition(".")[0] == __package__
+
+
+@functools.cache
+def _read_source(module_name: str) -> bytes:
+    path = _PACKAGE_DIRECTORY.parent.joinpath(*module_name.split(".")).with_suffix(".py")
+    return path.read_bytes() if path.is_file() else b""
+
+
+@functools.cache
+def _list_numba_imports(module_name: str) -> list[str]:
+    """Return the imported modules that use Numba: they may supply options, types or overloads."""
+    names = [
+        name
+        for node in ast.parse(_read_source(module_name)).body
+        if isinstance(node, ast.ImportFrom) and node.module and _is_own_module(node.module)
+        for name in (node.module, *(f"{node.module}.{alias.name}" for alias in node.names))
+    ]
+    return [name for name in names if _NUMBA_IMPORT.search(_read_source(name))]
+
+
+@functools.cache
+def _list_names(code: CodeType) -> tuple[list[str], list[str]]:
+    """Return the globals that `code` and its nested functions load, and all their names."""
+    loads = [item.argval for item in dis.get_instructions(code) if item.opname == "LOAD_GLOBAL"]
+    names = list(code.co_names)
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            nested_loads, nested_names = _list_names(constant)
+            loads += nested_loads
+            names += nested_names
+    return list(dict.fromkeys(loads)), names
+
+
+class _DependencyWalker:
+    """Yields the bytes that determine a kernel's machine code, in a reproducible order."""
+
+    def __init__(self) -> None:
+        self._visited: set[str | FunctionType] = set()
+
+    def walk_function(self, function: FunctionType) -> Iterator[bytes]:
+        if function in self._visited:
+            return
+        self._visited.add(function)
+        yield from self._walk_module(function.__module__)
+        loads, names = _list_names(function.__code__)
+        values = [cell.cell_contents for cell in function.__closure__ or ()]
+        for name in loads:
+            if name in function.__globals__:
+                values.append(function.__globals__[name])
+            elif not hasattr(builtins, name) and name != function.__name__:
+                # It is defined after the kernel, so it may depend on any module.
+                yield from map(Path.read_bytes, sorted(_PACKAGE_DIRECTORY.rglob("*.py")))
+        yield from self._walk_value((*values, function.__defaults__), names)
+
+    def _walk_module(self, name: str) -> Iterator[bytes]:
+        if name not in self._visited:
+            self._visited.add(name)
+            yield _read_source(name)
+            for imported_name in _list_numba_imports(name):
+                yield from self._walk_module(imported_name)
+
+    def _walk_value(self, value: Any, attribute_names: list[str]) -> Iterator[bytes]:
+        value = getattr(value, "py_func", value)
+        if isinstance(value, tuple):
+            yield repr(getattr(value, "_fields", len(value))).encode()
+            for item in value:
+                yield from self._walk_value(item, attribute_names)
+        elif isinstance(value, ModuleType):
+            yield value.__name__.encode()
+            if _is_own_module(value.__name__):
+                attributes = tuple(vars(value).get(name) for name in attribute_names)
+                yield from self._walk_value(attributes, attribute_names)
+        elif isinstance(value, FunctionType | type):
+            yield f"{value.__module__}.{value.__qualname__}".encode()
+            if isinstance(value, enum.EnumType):
+                yield repr(list(value)).encode()
+            elif isinstance(value, FunctionType) and _is_own_module(value.__module__):
+                yield from self.walk_function(value)
+            elif _is_own_module(value.__module__):
+                yield from self._walk_module(value.__module__)
+        elif hasattr(value, "tobytes"):  # The repr of a large array is abbreviated.
+            yield f"{value.dtype}{value.shape}".encode() + value.tobytes()
+        else:
+            yield re.sub(r" at 0x\w+", "", repr(value)).encode()
+
+
+def compute_kernel_digest(function: FunctionType) -> str:
+    return hashlib.sha256(b"\0".join(_DependencyWalker().walk_function(function))).hexdigest()[:16]
+
+
+class _KernelLocator:
+    """A Numba cache locator that wraps the one that Numba would have selected."""
+
+    def __init__(self, function: FunctionType, locator: Any) -> None:
+        self._locator = locator
+        self._digest = compute_kernel_digest(function)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._locator, name)
+
+    def get_source_stamp(self) -> str:
+        return self._digest
+
+    def get_disambiguator(self) -> str:
+        return f"{self._locator.get_disambiguator()}-{self._digest}"
+
+    @classmethod
+    def from_function(cls, function: FunctionType, source_path: str) -> Self | None:
+        if not _is_own_module(function.__module__):
+            return None
+        for other_class in sys.modules[_CACHING_MODULE].CacheImpl._locator_classes:
+            if other_class is not cls and (
+                base := other_class.from_function(function, source_path)
+            ):
+                locator = cls(function, base)
+                locator._copy_installed_files(Path(source_path).with_name("__pycache__"))
+                return locator
+        return None
+
+    def _copy_installed_files(self, installed_directory: Path) -> None:
+        """Numba reads only a directory that it can write, which a read-only installation is not."""
+        directory = Path(self.get_cache_path())
+        if directory == installed_directory:
+            return
+        # The index (.nbi) sorts after its data files (.1.nbc), and makes them visible.
+        for path in sorted(installed_directory.glob(f"*-{self.get_disambiguator()}.*.nb[ci]")):
+            if not (directory / path.name).exists() and os.access(path, os.R_OK):
+                temporary_path = directory / f"{os.urandom(8).hex()}.tmp"
+                shutil.copyfile(path, temporary_path)
+                temporary_path.replace(directory / path.name)
+
+
+def _register_locator() -> None:
+    sys.modules[_CACHING_MODULE].CacheImpl._locator_classes.insert(0, _KernelLocator)
+
+
+class _NumbaImportHook:
+    def find_spec(self, name: str, *_: object) -> ModuleSpec | None:
+        if name != _CACHING_MODULE:
+            return None
+        # Another thread may be iterating over the list.
+        sys.meta_path = [finder for finder in sys.meta_path if finder is not self]
+        spec: Any = importlib.util.find_spec(name)
+        execute_module = spec.loader.exec_module
+
+        def execute_and_register(module: ModuleType) -> None:
+            execute_module(module)
+            _register_locator()
+
+        spec.loader.exec_module = execute_and_register
+        return spec
+
+
+def install_kernel_locator() -> None:
+    """Register the locator when Numba is imported. Commands without kernels never import it."""
+    if _CACHING_MODULE in sys.modules:
+        _register_locator()
+    else:
+        sys.meta_path.insert(0, _NumbaImportHook())  # type: ignore[arg-type]
