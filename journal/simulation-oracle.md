@@ -38,6 +38,13 @@ gradient twice, served a stale row or lost a saved step. Most were at the start 
 - A 50 ms initial RTT made first steps miss the deadline at 10% loss. Over 400 starts, the p99 of
   the slowest step was 442 ms, and 173 ms once new connections inherited their path's RTT.
 
+## Batch weights
+
+The oracle multiplied each change by the divisor that the shard logged, so it accepted any weight that the shard
+admitted to, and 10,000 seeds passed while batches had up to 16 times the weight of others. It now compares the raw
+change with `1 / worker_count`. On the code of that time, 45 of the first 139 seeds had an overweighted batch, and 2 trained
+one partition and step twice. Training without a site needs an outage of many steps, so it is a scripted scenario.
+
 ## Where the oracle was wrong
 
 Most of the early failures were its own expectations.

@@ -118,6 +118,18 @@ def test_job_reaches_its_step_count_when_all_workers_rejoin_after_the_last_step(
     assert result.get_records("job_ended")[0]["saved_step"] == 12
 
 
+def test_job_finishes_when_end_markers_are_reordered_on_a_congested_link():
+    settings = {"job.step_count": 100, "sync.step_deadline_ms": None, "sync.pipeline_depth": 2}
+    workload = WorkloadOptions(
+        embedding_row_count=3000, lookup_count=1500, compute_s=0.01, weight_row_count=300
+    )
+    rules = [
+        FaultRule(drop=0.02, reorder=0.02, reorder_delay_ms=200),
+        FaultRule(source="site:a", destination="site:b", rate_mbit=2),
+    ]
+    assert_finished(run_scenario(Scenario(47, create_config(settings), workload, rules)))
+
+
 @pytest.mark.parametrize("sites", [["a"], ["a", "b"]])
 def test_synchronous_steps_wait_for_a_rejoining_worker(sites):
     settings = {"sync.staleness_bound": 0, "sync.loss_limit": 0, "cluster.worker_count": 4}

@@ -7,7 +7,7 @@ import pytest
 
 from ltps.config.schema import SyncSection, TransportSection
 from ltps.simulation import Simulation, generate_scenario
-from ltps.simulation.scenario import FaultKind
+from ltps.simulation.scenario import FaultKind, has_correlated_loss, is_congested
 
 SEEDS = range(200)
 
@@ -24,6 +24,13 @@ def test_seeds_cover_every_fault_kind_and_vary_every_data_plane_setting():
     for section, model in ("sync", SyncSection), ("transport", TransportSection):
         for key in model.model_fields:
             assert len({getattr(getattr(item.config, section), key) for item in scenarios}) > 1, key
+
+
+def test_seeds_cover_congested_links_correlated_loss_and_lagging_workers():
+    scenarios = [generate_scenario(seed) for seed in SEEDS]
+    for has_condition in is_congested, has_correlated_loss:
+        assert sum(any(map(has_condition, item.rules)) for item in scenarios) >= 20
+    assert sum(bool(item.workload.lag_factors) for item in scenarios) >= 20
 
 
 def test_trace_is_identical_in_separate_processes():

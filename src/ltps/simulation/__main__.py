@@ -10,6 +10,8 @@ import typer
 from ltps.simulation.generator import generate_scenario
 from ltps.simulation.runner import Simulation
 
+PRINTED_VIOLATION_COUNT = 4
+
 
 def run_seed(seed: int, has_trace: bool = False) -> tuple[list[str], Counter[str]]:
     """Return the violations of one seed, and its counters."""
@@ -41,7 +43,8 @@ def run_seeds(
             totals += counts
             if violations:
                 failure_count += 1
-                print(f"seed {seed}: {violations[0]}", flush=True)
+                for violation in violations[:PRINTED_VIOLATION_COUNT]:
+                    print(f"seed {seed}: {violation}", flush=True)
     print(", ".join(f"{name}={count}" for name, count in sorted(totals.items())))
     print(f"{failure_count} of {seed_count} seeds failed")
     raise typer.Exit(1 if failure_count else 0)

@@ -9,8 +9,9 @@ import numpy as np
 
 from ltps.config.schema import SyncSection
 from ltps.exchange.gradient_sender import MAX_LOGGED_ROW_COUNT
-from ltps.link.interfaces import Peer, PeerId
+from ltps.link.interfaces import PeerId
 from ltps.logs.exchange_events import GradientDiscarded, StepClosed
+from ltps.simulation.batch_oracle import Batch, BatchOracle
 from ltps.simulation.workload import ROW_COUNTER_SEGMENT, ROW_COUNTERS, Cell, CountingWorkload
 from ltps.tensors.layout import DENSE_SEGMENT
 from ltps.tensors.shard_state import ShardState
@@ -20,7 +21,7 @@ INCREMENT_TOLERANCE = 0.05
 
 @dataclass(slots=True)
 class _Increment:
-    worker: Peer
+    batch: Batch
     is_explained: bool
     """Whether the logs or the configuration allow it to remain unapplied."""
 
@@ -30,6 +31,7 @@ class CounterOracle:
         self,
         workload: CountingWorkload,
         sync: SyncSection,
+        batches: BatchOracle,
         counts: Counter[str],
         report_violation: Callable[[str], None],
     ) -> None:
@@ -37,18 +39,21 @@ class CounterOracle:
         self._first_dense_row = workload.options.weight_row_count
         self._bound = sync.staleness_bound
         self._is_rescaled = sync.get_compensation() == "rescale"
+        self._batches = batches
         self._counts = counts
         self._report_violation = report_violation
         self._values: dict[tuple[int, int], np.ndarray] = {}
         self._pending: dict[tuple[int, int], dict[Cell, _Increment]] = {}
         """Pushed increments that are neither applied nor finally discarded, by shard and step."""
 
-    def record_push(self, worker: Peer, step: int, cells: list[Cell]) -> None:
+    def record_push(self, batch: Batch, cells: list[Cell]) -> None:
         shards, _ = self._layout.locate_rows(np.array([row for _, row, _ in cells]))
         for shard, cell in zip(shards.tolist(), cells, strict=True):
             # Discard events list no dense rows, and rescaling replaces what was lost.
             is_explained = self._is_rescaled or cell[0] == DENSE_SEGMENT
-            self._pending.setdefault((shard, step), {})[cell] = _Increment(worker, is_explained)
+            self._pending.setdefault((shard, batch.step), {})[cell] = _Increment(
+                batch, is_explained
+            )
         self._counts["pushed_cells"] += len(cells)
 
     def record_discard(self, discard: GradientDiscarded) -> None:
@@ -90,7 +95,8 @@ class CounterOracle:
         self._counts["counted_cells"] += 1
         max_amount = math.inf if self._is_rescaled else 1 + INCREMENT_TOLERANCE
         for step in range(closed.step, closed.step - self._bound - 1, -1):
-            if self._pending.get((closed.shard, step), {}).pop(cell, None):
+            if increment := self._pending.get((closed.shard, step), {}).pop(cell, None):
+                self._batches.check_increment(increment.batch, amount / closed.divisor)
                 if 1 - INCREMENT_TOLERANCE < amount < max_amount:
                     return
                 problem = "expected 1"
@@ -114,8 +120,9 @@ class CounterOracle:
         """Check that discard events explain all that is left. A killed worker can log none."""
         for (shard, step), increments in self._pending.items():
             for cell, increment in increments.items():
-                if not increment.is_explained and increment.worker.peer_id in finished_workers:
+                worker = increment.batch.worker
+                if not increment.is_explained and worker.peer_id in finished_workers:
                     self._report_violation(
-                        f"cell {cell} of {increment.worker.name}, step {step}, was neither applied "
+                        f"cell {cell} of {worker.name}, step {step}, was neither applied "
                         f"by shard {shard} nor logged as discarded"
                     )

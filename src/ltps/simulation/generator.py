@@ -7,7 +7,14 @@ from typing import Any
 
 from ltps.config.schema import JobConfig
 from ltps.link.transport.faults_file import FaultRule
-from ltps.simulation.scenario import DATA_LOSS_KINDS, Fault, FaultKind, Scenario, create_config
+from ltps.simulation.scenario import (
+    DATA_LOSS_KINDS,
+    Fault,
+    FaultKind,
+    Scenario,
+    create_config,
+    create_site_links,
+)
 from ltps.simulation.workload import WorkloadOptions
 
 FAULT_WEIGHTS: dict[FaultKind, int] = {
@@ -76,12 +83,37 @@ def generate_scenario(seed: int) -> Scenario:
         receive_capacity=rng.choice([184, 184, 4096]),
         task_duration_s=rng.choice([0.001, 0.005, 0.02]),
     )
+    scenario = _add_slowdowns(random.Random(f"slowdowns {seed}"), scenario)
     can_lose_site = (
         min(len(config.cluster.sites), config.cluster.get_server_count(), worker_count) >= 3
         and config.data.scope == "global"
         and stop_steps is None
     )
     return _add_site_loss(rng, scenario) if can_lose_site and rng.random() < 0.6 else scenario
+
+
+def _add_slowdowns(rng: random.Random, scenario: Scenario) -> Scenario:
+    """Add congested links, correlated loss and lagging workers, which last for the whole run."""
+    cluster, rules, workload = scenario.config.cluster, list(scenario.rules), scenario.workload
+    if rng.random() < 0.2:
+        rules += create_site_links(cluster.sites, rng.choice([4, 10, 30]), rng.choice([16, 32, 64]))
+    if rng.random() < 0.1:
+        rate_mbit = rng.choice([2, 5, 20])
+        uplink = FaultRule(source="worker:0", rate_mbit=rate_mbit, buffer_kb=16)
+        downlink = FaultRule(destination="server:0", rate_mbit=2 * rate_mbit, buffer_kb=32)
+        rules.append(rng.choice([uplink, downlink]))
+    if rng.random() < 0.15:
+        site = f"site:{rng.choice(cluster.sites)}"
+        path_bursts = FaultRule(drop=0.1, burst_length=rng.choice([5, 20]))
+        link_flaps = FaultRule(
+            source=rng.choice(["*", site]), drop=1, period_s=0.4, duration_s=0.04
+        )
+        rules[0] = rng.choice([path_bursts, link_flaps])  # Replaces the independent loss.
+    if rng.random() < 0.15:
+        indices = rng.choices(range(cluster.worker_count), k=rng.choice([1, 1, 2]))
+        lag_factors = {index: rng.choice([1.5, 3, 6]) for index in indices}
+        workload = dataclasses.replace(workload, lag_factors=lag_factors)
+    return dataclasses.replace(scenario, rules=rules, workload=workload)
 
 
 def _add_site_loss(rng: random.Random, scenario: Scenario) -> Scenario:

@@ -13,6 +13,7 @@ from ltps.logs.base import Event
 from ltps.logs.control_events import CheckpointSaved, GenerationStarted
 from ltps.logs.exchange_events import GradientDiscarded, StepClosed
 from ltps.server.node import ServerNode
+from ltps.simulation.batch_oracle import Batch, BatchOracle
 from ltps.simulation.checkpoint_oracle import CheckpointOracle
 from ltps.simulation.counter_oracle import CounterOracle
 from ltps.simulation.process import SimulatedProcess
@@ -29,6 +30,7 @@ QUANTIZED_TOLERANCE = 0.01
 
 @dataclass
 class _Generation:
+    batches: BatchOracle
     counters: CounterOracle
     histories: dict[int, ValueHistory]
     versions: dict[int, int] = field(default_factory=dict)
@@ -44,6 +46,7 @@ class Oracle:
         self.counts: Counter[str] = Counter()
         """How much was checked."""
         self.checkpoints = CheckpointOracle(self.counts, report_violation)
+        self.worker_sites: dict[int, str] = {}
         self._config = config
         self._report_violation = report_violation
         self._generations: dict[int, _Generation] = {}
@@ -64,8 +67,12 @@ class Oracle:
             sync, layout, options = self._config.sync, self.workload.layout, self.workload.options
             age = sync.get_pipeline_depth() if sync.extrapolation else 0
             has_int4 = self._config.transport.get_inter_site_row_encoding() == "int4"
+            batches = BatchOracle(
+                self._config, self.workload, self.worker_sites, self.counts, self._report_violation
+            )
             self._generations[number] = _Generation(
-                CounterOracle(self.workload, sync, self.counts, self._report_violation),
+                batches,
+                CounterOracle(self.workload, sync, batches, self.counts, self._report_violation),
                 {
                     DENSE_SEGMENT: ValueHistory(
                         layout, DENSE_SEGMENT, options.weight_row_count, age
@@ -82,7 +89,9 @@ class Oracle:
             case StepClosed(hop="shard"):
                 # The event precedes the update, and one poll may close several steps.
                 self.observe_shards(process)
-                self._get_generation(event.generation).closed_steps[event.shard] = event
+                generation = self._get_generation(event.generation)
+                generation.closed_steps[event.shard] = event
+                generation.batches.check_closed_step(event.shard, event.step)
             case GradientDiscarded():
                 self._get_generation(event.generation).counters.record_discard(event)
             case GenerationStarted():
@@ -113,8 +122,14 @@ class Oracle:
             for history in generation.histories.values():
                 history.record_version(state, version)
 
-    def record_push(self, worker: Peer, start: StepStart, cells: list[Cell]) -> None:
-        self._get_generation(start.generation).counters.record_push(worker, start.step, cells)
+    def record_read(self, worker: Peer, start: StepStart) -> None:
+        self._get_generation(start.generation).batches.record_read(worker, start.step)
+
+    def record_push(
+        self, worker: Peer, start: StepStart, partition: int, cells: list[Cell]
+    ) -> None:
+        batch = Batch(worker, partition, start.step)
+        self._get_generation(start.generation).counters.record_push(batch, cells)
 
     def check_pull(
         self,

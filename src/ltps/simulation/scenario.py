@@ -1,5 +1,6 @@
 """The description of one simulated run."""
 
+import itertools
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Literal
@@ -31,6 +32,7 @@ FaultKind = Literal[
 
 DATA_LOSS_KINDS: list[FaultKind] = ["old_disk", "empty_disk", "corrupt_disk", "truncated_disk"]
 PROMISED_LOSS_FRACTION = 0.1
+SUFFICIENT_RATE_MBIT = 100
 DEFAULT_SETTINGS = {
     "job.script": Path("simulated.py"),
     "job.step_count": 40,
@@ -51,6 +53,28 @@ def create_config(settings: dict[str, Any] | None = None) -> JobConfig:
         section, name = key.split(".")
         document.setdefault(section, {})[name] = value
     return JobConfig.model_validate(document)
+
+
+def create_site_links(sites: list[str], rate_mbit: float, buffer_kb: float) -> list[FaultRule]:
+    """Return one tail-drop queue per direction of each site link, shared by all its senders."""
+    return [
+        FaultRule(
+            source=f"site:{source}",
+            destination=f"site:{destination}",
+            rate_mbit=rate_mbit,
+            buffer_kb=buffer_kb,
+        )
+        for source, destination in itertools.permutations(sites, 2)
+    ]
+
+
+def is_congested(rule: FaultRule) -> bool:
+    return rule.rate_mbit is not None and rule.rate_mbit < SUFFICIENT_RATE_MBIT
+
+
+def has_correlated_loss(rule: FaultRule) -> bool:
+    """Return whether the rule loses whole messages, so that the loss limit delays steps."""
+    return rule.drop > 0 and (rule.burst_length > 2 or rule.period_s is not None)
 
 
 @dataclass(frozen=True)
@@ -93,11 +117,14 @@ class Scenario:
 
     def meets_deadline_assumptions(self) -> bool:
         """Return whether every step must meet its deadline, as long as no fault is injected."""
-        return self.meets_network_assumptions() and not self.workload.straggler_probability
+        return self.meets_network_assumptions() and not (
+            self.workload.straggler_probability or self.workload.lag_factors
+        )
 
     def meets_network_assumptions(self) -> bool:
         return (
             sum(rule.drop + rule.corrupt for rule in self.rules) <= PROMISED_LOSS_FRACTION
             and not any(rule.reorder and rule.reorder_delay_ms > 5 for rule in self.rules)
+            and not any(is_congested(rule) or has_correlated_loss(rule) for rule in self.rules)
             and self.inter_site_mtu is None
         )

@@ -34,12 +34,13 @@ class TrainingScript:
 
     def _declare_model(self, identity: Peer) -> None:
         self._identity = identity
+        self._oracle.worker_sites[identity.index] = identity.site
         stop_steps = self._workload.options.stop_steps
         self._stop_step = stop_steps[identity.index] if stop_steps else 2**31
         self._node.declare_model(
             self._workload.model,
             self._workload.initial_values,
-            "worker" if stop_steps else self._config.data.scope,
+            self._workload.data_scope,
             self._capture_state(),
         )
         self._begin_step()
@@ -61,13 +62,15 @@ class TrainingScript:
         if start.is_restore:
             self._last_gradient = None
             self._oracle.check_restored_states(self._identity, start)
+        self._oracle.record_read(self._identity, start)
         rows = np.arange(workload.options.weight_row_count)
         self._oracle.check_pull(
             self._identity, start, DENSE_SEGMENT, rows, start.dense[rows], self._last_gradient
         )
         if start.needs_state:
             node.submit_state(self._capture_state())
-        ids = workload.select_lookup_ids(node.get_partition(start.step), start.step)
+        self._partition = node.get_partition(start.step)
+        ids = workload.select_lookup_ids(self._partition, start.step)
         node.pull_rows(EMBEDDINGS, ids, functools.partial(self._compute_step, start, ids))
         prefetch_step = start.step + self._config.sync.prefetch_depth
         if start.step < prefetch_step < (self._config.job.step_count or self._stop_step):
@@ -83,8 +86,9 @@ class TrainingScript:
             self._oracle.check_pull(self._identity, start, EMBEDDING_SEGMENT, ids, values)
         options = self._workload.options
         max_factor = 10 if self._rng.random() < options.straggler_probability else 1.1
+        lag_factor = options.lag_factors.get(self._identity.index, 1)
         self._call_later(
-            options.compute_s * self._rng.uniform(0.9, max_factor),
+            options.compute_s * lag_factor * self._rng.uniform(0.9, max_factor),
             functools.partial(self._push_gradient, start, ids),
         )
 
@@ -95,7 +99,7 @@ class TrainingScript:
         if self._rng.random() < workload.options.non_finite_probability:
             gradient.dense_values[0, 0] = np.nan
         else:
-            self._oracle.record_push(self._identity, start, cells)
+            self._oracle.record_push(self._identity, start, self._partition, cells)
             self._last_gradient = gradient.dense_values
         self._next_step = start.step + 1
         is_last = self._next_step >= self._stop_step

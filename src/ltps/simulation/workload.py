@@ -7,11 +7,11 @@ aggregators must merge them. `weights` and `embeddings` get random gradients, so
 version and its optimizer state are distinct.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 
-from ltps.config.schema import JobConfig
+from ltps.config.schema import DataScope, JobConfig
 from ltps.exchange.worker_gradient import Gradient
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout
 from ltps.tensors.model import GroupSpec, Initializer, ModelSpec, ParameterSpec
@@ -35,6 +35,8 @@ class WorkloadOptions:
     compute_s: float = 0.05
     straggler_probability: float = 0.0
     """Of a step that takes up to 10 times `compute_s`."""
+    lag_factors: dict[int, float] = field(default_factory=dict)
+    """By worker index: how many times `compute_s` each of its steps takes."""
     non_finite_probability: float = 0.0
     flush_probability: float = 0.0
     """Of a step that is announced as possibly the last, as at the end of an epoch."""
@@ -46,6 +48,7 @@ class WorkloadOptions:
 class CountingWorkload:
     def __init__(self, config: JobConfig, options: WorkloadOptions) -> None:
         self.options = options
+        self.data_scope: DataScope = "worker" if options.stop_steps else config.data.scope
         step_limits = [config.job.step_count, max(options.stop_steps or [0])]
         self.final_step = min(limit for limit in step_limits if limit)
         slot_count = config.cluster.worker_count * CELL_REUSE_PERIOD
