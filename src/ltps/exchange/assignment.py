@@ -1,6 +1,7 @@
 """What the control plane tells the data plane."""
 
 import enum
+from collections import Counter
 
 import msgspec
 
@@ -8,7 +9,7 @@ from ltps.link.interfaces import Peer, PeerId
 
 
 class Assignment(msgspec.Struct, frozen=True):
-    """One generation's placement. Only `workers` changes within a generation."""
+    """The placement and the workers of a generation. Both can change while it runs."""
 
     generation: int
     first_step: int
@@ -23,7 +24,36 @@ class Assignment(msgspec.Struct, frozen=True):
     partition_sites: list[str]
     """The site of each worker index, live or not."""
     spare_servers: list[Peer] = []
-    """Servers without a shard. They host their site's aggregators before other servers do."""
+    """Servers without a shard. They host their site's aggregators before other servers do.
+
+    A server that hands over its work stays listed until its exchange `is_idle`; one that is no
+    longer in `servers` counts as lost.
+    """
+    epoch: int = 0
+    """Increases with every change of `shard_servers`, `spare_servers` or `routes`."""
+    routes: dict[str, list[Peer]] | None = None
+    """By site: the server that its workers use for each shard. None means `compute_routes`.
+
+    The workers of a site without an entry use the shards directly.
+    """
+
+    @property
+    def servers(self) -> list[Peer]:
+        return list(dict.fromkeys(self.shard_servers + self.spare_servers))
+
+
+def compute_routes(shard_servers: list[Peer], spare_servers: list[Peer]) -> dict[str, list[Peer]]:
+    """Return routes in which each site's servers take turns as aggregators of remote shards."""
+    routes = {}
+    for site in dict.fromkeys(server.site for server in shard_servers + spare_servers):
+        shard_counts = Counter({server: 0 for server in spare_servers if server.site == site})
+        shard_counts.update(server for server in shard_servers if server.site == site)
+        routes[site] = list(shard_servers)
+        for shard, server in enumerate(shard_servers):
+            if server.site != site:
+                routes[site][shard] = aggregator = min(shard_counts, key=shard_counts.__getitem__)
+                shard_counts[aggregator] += 1
+    return routes
 
 
 class WorkerState(msgspec.Struct, frozen=True):

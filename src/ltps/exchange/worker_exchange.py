@@ -72,6 +72,7 @@ class WorkerExchange:
         self._push_time: float | None = None
         self._fallback_time = math.inf
         self.wait_s = 0.0
+        self.script_s: float | None = None
         self.has_backlog = False
         """Whether only unsent gradients delay the next step. That time is not in `wait_s`."""
         deadline_s = (context.config.sync.step_deadline_ms or 0) / 1000
@@ -239,6 +240,7 @@ class WorkerExchange:
                 ),
                 account=copy.copy(self._account),
                 is_flush=is_flush,
+                script_ms=None if self.script_s is None else round(self.script_s * 1000, 3),
             )
         )
         self._fallback_time = math.inf

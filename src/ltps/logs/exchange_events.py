@@ -6,9 +6,11 @@ import msgspec
 
 from ltps.logs.base import Event
 
-Hop = Literal["shard", "aggregator"]
+Hop = Literal["shard", "aggregator", "relay"]
 DelayCause = Literal["loss", "absent_senders", "discards"]
-DiscardReason = Literal["expired", "non_finite", "uncompensated", "rollback", "shutdown"]
+DiscardReason = Literal[
+    "expired", "non_finite", "uncompensated", "lost_server", "rollback", "shutdown"
+]
 
 
 class MessageGroup(msgspec.Struct):
@@ -40,7 +42,10 @@ class SiteCounts(msgspec.Struct):
 
 
 class StepClosed(Event, tag="step_closed"):
-    """A shard applied `step` and has version `step + 1`, or an aggregator summed it."""
+    """A shard applied `step` and has version `step + 1`, or an aggregator summed it.
+
+    A relay logs one event for all shards, with `shard` = -1.
+    """
 
     hop: Hop
     generation: int
@@ -64,7 +69,12 @@ class StepClosed(Event, tag="step_closed"):
     """Stale, malformed, or received after their message was sealed."""
     hyperparameter_checksum: int | None
     divisor: int = 1
-    """Of a shard's sum: the largest `worker_count` since `oldest_origin_step`."""
+    """Of a shard's sum: `cluster.worker_count`, so that every batch has the same weight."""
+    first_message_ms: float | None = None
+    median_message_ms: float | None = None
+    last_message_ms: float | None = None
+    """How long before the close the first, median and last message of the step ended."""
+    last_sender: str | None = None
 
 
 class StepDelayed(Event, tag="step_delayed"):
@@ -114,7 +124,7 @@ class GradientAccount(msgspec.Struct):
     sealed_chunk_count: int = 0
     """The chunks of all messages that have a receipt."""
     repaired_chunk_count: int = 0
-    """Accepted chunks that were retransmitted."""
+    """Accepted chunks that were retransmitted or recovered from parity."""
 
 
 class WorkerStep(Event, tag="worker_step"):
@@ -134,6 +144,8 @@ class WorkerStep(Event, tag="worker_step"):
     account: GradientAccount
     is_flush: bool = False
     """Whether the step may be the worker's last, so that it waits for every worker."""
+    script_ms: float | None = None
+    """The part of the interval spent in the user's script, outside of ltps calls."""
 
 
 class GradientForwarded(Event, tag="gradient_forwarded"):
