@@ -35,7 +35,8 @@ from ltps.checkpoint.store import CheckpointStore
 from ltps.tensors.initializers import create_initial_state
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import GroupSpec, Initializer, ModelSpec, OptimizerKind, ParameterSpec
-from ltps.tensors.shard_state import ShardSnapshot, ShardState
+from ltps.tensors.shard_snapshot import ShardSnapshot
+from ltps.tensors.shard_state import ShardState
 
 CHECKPOINT_ID = CheckpointId(1, 1)
 

@@ -10,6 +10,8 @@ from ltps.checkpoint.file_system import Buffer
 from ltps.tensors.model import ModelSpec
 
 FORMAT_VERSION = 1
+DYNAMIC_FORMAT_VERSION = 2
+"""The format of a manifest with a dynamic table, which a reader of format 1 would take as empty."""
 WORKERS_PART = "workers"
 
 T = TypeVar("T")
@@ -97,8 +99,10 @@ def compute_checksum(pieces: Iterable[Buffer]) -> str:
 
 def encode_record(value: msgspec.Struct) -> bytes:
     content = msgspec.json.encode(value)
-    checksum = compute_checksum([b"%d" % FORMAT_VERSION, content])
-    return msgspec.json.encode(_Record(FORMAT_VERSION, checksum, msgspec.Raw(content)))
+    parameters = value.model.parameters if isinstance(value, Manifest) else ()
+    version = DYNAMIC_FORMAT_VERSION if any(item.dynamic for item in parameters) else FORMAT_VERSION
+    checksum = compute_checksum([b"%d" % version, content])
+    return msgspec.json.encode(_Record(version, checksum, msgspec.Raw(content)))
 
 
 def decode_record(data: bytes, record_type: type[T]) -> T:
@@ -107,10 +111,10 @@ def decode_record(data: bytes, record_type: type[T]) -> T:
         # The checksum covers the version, so that a bit flip is not reported as a newer format.
         if compute_checksum([b"%d" % record.format, bytes(record.content)]) != record.sha256:
             raise CorruptDataError("record checksum mismatch")
-        if record.format != FORMAT_VERSION:
+        if record.format not in (FORMAT_VERSION, DYNAMIC_FORMAT_VERSION):
             raise UnsupportedFormatError(
                 f"checkpoint format {record.format} is not supported: "
-                f"this release of ltps reads format {FORMAT_VERSION}"
+                f"this release of ltps reads formats {FORMAT_VERSION} and {DYNAMIC_FORMAT_VERSION}"
             )
         return msgspec.json.decode(record.content, type=record_type)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:

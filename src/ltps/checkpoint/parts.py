@@ -1,27 +1,23 @@
 """The content of checkpoint parts: one safetensors file per shard, and one for all workers."""
 
-import itertools
+import functools
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 import numpy as np
 
 from ltps.checkpoint.file_system import Buffer
-from ltps.checkpoint.format import FORMAT_VERSION, CheckpointError, CorruptDataError
-from ltps.checkpoint.store import PIECE_SIZE
+from ltps.checkpoint.format import CheckpointError, CorruptDataError
+from ltps.checkpoint.part_loader import MIN_LIVE_STEP, REMOVED_IDS, PartLoader, get_part_metadata
+from ltps.checkpoint.tensor_stream import LazyTensor, PieceReader, encode_tensors
 from ltps.exchange.assignment import WorkerState
-from ltps.tensors.layout import DENSE_SEGMENT, Layout, Values
-from ltps.tensors.optimizers import MAX_SLOT_COUNT
-from ltps.tensors.safetensors_header import (
-    Header,
-    InvalidHeaderError,
-    TensorEntry,
-    create_entry,
-    encode_header,
-    read_header,
-)
-from ltps.tensors.shard_state import ShardSnapshot, ShardState
+from ltps.tensors.keyed_store import IDS
+from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
+from ltps.tensors.model import get_plain_name
+from ltps.tensors.safetensors_header import TensorEntry, create_entry, encode_header
+from ltps.tensors.shard_snapshot import ShardSnapshot
+from ltps.tensors.shard_state import PARAMETERS, UPDATE_COUNTS, ShardState
 
-_ARRAY_NAMES = ["parameters", *(f"slot{index}" for index in range(MAX_SLOT_COUNT))]
+Buffers = dict[str, tuple[TensorEntry, bytes]]
 
 
 class NonFiniteStateError(CheckpointError):
@@ -29,26 +25,33 @@ class NonFiniteStateError(CheckpointError):
 
 
 def encode_shard_part(snapshot: ShardSnapshot) -> Iterator[Buffer]:
-    """Yield the part in pieces. Equal states have equal parts, at any step or generation."""
+    """Yield the part in pieces, or a patch if `snapshot` holds only the changed rows.
+
+    Equal states have equal parts, at any step or generation.
+    """
+    changes = snapshot.changes
     tensors = {
-        f"{segment}.update_counts": create_entry("I64", counts.shape)
+        f"{segment}.{UPDATE_COUNTS}": LazyTensor.from_array(counts)
         for segment, counts in enumerate(snapshot.update_counts)
+        if segment != DENSE_SEGMENT or not changes
     }
-    arrays = [
-        (segment, array_index, shape)
-        for segment in range(len(snapshot.layout.segments))
-        for array_index, shape in enumerate(snapshot.get_shapes(segment))
-    ]
-    for segment, array_index, shape in arrays:
-        tensors[f"{segment}.{_ARRAY_NAMES[array_index]}"] = create_entry("F32", shape)
-    yield encode_header(tensors, _get_metadata(snapshot.shard, snapshot.layout.shard_count))
-    yield b"".join(counts.tobytes() for counts in snapshot.update_counts)
-    for segment, array_index, (row_count, width) in arrays:
-        for rows in _split_rows(row_count, 4 * width):
-            values = snapshot.read_rows(segment, array_index, rows.start, rows.stop)
-            if array_index == 0:
-                _check_finite(snapshot, segment, rows.start, values)
-            yield values.data.cast("B")
+    for name, store in snapshot.stores.items():
+        rows = snapshot.list_rows(name)
+        if changes and name in snapshot.min_live_steps:
+            removed_ids = np.unique(np.concatenate(changes[name].removed_ids))
+            tensors[f"{name}.{REMOVED_IDS}"] = LazyTensor.from_array(removed_ids)
+            min_live_step = np.array([snapshot.min_live_steps[name]])
+            tensors[f"{name}.{MIN_LIVE_STEP}"] = LazyTensor.from_array(min_live_step)
+        elif changes:
+            ids = snapshot.layout.get_global_rows(snapshot.shard, np.asarray(rows))
+            tensors[f"{name}.{IDS}"] = LazyTensor.from_array(ids)
+        for column, template in store.templates.items():
+            read_rows = functools.partial(store.read_rows, column)
+            if column == PARAMETERS:
+                read_rows = functools.partial(_read_finite_rows, snapshot, int(name))
+            tensors.setdefault(f"{name}.{column}", LazyTensor(template, rows, read_rows))
+    metadata = get_part_metadata(snapshot.shard, snapshot.layout.shard_count, bool(changes))
+    yield from encode_tensors(tensors, metadata)
 
 
 def get_source_shards(old_shard_count: int, new_shard_count: int, shard: int) -> list[int]:
@@ -62,45 +65,12 @@ def load_shard_part(
     source_shard_count: int,
     pieces: Iterable[Buffer],
 ) -> None:
-    """Copy the rows of one part that belong to `states`, which share one layout.
+    """Copy the rows of one part or patch that belong to `states`, which share one layout.
 
     Consumes `pieces` to the end. After an exception, load the same part from another replica or
     discard `states`.
     """
-    reader = _PieceReader(pieces)
-    header = reader.read_header()
-    if header.metadata != (metadata := _get_metadata(source_shard, source_shard_count)):
-        raise CorruptDataError(f"part has metadata {header.metadata}, expected {metadata}")
-    layout = states[0].layout
-    source_layout = Layout(layout.model, source_shard_count)
-    destinations = [_get_destinations(state, header) for state in states]
-    for name, entry in header.tensors.items():
-        if name not in destinations[0]:
-            raise CorruptDataError(f"part has an unexpected tensor {name!r}")
-        segment = int(name.partition(".")[0])
-        arrays = [arrays_by_name[name] for arrays_by_name in destinations]
-        if segment != DENSE_SEGMENT and name.endswith(".update_counts"):
-            # Counts differ between shards if one of them missed a step's gradients for the table.
-            [(_, counts)] = reader.read_rows(name, entry, 1, arrays[0])
-            for state, array in zip(states, arrays, strict=True):
-                if state.shard % source_shard_count == source_shard:
-                    array[:] = counts
-            continue
-        source_segment = source_layout.segments[segment]
-        for rows, values in reader.read_rows(
-            name, entry, source_segment.local_row_count, arrays[0]
-        ):
-            if source_shard_count == layout.shard_count:
-                for state, array in zip(states, arrays, strict=True):
-                    if state.shard == source_shard:
-                        array[rows] = values
-                continue
-            ids = source_layout.get_global_rows(source_shard, np.arange(rows.start, rows.stop))
-            shards, local_rows = layout.locate_rows(ids[ids < source_segment.row_count])
-            for state, array in zip(states, arrays, strict=True):
-                selection = np.flatnonzero(shards == state.shard)
-                array[local_rows[selection]] = values.take(selection, axis=0)
-    reader.check_end()
+    PartLoader(states, source_shard, source_shard_count, PieceReader(pieces)).load_part()
 
 
 def encode_workers_part(states: Mapping[int, WorkerState]) -> bytes:
@@ -114,7 +84,7 @@ def encode_workers_part(states: Mapping[int, WorkerState]) -> bytes:
 
 
 def decode_workers_part(data: bytes) -> dict[int, WorkerState]:
-    reader = _PieceReader([data])
+    reader = PieceReader([data])
     header = reader.read_header()
     contents = {name: reader.read_bytes(entry.size) for name, entry in header.tensors.items()}
     reader.check_end()
@@ -129,87 +99,31 @@ def decode_workers_part(data: bytes) -> dict[int, WorkerState]:
         raise CorruptDataError(f"malformed workers part: {error!r}") from error
 
 
-def decode_buffers(data: bytes) -> dict[str, tuple[TensorEntry, bytes]]:
+def decode_buffers(data: bytes) -> Buffers:
     """Split `WorkerState.buffers` into its tensors, without interpreting their dtypes."""
     if not data:
         return {}
-    reader = _PieceReader([data])
-    tensors = reader.read_header().tensors
-    return {name: (entry, reader.read_bytes(entry.size)) for name, entry in tensors.items()}
+    reader = PieceReader([data])
+    return {
+        get_plain_name(name): (entry, reader.read_bytes(entry.size))
+        for name, entry in reader.read_header().tensors.items()
+    }
 
 
-class _PieceReader:
-    """Reads a safetensors file sequentially from pieces of any size."""
-
-    def __init__(self, pieces: Iterable[Buffer]) -> None:
-        self._pieces = iter(pieces)
-        self._remainder = memoryview(b"")
-
-    def read_bytes(self, size: int) -> bytes:
-        fragments = []
-        while size > len(self._remainder):
-            fragments.append(self._remainder)
-            size -= len(self._remainder)
-            if (piece := next(self._pieces, None)) is None:
-                raise CorruptDataError(f"part is truncated: expected {size} more bytes")
-            self._remainder = memoryview(piece)
-        fragments.append(self._remainder[:size])
-        self._remainder = self._remainder[size:]
-        return b"".join(fragments)
-
-    def read_header(self) -> Header:
-        try:
-            return read_header(self.read_bytes)
-        except InvalidHeaderError as error:
-            raise CorruptDataError(str(error)) from error
-
-    def read_rows(
-        self, name: str, entry: TensorEntry, row_count: int, template: np.ndarray
-    ) -> Iterator[tuple[slice, np.ndarray]]:
-        """Yield the next tensor in pieces. It must have `row_count` rows like `template`'s."""
-        row_shape = template.shape[1:]
-        row_entry = create_entry("F32" if template.dtype == np.float32 else "I64", row_shape)
-        if (entry.dtype, entry.shape) != (expected := (row_entry.dtype, (row_count, *row_shape))):
-            raise CorruptDataError(
-                f"tensor {name!r} is {(entry.dtype, entry.shape)}, expected {expected}"
-            )
-        for rows in _split_rows(row_count, row_entry.size):
-            data = self.read_bytes((rows.stop - rows.start) * row_entry.size)
-            yield rows, np.frombuffer(data, template.dtype).reshape(-1, *row_shape)
-
-    def check_end(self) -> None:
-        if size := sum(map(len, itertools.chain([self._remainder], self._pieces))):
-            raise CorruptDataError(f"part has {size} bytes after its last tensor")
+def encode_buffers(buffers: Buffers) -> bytes:
+    header = encode_header({name: entry for name, (entry, _) in buffers.items()}, {})
+    return b"".join([header, *(data for _, data in buffers.values())])
 
 
-def _get_metadata(shard: int, shard_count: int) -> dict[str, str]:
-    return {"version": str(FORMAT_VERSION), "shard": str(shard), "shard_count": str(shard_count)}
-
-
-def _split_rows(row_count: int, row_size: int) -> Iterator[slice]:
-    length = max(1, PIECE_SIZE // row_size)
-    return (slice(start, min(start + length, row_count)) for start in range(0, row_count, length))
-
-
-def _get_destinations(state: ShardState, header: Header) -> dict[str, np.ndarray]:
-    """Return the state's arrays by tensor name, with at least the slots that the part has."""
-    destinations: dict[str, np.ndarray] = {}
-    for segment, parameters in enumerate(state.parameters):
-        names = [f"{segment}.{name}" for name in ("update_counts", *_ARRAY_NAMES)]
-        if missing_names := [name for name in names[:2] if name not in header.tensors]:
-            raise CorruptDataError(f"part has no tensor {missing_names[0]!r}")
-        state.allocate_slots(segment, sum(name in header.tensors for name in names[2:]))
-        arrays: list[np.ndarray] = [state.update_counts[segment], parameters, *state.slots[segment]]
-        destinations.update(zip(names, arrays, strict=False))
-    return destinations
-
-
-def _check_finite(snapshot: ShardSnapshot, segment: int, first_row: int, values: Values) -> None:
+def _read_finite_rows(snapshot: ShardSnapshot, segment: int, rows: Ids) -> Values:
+    values = snapshot.stores[str(segment)].read_rows(PARAMETERS, rows)
     if (is_finite := np.isfinite(values)).all():
-        return
-    for row in (first_row + np.flatnonzero(~is_finite.all(axis=1))).tolist():
-        if any(row in trained_rows for _, trained_rows in snapshot.group_rows[segment]):
-            raise NonFiniteStateError(
-                f"shard {snapshot.shard} has non-finite parameters in "
-                f"{snapshot.layout.segments[segment].name}"
-            )
+        return values
+    for row in rows[~is_finite.all(axis=1)].tolist():
+        for _, trained_rows in snapshot.group_rows[segment]:
+            if segment != DENSE_SEGMENT or row in trained_rows:
+                raise NonFiniteStateError(
+                    f"shard {snapshot.shard} has non-finite parameters in "
+                    f"{snapshot.layout.segments[segment].name}"
+                )
+    return values

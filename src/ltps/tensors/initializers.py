@@ -1,6 +1,5 @@
 """A shard's initial parameters: from a state_dict file, from worker 0, or generated from a seed."""
 
-import hashlib
 import math
 from collections.abc import Iterator, Mapping
 from pathlib import Path
@@ -11,6 +10,7 @@ import safetensors.numpy
 
 from ltps.tensors.layout import Ids, Layout, Values
 from ltps.tensors.model import Initializer, ParameterSpec
+from ltps.tensors.row_kernels import derive_key, generate_bits
 from ltps.tensors.shard_state import ShardState, get_local_rows, get_parameter_rows
 from ltps.tensors.state_file import InitialStateError, StateFile, take_rows
 
@@ -97,8 +97,7 @@ def generate_rows(initializer: Initializer, seed: int, name: str, rows: Ids, wid
     if initializer.kind == "constant":
         values.fill(initializer.arguments[0])
     else:
-        digest = hashlib.sha256(f"{seed}:{name}".encode()).digest()
-        key = np.uint64(int.from_bytes(digest[:8], "little"))
+        key = derive_key(f"{seed}:{name}")
         is_normal = initializer.kind == "normal"
         first, second = initializer.arguments
         scale = second if is_normal else second - first
@@ -140,10 +139,7 @@ def _fill_random(
     width = values.shape[1]
     for i, row in enumerate(rows):
         for j in range(width):
-            bits = key + np.uint64(row * width + j) * np.uint64(0x9E3779B97F4A7C15)
-            bits = (bits ^ (bits >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
-            bits = (bits ^ (bits >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
-            bits ^= bits >> np.uint64(31)
+            bits = generate_bits(key, row * width + j)
             sample = np.float32(np.int64(bits >> np.uint64(40))) * np.float32(2.0**-24)
             if is_normal:
                 uniform = np.float32(np.int64(bits & np.uint64(2**40 - 1)) + 1)

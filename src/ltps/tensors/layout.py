@@ -83,10 +83,11 @@ class Layout:
                 self.dense_rows[parameter.name] = range(row_count, stop)
                 row_count = stop
         tables = [parameter for parameter in model.parameters if parameter.is_table]
-        shapes = [("(dense)", row_count, DENSE_WIDTH)]
-        shapes += [(table.name, table.shape[0], table.shape[1]) for table in tables]
+        shapes = [("(dense)", row_count, DENSE_WIDTH, False)]
+        shapes += [(item.name, item.shape[0], item.shape[1], bool(item.dynamic)) for item in tables]
         self.segments = [
-            Segment(name, rows, width, -(-rows // shard_count)) for name, rows, width in shapes
+            Segment(name, rows, width, -(-rows // shard_count), is_dynamic)
+            for name, rows, width, is_dynamic in shapes
         ]
         self.table_segments = {table.name: index for index, table in enumerate(tables, 1)}
 

@@ -1,5 +1,6 @@
 """The framework-independent description of a model's trained parameters."""
 
+import re
 from typing import Any, Literal
 
 import msgspec
@@ -11,6 +12,17 @@ Hyperparameters = list[dict[str, Any]]
 """The numerical options of each parameter group, under their `torch.optim` names."""
 
 _MAX_DIFFERENCE_COUNT = 8
+_WRAPPER_PATTERN = re.compile(r"(?<![^.])(_orig_mod|_checkpoint_wrapped_module)\.")
+
+
+def get_plain_name(name: str) -> str:
+    """Return a state_dict key without the wrappers of `torch.compile` and of checkpointing."""
+    return _WRAPPER_PATTERN.sub("", name)
+
+
+def get_sibling_name(weight_name: str, attribute: str) -> str:
+    """Return the state_dict key of a dynamic table's `attribute`, given that of its weight."""
+    return weight_name.removesuffix("weight") + attribute
 
 
 class Initializer(msgspec.Struct, frozen=True):
@@ -20,6 +32,16 @@ class Initializer(msgspec.Struct, frozen=True):
     arguments: tuple[float, ...]
     padding_row: int | None = None
     """A table row that starts as zero, like `padding_idx` of `nn.Embedding`."""
+
+
+class DynamicOptions(msgspec.Struct, frozen=True):
+    """The options of a table that is keyed by any int64; see `ltps.torch.DynamicEmbedding`."""
+
+    seed: int = 0
+    admission_use_count: int = 1
+    expiry_step_count: int | None = None
+    max_row_count: int | None = None
+    overflow: Literal["error", "evict"] = "error"
 
 
 class ParameterSpec(msgspec.Struct, frozen=True):
@@ -34,6 +56,18 @@ class ParameterSpec(msgspec.Struct, frozen=True):
     """Other state_dict keys of a shared parameter."""
     norm_limit: tuple[float, float] | None = None
     """A table's `max_norm` and `norm_type`, as in `nn.Embedding`."""
+    dynamic: DynamicOptions | None = None
+    """Set for a dynamic table, whose shape is (0, width) and which always has an initializer."""
+    is_meta: bool = False
+    """Whether the script built the parameter on the meta device, and so without values."""
+
+    def __post_init__(self) -> None:
+        # Format 1 manifests of compiled models contain the wrapper's prefix.
+        msgspec.structs.force_setattr(self, "name", get_plain_name(self.name))
+        msgspec.structs.force_setattr(self, "aliases", tuple(map(get_plain_name, self.aliases)))
+
+    def describe_storage(self) -> str:
+        return "dynamic table" if self.dynamic else "sparse table" if self.is_table else "dense"
 
 
 class GroupSpec(msgspec.Struct, frozen=True):
@@ -45,6 +79,10 @@ class GroupSpec(msgspec.Struct, frozen=True):
 class ModelSpec(msgspec.Struct, frozen=True):
     parameters: tuple[ParameterSpec, ...]
     groups: tuple[GroupSpec, ...]
+
+    def describe_optimizer(self, parameter: ParameterSpec) -> str:
+        index = parameter.group_index
+        return "none (frozen)" if index is None else self.groups[index].optimizer
 
 
 def describe_model_difference(expected: ModelSpec, actual: ModelSpec) -> str | None:
@@ -83,10 +121,8 @@ def _describe_parameters(model: ModelSpec) -> dict[str, dict[str, object]]:
     return {
         parameter.name: {
             "shape": tuple(parameter.shape),
-            "storage": "sparse table" if parameter.is_table else "dense",
-            "optimizer": "none (frozen)"
-            if parameter.group_index is None
-            else model.groups[parameter.group_index].optimizer,
+            "storage": parameter.describe_storage(),
+            "optimizer": model.describe_optimizer(parameter),
             "aliases": sorted(parameter.aliases),
         }
         for parameter in model.parameters

@@ -13,7 +13,7 @@ import msgspec
 _LENGTH_SIZE = 8
 _MAX_HEADER_SIZE = 100_000_000
 _METADATA_KEY = "__metadata__"
-_ITEM_SIZES = {"U8": 1, "F16": 2, "BF16": 2, "F32": 4, "F64": 8, "I64": 8}
+_ITEM_SIZES = {"U8": 1, "F16": 2, "BF16": 2, "F32": 4, "F64": 8, "I32": 4, "I64": 8}
 
 _Count = Annotated[int, msgspec.Meta(ge=0)]
 

@@ -1,53 +1,79 @@
-"""The parameters and optimizer state of one shard, and copy-on-write snapshots of them."""
+"""The parameters and optimizer state of one shard."""
 
-import weakref
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
+from ltps.logs.base import EventSink
 from ltps.tensors import optimizers
+from ltps.tensors.dynamic_table import DynamicTable
+from ltps.tensors.id_probe import ABSENT
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, OptimizerKind, ParameterSpec
 from ltps.tensors.optimizer_kernels import mark_large_rows
-from ltps.tensors.row_kernels import compute_local_rows
+from ltps.tensors.row_kernels import compute_local_rows, generate_dynamic_rows, read_dynamic_rows
+from ltps.tensors.row_store import RowStore
+from ltps.tensors.shard_snapshot import ShardChanges, ShardSnapshot
+
+PARAMETERS = "parameters"
+UPDATE_COUNTS = "update_counts"
+SLOT_NAMES = [f"slot{index}" for index in range(optimizers.MAX_SLOT_COUNT)]
+CANDIDATES_SUFFIX = ".candidates"
 
 _MIN_VELOCITY = 1e-20
 """A table row whose momentum has decayed below this is no longer updated on every step."""
 
 
 class ShardState:
-    """All lists are indexed by segment. A new state is zero."""
+    """All lists are indexed by segment. A new state is zero, and its dynamic tables are empty."""
 
-    def __init__(self, layout: Layout, shard: int) -> None:
+    def __init__(self, layout: Layout, shard: int, events: EventSink | None = None) -> None:
         self.layout = layout
         self.shard = shard
+        self._events = events
+        self.stores: dict[str, RowStore] = {}
+        """By their names in a checkpoint: "S" for segment S, and "S.candidates"."""
+        self.dynamic_tables: dict[int, DynamicTable] = {}
+        self._tables = {
+            layout.table_segments[parameter.name]: parameter
+            for parameter in layout.model.parameters
+            if parameter.is_table
+        }
+        self._segment_stores = [self._create_store(index) for index in range(len(layout.segments))]
         self.parameters: list[Values] = [
-            np.zeros((segment.local_row_count, segment.row_width), np.float32)
-            for segment in layout.segments
+            np.empty((0, segment.row_width), np.float32)
+            if segment.is_dynamic
+            else store.columns[PARAMETERS]
+            for segment, store in zip(layout.segments, self._segment_stores, strict=True)
         ]
+        """By local row; empty for a dynamic table."""
         self.slots: list[list[Values]] = [[] for _ in layout.segments]
-        """Per-row optimizer state, such as momentum; see `optimizers.get_slot_count`."""
+        """Optimizer state by local row (`optimizers.get_slot_count`); none for a dynamic table."""
         self.update_counts: list[Ids] = [np.zeros(1, np.int64) for _ in layout.segments]
         """PyTorch's `state["step"]`: one per dense row, and one for a whole table."""
-        self.update_counts[DENSE_SEGMENT] = np.zeros(len(self.parameters[DENSE_SEGMENT]), np.int64)
-        self._snapshots: list[weakref.ref[ShardSnapshot]] = []
+        dense_store = self._segment_stores[DENSE_SEGMENT]
+        dense_store.add_column(UPDATE_COUNTS, (), np.int64)
+        self.update_counts[DENSE_SEGMENT] = dense_store.columns[UPDATE_COUNTS]
         self._moving_rows: dict[int, Ids] = {}
         """By segment of a table with SGD momentum: the rows whose momentum is not negligible."""
-        self._norm_limits = {
-            layout.table_segments[parameter.name]: parameter.norm_limit
-            for parameter in layout.model.parameters
-            if parameter.norm_limit
-        }
         self.group_rows: list[list[tuple[int, range]]] = [[] for _ in layout.segments]
         """The trained local rows, as (parameter group index, consecutive rows)."""
         for parameter in layout.model.parameters:
             if parameter.group_index is not None:
                 self._add_to_group(parameter, parameter.group_index)
 
+    @property
+    def failure(self) -> str | None:
+        """Why the job must stop: a dynamic table is full."""
+        return next(filter(None, (table.failure for table in self.dynamic_tables.values())), None)
+
     def read_rows(self, segment: int, ids: Ids) -> Values:
         """Return a copy of the rows with global `ids`. Raises IndexError if one is out of range."""
-        return self.parameters[segment].take(self._locate_rows(segment, ids), axis=0, mode="clip")
+        if (table := self.dynamic_tables.get(segment)) is None:
+            rows = self._locate_rows(segment, ids)
+            return self.parameters[segment].take(rows, axis=0, mode="clip")
+        values, rows = table.rows.columns[PARAMETERS], table.rows.find_rows(ids)
+        return read_dynamic_rows(table.initializer, table.options.seed, ids, values, rows)
 
     def apply_rows(
         self, segment: int, ids: Ids, gradient: Values, hyperparameters: Hyperparameters, step: int
@@ -56,82 +82,112 @@ class ShardState:
 
         Call it at most once per segment and step. Frozen rows are ignored.
         """
-        local_rows = self._locate_rows(segment, ids)
-        if len(self.group_rows[segment]) and (local_rows[1:] < local_rows[:-1]).any():
-            order = local_rows.argsort()
-            local_rows, gradient = local_rows[order], gradient[order]
-        self.apply_gradient(segment, local_rows, gradient, hyperparameters)
+        if (table := self.dynamic_tables.get(segment)) is None:
+            self._update_rows(segment, self._locate_rows(segment, ids), gradient, hyperparameters)
+        elif self.group_rows[segment]:
+            rows, new_indices = table.use_ids(ids, step)
+            if len(new_indices):
+                self.reset_slots(segment, rows[new_indices])
+                table.rows.columns[PARAMETERS][rows[new_indices]] = generate_dynamic_rows(
+                    table.initializer, table.options.seed, ids[new_indices], gradient.shape[1]
+                )
+            if not (is_stored := rows != ABSENT).all():
+                rows, gradient = rows[is_stored], gradient[is_stored]
+            self._update_rows(segment, rows, gradient, hyperparameters)
+            table.end_step(step)
+
+    def apply_gradient(
+        self, segment: int, local_rows: Ids, gradient: Values, hyperparameters: Hyperparameters
+    ) -> None:
+        """Like `apply_rows`, for the `local_rows` of a segment that is not dynamic."""
+        ids = self.layout.get_global_rows(self.shard, local_rows.astype(np.int64))
+        self.apply_rows(segment, ids, gradient, hyperparameters, 0)
+
+    def take_snapshot(self) -> ShardSnapshot:
+        """Return a view of the current state that later gradients do not change."""
+        return ShardSnapshot(self)
+
+    def track_changes(self) -> ShardChanges:
+        return ShardChanges(self)
+
+    def allocate_slots(self, segment: int, slot_count: int) -> None:
+        store = self._segment_stores[segment]
+        for name in SLOT_NAMES[:slot_count]:
+            if name in store.columns:
+                continue
+            width, groups = self.layout.segments[segment].row_width, self.layout.model.groups
+            if any(groups[i].optimizer == "rowwise_adagrad" for i, _ in self.group_rows[segment]):
+                width = 1
+            store.add_column(name, (width,), np.float32)
+            if segment not in self.dynamic_tables:
+                self.slots[segment].append(store.columns[name])
+
+    def reset_slots(self, segment: int, rows: Ids) -> None:
+        """Give the new `rows` of a dynamic table their initial optimizer state."""
+        columns, groups = self._segment_stores[segment].columns, self.layout.model.groups
+        for group_index, _ in self.group_rows[segment]:
+            value = groups[group_index].options.get("initial_accumulator_value", 0)
+            for name in columns.keys() & SLOT_NAMES:
+                columns[name][rows] = value
+
+    def _create_store(self, segment: int) -> RowStore:
+        parameter, layout = self._tables.get(segment), self.layout
+        store = RowStore(layout.segments[segment].local_row_count)
+        if parameter and parameter.dynamic:
+            table = DynamicTable(parameter, self.shard, layout.shard_count, self._events)
+            self.dynamic_tables[segment], store = table, table.rows
+            self.stores[f"{segment}{CANDIDATES_SUFFIX}"] = table.candidates
+        store.add_column(PARAMETERS, (layout.segments[segment].row_width,), np.float32)
+        self.stores[str(segment)] = store
+        return store
 
     def _locate_rows(self, segment: int, ids: Ids) -> Ids:
         shard_count = self.layout.shard_count
         padded_row_count = self.layout.segments[segment].local_row_count * shard_count
         return compute_local_rows(ids, padded_row_count, shard_count)
 
-    def apply_gradient(
-        self, segment: int, local_rows: Ids, gradient: Values, hyperparameters: Hyperparameters
+    def _update_rows(
+        self, segment: int, rows: Ids, gradient: Values, hyperparameters: Hyperparameters
     ) -> None:
-        """Run one optimizer step on `local_rows` (sorted, unique). Frozen rows are ignored."""
-        parameters = self.parameters[segment]
-        if gradient.shape != (len(local_rows), parameters.shape[1]):
-            raise ValueError(
-                f"gradient has shape {gradient.shape}, "
-                f"expected {(len(local_rows), parameters.shape[1])}"
-            )
-        if len(local_rows) and not 0 <= local_rows.min() <= local_rows.max() < len(parameters):
-            raise IndexError(f"local_rows of segment {segment} must be below {len(parameters)}")
-        local_rows = np.ascontiguousarray(local_rows, np.int64)
+        store, groups = self._segment_stores[segment], self.group_rows[segment]
+        if gradient.shape != (shape := (len(rows), self.layout.segments[segment].row_width)):
+            raise ValueError(f"gradient has shape {gradient.shape}, expected {shape}")
         gradient = np.ascontiguousarray(gradient, np.float32)
-        looked_up_rows = local_rows
-        if segment != DENSE_SEGMENT and any(
-            hyperparameters[index].get("momentum") for index, _ in self.group_rows[segment]
-        ):
-            local_rows, gradient = self._add_moving_rows(segment, local_rows, gradient)
-        for reference in self._snapshots:
-            if snapshot := reference():
-                snapshot.preserve_rows(segment, local_rows)
-        if segment in self._norm_limits:
-            optimizers.renormalize_rows(parameters, looked_up_rows, *self._norm_limits[segment])
-        for group_index, rows in self.group_rows[segment]:
+        looked_up_rows, table = rows, self._tables.get(segment)
+        if table is None and (rows[1:] < rows[:-1]).any():
+            order = rows.argsort()
+            rows, gradient = rows[order], gradient[order]
+        elif table and any(hyperparameters[index].get("momentum") for index, _ in groups):
+            rows, gradient = self._add_moving_rows(segment, rows, gradient)
+        store.prepare_write(rows)
+        if table and table.norm_limit:
+            optimizers.renormalize_rows(
+                store.columns[PARAMETERS], looked_up_rows, *table.norm_limit
+            )
+        for group_index, group_rows in groups:
             kind = self.layout.model.groups[group_index].optimizer
             options = hyperparameters[group_index]
             self._allocate_group_slots(segment, kind, options)
-            start, stop = local_rows.searchsorted((rows.start, rows.stop))
+            bounds = (None,) if table else rows.searchsorted((group_rows.start, group_rows.stop))
             optimizers.apply_update(
                 kind,
                 options,
-                self.parameters[segment],
-                self.slots[segment],
+                store.columns[PARAMETERS],
+                [store.columns[name] for name in SLOT_NAMES if name in store.columns],
                 self.update_counts[segment],
-                local_rows[start:stop],
-                gradient[start:stop],
-                is_table=segment != DENSE_SEGMENT,
+                rows[slice(*bounds)],
+                gradient[slice(*bounds)],
+                is_table=table is not None,
             )
-
-    def take_snapshot(self) -> "ShardSnapshot":
-        """Return a view of the current state that later gradients do not change."""
-        snapshot = ShardSnapshot(self)
-        live_references = [reference for reference in self._snapshots if reference()]
-        self._snapshots = [*live_references, weakref.ref(snapshot)]
-        return snapshot
-
-    def allocate_slots(self, segment: int, slot_count: int) -> None:
-        slots = self.slots[segment]
-        while len(slots) < slot_count:
-            row_count, width = self.parameters[segment].shape
-            groups = self.layout.model.groups
-            if any(groups[i].optimizer == "rowwise_adagrad" for i, _ in self.group_rows[segment]):
-                width = 1
-            # Unlike np.zeros, np.full takes the page faults now instead of during steps.
-            slots.append(np.full((row_count, width), 0, np.float32))
 
     def _add_moving_rows(self, segment: int, rows: Ids, gradient: Values) -> tuple[Ids, Values]:
         """As in PyTorch, momentum also moves the rows that earlier gradients contained."""
         self.allocate_slots(segment, 1)
-        velocity = self.slots[segment][0]
+        store = self._segment_stores[segment]
         if (candidates := self._moving_rows.get(segment)) is None:
-            candidates = np.arange(len(velocity))
-        is_moving = np.zeros(len(velocity), np.bool_)
-        mark_large_rows(velocity, candidates, _MIN_VELOCITY, is_moving)
+            candidates = np.arange(store.row_count)
+        is_moving = np.zeros(store.row_count, np.bool_)
+        mark_large_rows(store.columns[SLOT_NAMES[0]], candidates, _MIN_VELOCITY, is_moving)
         is_moving[rows] = True
         moving_rows = self._moving_rows[segment] = np.flatnonzero(is_moving)
         padded_gradient = np.zeros((len(moving_rows), gradient.shape[1]), np.float32)
@@ -153,48 +209,8 @@ class ShardState:
         group = self.layout.model.groups[group_index]
         self._allocate_group_slots(segment, group.optimizer, group.options)
         if initial_value := group.options.get("initial_accumulator_value"):
-            self.slots[segment][0][rows.start : rows.stop] = initial_value
-
-
-class ShardSnapshot:
-    """A copy-on-write view: the state saves a row here before it first modifies that row.
-
-    Taking a snapshot therefore does not stall the step loop, and it holds at most one copy of the
-    rows that changed during its lifetime. `read_rows` may run concurrently with `apply_gradient`.
-    """
-
-    def __init__(self, state: ShardState) -> None:
-        self.layout = state.layout
-        self.shard = state.shard
-        self.group_rows = state.group_rows
-        self.update_counts = [counts.copy() for counts in state.update_counts]
-        self._arrays = [
-            [parameters, *slots]
-            for parameters, slots in zip(state.parameters, state.slots, strict=True)
-        ]
-        self._is_preserved = [np.zeros(len(rows), np.bool_) for rows in state.parameters]
-        self._preserved: list[list[tuple[Ids, list[Values]]]] = [[] for _ in state.parameters]
-
-    def get_shapes(self, segment: int) -> list[tuple[int, ...]]:
-        """Return the shapes of the segment's arrays: the parameters, then each slot."""
-        return [array.shape for array in self._arrays[segment]]
-
-    def preserve_rows(self, segment: int, local_rows: Ids) -> None:
-        is_preserved: NDArray[np.bool_] = self._is_preserved[segment]
-        rows = local_rows[~is_preserved[local_rows]]
-        if len(rows):
-            is_preserved[rows] = True
-            copies = [array.take(rows, axis=0) for array in self._arrays[segment]]
-            self._preserved[segment].append((rows, copies))
-
-    def read_rows(self, segment: int, array_index: int, start: int, stop: int) -> Values:
-        # The live rows are copied first: any row that changed during the copy is then preserved.
-        values = self._arrays[segment][array_index][start:stop].copy()
-        for rows, copies in list(self._preserved[segment]):
-            first, last = rows.searchsorted((start, stop))
-            if first < last:
-                values[rows[first:last] - start] = copies[array_index][first:last]
-        return values
+            accumulators = self._segment_stores[segment].columns[SLOT_NAMES[0]]
+            accumulators[rows.start : rows.stop] = initial_value
 
 
 def get_parameter_rows(layout: Layout, parameter: ParameterSpec) -> tuple[int, range]:

@@ -1,0 +1,23 @@
+"""Events of tables and warm starts."""
+
+from ltps.logs.base import Event
+
+
+class ModelNotice(Event, tag="model_notice"):
+    """A fact about the model that the launcher prints, once per distinct message."""
+
+    message: str
+    is_warning: bool = False
+
+
+class DynamicTableChanged(Event, tag="dynamic_table_changed"):
+    """One shard's part of a table. The last three counts cover the steps since its last event."""
+
+    table: str
+    shard: int
+    step: int
+    row_count: int
+    candidate_count: int
+    admitted_count: int
+    expired_count: int
+    evicted_count: int

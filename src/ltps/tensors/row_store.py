@@ -1,0 +1,102 @@
+"""Rows stored as named columns, with copy-on-write snapshots and change tracking."""
+
+import threading
+import weakref
+from collections.abc import Iterator
+
+import numpy as np
+from numpy.typing import DTypeLike
+
+from ltps.tensors.layout import Ids
+
+NO_ROWS: Ids = np.empty(0, np.int64)
+
+
+class RowStore:
+    """One thread writes, and calls `prepare_write` first. Any thread may read a snapshot."""
+
+    def __init__(self, row_count: int) -> None:
+        self.row_count = row_count
+        self.columns: dict[str, np.ndarray] = {}
+        self.snapshots: weakref.WeakSet[StoreSnapshot] = weakref.WeakSet()
+        self.trackers: weakref.WeakSet[StoreChanges] = weakref.WeakSet()
+        self._resize_lock = threading.Lock()
+
+    def add_column(self, name: str, row_shape: tuple[int, ...], dtype: DTypeLike) -> None:
+        """Add a column of zeros."""
+        # Unlike np.zeros, np.full takes the page faults now instead of during steps.
+        self.columns[name] = np.full((self.row_count, *row_shape), 0, dtype)
+
+    def get_row_size(self) -> int:
+        return sum(column[:1].nbytes for column in self.columns.values())
+
+    def prepare_write(self, rows: Ids) -> None:
+        """Announce a change of `rows` (unique), an array that the caller must not modify later."""
+        if self.snapshots or self.trackers:
+            for snapshot in self.snapshots:
+                snapshot.preserve_rows(rows)
+            for changes in self.trackers:
+                changes.written_rows.append(rows)
+
+    def copy_rows(self, name: str, rows: Ids) -> np.ndarray:
+        """Return the current `rows` of a column. Thread-safe."""
+        with self._resize_lock:
+            return self.columns[name].take(rows, axis=0)
+
+
+class StoreChanges:
+    """Records the changes of a store until it is garbage collected."""
+
+    def __init__(self, store: RowStore) -> None:
+        self.written_rows: list[Ids] = [NO_ROWS]
+        self.removed_ids: list[Ids] = [NO_ROWS]
+        store.trackers.add(self)
+
+
+class StoreSnapshot:
+    """A copy-on-write view: the store saves a row here before it first modifies that row.
+
+    Taking a snapshot therefore does not stall the step loop, and it holds at most one copy of the
+    rows that changed during its lifetime.
+    """
+
+    def __init__(self, store: RowStore) -> None:
+        self.row_count = store.row_count
+        self.templates = {name: column[:0].copy() for name, column in store.columns.items()}
+        """An empty array with the dtype and row shape of each column."""
+        self._store = store
+        self._is_preserved = np.zeros(store.row_count, np.bool_)
+        self._preserved: list[tuple[Ids, dict[str, np.ndarray]]] = []
+        self._sort_orders: dict[int, Ids] = {}
+        store.snapshots.add(self)
+
+    def preserve_rows(self, rows: Ids) -> None:
+        rows = rows[rows < self.row_count]
+        rows = rows[~self._is_preserved[rows]]
+        if len(rows):
+            self._is_preserved[rows] = True
+            columns = self._store.columns
+            copies = {name: columns[name].take(rows, axis=0) for name in self.templates}
+            self._preserved.append((rows, copies))
+
+    def read_rows(self, name: str, rows: Ids) -> np.ndarray:
+        """Return `rows` (sorted, not empty) of a column, as of the snapshot."""
+        # The live rows are copied first: any row that changed during the copy is then preserved.
+        values = self._store.copy_rows(name, rows)
+        for index, (preserved_rows, copies) in enumerate(list(self._preserved)):
+            if (order := self._sort_orders.get(index)) is None:
+                order = self._sort_orders[index] = preserved_rows.argsort()
+            start, stop = preserved_rows.searchsorted((rows[0], rows[-1] + 1), sorter=order)
+            if start < stop:
+                sources = order[start:stop]
+                targets = rows.searchsorted(preserved_rows[sources])
+                is_selected = rows[targets] == preserved_rows[sources]
+                values[targets[is_selected]] = copies[name][sources[is_selected]]
+        return values
+
+
+def split_rows(rows: Ids | range, length: int) -> Iterator[Ids]:
+    """Yield `rows` as arrays of at most `length` elements."""
+    for start in range(0, len(rows), length):
+        window = rows[start : start + length]
+        yield np.arange(window.start, window.stop) if isinstance(window, range) else window

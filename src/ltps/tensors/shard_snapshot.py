@@ -1,0 +1,72 @@
+"""Copy-on-write snapshots of a shard: of all its rows, or of those changed since the last one."""
+
+from typing import TYPE_CHECKING
+
+import numpy as np
+
+from ltps.tensors.keyed_store import LAST_STEPS, KeyedRowStore
+from ltps.tensors.layout import Ids
+from ltps.tensors.row_store import NO_ROWS, StoreChanges, StoreSnapshot, split_rows
+
+if TYPE_CHECKING:
+    from ltps.tensors.shard_state import ShardState
+
+_WINDOW_ROW_COUNT = 1 << 18
+
+
+class ShardSnapshot:
+    """Taking one copies no rows. Its methods may run concurrently with the state's updates."""
+
+    def __init__(self, state: "ShardState", changes: dict[str, StoreChanges] | None = None) -> None:
+        self.layout = state.layout
+        self.shard = state.shard
+        self.group_rows = state.group_rows
+        self.update_counts = [counts.copy() for counts in state.update_counts]
+        self.stores = {name: StoreSnapshot(store) for name, store in state.stores.items()}
+        self.changes = changes
+        """By store, for a delta; None for a whole snapshot."""
+        self.min_live_steps = {
+            name: store.min_live_step
+            for name, store in state.stores.items()
+            if isinstance(store, KeyedRowStore)
+        }
+
+    def list_rows(self, store_name: str) -> Ids | range:
+        """Return the sorted rows of a store that belong to this snapshot."""
+        store = self.stores[store_name]
+        rows: Ids | range = range(store.row_count)
+        if self.changes:
+            rows = np.unique(np.concatenate(self.changes[store_name].written_rows))
+        if (min_live_step := self.min_live_steps.get(store_name)) is None:
+            return rows
+        live_rows = [
+            window[store.read_rows(LAST_STEPS, window) >= min_live_step]
+            for window in split_rows(rows, _WINDOW_ROW_COUNT)
+        ]
+        return np.concatenate([NO_ROWS, *live_rows])
+
+
+class ShardChanges:
+    """Records which rows of a state change, until it is garbage collected."""
+
+    def __init__(self, state: "ShardState") -> None:
+        self._state = state
+        self._changes = self._start_recording()
+
+    def get_size(self) -> int:
+        """Return an upper bound of the bytes of the rows in the next snapshot."""
+        return sum(
+            min(sum(map(len, self._changes[name].written_rows)), store.row_count)
+            * store.get_row_size()
+            for name, store in self._state.stores.items()
+        )
+
+    def take_snapshot(self) -> ShardSnapshot:
+        """Return a snapshot of the rows that changed since the last call, or since creation."""
+        for name, store in self._state.stores.items():
+            store.trackers.remove(self._changes[name])
+        changes, self._changes = self._changes, self._start_recording()
+        return ShardSnapshot(self._state, changes)
+
+    def _start_recording(self) -> dict[str, StoreChanges]:
+        return {name: StoreChanges(store) for name, store in self._state.stores.items()}
