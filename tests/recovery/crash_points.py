@@ -32,8 +32,8 @@ COORDINATOR_POINTS = {
     "part_reported": ("after", f"{_SCHEDULER}.handle_part"),
     "copy_reported": ("after", f"{_SCHEDULER}.handle_copy_result"),
     "manifest_reported": ("after", "ltps.coordinator.catalog:Catalog.handle_reply"),
-    "before_acknowledgment": ("before", f"{_SCHEDULER}._acknowledge"),
-    "after_acknowledgment": ("after", f"{_SCHEDULER}._acknowledge"),
+    "before_acknowledgment": ("before", f"{_SCHEDULER}._acknowledge_checkpoint"),
+    "after_acknowledgment": ("after", f"{_SCHEDULER}._acknowledge_checkpoint"),
 }
 RECOVERY_POINTS = {
     "generation_granted": ("after", f"{_STORE}.grant_generation"),

@@ -1,11 +1,17 @@
 """The clock that all control-plane timeouts use."""
 
-from ltps.config.schema import ClusterSection
+from ltps.config.schema import ClusterSection, JobConfig
+from ltps.link.interfaces import Role
 
 HEARTBEATS_PER_TIMEOUT = 15
-"""At 20% loss, 15 consecutive heartbeats are lost with probability 3e-11."""
-WORKER_IDLE_TICK_COUNT = 2
-"""Ticks that a worker skips after an answered heartbeat, since workers are most of the load."""
+_PROCESSES_PER_IDLE_TICK = 100
+
+
+def get_hang_timeout(config: JobConfig) -> float:
+    """Return the seconds after which a hung script is restarted, before a stall ends the job."""
+    stall_timeout_s = config.cluster.stall_timeout_s
+    margin_s = min(2 * config.cluster.failure_timeout_s, stall_timeout_s / 2)
+    return min(config.data.max_partition_absence_s, stall_timeout_s - margin_s)
 
 
 class ActiveClock:
@@ -23,6 +29,14 @@ class ActiveClock:
         """The period of heartbeats and timers. A long failure timeout slows only large clusters."""
         self.now = 0.0
         self._monotonic: float | None = None
+        idle_tick_count = cluster.worker_count // _PROCESSES_PER_IDLE_TICK
+        self._idle_tick_count = min(idle_tick_count, HEARTBEATS_PER_TIMEOUT * 2 // 3)
+
+    def get_idle_tick_count(self, role: Role) -> int:
+        """Return the ticks that a process skips after an answered heartbeat."""
+        if role == "server":
+            return 0
+        return max(2, self._idle_tick_count) if role == "worker" else self._idle_tick_count
 
     def advance(self, monotonic: float) -> None:
         if self._monotonic is not None:

@@ -51,6 +51,15 @@ class GenerationRecord(GenerationBase, frozen=True, kw_only=True):
     generation: int
     voter_sets: list[dict[str, Slot]]
     """Slots by store id. A quorum is a majority of each set; a voter change has several sets."""
+    revision: int = 0
+    """Counts the voter changes within the generation."""
+    proposer: str = ""
+    """The coordinator of that change. It orders the records of two leaders with one revision."""
+
+    def get_order(self) -> tuple[int, int, str, int, int]:
+        """Return a key by which a grant precedes its completion, and that the next grant."""
+        set_count = len(self.voter_sets)
+        return self.generation, self.revision, self.proposer, self.base_generation, -set_count
 
 
 class StoreReport(msgspec.Struct, frozen=True):
@@ -103,6 +112,8 @@ class Heartbeat(Message, frozen=True):
     """The lowest and highest version of a server's shards, or a worker's step twice."""
     unreachable_servers: list[int]
     has_reached_all_servers: bool
+    is_script_waiting: bool = False
+    """Whether a worker's script is blocked in a call that waits for other processes."""
 
 
 class HeartbeatReply(Message, frozen=True):
@@ -114,6 +125,18 @@ class HeartbeatReply(Message, frozen=True):
     step: int | None
     saved_step: int | None
     is_stopping: bool
+
+
+class SessionProbe(Message, frozen=True):
+    """The leader sends it to a silent member, which sends it back."""
+
+    leader_time: float
+
+
+class WorkersBlocked(Message, frozen=True):
+    """A launcher's workers that are running, but cannot send: their scripts hold the GIL."""
+
+    peer_ids: list[PeerId]
 
 
 class Register(Message, frozen=True):
@@ -242,6 +265,8 @@ class CheckpointRequested(Message, frozen=True):
 class CheckpointAnnounced(Message, frozen=True):
     checkpoint_id: CheckpointId
     is_final: bool
+    is_immediate: bool = False
+    """Whether the shards are at this step already, and no further step is expected."""
 
 
 class CheckpointMissed(Message, frozen=True):

@@ -3,11 +3,15 @@
 from ltps.control.clock import ActiveClock
 from ltps.control.messages import ReachabilityProbe
 from ltps.control.peer_list import PeerList
+from ltps.control.probing import get_probe_count
 from ltps.link.interfaces import Network, PeerId
 
 UNREACHABLE_TIMEOUT_COUNT = 2
 """A probe needs both directions, so it gets twice as many attempts as a heartbeat."""
 
+_PROBE_BUDGET = 192
+"""Per tick."""
+_SINGLE_PROBE_TICK_COUNT = 4
 _MAX_REPORTED_COUNT = 96
 """Keeps a heartbeat within one datagram at the smallest MTU."""
 
@@ -58,8 +62,20 @@ class ReachabilityMonitor:
         for peer_id in peer_ids:
             if peer_id != self._network.peer_id:
                 self._unanswered_since.setdefault(peer_id, self._clock.now)
+        clock = self._clock
+        silent_tick_counts = {
+            peer_id: tick_count
+            for peer_id, start in self._unanswered_since.items()
+            if (tick_count := (clock.now - start) / clock.tick_interval_s)
+            > _SINGLE_PROBE_TICK_COUNT
+            and not clock.has_elapsed(start, UNREACHABLE_TIMEOUT_COUNT)
+        }
         for peer_id in self._unanswered_since:
-            self._network.send_unreliable(peer_id, ReachabilityProbe(is_reply=False))
+            tick_count = silent_tick_counts.get(peer_id, 0) - _SINGLE_PROBE_TICK_COUNT
+            for _ in range(
+                get_probe_count(tick_count, _PROBE_BUDGET, len(silent_tick_counts) or 1)
+            ):
+                self._network.send_unreliable(peer_id, ReachabilityProbe(is_reply=False))
 
     def get_unreachable_servers(self) -> list[int]:
         return [

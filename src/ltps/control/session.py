@@ -4,7 +4,7 @@ import math
 from collections import deque
 
 from ltps.control import messages
-from ltps.control.clock import HEARTBEATS_PER_TIMEOUT, WORKER_IDLE_TICK_COUNT, ActiveClock
+from ltps.control.clock import HEARTBEATS_PER_TIMEOUT, ActiveClock
 from ltps.control.peer_list import PeerList, apply_delta
 from ltps.control.reachability import ReachabilityMonitor
 from ltps.exchange.assignment import ExitCode, Outcome
@@ -90,6 +90,9 @@ class SessionNode:
     def _get_steps(self) -> tuple[int, int] | None:
         return None
 
+    def _is_script_waiting(self) -> bool:
+        return False
+
     def _select_probed_servers(self) -> list[Peer]:
         """Return the servers in use. A node that is about to join a running job probes all."""
         is_joining = self.job_step is not None and self._slot.role != "launcher"
@@ -140,7 +143,7 @@ class SessionNode:
         if is_answered and self._idle_tick_count:
             self._idle_tick_count -= 1
             return
-        self._idle_tick_count = WORKER_IDLE_TICK_COUNT if self._slot.role == "worker" else 0
+        self._idle_tick_count = self._clock.get_idle_tick_count(self._slot.role)
         self._sequence += 1
         heartbeat = messages.Heartbeat(
             sequence=self._sequence,
@@ -151,6 +154,7 @@ class SessionNode:
             steps=self._get_steps(),
             unreachable_servers=self._reachability.get_unreachable_servers(),
             has_reached_all_servers=self._reachability.has_reached_all_servers(),
+            is_script_waiting=self._is_script_waiting(),
         )
         if self._leader and self._sequence - self._reply.sequence <= _DISCOVERY_THRESHOLD:
             self._network.send_unreliable(self._leader, heartbeat)
@@ -182,6 +186,9 @@ class SessionNode:
                 self._complete_registration(message.identity)
             case messages.RegistrationRefused():
                 self._set_outcome(message.outcome)
+            case messages.SessionProbe() if self._leader:
+                self._reply_time, self._idle_tick_count = self._clock.now, 0
+                self._network.send_unreliable(self._leader, message)
             case _ if not self._is_registered:
                 return
             case messages.PeersChanged():

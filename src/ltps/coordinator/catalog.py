@@ -3,9 +3,14 @@
 Invariants:
 - `manifest` is at least as new as any acknowledged checkpoint once `check_quorum` has passed.
 - `saved` changes only after a majority of the voters hold that manifest.
+- While the metadata store names a checkpoint that a launcher may have collected, it is part of
+  every quorum. It and that copy can therefore replace the voters (`_has_imported_copy`).
 - Stores prune only checkpoints that are older than `saved` or than the running generation.
+
+tests/recovery/quorum_model.py checks them exhaustively, given that one leader acts at a time.
 """
 
+import contextlib
 import itertools
 from dataclasses import dataclass
 
@@ -16,9 +21,15 @@ from ltps.control import messages
 from ltps.control.clock import ActiveClock
 from ltps.control.messages import GenerationRecord, StoreReport
 from ltps.coordinator import quorum
-from ltps.coordinator.errors import JobError, RecoveryBlockedError, format_names
-from ltps.coordinator.leadership import JobMetadata, Leadership
+from ltps.coordinator.errors import (
+    JobError,
+    MetadataPendingError,
+    RecoveryBlockedError,
+    format_names,
+)
+from ltps.coordinator.leadership import Leadership
 from ltps.coordinator.membership import Member, Membership
+from ltps.coordinator.replicas import REPLICA_COUNT, get_active_stores
 from ltps.exchange.assignment import ExitCode
 
 
@@ -35,6 +46,7 @@ class Catalog:
         leadership: Leadership,
         clock: ActiveClock,
         retention_count: int,
+        proposer: str,
     ) -> None:
         metadata = leadership.metadata
         self.record = metadata.record
@@ -43,6 +55,13 @@ class Catalog:
         self.saved = metadata.manifest
         self.is_committed = False
         """Whether a majority and the metadata store have `record` and `manifest`."""
+        self.has_committed = False
+        """Whether this leader has ever committed, and so knows every saved checkpoint."""
+        self._proposer = proposer
+        self._inherited_manifest = metadata.manifest
+        self._inherited_generation = metadata.reserved_generation
+        self._grant: GenerationRecord | None = None
+        self._grant_time = clock.now
         self._membership = membership
         self._leadership = leadership
         self._clock = clock
@@ -50,7 +69,6 @@ class Catalog:
         self._manifests = {self.saved.checkpoint_id: self.saved} if self.saved else {}
         self.history_id = self.saved.history_id if self.saved else None
         """Fixed by the first manifest or grant."""
-        self._has_committed = False
         self._retention: messages.Retention | None = None
         self._requests: dict[Member, _Request] = {}
         self._request_numbers = itertools.count()
@@ -86,18 +104,14 @@ class Catalog:
 
     def has_majority(self, servers: list[Member]) -> bool:
         store_ids = {report.store_id for member in servers for report in member.stores}
-        return bool(servers) and quorum.has_quorum(self.count_voters(servers).voter_sets, store_ids)
-
-    def needs_new_voters(self, servers: list[Member]) -> bool:
-        """Return whether a majority exists only once erased stores are replaced by a grant."""
-        store_ids = {report.store_id for member in servers for report in member.stores}
-        voter_sets = self.record.voter_sets if self.record else []
-        return not quorum.has_quorum(voter_sets, store_ids) and self.has_majority(servers)
+        if self.record is None:
+            return bool(servers)  # The first grant of a history creates its voters.
+        return quorum.has_quorum(self.count_voters(servers).voter_sets, store_ids)
 
     def check_quorum(self, servers: list[Member]) -> None:
         """Raise unless the stores of `servers` show which checkpoint was saved last."""
-        if self.record and not self.has_majority(servers) and self._has_imported_copy(servers):
-            self.record = msgspec.structs.replace(self.record, voter_sets=[])
+        if self._has_imported_copy(servers):
+            return
         absent = self.count_voters(servers).absent
         names = format_names(map(self._get_slot_name, absent.values()))
         manifest = self.manifest
@@ -118,16 +132,14 @@ class Catalog:
             for report in reports
             if any(key > newest_id and self._is_valid(key) for key in report.corrupt_manifest_ids)
         }
-        intact = {report.store_id for report in reports if report.record} - corrupt
+        intact = {
+            report.store_id for report in reports if report.record or not report.error
+        } - corrupt
         if self.record is None:
             is_known = not corrupt and not any(report.error for report in reports)
         else:
-            stored = self._leadership.metadata.record
-            has_never_started = self.record.base_generation == 0
             is_known = (self.record.base is None or self.record.base <= newest_id) and (
-                self._has_committed
-                or quorum.intersects_every_quorum(self.record.voter_sets, intact)
-                or (not absent and not corrupt and (stored == self.record or has_never_started))
+                self.has_committed or quorum.intersects_every_quorum(self.record.voter_sets, intact)
             )
         if not is_known:
             reason = (
@@ -138,13 +150,58 @@ class Catalog:
                 raise RecoveryBlockedError(f"{reason} (missing: {names})", ExitCode.CHECKPOINT_LOST)
             raise JobError(ExitCode.CHECKPOINT_LOST, reason)
 
-    def propose_record(self, record: GenerationRecord, servers: list[Member]) -> None:
-        """Write `record` to all stores. If its generation is new, each store grants it once."""
-        is_grant = record.generation > self.generation
-        self.record, self.generation, self.is_committed = record, record.generation, False
-        self.history_id = record.history_id
-        for member in servers:
-            self._send_update(member, record, is_grant)
+    def request_grant(self, servers: list[Member]) -> GenerationRecord:
+        """Ask the stores, which have passed `check_quorum`, to grant the next generation."""
+        generation, previous = self._reserve_generation(), self.record
+        voter_count = self.count_voters(servers)
+        if self._has_imported_copy(servers):
+            voter_count = quorum.VoterCount([], {})
+        record = GenerationRecord(
+            history_id=self._proposer if self.history_id is None else self.history_id,
+            generation=generation,
+            voter_sets=_plan_voter_sets(voter_count, servers),
+            base_generation=previous.base_generation if previous else 0,
+            base=previous.base if previous else None,
+        )
+        self._propose_record(record, servers)
+        return record
+
+    def complete_grant(self, grant: GenerationRecord, servers: list[Member]) -> GenerationRecord:
+        """Retire the old voters once a quorum holds `grant`, and fix a new generation's base."""
+        record, manifest = (
+            msgspec.structs.replace(grant, voter_sets=grant.voter_sets[-1:]),
+            self.manifest,
+        )
+        if not grant.revision:
+            base = manifest.checkpoint_id if manifest else None
+            record = msgspec.structs.replace(record, base_generation=grant.generation, base=base)
+        self._propose_record(record, servers)
+        return record
+
+    def update_voters(self, servers: list[Member], candidates: list[Member]) -> None:
+        """Make the stores of `candidates` the voters, by a grant within the running generation."""
+        record = self.record
+        if record is None or record.base_generation != self.generation:
+            return
+        if record is self._grant:
+            if self.is_replicated(servers, None):
+                self.complete_grant(record, servers)
+            elif self._clock.has_elapsed(self._grant_time):
+                self._grant = None
+        elif len(get_active_stores(candidates)) >= REPLICA_COUNT:
+            voter_sets = _plan_voter_sets(self.count_voters(servers), candidates)
+            if voter_sets == record.voter_sets or not self.has_majority(servers):
+                return
+            with contextlib.suppress(RecoveryBlockedError, JobError):
+                self.check_quorum(servers)
+                self._grant = msgspec.structs.replace(
+                    record,
+                    voter_sets=voter_sets,
+                    revision=record.revision + 1,
+                    proposer=self._proposer,
+                )
+                self._grant_time = self._clock.now
+                self._propose_record(self._grant, servers)
 
     def handle_reply(self, member: Member, reply: messages.StoresUpdated) -> None:
         request = self._requests.get(member)
@@ -164,22 +221,25 @@ class Catalog:
         }
         return self.record is not None and quorum.has_quorum(self.record.voter_sets, store_ids)
 
-    def replicate(self, servers: list[Member]) -> None:
+    def replicate_state(self, servers: list[Member]) -> None:
         """Bring every store up to date, and commit once a majority is."""
         record, manifest = self.record, self.manifest
         if record is None:
             return
         self.history_id = record.history_id
         metadata = self._leadership.metadata
-        is_recorded = self._has_committed and metadata.record is record
+        is_recorded = self.has_committed and metadata.record is record
         is_recorded = is_recorded and metadata.manifest is manifest
         if not is_recorded and self.is_replicated(servers, manifest):
-            self._leadership.metadata = JobMetadata(record, manifest, metadata.indexes)
-            self._has_committed = is_recorded = True
+            self._leadership.metadata = msgspec.structs.replace(
+                metadata, record=record, manifest=manifest
+            )
+            self.has_committed = is_recorded = True
             self.is_committed = False
-        self.is_committed = is_recorded and (self.is_committed or self._leadership.is_flushed)
+        is_flushed = self._leadership.is_flushed and not self._must_replace_metadata(manifest)
+        self.is_committed = is_recorded and (self.is_committed or is_flushed)
         if self.is_committed:
-            self._commit(record, manifest, servers)
+            self._commit_manifest(record, manifest, servers)
         self.update_stores(servers)
 
     def update_stores(self, servers: list[Member]) -> None:
@@ -204,9 +264,42 @@ class Catalog:
             for report in member.stores
             if report.error
         ]
+        if self._leadership.error:
+            errors.append(f"the metadata store: {self._leadership.error}")
         return f" ({format_names(errors)})" if errors else ""
 
-    def _commit(
+    def _propose_record(self, record: GenerationRecord, servers: list[Member]) -> None:
+        """Write `record` to all stores. If its generation is new, each store grants it once."""
+        is_grant = record.generation > self.generation
+        self.record, self.generation, self.is_committed = record, record.generation, False
+        self.history_id = record.history_id
+        for member in servers:
+            self._send_update(member, record, is_grant)
+
+    def _reserve_generation(self) -> int:
+        """Return a generation that no launch from an imported copy will use again."""
+        leadership = self._leadership
+        generation = max(self.generation, self._inherited_generation) + 1
+        if self.saved is None:
+            return generation
+        if leadership.metadata.reserved_generation != generation:
+            leadership.metadata = msgspec.structs.replace(
+                leadership.metadata, reserved_generation=generation
+            )
+        stored = leadership.stored_metadata
+        if stored.reserved_generation != generation and stored.manifest == self.saved:
+            cause = f": {leadership.error}" if leadership.error else ""
+            raise MetadataPendingError(
+                f"the metadata store has not reserved generation {generation}{cause}"
+            )
+        return generation
+
+    def _must_replace_metadata(self, manifest: Manifest | None) -> bool:
+        """Return whether the metadata store would still accept an older, collected checkpoint."""
+        stored = self._leadership.stored_metadata.manifest
+        return stored is not None and stored is self._inherited_manifest and stored != manifest
+
+    def _commit_manifest(
         self, record: GenerationRecord, manifest: Manifest | None, servers: list[Member]
     ) -> None:
         self.saved = manifest
@@ -223,11 +316,11 @@ class Catalog:
         self._retention = messages.Retention([*older, *newest][-self._retention_count :], limit)
 
     def _has_imported_copy(self, servers: list[Member]) -> bool:
-        """Return whether a new launch has brought a whole copy of the last saved checkpoint."""
-        manifest = self._leadership.metadata.manifest
+        """Return whether a new launch without its voters has a copy of the saved checkpoint."""
+        manifest = self._inherited_manifest
         if self._membership.has_job_started or manifest is None or manifest != self.manifest:
             return False
-        return any(
+        return not self.has_majority(servers) and any(
             (manifest.checkpoint_id, set(manifest.parts)) == (checkpoint_id, set(parts))
             for member in servers
             for report in member.stores
@@ -262,7 +355,7 @@ class Catalog:
         number = next(self._request_numbers)
         update = messages.UpdateStores(number, record, self.manifest, is_grant, self._retention)
         self._requests[member] = _Request(update)
-        self._membership.send(member, update)
+        self._membership.send_message(member, update)
 
     def _check_history(self, member: Member, manifest: Manifest) -> None:
         if self.history_id not in (None, manifest.history_id):
@@ -280,7 +373,7 @@ class Catalog:
     def _merge_record(self, record: GenerationRecord) -> None:
         self.generation = max(self.generation, record.generation)
         if self.history_id in (None, record.history_id) and (
-            self.record is None or _get_order(record) > _get_order(self.record)
+            self.record is None or record.get_order() > self.record.get_order()
         ):
             self.record = record
 
@@ -290,5 +383,8 @@ class Catalog:
         return f"{name} on host {slot.host_id}"
 
 
-def _get_order(record: GenerationRecord) -> tuple[int, int]:
-    return record.generation, record.base_generation
+def _plan_voter_sets(voter_count: quorum.VoterCount, servers: list[Member]) -> list[quorum.Voters]:
+    """Return the current voter sets, followed by the one that the stores of `servers` form."""
+    active = {store_id: member.slot for store_id, member in get_active_stores(servers).items()}
+    voters = quorum.choose_voters(voter_count, active)
+    return [*(other for other in voter_count.voter_sets if other != voters), voters]

@@ -4,7 +4,7 @@ import math
 from collections import deque
 from dataclasses import dataclass, field
 
-from ltps.checkpoint.format import CheckpointId, Manifest, get_part_names
+from ltps.checkpoint.format import WORKERS_PART, CheckpointId, Manifest, get_part_names
 from ltps.control import messages
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.errors import format_names
@@ -17,6 +17,8 @@ _MIN_LEAD_TICK_COUNT = 2
 _MAX_LEAD_TICK_COUNT = 64
 _RATE_WINDOW_TICK_COUNT = 10
 _DELAY_TIMEOUT_COUNT = 10
+_IDLE_TICK_COUNT = 4
+"""After this long without a step, a checkpoint that cannot wait is taken at the current one."""
 
 
 @dataclass
@@ -43,7 +45,8 @@ class CheckpointScheduler:
         self._step_samples: deque[tuple[float, int]] = deque(maxlen=_RATE_WINDOW_TICK_COUNT)
         self._highest_step = generation.placement.first_step
         self._lead_tick_count = _MIN_LEAD_TICK_COUNT
-        self._unfinished_time = cluster.clock.now
+        self._unfinished_time = self._step_time = cluster.clock.now
+        self._idle_tick_count = _IDLE_TICK_COUNT
         self._knows_all_manifests = not generation.is_adopted
         """False while a store may hold an earlier leader's manifest that is newer than `saved`."""
 
@@ -64,6 +67,9 @@ class CheckpointScheduler:
             and miss.checkpoint_id == pending.replicas.checkpoint_id
         ):
             self._pending = None
+            if pending.announcement.is_immediate:
+                self._idle_tick_count *= 4
+                self._step_time = self._clock.now
             if self._knows_all_manifests:
                 self._catalog.discard_checkpoints(older_than=miss.checkpoint_id)
             self._highest_step = max(self._highest_step, miss.step)
@@ -81,22 +87,26 @@ class CheckpointScheduler:
         if saved.is_final and saved.checkpoint_id.generation == self._generation.number:
             return True
         # No server has confirmed `step`, and an old heartbeat may hide a later shard version.
-        return all(member.last_echo > self._unfinished_time for member in self._generation.servers)
+        return self._generation.has_reports_after(self._unfinished_time)
 
-    def update(self, is_urgent: bool) -> bool:
+    def advance_checkpoint(self, is_urgent: bool, is_stopping: bool, requested_step: int) -> bool:
         """Advance the pending checkpoint, and return whether it has just been saved."""
         self._sample_step()
         if self._pending:
             self._advance_pending(self._pending)
-        self._catalog.replicate(self._cluster.servers)
+        self._catalog.replicate_state(self._cluster.servers)
         pending, saved = self._pending, self._catalog.saved
         if pending and saved and pending.manifest is saved:
-            self._acknowledge(pending, saved)
+            self._acknowledge_checkpoint(pending, saved)
             return True
         if self._catalog.is_committed:
             self._repair_replicas()
             if self._generation.servers and self._cluster.model:
-                self._schedule(is_urgent)
+                is_requested = requested_step > (saved.checkpoint_id.step if saved else 0)
+                self._schedule_checkpoint(
+                    is_urgent=is_urgent or is_stopping or is_requested,
+                    may_be_immediate=is_stopping or requested_step == self._highest_step,
+                )
         return False
 
     def is_copying(self) -> bool:
@@ -116,7 +126,10 @@ class CheckpointScheduler:
         return f"{parts} lacks a second replica ({replicas.last_error or 'still copying'})"
 
     def _sample_step(self) -> None:
-        self._highest_step = max(self._highest_step, self._generation.get_step_range()[1])
+        saved = self._catalog.saved  # It may be newer than the latest heartbeats.
+        step = max(self._generation.get_step_range()[1], saved.checkpoint_id.step if saved else 0)
+        if step > self._highest_step:
+            self._highest_step, self._step_time = step, self._clock.now
         samples, now = self._step_samples, self._clock.now
         if not self._generation.has_step_reports():
             samples.clear()
@@ -135,11 +148,25 @@ class CheckpointScheduler:
             + self._lead_tick_count // _MIN_LEAD_TICK_COUNT
         )
 
-    def _schedule(self, is_urgent: bool) -> None:
+    def _needs_immediate_checkpoint(self) -> bool:
+        """Return whether all shards rest at one unsaved step that no checkpoint will cover."""
+        step, pending, saved = self._highest_step, self._pending, self._catalog.saved
+        idle_time = self._step_time + self._idle_tick_count * self._clock.tick_interval_s
+        return (
+            step > (saved.checkpoint_id.step if saved else 0)
+            and (pending is None or WORKERS_PART not in pending.replicas.parts)
+            and self._generation.has_reports_after(idle_time)
+            and self._generation.get_step_range() == (step, step)
+        )
+
+    def _schedule_checkpoint(self, is_urgent: bool, may_be_immediate: bool) -> None:
         config, pending, saved = self._cluster.config, self._pending, self._catalog.saved
         if (final_step := self.get_final_step()) is not None:
             if saved is None or saved.checkpoint_id.step < final_step:
-                self._announce(final_step, is_final=True)
+                self._announce_checkpoint(final_step, is_final=True)
+            return
+        if may_be_immediate and self._needs_immediate_checkpoint():
+            self._announce_checkpoint(self._highest_step, is_final=False, is_immediate=True)
             return
         if len(self._step_samples) < 2:
             return
@@ -147,17 +174,18 @@ class CheckpointScheduler:
         if config.job.step_count is not None and step >= config.job.step_count:
             return
         if pending is None:
-            if is_urgent or self._clock.now - self.last_start >= config.checkpoint.interval_s:
-                self._announce(step, is_final=False)
+            interval_s = self._cluster.rollbacks.get_checkpoint_interval()
+            if is_urgent or self._clock.now - self.last_start >= interval_s:
+                self._announce_checkpoint(step, is_final=False)
         elif self._clock.has_elapsed(pending.start_time) and not pending.replicas.parts:
             # Steps have become much slower than they were at the announcement.
             distance = pending.replicas.checkpoint_id.step - self._highest_step
             if distance > 8 * (step - self._highest_step):
-                self._announce(step, is_final=False)
+                self._announce_checkpoint(step, is_final=False)
 
-    def _announce(self, step: int, is_final: bool) -> None:
+    def _announce_checkpoint(self, step: int, is_final: bool, is_immediate: bool = False) -> None:
         checkpoint_id, now = CheckpointId(self._generation.number, step), self._clock.now
-        announcement = messages.CheckpointAnnounced(checkpoint_id, is_final)
+        announcement = messages.CheckpointAnnounced(checkpoint_id, is_final, is_immediate)
         if self._pending is None or self._pending.announcement != announcement:
             replicas = ReplicaSet(self._cluster.membership, self._clock, checkpoint_id, {})
             self._pending = _PendingCheckpoint(announcement, replicas, now, now)
@@ -201,9 +229,9 @@ class CheckpointScheduler:
         for member in workers + generation.servers:
             if member.generation == generation.number and member not in pending.recipients:
                 pending.recipients.add(member)
-                self._cluster.membership.send(member, pending.announcement)
+                self._cluster.membership.send_message(member, pending.announcement)
 
-    def _acknowledge(self, pending: _PendingCheckpoint, manifest: Manifest) -> None:
+    def _acknowledge_checkpoint(self, pending: _PendingCheckpoint, manifest: Manifest) -> None:
         self._pending, self._saved_replicas = None, pending.replicas
         self.last_start, self._knows_all_manifests = pending.start_time, True
         self._lead_tick_count = max(self._lead_tick_count * 3 // 4, _MIN_LEAD_TICK_COUNT)

@@ -5,6 +5,7 @@ from ltps.coordinator.catalog import Catalog
 from ltps.coordinator.leadership import Leadership
 from ltps.coordinator.membership import Member, Membership
 from ltps.coordinator.placement import Connectivity
+from ltps.coordinator.rollbacks import RollbackHistory
 from ltps.link.interfaces import NodeContext
 from ltps.tensors.model import ModelSpec
 
@@ -24,21 +25,24 @@ class Cluster:
         self.logged_saved_step = logged_saved_step
         self.membership = Membership(context, clock, leadership.metadata.indexes)
         retention_count = context.config.checkpoint.retention_count
-        self.catalog = Catalog(self.membership, leadership, clock, retention_count)
+        self.catalog = Catalog(
+            self.membership, leadership, clock, retention_count, self.peer_id.hex()
+        )
         self.connectivity = Connectivity(self.membership, clock)
+        self.rollbacks = RollbackHistory(context.config, clock)
         self.servers: list[Member] = []
         """The responsive servers."""
         self.model: ModelSpec | None = None
         self.declaration_time = clock.now
         """When a worker last declared the model."""
 
-    def update(self) -> None:
+    def update_state(self) -> None:
         """Derive the shared state from the members' latest messages."""
         self.servers = self.membership.get_members("server")
         self.catalog.merge_reports(self.servers)
         connected_servers = self.membership.get_connected_servers()
         self.membership.set_majority_contact(self.catalog.has_majority(connected_servers))
-        self.connectivity.update(self.servers, self.catalog.generation)
+        self.connectivity.update_paths(self.servers, self.catalog.generation)
 
     def get_ready_workers(self, shard_servers: list[Member]) -> list[Member]:
         workers = self.membership.get_members("worker")

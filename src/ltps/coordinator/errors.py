@@ -24,6 +24,10 @@ class RecoveryBlockedError(Exception):
         self.outcome = Outcome(exit_code, reason)
 
 
+class MetadataPendingError(RecoveryBlockedError):
+    """A write to the metadata store has to succeed first. Unless it fails, that takes a moment."""
+
+
 def format_names(names: Iterable[str]) -> str:
     unique = list(dict.fromkeys(names))
     omitted_count = len(unique) - _MAX_LISTED_COUNT

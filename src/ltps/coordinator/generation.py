@@ -7,6 +7,7 @@ from ltps.control import messages
 from ltps.control.peer_list import DeltaEncoder, PeerList
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.errors import JobError, format_names
+from ltps.coordinator.hung_scripts import HungScriptDetector
 from ltps.coordinator.membership import Member
 from ltps.coordinator.placement import select_servers
 from ltps.exchange.assignment import ExitCode
@@ -35,8 +36,7 @@ class RunningGeneration:
         self._change_number = 0
         self._applied_numbers: dict[Member, int] = {}
         self._finish_steps: dict[int, int] = {}
-        self._worker_progress: dict[PeerId, tuple[int | None, float]] = {}
-        """Each worker's step, and when it was last current."""
+        self._hung_scripts = HungScriptDetector(cluster.config, cluster.clock, self.number)
         self._unread_since: dict[int, float] = {}
         self._membership.has_job_started = True
 
@@ -44,7 +44,7 @@ class RunningGeneration:
     def workers(self) -> PeerList:
         return self._workers.peers if self._workers else {}
 
-    def start(self, servers: list[Member], workers: list[Member]) -> None:
+    def send_first_assignment(self, servers: list[Member], workers: list[Member]) -> None:
         self.is_adopted = False
         self.servers = list(dict.fromkeys(servers))
         self._workers = DeltaEncoder({member.peer.peer_id: member.peer for member in workers})
@@ -58,6 +58,11 @@ class RunningGeneration:
     def has_step_reports(self) -> bool:
         servers = self.shard_servers
         return bool(servers) and all(member.get_steps(self.number) for member in servers)
+
+    def has_reports_after(self, time: float) -> bool:
+        """Return whether `get_step_range` covers every step that had closed at `time`."""
+        servers = self.shard_servers
+        return bool(servers) and all(member.report_time > time for member in servers)
 
     def get_worker_members(self) -> list[Member]:
         members = self._membership.members
@@ -77,8 +82,6 @@ class RunningGeneration:
         lost = [peer for peer in self._server_peers if self._is_server_lost(peer)]
         if lost:
             return f"lost {format_names(peer.name for peer in lost)}"
-        if self.servers and self._cluster.catalog.needs_new_voters(self._cluster.servers):
-            return "erased stores must become voters again"
         usable = set(connectivity.usable_servers)
         if any(member.is_responsive and member not in usable for member in self.servers):
             return connectivity.describe_failed_paths()
@@ -104,7 +107,7 @@ class RunningGeneration:
         names = (member.peer.name for member in selected if member.generation != self.number)
         return f"moving shards and aggregators to {format_names(names)}"
 
-    def update(self) -> None:
+    def update_members(self) -> None:
         """Evict and admit workers. Servers learn of a change before any worker does."""
         members = [self._membership.members.get(peer.peer_id) for peer in self._server_peers]
         servers = [member for member in members if member and member.generation == self.number]
@@ -211,7 +214,7 @@ class RunningGeneration:
             and peer.peer_id not in membership.eviction_reasons
         ):
             self._cluster.events.emit(NodeLost(peer.name, reason))
-        membership.evict(peer.peer_id, reason)
+        membership.evict_process(peer.peer_id, reason)
 
     def _admit_workers(self, workers: PeerList) -> None:
         """Add the ready workers to `workers`."""
@@ -236,23 +239,13 @@ class RunningGeneration:
                 workers=workers.get_delta(member.known_workers),
             )
             member.known_workers, member.generation = workers.peers, self.number
-            self._membership.send(member, change)
+            self._membership.send_message(member, change)
 
     def _evict_hung_workers(self) -> None:
-        """Evict a worker whose process responds, but whose script has fallen behind and stopped."""
-        config, now = self._cluster.config, self._cluster.clock.now
-        oldest_current_step = self.get_step_range()[0] - config.sync.staleness_bound - 1
-        previous, self._worker_progress = self._worker_progress, {}
-        for member in self.get_worker_members():
-            steps = member.get_steps(self.number)
-            step = steps[0] if steps else self.placement.first_step
-            if step >= oldest_current_step or member.peer.index in self._finish_steps:
-                continue
-            last_step, since = previous.get(member.peer.peer_id, (None, now))
-            self._worker_progress[member.peer.peer_id] = (step, since if step == last_step else now)
-            if step == last_step and now - since > config.data.max_partition_absence_s:
-                reason = f"the script stayed in step {step} for data.max_partition_absence_s"
-                self._evict_worker(member.peer, reason)
+        steps = self.placement.first_step, self.get_step_range()[0]
+        reasons = self._hung_scripts.find_hung_workers(self.get_worker_members(), *steps)
+        for member, reason in reasons.items():
+            self._evict_worker(member.peer, reason)
 
     def _find_unread_partitions(self, readers: list[int]) -> list[int]:
         """Return the unfinished partitions that none of the workers `readers` can read."""

@@ -1,5 +1,6 @@
 """The life cycle of a job during one term of leadership."""
 
+import contextlib
 import math
 
 import msgspec
@@ -10,7 +11,7 @@ from ltps.control import messages
 from ltps.control.peer_list import PeerList
 from ltps.coordinator.checkpoints import CheckpointScheduler
 from ltps.coordinator.cluster import Cluster
-from ltps.coordinator.errors import JobError, RecoveryBlockedError
+from ltps.coordinator.errors import JobError, MetadataPendingError, RecoveryBlockedError
 from ltps.coordinator.generation import RunningGeneration
 from ltps.coordinator.leadership import Leadership
 from ltps.coordinator.membership import Member
@@ -55,6 +56,8 @@ class JobController:
         self._stop: tuple[Outcome, int] | None = None
         """A requested outcome, and the lowest step that must be saved before it."""
         self._requested_step = 0
+        self._eviction_step: int | None = None
+        """The step in which an eviction last restarted the stall timeout."""
         self._has_logged_start = False
 
     @property
@@ -86,16 +89,16 @@ class JobController:
         elif member := self._membership.members.get(source):
             self._handle_member_message(member, message)
 
-    def update(self) -> None:
-        self._membership.update(should_log=self.job_outcome is None)
+    def update_job(self) -> None:
+        self._membership.update_members(should_log=self.job_outcome is None)
         if self.job_outcome is None:
             try:
-                self._advance()
+                self._advance_job()
             except JobError as error:
                 self.request_stop(error.outcome, error.should_save)
             self._check_end()
         if self.job_outcome:
-            self.may_exit = self._shutdown.advance(self.job_outcome)
+            self.may_exit = self._shutdown.announce_outcome(self.job_outcome)
         metadata, records = self._leadership.metadata, self._membership.indexes.records
         indexes = [record for record in records if record.slot.role != "launcher"]
         if metadata.indexes != indexes:
@@ -160,23 +163,28 @@ class JobController:
                 member.corrupt_replicas.add((report.checkpoint_id, report.part, report.store_id))
 
     def _locate_checkpoint(self, member: Member, number: int) -> None:
-        locations = []
-        if saved := self._catalog.saved:
+        locations, saved = [], self._catalog.saved
+        if self.job_outcome and not self._catalog.has_committed:
+            # The metadata store, which is all that this leader has read, may have missed a write.
+            with contextlib.suppress(JobError):
+                self._catalog.merge_reports(self._membership.get_members("server"))
+                saved = self._catalog.manifest
+        if saved:
             key = saved.checkpoint_id
             replicas = list_replicas(self._membership.get_members("server"), key)
             locations = [
                 PartLocation(key, part, info, sort_replicas(replicas.get(part, {}), member))
                 for part, info in saved.parts.items()
             ]
-        self._membership.send(member, messages.CheckpointLocated(number, saved, locations))
+        self._membership.send_message(member, messages.CheckpointLocated(number, saved, locations))
 
-    def _advance(self) -> None:
-        self.cluster.update()
+    def _advance_job(self) -> None:
+        self.cluster.update_state()
         if self._generation is None and self._attempt is None:
             self._adopt_generation()
         failure = self._generation.find_failure() if self._generation else None
         if self._generation is None or failure:
-            self._recover(failure)
+            self._replace_generation(failure)
         elif not self._catalog.has_majority(self.cluster.servers):
             self._handle_blocker(Outcome(ExitCode.STALLED, self._generation.describe_stall()))
         else:
@@ -200,7 +208,9 @@ class JobController:
     def _set_generation(self, generation: RunningGeneration) -> None:
         for peer_id in self._previous_workers:
             if peer_id not in generation.workers:
-                self._membership.evict(peer_id, f"not ready for generation {generation.number}")
+                self._membership.evict_process(
+                    peer_id, f"not ready for generation {generation.number}"
+                )
         last_start = self._clock.now if self._checkpoint_time is None else self._checkpoint_time
         self._generation, self._attempt = generation, None
         self._checkpoints = CheckpointScheduler(self.cluster, generation, last_start)
@@ -209,10 +219,13 @@ class JobController:
     def _run_generation(
         self, generation: RunningGeneration, checkpoints: CheckpointScheduler
     ) -> None:
+        workers = generation.workers
         try:
-            generation.update()
+            generation.update_members()
         except JobError as error:
             self.request_stop(error.outcome, error.should_save)
+        if len(generation.workers) < len(workers) and self._eviction_step != self.step:
+            self._eviction_step, self._progress_time = self.step, self._clock.now
         if generation.has_step_reports():
             step = generation.get_step_range()[0]
             if self.step is None or step > self.step:
@@ -221,19 +234,22 @@ class JobController:
         if self._catalog.generation != generation.number:
             return
         inefficiency = generation.find_inefficiency()
-        is_requested = self._requested_step > (self.saved_step or 0)
-        is_saved = checkpoints.update(is_urgent=bool(self._stop or inefficiency or is_requested))
+        self._catalog.update_voters(self.cluster.servers, self.cluster.servers)
+        is_saved = checkpoints.advance_checkpoint(
+            bool(inefficiency), bool(self._stop), self._requested_step
+        )
         # Directly after a checkpoint, a new generation repeats the fewest steps.
         if is_saved and inefficiency and not self._stop and generation.get_final_step() is None:
-            self._recover(inefficiency)
+            self._replace_generation(inefficiency)
 
-    def _recover(self, failure: str | None) -> None:
+    def _replace_generation(self, failure: str | None) -> None:
         """Replace the running generation, which continues until its successor can be granted."""
         default_reason = "coordinator restart" if self._membership.has_job_started else "start"
         self._recovery_reason = failure or self._recovery_reason
         try:
             if self._attempt:
-                if generation := self._attempt.advance():
+                if generation := self._attempt.advance_recovery():
+                    self._record_rollback(generation)
                     self._set_generation(generation)
             elif self._clock.now >= self._retry_time:
                 self._attempt = RecoveryAttempt(
@@ -244,7 +260,14 @@ class JobController:
                     self._checkpoint_time = self._checkpoints.last_start
                 self._generation = self._checkpoints = None
         except RecoveryBlockedError as error:
-            self._handle_blocker(error.outcome)
+            if self._leadership.error or not isinstance(error, MetadataPendingError):
+                self._handle_blocker(error.outcome)
+
+    def _record_rollback(self, generation: RunningGeneration) -> None:
+        base = self._catalog.record.base if self._catalog.record else None
+        unsaved_count = generation.number - 1 - (base.generation if base else 0)
+        if self._recovery_reason or unsaved_count > 1:
+            self.cluster.rollbacks.record_rollback(generation.placement.first_step, unsaved_count)
 
     def _handle_blocker(self, blocker: Outcome) -> None:
         self._blocker = blocker
@@ -260,23 +283,43 @@ class JobController:
 
     def _check_end(self) -> None:
         saved_step = -1 if self.saved_step is None else self.saved_step
-        timeout_s = self.cluster.config.cluster.stall_timeout_s
         if self._checkpoints and self._checkpoints.has_saved_final_step():
+            if self._stop and self._stop[0].exit_code == ExitCode.FAILED:
+                self._end_job(self._stop[0])
             self._end_job(Outcome(ExitCode.FINISHED, f"finished at step {saved_step}"))
         elif self._stop:
             self._check_stop(*self._stop, saved_step)
+        else:
+            self._check_stall()
+
+    def _check_stall(self) -> None:
+        timeout_s = self.cluster.config.cluster.stall_timeout_s
+        prefix = f"no progress for cluster.stall_timeout_s={timeout_s:g}"
+        if rollbacks := self.cluster.rollbacks.describe_stall():
+            reason = f"{prefix}: {rollbacks}; the last cause was: {self._recovery_reason}"
+            self._end_job(Outcome(ExitCode.STALLED, reason))
         elif self._clock.now - self._progress_time > timeout_s:
-            cause = self._diagnose_stall()
-            reason = f"no progress for cluster.stall_timeout_s={timeout_s:g}: {cause.reason}"
-            self._end_job(Outcome(cause.exit_code, reason))
+            cause, checkpoints = self._diagnose_stall(), self._checkpoints
+            can_save = checkpoints and not self._blocker and checkpoints.get_final_step() is None
+            self.request_stop(Outcome(cause.exit_code, f"{prefix}: {cause.reason}"), bool(can_save))
 
     def _check_stop(self, outcome: Outcome, step: int, saved_step: int) -> None:
-        if step < 0 and self._generation and self.step is not None:
+        generation, request_time = self._generation, self._activity_time
+        if self._checkpoints and self._checkpoints.last_start > request_time:
+            step = saved_step
+        elif (
+            step < 0
+            and generation
+            and self.step is not None
+            and (
+                generation.has_reports_after(request_time) or self._clock.has_elapsed(request_time)
+            )
+        ):
             step = self.step
             self._stop = (outcome, step)
         # A new leader must first learn whether a generation is running.
         may_adopt = self._membership.has_job_started and not self._attempt and self.step is None
-        if 0 <= step <= saved_step or (self._generation is None and not may_adopt):
+        if 0 <= step <= max(saved_step, 0) or (generation is None and not may_adopt):
             self._end_job(outcome)
             return
         is_copying = self._checkpoints is not None and self._checkpoints.is_copying()

@@ -22,6 +22,7 @@ DownloadCallback = Callable[[Manifest | None, str | None], None]
 
 _CONCURRENT_PART_COUNT = 4
 _MAX_ATTEMPT_COUNT = 5
+_PEER_IDS_PER_DATAGRAM = 20
 
 
 @dataclass
@@ -40,6 +41,8 @@ class CoordinatorClient(SessionNode):
 
     def __init__(self, context: NodeContext, is_collector: bool = False) -> None:
         super().__init__(context, "launcher", is_collector)
+        self.blocked_workers: list[PeerId] = []
+        """Set by the owner: the workers that are running, although their event loops are not."""
         self._exchange = PartExchange(context.network, context.executor)
         self._downloads: deque[_CheckpointDownload] = deque()
         self._request_number = 0
@@ -100,6 +103,7 @@ class CoordinatorClient(SessionNode):
         self._exchange.handle_message(source, message)
 
     def _handle_tick(self) -> None:
+        self._report_blocked_workers()
         clock = self._clock
         self._exchange.expire_downloads(clock.tick_interval_s, 3 * clock.failure_timeout_s)
         if not self._downloads:
@@ -113,6 +117,13 @@ class CoordinatorClient(SessionNode):
             and self._persistent_messages.pop(messages.LocateCheckpoint, None)
         ):
             self._finish_download(None, "the job has ended and no coordinator answers")
+
+    def _report_blocked_workers(self) -> None:
+        peer_ids = self.blocked_workers
+        for start in range(0, len(peer_ids), _PEER_IDS_PER_DATAGRAM):
+            report = messages.WorkersBlocked(peer_ids[start : start + _PEER_IDS_PER_DATAGRAM])
+            if self._leader:
+                self._network.send_unreliable(self._leader, report)
 
     def _locate_checkpoint(self) -> None:
         self._downloads[0].attempt_count += 1

@@ -27,6 +27,8 @@ class JobMetadata(msgspec.Struct, frozen=True):
     record: GenerationRecord | None = None
     manifest: Manifest | None = None
     indexes: list[IndexRecord] = []
+    reserved_generation: int = 0
+    """Written before any store is asked to grant it."""
 
 
 class Leadership:
@@ -51,6 +53,11 @@ class Leadership:
     def is_flushed(self) -> bool:
         """Whether the write of `metadata` has ended. A failed write blocks nothing."""
         return self._attempted is self.metadata
+
+    @property
+    def stored_metadata(self) -> JobMetadata:
+        """The last value that was read or successfully written."""
+        return self._written
 
     def holds_lease(self, now: float) -> bool:
         return self.term is not None and now < self._expiry

@@ -4,12 +4,14 @@ A member that is silent is only *unresponsive*, and may come back. *Eviction* is
 applies to a process that has exited or been replaced, and to a worker that left a generation.
 """
 
+import math
 from dataclasses import dataclass, field
 
 from ltps.checkpoint.format import CheckpointId
 from ltps.control import messages
-from ltps.control.clock import HEARTBEATS_PER_TIMEOUT, WORKER_IDLE_TICK_COUNT, ActiveClock
+from ltps.control.clock import HEARTBEATS_PER_TIMEOUT, ActiveClock
 from ltps.control.peer_list import DeltaEncoder, PeerList
+from ltps.control.probing import get_probe_count
 from ltps.control.session import MAX_FENCED_COUNT
 from ltps.coordinator.indexes import IndexTable
 from ltps.coordinator.leadership import IndexRecord
@@ -22,6 +24,9 @@ _SILENCE_TIMEOUT_COUNT = 1 + 3 / HEARTBEATS_PER_TIMEOUT
 """A pause just below the failure timeout is preceded and followed by a heartbeat interval."""
 _ECHO_TIMEOUT_COUNT = 2
 _REMOVAL_TIMEOUT_COUNT = 5
+_PROBE_DELAY_TICK_COUNT = 4
+_PROBE_BUDGET = 4096
+"""Per tick."""
 
 
 @dataclass(eq=False)
@@ -37,6 +42,9 @@ class Member:
     chunk_size: int
     is_responsive: bool = True
     heartbeat: messages.Heartbeat | None = None
+    report_time: float = -math.inf
+    """`heartbeat` was sent after this time."""
+    is_script_waiting: bool = False
     generation: int = 0
     """The generation whose placement the member has."""
     known_peers: PeerList | None = None
@@ -78,7 +86,7 @@ class Membership:
         self._network = context.network
         self._clock = clock
         self._overflow_meter = OverflowMeter(context.network, clock)
-        self._start_time = self._newest_echo = clock.now
+        self._start_time = self._newest_echo = self._probe_time = clock.now
         self._is_successor = False
         """Whether an earlier leader started or ended the job."""
         self._contact_since: float | None = None
@@ -93,7 +101,7 @@ class Membership:
         """Return the responsive members of `role`, by index."""
         return [member for _, member in sorted(self._by_role[role].items()) if member.is_responsive]
 
-    def send(self, member: Member, message: Message) -> None:
+    def send_message(self, member: Member, message: Message) -> None:
         self._network.send_message(member.peer.peer_id, message)
 
     def is_lost(self, peer_id: PeerId) -> bool:
@@ -139,13 +147,13 @@ class Membership:
         self._is_successor |= registration.job_outcome is not None
         if registration.server_status:
             for peer_id in registration.server_status.fenced:
-                self.evict(peer_id, "fenced by an earlier coordinator")
+                self.evict_process(peer_id, "fenced by an earlier coordinator")
         self._waiting = {
             peer_id: other
             for peer_id, other in self._waiting.items()
             if other.slot != registration.slot
         }
-        if not self._admit(source, registration):
+        if not self._admit_process(source, registration):
             self._waiting[source] = registration
 
     def handle_heartbeat(self, source: PeerId, heartbeat: messages.Heartbeat, term: int) -> None:
@@ -159,9 +167,23 @@ class Membership:
             member.responsive_since = now
         member.heartbeat, member.last_heard = heartbeat, now
         member.chunk_size = heartbeat.chunk_size
+        member.is_script_waiting = heartbeat.is_script_waiting
         if heartbeat.term == term:
+            member.report_time = heartbeat.leader_time
             member.last_echo = max(member.last_echo, heartbeat.leader_time)
             self._newest_echo = max(self._newest_echo, heartbeat.leader_time)
+
+    def handle_probe(self, source: PeerId, probe: messages.SessionProbe) -> None:
+        if member := self.members.get(source):
+            member.last_heard = self._clock.now
+            member.last_echo = max(member.last_echo, probe.leader_time)
+
+    def handle_blocked_workers(self, report: messages.WorkersBlocked) -> None:
+        """Count the launcher's report as a heartbeat of each worker that it names."""
+        for peer_id in report.peer_ids:
+            if (member := self.members.get(peer_id)) and member.is_responsive:
+                member.last_heard = member.last_echo = self._clock.now
+                member.is_script_waiting = False
 
     def handle_child_exit(self, report: messages.ChildExited) -> None:
         if report.slot.role == "coordinator":
@@ -174,7 +196,7 @@ class Membership:
         if peer_id is not None:
             self._evict_exited(peer_id, report.reason)
 
-    def evict(self, peer_id: PeerId, reason: str) -> None:
+    def evict_process(self, peer_id: PeerId, reason: str) -> None:
         if peer_id in self.eviction_reasons:
             return
         self.eviction_reasons[peer_id] = reason
@@ -194,15 +216,16 @@ class Membership:
             self._network.send_message(peer_id, messages.RegistrationRefused(outcome))
         self._waiting = {}
 
-    def update(self, should_log: bool) -> None:
+    def update_members(self, should_log: bool) -> None:
         """Apply timeouts, admit waiting processes and send the changes of the peer lists."""
         self._discount_overflow()
         for member in self.members.values():
             self._update_responsiveness(member, should_log)
+        self._probe_silent_members()
         self._waiting = {
             peer_id: registration
             for peer_id, registration in self._waiting.items()
-            if not self._admit(peer_id, registration)
+            if not self._admit_process(peer_id, registration)
         }
         # A process that is still running must remain addressable to learn of its eviction.
         for peer_id, last_heard in list(self._exited.items()):
@@ -222,14 +245,35 @@ class Membership:
                     member.last_heard = min(member.last_heard + overflow_s, self._clock.now)
                     member.last_echo = min(member.last_echo + overflow_s, self._clock.now)
 
+    def _probe_silent_members(self) -> None:
+        clock = self._clock
+        if clock.now - self._probe_time < 0.9 * clock.tick_interval_s:
+            return
+        self._probe_time = clock.now
+        silent: dict[PeerId, float] = {}
+        for role, members in self._by_role.items():
+            period_s = (1 + clock.get_idle_tick_count(role)) * clock.tick_interval_s
+            min_time = clock.now - period_s - _PROBE_DELAY_TICK_COUNT * clock.tick_interval_s
+            for member in members.values():
+                # A heartbeat echoes the reply to the previous one.
+                delay_s = min_time - min(member.last_heard, member.last_echo + period_s)
+                if delay_s > 0 and member.is_responsive:
+                    silent[member.peer.peer_id] = 1 + 2 * delay_s / clock.tick_interval_s
+        probe = messages.SessionProbe(clock.now)
+        # The answers would add to an overload, during which silence is discounted anyway.
+        budget = 0 if self._overflow_meter.is_overloaded else _PROBE_BUDGET
+        for peer_id, tick_count in silent.items():
+            for _ in range(get_probe_count(tick_count, budget, len(silent))):
+                self._network.send_unreliable(peer_id, probe)
+
     def _update_responsiveness(self, member: Member, should_log: bool) -> None:
         timeout_s = self._clock.failure_timeout_s
-        silence_s = self._clock.now - member.last_heard
-        if member.peer.role == "worker":
-            silence_s -= WORKER_IDLE_TICK_COUNT * self._clock.tick_interval_s
+        idle_s = self._clock.get_idle_tick_count(member.peer.role) * self._clock.tick_interval_s
+        silence_s = self._clock.now - member.last_heard - idle_s
         is_silent = silence_s > _SILENCE_TIMEOUT_COUNT * timeout_s
         # If all echoes are old, this coordinator is backlogged or cannot send.
-        lacks_echo = self._newest_echo - member.last_echo > _ECHO_TIMEOUT_COUNT * timeout_s
+        echo_age_s = self._newest_echo - member.last_echo - idle_s
+        lacks_echo = echo_age_s > _ECHO_TIMEOUT_COUNT * timeout_s
         if member.is_responsive != (is_silent or lacks_echo):
             return
         member.is_responsive = not member.is_responsive
@@ -241,7 +285,7 @@ class Membership:
             reason = f"{cause} within cluster.failure_timeout_s={timeout_s:g}"
             self._context.events.emit(NodeLost(member.peer.name, reason))
 
-    def _admit(self, source: PeerId, registration: messages.Register) -> bool:
+    def _admit_process(self, source: PeerId, registration: messages.Register) -> bool:
         """Return False if the process must wait for an index."""
         slot, now = registration.slot, self._clock.now
         if source in self.eviction_reasons:
@@ -262,7 +306,7 @@ class Membership:
         holder = self._by_role[slot.role].get(index)
         if holder and holder.slot != slot and holder.is_responsive:
             if registration.index is not None:
-                self.evict(source, f"another process is now {holder.peer.name}")
+                self.evict_process(source, f"another process is now {holder.peer.name}")
             return registration.index is not None
         self._replace_members(source, slot, holder)
         peer = Peer(source, self._network.get_address(source), slot.role, index, registration.site)
@@ -274,7 +318,7 @@ class Membership:
         self.members[source] = self._by_role[slot.role][index] = member
         self.indexes.assign_index(slot, index, registration.site)
         self._network.add_peer(peer)
-        self.send(member, messages.Registered(registration.session_number, peer))
+        self.send_message(member, messages.Registered(registration.session_number, peer))
         self._log_join(member)
         return True
 
@@ -282,11 +326,11 @@ class Membership:
         if source in self.members:
             self._remove_member(self.members[source])
         if predecessor := self._find_member(slot):
-            self.evict(predecessor.peer.peer_id, "the process was restarted")
+            self.evict_process(predecessor.peer.peer_id, "the process was restarted")
         if fenced_id := self._fenced_slots.pop(slot, None):
             self._exited[fenced_id] = self._clock.now
         if holder and holder.slot != slot:
-            self.evict(holder.peer.peer_id, f"replaced by a process on host {slot.host_id}")
+            self.evict_process(holder.peer.peer_id, f"replaced by a process on host {slot.host_id}")
 
     def _choose_index(self, registration: messages.Register) -> int | None:
         role = registration.slot.role
@@ -311,7 +355,7 @@ class Membership:
         return next((member for member in members if member.slot == slot), None)
 
     def _evict_exited(self, peer_id: PeerId, reason: str) -> None:
-        self.evict(peer_id, reason)
+        self.evict_process(peer_id, reason)
         self._exited[peer_id] = self._clock.now
 
     def _remove_member(self, member: Member) -> None:
@@ -340,5 +384,7 @@ class Membership:
         for member in self.members.values():
             encoder = self._collectors if member.peer.role == "launcher" else self._servers
             if member.is_responsive and member.known_peers is not encoder.peers:
-                self.send(member, messages.PeersChanged(encoder.get_delta(member.known_peers)))
+                self.send_message(
+                    member, messages.PeersChanged(encoder.get_delta(member.known_peers))
+                )
                 member.known_peers = encoder.peers

@@ -62,11 +62,15 @@ class Coordinator:
         holds_lease = self._leadership.holds_lease(now)
         if holds_lease:
             self._clock.advance(now)
-        if not isinstance(message, messages.Heartbeat):
+        membership = job.cluster.membership
+        if isinstance(message, messages.SessionProbe):
+            membership.handle_probe(source, message)
+        elif isinstance(message, messages.WorkersBlocked):
+            membership.handle_blocked_workers(message)
+        elif not isinstance(message, messages.Heartbeat):
             job.handle_message(source, message)
             self._has_input = True
         elif holds_lease:
-            membership = job.cluster.membership
             membership.handle_heartbeat(source, message, job.term)
             reason = membership.eviction_reasons.get(source)
             reply = messages.HeartbeatReply(
@@ -109,7 +113,7 @@ class Coordinator:
             interval_s = min(interval_s, _MIN_UPDATE_INTERVAL_S + batch_s)
         if now < self._last_update + interval_s:
             return self._last_update + interval_s
-        job.update()
+        job.update_job()
         self._last_update, self._has_input = now, False
         self._was_flushed = self._leadership.is_flushed
         if job.may_exit:

@@ -6,6 +6,8 @@ from ltps.link.interfaces import Network
 
 class OverflowMeter:
     def __init__(self, network: Network, clock: ActiveClock) -> None:
+        self.is_overloaded = False
+        """Whether most of the input was dropped during the last measurement."""
         self._network = network
         self._clock = clock
         self._time = clock.now
@@ -17,4 +19,5 @@ class OverflowMeter:
         elapsed_s, self._time = self._clock.now - self._time, self._clock.now
         received_count = self._counts[0] - old_received
         dropped_count = max(self._counts[1] - old_dropped, 0)  # The kernel's counter can wrap.
+        self.is_overloaded = dropped_count > received_count
         return elapsed_s * dropped_count / max(received_count + dropped_count, 1)

@@ -30,7 +30,7 @@ class Connectivity:
         """Whether all members had time to report the partition that the first one noticed."""
         return self._clock.has_elapsed(self._healthy_time, 1.25)
 
-    def update(self, servers: list[Member], generation: int) -> None:
+    def update_paths(self, servers: list[Member], generation: int) -> None:
         # A member that has just returned may still be reported, or report others, as unreachable.
         stable = {
             member.peer.index: member

@@ -10,11 +10,15 @@ Voters = dict[str, Slot]
 
 
 def has_quorum(voter_sets: list[Voters], store_ids: Collection[str]) -> bool:
-    return all(2 * _count_voters(voters, store_ids) > len(voters) for voters in voter_sets)
+    return bool(voter_sets) and all(
+        2 * _count_voters(voters, store_ids) > len(voters) for voters in voter_sets
+    )
 
 
 def intersects_every_quorum(voter_sets: list[Voters], store_ids: Collection[str]) -> bool:
-    return all(2 * _count_voters(voters, store_ids) >= len(voters) for voters in voter_sets)
+    return bool(voter_sets) and all(
+        2 * _count_voters(voters, store_ids) >= len(voters) > 0 for voters in voter_sets
+    )
 
 
 @dataclass(frozen=True)
@@ -54,7 +58,7 @@ def choose_voters(voter_count: VoterCount, active: Voters) -> Voters:
     Keeping an absent voter lets it form a majority again after a later failure.
     """
     previous = voter_count.voter_sets[-1] if voter_count.voter_sets else {}
-    absent = [store_id for store_id in previous if store_id in voter_count.absent]
+    absent = [store_id for store_id in previous if store_id not in active]
     kept_count = max(0, min(len(previous) - len(active), len(active) - 1))
     return active | {store_id: previous[store_id] for store_id in absent[:kept_count]}
 

@@ -9,13 +9,10 @@ An attempt that a second failure interrupts is dropped, and the next one uses a 
 
 import math
 
-import msgspec
-
 from ltps.checkpoint.format import WORKERS_PART, CheckpointId, get_shard_part_name
 from ltps.checkpoint.parts import get_source_shards
 from ltps.checkpoint.replication import PartLocation, Replica
 from ltps.control import messages
-from ltps.coordinator import quorum
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.errors import JobError, RecoveryBlockedError, format_names
 from ltps.coordinator.generation import RunningGeneration
@@ -53,18 +50,7 @@ class RecoveryAttempt:
         self._start_time = cluster.clock.now
         self._model = self._check_processes()
         self._find_replicas()
-        voter_count = self._catalog.count_voters(self._servers)
-        active = {key: member.slot for key, member in get_active_stores(self._servers).items()}
-        voters = quorum.choose_voters(voter_count, active)
-        previous, history_id = self._catalog.record, self._catalog.history_id
-        self._record = messages.GenerationRecord(
-            history_id=cluster.peer_id.hex() if history_id is None else history_id,
-            generation=self._catalog.generation + 1,
-            voter_sets=[*(other for other in voter_count.voter_sets if other != voters), voters],
-            base_generation=previous.base_generation if previous else 0,
-            base=previous.base if previous else None,
-        )
-        self._catalog.propose_record(self._record, self._servers)
+        self._record = self._catalog.request_grant(self._servers)
 
     def handle_restore_result(self, member: Member, result: messages.RestoreEnded) -> None:
         if result.generation == self._record.generation and member in self._restoring:
@@ -72,7 +58,7 @@ class RecoveryAttempt:
             if result.error:
                 self._error = f"{member.peer.name}: {result.error}"
 
-    def advance(self) -> RunningGeneration | None:
+    def advance_recovery(self) -> RunningGeneration | None:
         """Return the generation once it can start. Raises RecoveryBlockedError on a failure."""
         if self._error:
             raise RecoveryBlockedError(self._error)
@@ -83,7 +69,7 @@ class RecoveryAttempt:
         if not self._shard_servers:
             self._check_grant()
             return None
-        self._catalog.replicate(self._cluster.servers)
+        self._catalog.replicate_state(self._cluster.servers)
         if self._restoring or not self._catalog.is_committed:
             return None
         return self._start_generation()
@@ -190,13 +176,7 @@ class RecoveryAttempt:
         worker = self._get_workers()[0]
         if manifest is None:
             self._participants.append(worker)
-        self._record = msgspec.structs.replace(
-            self._record,
-            voter_sets=self._record.voter_sets[-1:],
-            base_generation=self._record.generation,
-            base=manifest.checkpoint_id if manifest else None,
-        )
-        self._catalog.propose_record(self._record, self._servers)
+        self._record = self._catalog.complete_grant(self._record, self._servers)
 
         def locate_part(part: str, reader: Member) -> PartLocation:
             if manifest is None:
@@ -222,7 +202,7 @@ class RecoveryAttempt:
                 source_shard_count=manifest.shard_count if manifest else None,
                 locations={part: locate_part(part, member) for part in parts},
             )
-            self._cluster.membership.send(member, request)
+            self._cluster.membership.send_message(member, request)
 
     def _get_workers(self) -> list[Member]:
         workers = self._cluster.get_ready_workers(self._shard_servers + self._spare_servers)
@@ -251,5 +231,5 @@ class RecoveryAttempt:
             )
         )
         generation = RunningGeneration(self._cluster, placement)
-        generation.start(servers, workers)
+        generation.send_first_assignment(servers, workers)
         return generation

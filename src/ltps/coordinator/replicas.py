@@ -162,7 +162,7 @@ class ReplicaSet:
             source = self._membership.members.get(replicas[0].peer.peer_id) if replicas else None
             self._copies.setdefault(part, {})[store_id] = [member, source or member]
             location = PartLocation(self.checkpoint_id, part, self.parts[part], replicas)
-            self._membership.send(member, messages.CopyPart(location, store_id))
+            self._membership.send_message(member, messages.CopyPart(location, store_id))
 
 
 def _get_proximity(first: Member, second: Member) -> int:

@@ -15,7 +15,7 @@ class Shutdown:
         self._sent: dict[Member, bool] = {}
         """`may_exit` of the last message to each member."""
 
-    def advance(self, outcome: Outcome) -> bool:
+    def announce_outcome(self, outcome: Outcome) -> bool:
         """Announce `outcome`, and return whether the coordinator may exit."""
         membership, catalog = self._cluster.membership, self._cluster.catalog
         saved_step = catalog.saved.checkpoint_id.step if catalog.saved else None
@@ -40,7 +40,7 @@ class Shutdown:
             )
             if member not in self._sent or may_exit > self._sent[member]:
                 self._sent[member] = may_exit
-                membership.send(member, messages.EndJob(outcome, saved_step, may_exit))
+                membership.send_message(member, messages.EndJob(outcome, saved_step, may_exit))
         return may_servers_exit and not remaining
 
     def _find_awaited_collectors(self, outcome: Outcome) -> list[Member]:

@@ -98,9 +98,9 @@ class PartCreator:
             return
         checkpoint_id = self._announcement.checkpoint_id
         step = checkpoint_id.step
-        is_overdue = (
-            self._clock.has_elapsed(self._state_wait_start, 2)
-            and self._data_plane.get_steps()[0] > step + _MAX_STATE_DELAY_STEPS
+        is_overdue = self._clock.has_elapsed(self._state_wait_start, 2) and (
+            self._announcement.is_immediate
+            or self._data_plane.get_steps()[0] > step + _MAX_STATE_DELAY_STEPS
         )
         if is_overdue or all(self.worker_states.has_reached(peer.index, step) for peer in workers):
             self._state_wait_start = None

@@ -55,7 +55,7 @@ class StoreService:
 
     def read_reports(self, on_done: Callable[[list[messages.StoreReport]], None]) -> None:
         self._executor.submit(
-            lambda: [_read_report(store) for store in self._stores.values()],
+            lambda: [read_store_report(store) for store in self._stores.values()],
             lambda future, now: on_done(future.result()),
         )
 
@@ -154,11 +154,11 @@ class StoreService:
     ) -> messages.StoreReport:
         known_id = update.manifest.checkpoint_id if update.manifest else None
         try:
-            _apply_update(store, update)
+            apply_store_update(store, update)
         except STORAGE_ERRORS as error:
             self._events.emit(StoreFailed(store.store_id, str(error)))
-            return msgspec.structs.replace(_read_report(store, known_id), error=str(error))
-        return _read_report(store, known_id)
+            return msgspec.structs.replace(read_store_report(store, known_id), error=str(error))
+        return read_store_report(store, known_id)
 
     def _read_range(self, request: PartRangeRequest) -> tuple[int, bytes]:
         checkpoint_id, part = request.checkpoint_id, request.part
@@ -176,12 +176,15 @@ class StoreService:
         )
 
 
-def _apply_update(store: CheckpointStore, update: messages.UpdateStores) -> None:
+def apply_store_update(store: CheckpointStore, update: messages.UpdateStores) -> None:
     generation = update.record.generation
     if generation < store.granted_generation + update.is_grant:
         raise StaleGenerationError(
             f"generation {generation} is refused: {store.granted_generation} is already granted"
         )
+    record = _decode_record(store)
+    if record and record.get_order() > update.record.get_order():
+        raise StaleGenerationError(f"a newer record of generation {generation} is already stored")
     # Pruning comes first, so that a full disk regains the space for the writes below.
     if update.retention:
         with contextlib.suppress(OSError):
@@ -194,21 +197,23 @@ def _apply_update(store: CheckpointStore, update: messages.UpdateStores) -> None
         store.grant_generation(generation, data)
 
 
-def _read_report(
+def _decode_record(store: CheckpointStore) -> messages.GenerationRecord | None:
+    data = store.grant_data
+    return msgspec.json.decode(data, type=messages.GenerationRecord) if data else None
+
+
+def read_store_report(
     store: CheckpointStore, known_id: CheckpointId | None = None
 ) -> messages.StoreReport:
     try:
         manifests, parts = store.read_manifests(), store.list_parts()
     except STORAGE_ERRORS as error:
         return messages.StoreReport(store.store_id, None, [], [], [], [], str(error))
-    record = None
-    if store.grant_data:
-        record = msgspec.json.decode(store.grant_data, type=messages.GenerationRecord)
     intact = [manifest for manifest in manifests.values() if manifest]
     unknown = [item for item in intact if known_id is None or item.checkpoint_id > known_id]
     return messages.StoreReport(
         store_id=store.store_id,
-        record=record,
+        record=_decode_record(store),
         manifest_ids=[manifest.checkpoint_id for manifest in intact],
         corrupt_manifest_ids=[key for key, manifest in manifests.items() if manifest is None],
         manifests=unknown[-_MAX_REPORTED_MANIFEST_COUNT:],
