@@ -183,7 +183,7 @@ class _NumbaImportHook:
 
 
 def install_kernel_locator() -> None:
-    """Register the locator when Numba is imported. Commands without kernels never import it."""
+    """Register the locator once Numba is imported, which must follow the set-up of threads."""
     if _CACHING_MODULE in sys.modules:
         _register_locator()
     else:

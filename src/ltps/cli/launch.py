@@ -9,20 +9,33 @@ from typing import Annotated
 import typer
 
 from ltps.analysis.summary_file import load_summary
-from ltps.cli.options import SECRET_FILE_OPTION, FaultsPath, Job, Overrides, PortRange, load_faults
+from ltps.cli.options import (
+    SECRET_FILE_OPTION,
+    FaultsPath,
+    ForcedResume,
+    Job,
+    Overrides,
+    PortRange,
+    load_faults,
+)
 from ltps.config.loading import ConfigError, load_config
 from ltps.config.schema import JobConfig
+from ltps.coordinator.errors import format_names
 from ltps.exchange.assignment import ExitCode
 from ltps.launcher import addresses, directories
 from ltps.launcher.fault_state import FaultState, write_active_faults
 from ltps.launcher.launch_record import LaunchRecord, read_secret, write_launch_record
 from ltps.launcher.output import print_error, print_if_slow
+from ltps.launcher.run_inputs import RunInputs
+from ltps.launcher.sources import SourceSnapshot
 from ltps.link.interfaces import Address
 from ltps.link.transport.faults_file import FaultFile
 from ltps.logs.event_log import list_logs
 
 AUXILIARY_PORT_COUNT = 5
 """The launcher, the coordinator, the log collector, the evaluation and `ltps export`."""
+PEER_TIMEOUT_S = 60.0
+"""How long a coordinator with an ambiguous address waits to see which one other hosts use."""
 
 
 def run_job(
@@ -39,6 +52,7 @@ def run_job(
     overrides: Overrides = None,
     faults_path: FaultsPath = None,
     port_range: PortRange = None,
+    is_resume_forced: ForcedResume = False,
 ) -> None:
     """Run a whole cluster on this machine. Running the same command again resumes the job."""
     config = load_config(job, overrides or ())
@@ -62,6 +76,7 @@ def run_job(
         worker_count=config.cluster.worker_count,
         server_count=config.cluster.get_server_count(),
         coordinator_address=coordinator_address,
+        is_resume_forced=is_resume_forced,
     )
 
 
@@ -119,6 +134,7 @@ def run_node(
     overrides: Overrides = None,
     faults_path: FaultsPath = None,
     port_range: PortRange = None,
+    is_resume_forced: ForcedResume = False,
 ) -> None:
     """Run and supervise this host's part of a cluster. Hosts may start in any order."""
     path_readers = {
@@ -147,7 +163,10 @@ def run_node(
         raise ConfigError("--coordinator: standby coordinators require metadata.etcd_endpoints")
     if advertise_address and (error := addresses.get_bind_error((advertise_address, 0))):
         raise ConfigError(f"--advertise-address {advertise_address}: {error.strerror}")
-    coordinator_addresses, host = _resolve_coordinators(names, advertise_address, config)
+    has_peers = worker_count < cluster.worker_count or not server_count
+    coordinator_addresses, host = _resolve_coordinators(
+        names, advertise_address, config, should_listen=run_coordinator and has_peers
+    )
     local_address = _select_local_coordinator(coordinator_addresses) if run_coordinator else None
     record = LaunchRecord(
         config=config,
@@ -158,21 +177,29 @@ def run_node(
         secret_file=secret_file.absolute(),
     )
     _launch_host(
-        record, faults, output_directory, data_directory, worker_count, server_count, local_address
+        record,
+        faults,
+        output_directory,
+        data_directory,
+        worker_count,
+        server_count,
+        local_address,
+        is_resume_forced,
     )
 
 
 def _resolve_coordinators(
-    names: list[Address], advertised_host: str | None, config: JobConfig
+    names: list[Address], advertised_host: str | None, config: JobConfig, should_listen: bool
 ) -> tuple[list[Address], str]:
     """Return the coordinators' addresses and this host's, waiting for DNS records and routes."""
     deadline = time.monotonic() + config.cluster.stall_timeout_s
+    timeout_s = should_listen * min(PEER_TIMEOUT_S, config.cluster.stall_timeout_s)
     resolved: list[Address] = []
     reported_problem = None
     while len(resolved) < len(names):
         name = names[len(resolved)]
         try:
-            address = addresses.resolve_address(name, advertised_host)
+            address = addresses.resolve_address(name, advertised_host, timeout_s)
             advertised_host = advertised_host or addresses.find_source_host(address)
             resolved.append(address)
         except OSError as error:
@@ -205,6 +232,7 @@ def _launch_host(
     worker_count: int,
     server_count: int,
     coordinator_address: Address | None,
+    is_resume_forced: bool,
 ) -> None:
     port_count = worker_count + server_count + AUXILIARY_PORT_COUNT
     if record.port_range and len(addresses.parse_port_range(record.port_range)) < port_count:
@@ -214,16 +242,28 @@ def _launch_host(
     is_whole_cluster = record.secret_file is None
     output_directory = output_directory.absolute()
     data_directory = (data_directory or output_directory).absolute()
+    sources = SourceSnapshot(record.config.job.script)
+    inputs = saved_step = None
     if coordinator_address:
         directories.lock_output_directory(output_directory)
+        if list_logs(output_directory):
+            saved_step = load_summary(output_directory).saved_step
+        digests = sources.compute_digests()
+        inputs = RunInputs(output_directory, record.config, digests, saved_step, is_resume_forced)
         write_active_faults(output_directory, faults)
         write_launch_record(output_directory, record)
     host_directory = directories.claim_host_directory(
         data_directory,
+        output_directory,
         record.site,
         has_servers=server_count > 0,
         adoption_delay_s=0 if is_whole_cluster else directories.ADOPTION_DELAY_S,
     )
+    if foreign_paths := host_directory.foreign_paths:
+        print_error(
+            f"ignoring the stores of other output directories in {foreign_paths[0].parent} "
+            f"({format_names(path.name for path in foreign_paths)}); see {data_directory}/owners"
+        )
     if coordinator_address and server_count:
         with print_if_slow("copying the collected checkpoint to the data directory"):
             host_directory.import_store(output_directory / directories.COLLECTED_STORE_NAME)
@@ -234,7 +274,6 @@ def _launch_host(
         from ltps.launcher.host import HostLauncher
         from ltps.launcher.launch import Launch
 
-    has_logs = coordinator_address and list_logs(output_directory)
     launch = Launch(
         Connection(record),
         output_directory,
@@ -244,9 +283,12 @@ def _launch_host(
         coordinator_address,
         is_whole_cluster,
         FaultState(faults),
-        logged_saved_step=load_summary(output_directory).saved_step if has_logs else None,
+        sources,
+        logged_saved_step=saved_step,
     )
     outcome = HostLauncher(launch).run()
+    if inputs:
+        outcome = inputs.check_outcome(outcome, has_trained=launch.faults.time_origin is not None)
     if outcome.exit_code in (ExitCode.STOP_TIME, ExitCode.TERMINATED):
         print_error(f"stopped: {outcome.reason}; run the same command to resume")
     elif outcome.exit_code:

@@ -30,6 +30,12 @@ PortRange = Annotated[
     str | None,
     typer.Option(metavar="FIRST-LAST", envvar="LTPS_PORT_RANGE", help="Bind only these UDP ports."),
 ]
+ForcedResume = Annotated[
+    bool,
+    typer.Option(
+        "--resume", envvar="LTPS_RESUME", help="Resume even if the job's inputs have changed."
+    ),
+]
 SECRET_FILE_OPTION = typer.Option(
     metavar="FILE", envvar="LTPS_SECRET_FILE", help="The job secret, identical on all hosts."
 )

@@ -1,13 +1,17 @@
 """Parses, resolves and selects the UDP addresses of a host's processes."""
 
+import contextlib
 import ipaddress
 import random
+import select
 import socket
+import time
 from pathlib import Path
 
 import psutil
 
 from ltps.config.loading import ConfigError
+from ltps.launcher.output import print_error
 from ltps.link.interfaces import Address
 
 LOOPBACK_HOST = "127.0.0.1"
@@ -40,24 +44,57 @@ def _is_loopback(host: str) -> bool:
         return host == "localhost"
 
 
-def resolve_address(address: Address, advertised_host: str | None = None) -> Address:
-    """Return `address` with the IPv4 address that other hosts use for it. Raises OSError."""
+def resolve_address(
+    address: Address, advertised_host: str | None = None, timeout_s: float = 0
+) -> Address:
+    """Return `address` with the IPv4 address that other hosts use for it. Raises OSError.
+
+    `timeout_s` is how long to wait for another host to show which of several addresses that is.
+    """
     name, port = address
     host = socket.gethostbyname(name)
-    if _is_loopback(host) and not _is_loopback(name):
-        # Many distributions map the machine's own name to 127.0.1.1.
-        host = advertised_host or _find_external_host() or host
-    return host, port
+    if not _is_loopback(host) or _is_loopback(name):
+        return host, port
+    # Many distributions map the machine's own name to 127.0.1.1.
+    candidates = [advertised_host] if advertised_host else _list_external_hosts() or [host]
+    if len(candidates) > 1 and timeout_s:
+        if contacted_host := _wait_for_datagram(candidates, port, timeout_s):
+            return contacted_host, port
+        print_error(
+            f"warning: {name} resolves to {host} here, and no host has sent to port {port} within "
+            f"{timeout_s:g} s; using {candidates[0]}. If other hosts know {name} as "
+            f"{' or '.join(candidates[1:])}, pass that as --advertise-address"
+        )
+    return candidates[0], port
 
 
-def _find_external_host() -> str | None:
-    """Return the address of the default route's interface, or else of any other interface."""
+def _list_external_hosts() -> list[str]:
+    """Return the addresses of the interfaces that have routes, the default route's first."""
     routes = [line.split() for line in Path("/proc/net/route").read_text().splitlines()[1:]]
     addresses = psutil.net_if_addrs()
-    for interface, *_ in sorted(routes, key=lambda route: route[1] != "00000000"):
-        for address in addresses.get(interface, []):
-            if address.family == socket.AF_INET and not _is_loopback(address.address):
-                return address.address
+    hosts = (
+        address.address
+        for interface, *_ in sorted(routes, key=lambda route: route[1] != "00000000")
+        for address in addresses.get(interface, [])
+        if address.family == socket.AF_INET and not _is_loopback(address.address)
+    )
+    return list(dict.fromkeys(hosts))
+
+
+def _wait_for_datagram(hosts: list[str], port: int, timeout_s: float) -> str | None:
+    """Return the first of `hosts` on which another machine's datagram arrives at `port`."""
+    deadline = time.monotonic() + timeout_s
+    with contextlib.ExitStack() as stack:
+        sockets = [stack.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for _ in hosts]
+        for listener, host in zip(sockets, hosts, strict=True):
+            try:
+                listener.bind((host, port))
+            except OSError:  # Another coordinator on this machine has selected the address.
+                return host
+        while (remaining_s := deadline - time.monotonic()) > 0:
+            for listener in select.select(sockets, [], [], remaining_s)[0]:
+                if listener.recvfrom(1)[1][0] not in hosts:
+                    return listener.getsockname()[0]
     return None
 
 

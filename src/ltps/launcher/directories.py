@@ -1,17 +1,23 @@
 """The layout and the locks of output and data directories.
 
 A data directory holds one host directory per launcher, so several hosts may share it. A launcher
-claims whichever host directory is unlocked: stores are not tied to the machine that wrote them.
+claims whichever host directory of its run is unlocked: stores are not tied to the machine that
+wrote them. If the data directory is not the output directory, `owners/HOST_ID` names the output
+directory that a host directory belongs to, so that several runs may share it too.
 """
 
+import contextlib
 import fcntl
 import os
 import shutil
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import quote
 
+from ltps.checkpoint.file_system import LocalFileSystem
+from ltps.checkpoint.store import StoreReader
 from ltps.config.loading import ConfigError
 
 MODEL_FILE_NAME = "model.safetensors"
@@ -22,30 +28,47 @@ ADOPTION_DELAY_S = 5.0
 """How long other hosts have to claim their stores in a shared data directory."""
 
 
+@contextlib.contextmanager
+def describe_os_errors(operation: str) -> Iterator[None]:
+    """Name `operation`, as in "create /path", in the message of any OSError."""
+    try:
+        yield
+    except OSError as error:
+        raise OSError(f"cannot {operation}: {error.strerror or error}") from error
+
+
+def _try_flock(descriptor: int, mode: int, path: Path) -> bool:
+    with describe_os_errors(f"lock {path}, which needs a file system that supports flock"):
+        try:
+            fcntl.flock(descriptor, mode | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return False
+    return True
+
+
 def acquire_lock(directory: Path) -> int | None:
     """Return a descriptor that locks `directory`, or None if it is locked.
 
     Forked processes inherit the lock, so it lasts until the launcher's last process has exited.
     """
-    directory.mkdir(parents=True, exist_ok=True)
-    descriptor = os.open(directory / "lock", os.O_RDWR | os.O_CREAT, 0o666)
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
-        os.close(descriptor)
-        return None
-    return descriptor
+    path = directory / "lock"
+    with describe_os_errors(f"create the directory {directory}"):
+        directory.mkdir(parents=True, exist_ok=True)
+    with describe_os_errors(f"write to the directory {directory}"):
+        descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o666)
+    if _try_flock(descriptor, fcntl.LOCK_EX, path):
+        return descriptor
+    os.close(descriptor)
+    return None
 
 
 def is_job_running(output_directory: Path) -> bool:
+    path = output_directory / "lock"
     try:
-        with (output_directory / "lock").open("rb") as file:
-            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
-    except BlockingIOError:
-        return True
+        with path.open("rb") as file:
+            return not _try_flock(file.fileno(), fcntl.LOCK_SH, path)
     except (FileNotFoundError, NotADirectoryError):
         return False
-    return False
 
 
 def lock_output_directory(output_directory: Path) -> None:
@@ -60,11 +83,41 @@ def _list_stores(host_directory: Path) -> list[Path]:
     return sorted(host_directory.glob("server-*"))
 
 
+def _read_history_ids(stores: list[Path]) -> set[str]:
+    readers = [StoreReader(LocalFileSystem(), store) for store in stores]
+    manifests = [manifest for reader in readers for manifest in reader.read_manifests().values()]
+    return {manifest.history_id for manifest in manifests if manifest}
+
+
+def _get_owner_path(host_directory: Path) -> Path:
+    return host_directory.parents[1] / "owners" / host_directory.name
+
+
+def _read_owner(host_directory: Path) -> bytes:
+    path = _get_owner_path(host_directory)
+    return path.read_bytes() if path.exists() else b""
+
+
+def _select_run_directories(paths: list[Path], output_directory: Path) -> list[Path]:
+    """Omit the host directories that belong to the run of another output directory."""
+    owner = bytes(output_directory.resolve())
+    stores = [store for path in paths if _read_owner(path) == owner for store in _list_stores(path)]
+    # The hosts of one run may have different output directories.
+    history_ids = _read_history_ids([*stores, output_directory / COLLECTED_STORE_NAME])
+    return [
+        path
+        for path in paths
+        if _read_owner(path) in (owner, b"") or history_ids & _read_history_ids(_list_stores(path))
+    ]
+
+
 @dataclass(frozen=True)
 class HostDirectory:
     path: Path
     adopted_paths: list[Path]
     """Host directories with stores that no other launcher claimed."""
+    foreign_paths: list[Path]
+    """Unused host directories with the stores of other runs."""
 
     @property
     def host_id(self) -> str:
@@ -76,7 +129,8 @@ class HostDirectory:
             temporary_path = self.path / "import"
             # Without store.json, the copy gets a store id of its own.
             ignore = shutil.ignore_patterns("store.json")
-            shutil.copytree(source, temporary_path, ignore=ignore, dirs_exist_ok=True)
+            with describe_os_errors(f"copy {source} to {temporary_path}"):
+                shutil.copytree(source, temporary_path, ignore=ignore, dirs_exist_ok=True)
             temporary_path.rename(self.path / "server-imported")
 
     def assign_stores(self, server_count: int) -> list[list[Path]]:
@@ -92,20 +146,36 @@ class HostDirectory:
 
 
 def claim_host_directory(
-    data_directory: Path, site: str, has_servers: bool, adoption_delay_s: float
+    data_directory: Path,
+    output_directory: Path,
+    site: str,
+    has_servers: bool,
+    adoption_delay_s: float,
 ) -> HostDirectory:
     """Lock an existing host directory, preferably one of `site`, or else create one."""
     root = data_directory / "hosts"
     prefix = quote(site, safe="")
     paths = sorted(root.glob("*/"), key=lambda path: (path.name.rpartition("-")[0] != prefix, path))
     paths = [path for path in paths if bool(_list_stores(path)) == has_servers]
+    is_separate = data_directory.resolve() != output_directory.resolve()
+    run_paths = _select_run_directories(paths, output_directory) if is_separate else paths
+    foreign_paths = [path for path in paths if path not in run_paths and not is_job_running(path)]
+    paths = run_paths
     own_path = next((path for path in paths if acquire_lock(path) is not None), None)
     while own_path is None:
         path = root / f"{prefix}-{os.urandom(4).hex()}"
         own_path = None if acquire_lock(path) is None else path
-    if not has_servers:
-        return HostDirectory(own_path, [])
-    deadline = time.monotonic() + adoption_delay_s
+    adopted_paths = _adopt_directories(paths, adoption_delay_s) if has_servers else []
+    for path in map(_get_owner_path, (own_path, *adopted_paths) if is_separate else ()):
+        with describe_os_errors(f"write {path}"):
+            path.parent.mkdir(exist_ok=True)
+            if not path.exists() or path.read_bytes() != bytes(output_directory.resolve()):
+                path.write_bytes(bytes(output_directory.resolve()))
+    return HostDirectory(own_path, adopted_paths, foreign_paths if has_servers else [])
+
+
+def _adopt_directories(paths: list[Path], delay_s: float) -> list[Path]:
+    deadline = time.monotonic() + delay_s
     while time.monotonic() < deadline and not all(map(is_job_running, paths)):
         time.sleep(0.1)
-    return HostDirectory(own_path, [path for path in paths if acquire_lock(path) is not None])
+    return [path for path in paths if acquire_lock(path) is not None]

@@ -32,6 +32,7 @@ from ltps.launcher.process_messages import (
     ProcessSpec,
 )
 from ltps.launcher.scripts import describe_exception, finalize_script, run_script
+from ltps.launcher.sources import SourceSnapshot
 from ltps.logs.training_events import ScriptFailed
 from ltps.server.node import ServerNode
 from ltps.worker.client import JobEndedError, ScriptRestart, WorkerClient, set_current_client
@@ -122,7 +123,7 @@ class ProcessMain:
 
         threading.Thread(target=run_loop, name="event-loop", daemon=True).start()
         job = self._config.job
-        while isinstance(error := run_script(job.script, job.arguments), ScriptRestart):
+        while isinstance(error := run_script(self._launch.sources, job.arguments), ScriptRestart):
             del error  # Its traceback holds the script's model and data.
             gc.collect()
         if isinstance(error, JobEndedError) or (error is None and node.outcome):
@@ -163,7 +164,7 @@ class ProcessMain:
             except (CheckpointError, OSError) as export_error:
                 return Outcome(ExitCode.FAILED, f"cannot export for evaluation: {export_error}")
         set_current_checkpoint(Checkpoint(step, path, self._config, self._events))
-        error = run_script(job.evaluation_script, job.arguments)
+        error = run_script(SourceSnapshot(job.evaluation_script), job.arguments)
         finalize_script()
         if error:
             return self._describe_script_failure("job.evaluation_script", error)

@@ -20,7 +20,7 @@ from typing import ClassVar
 import msgspec
 import psutil
 
-from ltps.launcher import runtime
+from ltps.launcher import runtime, signals
 from ltps.launcher.process_messages import (
     MAX_MESSAGE_BYTES,
     ProcessExited,
@@ -111,11 +111,7 @@ class _Template:
     def serve_requests(self, preloaded_modules: Sequence[str]) -> None:
         runtime.set_process_name("ltps-forkserver")
         runtime.become_subreaper()
-        # Terminals and schedulers signal the whole process group, and the launcher needs its
-        # processes to save a checkpoint. SIG_IGN for SIGTERM would persist across exec.
-        signal.signal(signal.SIGINT, signal.SIG_IGN)
-        signal.signal(signal.SIGHUP, signal.SIG_IGN)
-        signal.signal(signal.SIGTERM, lambda *_: None)
+        signals.ignore_stop_signals()
         os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
         gc.disable()
         for module in preloaded_modules:
@@ -155,8 +151,7 @@ class _Template:
         runtime.set_process_name(f"ltps-{spec.role}")
         signal.set_wakeup_fd(-1)
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-        # multiprocessing ends its workers with SIGTERM.
-        os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
+        signals.protect_child_processes()
         self._requests.close()
         return self._run_process(spec)
 

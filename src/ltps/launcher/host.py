@@ -23,6 +23,7 @@ from ltps.launcher.launcher_node import LauncherNode
 from ltps.launcher.model_export import export_from_stores, start_download
 from ltps.launcher.output import TracebackPrinter, print_error, run_monitor
 from ltps.launcher.process_messages import ProcessRole, ProcessSpec
+from ltps.launcher.signals import record_stop_signals
 from ltps.launcher.supervisor import Process, Supervisor
 
 POLL_INTERVAL_S = 0.02
@@ -40,7 +41,7 @@ class HostLauncher:
         self._config = launch.connection.config
         self._has_coordinator = launch.coordinator_address is not None
         self._evaluation_directory = launch.host_directory.path / "evaluation"
-        self._signals: list[signal.Signals] = []
+        self._signals = record_stop_signals()
         self._stop_time = math.inf
         if self._has_coordinator and (stop_time := self._config.job.stop_time):
             self._stop_time = parse_stop_time(stop_time, datetime.datetime.now()).timestamp()
@@ -55,9 +56,6 @@ class HostLauncher:
         self._tracebacks = TracebackPrinter()
 
     def run(self) -> Outcome:
-        for number in signal.SIGTERM, signal.SIGINT, signal.SIGHUP:
-            if number != signal.SIGHUP or signal.getsignal(number) != signal.SIG_IGN:  # nohup
-                signal.signal(number, lambda value, _: self._signals.append(signal.Signals(value)))
         with contextlib.ExitStack() as monitor_stack, contextlib.ExitStack() as stack:
             self._start_fork_servers(stack)
             if self._has_coordinator:
@@ -221,7 +219,25 @@ class HostLauncher:
         self._loop.call_soon(self._client.drain_logs)
         self._wait_until(lambda: self._client.are_logs_drained, LOG_DRAIN_TIMEOUT_S)
         self._stop_processes("evaluation", timeout_s=math.inf)
+        failure = failure or self._reject_foreign_model(outcome)
         return failure or (outcome if outcome.exit_code else self._script_failure or outcome)
+
+    def _reject_foreign_model(self, outcome: Outcome) -> Outcome | None:
+        """Fail if another host's stores held a finished run that the output directory lacks."""
+        launch = self._launch
+        has_history = launch.logged_saved_step is not None or launch.faults.time_origin is not None
+        if (
+            outcome.exit_code
+            or has_history
+            or not (launch.is_collector and self._client.saved_step)
+        ):
+            return None
+        (launch.output_directory / MODEL_FILE_NAME).unlink(missing_ok=True)
+        return Outcome(
+            ExitCode.INVALID_INPUT,
+            "nothing was trained: the servers' stores hold another run, which finished at step "
+            f"{self._client.saved_step}; use a new --output-directory on every host",
+        )
 
     def _wait_for_final_reads(self) -> None:
         """Servers run until every script has left its Trainer and a collector has the model."""

@@ -7,6 +7,7 @@ from ltps.launcher.connection import Connection
 from ltps.launcher.directories import COLLECTED_STORE_NAME, HostDirectory
 from ltps.launcher.fault_state import FaultState
 from ltps.launcher.process_messages import ProcessSpec, ReportChannel
+from ltps.launcher.sources import SourceSnapshot
 from ltps.link.interfaces import Address
 
 
@@ -24,6 +25,7 @@ class Launch:
     is_whole_cluster: bool
     """True for `ltps run`: all stores and logs are local, and the launcher assigns indices."""
     faults: FaultState
+    sources: SourceSnapshot
     logged_saved_step: int | None = None
     """The newest saved step in the logs that earlier launches left in `output_directory`."""
     reports: ReportChannel = field(default_factory=ReportChannel)

@@ -12,7 +12,7 @@ from ltps.launcher.directories import is_job_running
 from ltps.link.interfaces import Address
 
 MIN_SECRET_BYTES = 16
-_FILE_NAME = "launch.json"
+LAUNCH_RECORD_NAME = "launch.json"
 
 
 class LaunchRecord(BaseModel):
@@ -40,11 +40,13 @@ def read_secret(path: Path) -> bytes:
 
 def write_launch_record(output_directory: Path, record: LaunchRecord) -> None:
     with contextlib.suppress(OSError):  # Training does not depend on the record.
-        replace_file(output_directory / _FILE_NAME, record.model_dump_json(indent=2).encode())
+        replace_file(
+            output_directory / LAUNCH_RECORD_NAME, record.model_dump_json(indent=2).encode()
+        )
 
 
 def find_running_job(output_directory: Path) -> LaunchRecord | None:
-    path = output_directory / _FILE_NAME
+    path = output_directory / LAUNCH_RECORD_NAME
     if is_job_running(output_directory) and path.exists():
         return LaunchRecord.model_validate_json(path.read_bytes())
     return None

@@ -4,22 +4,27 @@ import atexit
 import contextlib
 import gc
 import io
-import runpy
 import sys
 import threading
 import traceback
+import types
 from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
 
+from ltps.launcher.sources import SourceSnapshot
+
 _MAX_DESCRIPTION_LENGTH = 300
 
 
-def run_script(path: Path, arguments: Sequence[str]) -> BaseException | None:
+def run_script(sources: SourceSnapshot, arguments: Sequence[str]) -> BaseException | None:
     """Return the exception that ended the script, or None if it succeeded."""
+    path = sources.script
     sys.argv = [str(path), *arguments]
-    sys.path.insert(0, str(path.resolve().parent))
+    sources.install_importer()
+    module = sys.modules["__main__"] = types.ModuleType("__main__")
+    module.__file__ = str(path)
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(line_buffering=True)
     # Forked processes would otherwise all draw the same random numbers.
@@ -27,7 +32,7 @@ def run_script(path: Path, arguments: Sequence[str]) -> BaseException | None:
     if torch := sys.modules.get("torch"):
         torch.default_generator.seed()
     try:
-        runpy.run_path(str(path), run_name="__main__")
+        exec(sources.compile_file(path), vars(module))
     except BaseException as error:
         if isinstance(error, SystemExit) and not error.code:
             return None
@@ -53,6 +58,7 @@ def finalize_script() -> None:
     """Do what the interpreter does at exit, since a forked process ends with `os._exit`."""
     threading._shutdown()  # type: ignore[attr-defined]
     atexit._run_exitfuncs()
+    sys.modules["__main__"] = types.ModuleType("__main__")  # Releases the script's objects.
     for value in gc.get_objects():
         if type(value) in (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom):
             with contextlib.suppress(OSError, ValueError):

@@ -13,6 +13,7 @@ from ltps.exchange.assignment import ExitCode, WorkerState
 from ltps.exchange.worker_gradient import Gradient
 from ltps.launcher.connection import NULL_SINK
 from ltps.launcher.scripts import run_script
+from ltps.launcher.sources import SourceSnapshot
 from ltps.link.interfaces import Peer
 from ltps.tensors.codec import ENCODING_CODES, get_record_size
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout, Values
@@ -135,7 +136,7 @@ def estimate_traffic(config: JobConfig) -> TrafficEstimate | BaseException:
     """Return the estimate, or the exception that the script raised."""
     client = _DryRunClient(config)
     set_current_client(client)
-    if error := run_script(config.job.script, config.job.arguments):
+    if error := run_script(SourceSnapshot(config.job.script), config.job.arguments):
         return error
     if not client.durations:
         return RuntimeError("the script ended without a call of trainer.step()")
