@@ -20,6 +20,7 @@ class Recorder:
         self.messages: list[Message] = []
         self.sources: list[PeerId] = []
         self.chunks: list[bytes] = []
+        self.recovered_count = 0
         self.events: list[Event] = []
 
     def handle_message(self, source: PeerId, message: Message, now: float) -> None:
@@ -28,6 +29,7 @@ class Recorder:
 
     def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
         self.chunks += list_chunks(chunks)
+        self.recovered_count += chunks.is_recovered * len(chunks)
 
     def poll(self, now: float) -> float:
         return math.inf

@@ -9,6 +9,7 @@ from hypothesis import strategies as st
 
 from benchmarks.transport.traffic import create_config
 from ltps.link.burst import PACKET_OVERHEAD
+from ltps.link.frames import TRAILER_SIZE
 from ltps.link.interfaces import Priority
 from ltps.link.message_codec import MAX_MESSAGE_SIZE
 from ltps.logs.link_events import PathMtuReduced, PeerUnresponsive
@@ -59,11 +60,14 @@ def test_everything_reliable_arrives_and_traffic_then_stops(conditions, operatio
                 batch,
                 priority,
                 repair=True,
+                protect=number % 3 > 0,
                 on_sent=lambda n=number: unsent_numbers.remove(n),
             )
             chunks.append((destination, batch))
         else:
-            transfer = endpoint.send_chunks(peer_id, batch, priority, repair=True)
+            transfer = endpoint.send_chunks(
+                peer_id, batch, priority, repair=True, protect=number % 3 > 0
+            )
             network.run_for(pause_s)
             transfer.cancel()
         network.run_for(pause_s)
@@ -218,7 +222,7 @@ def test_a_new_black_hole_reduces_the_chunk_size_and_still_carries_large_chunks(
         network.run_for(2)
     assert receiver.node.chunks == list_chunks(chunks)
     assert sender.node.events[-1] == PathMtuReduced("server:1", 1280)
-    assert sender.endpoint.get_chunk_size() == 1280 - PACKET_OVERHEAD
+    assert sender.endpoint.get_chunk_size() == 1280 - PACKET_OVERHEAD - TRAILER_SIZE
 
 
 @pytest.mark.parametrize(("size", "max_round_trip_count"), [(100, 4), (10_000, 8)])

@@ -1,12 +1,13 @@
 """Properties of the code that interprets decrypted payloads."""
 
 import random
+import struct
 
 import msgspec
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from ltps.link.burst import TIMESTAMP_MODULUS, Burst, Kind
+from ltps.link.burst import PACKET_OVERHEAD, TIMESTAMP_MODULUS, Burst, Kind
 from ltps.link.frames import (
     SEGMENT_OVERHEAD,
     SEGMENTS_FRAME,
@@ -51,16 +52,23 @@ SEGMENT = st.builds(
 SEGMENTS = st.lists(SEGMENT, max_size=2).map(b"".join) | st.just(bytes(900))
 STATUS_FIELDS = st.tuples(
     *(NUMBERS, st.integers(0, 4), st.integers(0, 33), *[NUMBERS] * 5, st.integers(0, 6)),
-    *(st.integers(0, 40), st.integers(0, 20), *[NUMBERS] * 6),
+    *(st.integers(0, 40), st.integers(0, 20), *[NUMBERS] * 7),
+)
+TRAILERS = st.tuples(
+    st.sampled_from([0, 1, 9, 2**32 - 1]),
+    st.sampled_from([0, 40, 65535]),
+    st.sampled_from([0, 1, 63, 64, 65, 255]),
+    st.sampled_from([0, 1, 2, 64, 255]),
 )
 PAYLOADS = st.one_of(
     st.builds(encode_status, STATUS_FIELDS, DATA, SEGMENTS),
     SEGMENTS.map(bytes([SEGMENTS_FRAME]).__add__),
     DATA.map(bytes([UNRELIABLE_FRAME]).__add__),
     DATA,
+    st.builds(lambda data, trailer: data + struct.pack("<IHBB", *trailer), DATA, TRAILERS),
 )
 DATAGRAMS = st.tuples(
-    st.sampled_from([Kind.FRAME, Kind.FRAME, Kind.DISCOVERY]),
+    st.sampled_from([Kind.FRAME, Kind.FRAME, Kind.DISCOVERY, Kind.PROTECTED]),
     PAYLOADS,
     st.integers(0, 200) | st.integers(0, 2**48 - 1),
     st.integers(0, TIMESTAMP_MODULUS - 1),
@@ -82,7 +90,7 @@ def test_arbitrary_authentic_payloads_never_raise(datagrams):
         endpoint.receive_burst(burst, local.node, now)
         assert endpoint.poll(now) > now
         for output in endpoint.take_bursts():
-            assert max(output.get_payload_sizes()) <= endpoint.get_chunk_size()
+            assert max(output.get_payload_sizes()) <= 1500 - PACKET_OVERHEAD
 
 
 def test_an_undecodable_payload_is_counted():
@@ -130,7 +138,20 @@ def test_stream_reassembles_shuffled_and_overlapping_segments(records, seed):
 def test_frame_size_bounds():
     count, time_us = 2**48, TIMESTAMP_MODULUS - 1
     status = Status(
-        count, 3, 32, 2**20, 2**20, *[count] * 3, 5, count, count, 9000, *[time_us] * 4, 1, 256
+        count,
+        3,
+        32,
+        2**20,
+        2**20,
+        *[count] * 3,
+        5,
+        count,
+        count,
+        9000,
+        *[time_us] * 4,
+        1,
+        2**40,
+        256,
     )
     assert len(encode_integers([STATUS_FRAME, *status])) <= STATUS_OVERHEAD
     assert len(encode_integers([5, 2**56 - 1, 9000])) <= SEGMENT_OVERHEAD

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from ltps.link.burst import PACKET_OVERHEAD, get_row_size
+from ltps.link.frames import TRAILER_SIZE
 from ltps.link.interfaces import Address, ChunkBatch, Message, Network, Peer, PeerId, Priority
 
 CONNECT_TIMEOUT_S = 5.0
@@ -53,7 +54,7 @@ class _ChunkSource:
 
     def queue_chunks(self, now: float) -> None:
         while now < self.end_time and self._queued_count < _QUEUED_BATCH_COUNT:
-            size = self._network.get_chunk_size()
+            size = self._network.get_chunk_size() + TRAILER_SIZE
             payloads = np.zeros((_BATCH_CHUNK_COUNT, get_row_size(size)), np.uint8)
             chunks = ChunkBatch(payloads, np.full(_BATCH_CHUNK_COUNT, size, np.int32))
             self._queued_count += 1
@@ -119,7 +120,7 @@ class PathProber:
         arrived_count = max(last.received_probe_count - first.received_probe_count, 1)
         return PathMeasurement(
             statistics.median(self._rtts),
-            self._network.get_chunk_size() + PACKET_OVERHEAD,
+            self._network.get_chunk_size() + TRAILER_SIZE + PACKET_OVERHEAD,
             (
                 max(0, 1 - arrived_count / sent_count),
                 max(0, 1 - (len(self._idle_replies) - 1) / arrived_count),

@@ -31,6 +31,8 @@ class Kind(enum.IntEnum):
     FRAME = 1
     DISCOVERY = 2
     """A message for whichever incarnation listens at an address."""
+    PROTECTED = 3
+    """A chunk or parity of an erasure-coded group."""
 
 
 @dataclass(slots=True)
@@ -138,7 +140,7 @@ class BurstBatch:
         bursts = []
         payloads: ChunkBatch | list[bytes]
         for index, kind, start, stop, _, _ in self.list_headers():
-            if kind == Kind.CHUNK:
+            if kind in (Kind.CHUNK, Kind.PROTECTED):
                 payloads = ChunkBatch(self.payloads[start:stop].copy(), lengths[start:stop].copy())
             else:
                 rows = range(start, stop)

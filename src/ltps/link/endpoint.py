@@ -22,7 +22,7 @@ from ltps.link.burst import (
 )
 from ltps.link.compilation import NULL
 from ltps.link.credit import INCAST_PEER_COUNT, configure_pool
-from ltps.link.frames import ACK_IMMEDIATE, FRAME_TYPE_SIZE, UNRELIABLE_FRAME
+from ltps.link.frames import ACK_IMMEDIATE, FRAME_TYPE_SIZE, TRAILER_SIZE, UNRELIABLE_FRAME
 from ltps.link.interfaces import (
     Address,
     ChunkBatch,
@@ -82,13 +82,14 @@ class Endpoint:
         """The number of peers that share this process's receive capacity."""
         self.has_waiting_senders = False
         """Whether any peer waited for credit at the last `poll`."""
+        self.busy_time = 0.0
+        """The owner adds the duration of its work."""
         self._config = config
         self._events = events
         self._get_overflow_count = get_overflow_count
         self._receive_capacity, self._ring_capacity = receive_capacity, 0
         self._max_payload_size = config.transport.mtu - PACKET_OVERHEAD
-        self._tables = tables.LinkTables()
-        self._tables.shared.max_payload_size = self._max_payload_size
+        self._tables = tables.LinkTables(self._max_payload_size)
         self._paths = PathTable(config, self._tables)
         self._transfers = TransferTable(self._tables)
         self._output = BurstBatch(self._max_payload_size)
@@ -98,7 +99,9 @@ class Endpoint:
         self._indices: dict[PeerId, int] = {}
         self._discovery_indices: dict[Address, int] = {}
         self._removed_addresses: dict[PeerId, Address | None] = {}
-        self._active_peer_count = 0
+        """Never pruned. A second connection to an incarnation would have the same key and start
+        again at packet number 1, which reuses nonces and accepts replayed datagrams."""
+        self._active_peer_count = self._recovered_count = 0
         self._close_connection(self._create_connection(UNKNOWN_PEER_ID, ("0.0.0.0", 0)))  # NULL
         self._update_peer_count()
 
@@ -149,10 +152,20 @@ class Endpoint:
 
     def get_chunk_size(self) -> int:
         sizes = self._tables.connections["path_mtu"]["payload_size"][list(self._indices.values())]
-        return int(sizes.min(initial=self._max_payload_size))
+        return int(sizes.min(initial=self._max_payload_size)) - TRAILER_SIZE
 
     def get_receive_counts(self) -> tuple[int, int]:
         return int(self._tables.shared.received_count), self._get_overflow_count()
+
+    def get_busy_time(self) -> float:
+        return self.busy_time
+
+    def list_backlogged_peers(self) -> set[PeerId]:
+        return {
+            self._remotes[transfer.connection_index].peer_id
+            for transfer in self._transfers.transfers.values()
+            if transfer.mode < state.STREAM and transfer.priority != Priority.BULK
+        }
 
     def send_unreliable(self, destination: PeerId | Address, message: Message) -> None:
         data = encode_message(message, self._max_payload_size - FRAME_TYPE_SIZE)
@@ -182,7 +195,7 @@ class Endpoint:
         on_sent: Callable[[], None] | None = None,
     ) -> Transfer:
         index = self._find_connection(peer_id)
-        return self._transfers.add_chunks(index, chunks, priority, repair, on_sent)
+        return self._transfers.add_chunks(index, chunks, priority, repair, protect, on_sent)
 
     def receive_batch(self, batch: BurstBatch, node: Node, now: float) -> None:
         """Process authenticated datagrams and pass their messages and chunks to `node`."""
@@ -204,6 +217,10 @@ class Endpoint:
                     continue
                 for data, is_chunk in records:
                     self._deliver_record(remote, data, is_chunk, node, now)
+            elif kind == state.CHUNKS_RECOVERED:
+                self._recovered_count += stop - start
+                chunks = self._tables.get_recovered_chunks(start, stop)
+                node.handle_chunks(remote.peer_id, chunks, now)
             elif kind == state.FIRST_CONTACT:
                 self._handle_first_contact(remote, node, now)
             elif kind == state.MESSAGE_RECEIVED or remote.has_contact or remote.peer:
@@ -289,6 +306,7 @@ class Endpoint:
             duplicate_datagram_count=int(shared.duplicate_count),
             acknowledged_datagrams_by_site=paths.read_counter("acknowledged_count"),
             lost_datagrams_by_site=paths.read_counter("lost_count"),
+            recovered_chunk_count=self._recovered_count,
             max_rtt_ms=max_rtt * 1e3,
             rate_limited_s=float(self._tables.paths["send_scheduler"]["limited_duration"].max()),
         )
@@ -333,6 +351,8 @@ class Endpoint:
         elif kind == state.CHUNKS_OVERSIZED:
             if not self._remotes[transfers.transfers[index].connection_index].is_closed:
                 transfers.move_to_stream(index, start, stop)
+        elif kind == state.SYMBOLS_EXHAUSTED:
+            self._tables.grow_symbols()
         elif kind == state.PEER_UNRESPONSIVE:
             self._events.emit(PeerUnresponsive(self._remotes[index].get_name(), start / 1e3, stop))
         else:

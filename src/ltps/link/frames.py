@@ -1,4 +1,4 @@
-"""Payloads of `Kind.FRAME` datagrams: a type byte, then LEB128 integers and data."""
+"""Frames (a type byte, then LEB128 integers and data), and the trailer of `Kind.PROTECTED`."""
 
 from typing import NamedTuple
 
@@ -13,15 +13,21 @@ ACK_NONE, ACK_DELAYED, ACK_IMMEDIATE_AFTER_LOSS, ACK_IMMEDIATE = range(4)
 """How soon a status must be acknowledged. All but `ACK_NONE` make it ack-eliciting."""
 PRIORITY_COUNT = len(Priority)
 BULK_PRIORITY = int(Priority.BULK)
+CRITICAL_PRIORITIES = 1 << Priority.PARAMETERS | 1 << Priority.GRADIENTS
+"""A bit for each priority that a synchronous step waits for."""
 MAX_BITMAP_SIZE = 256
 MAX_COPY_COUNT = 32
 MAX_SEGMENT_COUNT = 32
 """In one frame."""
 SEGMENT_OVERHEAD = 11
 """Upper bound of the size of a segment's priority, stream offset and size."""
-STATUS_OVERHEAD = 80
+STATUS_OVERHEAD = 86
 """Upper bound of the size of a status frame without its bitmap and segments."""
 _MAX_INTEGER_SIZE = 8
+TRAILER_SIZE = 8
+GROUP_WINDOW_SIZE = 8
+"""A receiver decodes and acknowledges only this many of a connection's newest groups."""
+_GROUP_NUMBER_MASK = 2**32 - 1
 
 
 class Status(NamedTuple):
@@ -30,7 +36,7 @@ class Status(NamedTuple):
     serial: int
     ack_request: int
     copy_count: int
-    """How many datagrams carry this status. Its acknowledgment gets at least as many."""
+    """How many datagrams should carry the acknowledgment of this status."""
     peer_count: int
     site_peer_count: int
     """The sender's peers in the recipient's site, among which it divides one pacer."""
@@ -53,6 +59,9 @@ class Status(NamedTuple):
     host_delay_us: int
     """How long the recipient should expect its datagrams to wait in this process."""
     has_reordering: int
+    complete_groups: int
+    """The largest group number, followed by `GROUP_WINDOW_SIZE` bits. Bit i is set if every chunk
+    of the group with that number minus i was delivered."""
     bitmap_size: int
     """Of the bitmap that follows. Its bit i is set if packet `largest - i` was received."""
 
@@ -112,3 +121,26 @@ def read_status(data: Bytes, offset: int, end: int, values: Words) -> tuple[Stat
     ):
         return status, -1
     return status, offset
+
+
+@jitable
+def pack_trailer(group_number: int, length: int, point: int, chunk_count: int) -> int:
+    return group_number & _GROUP_NUMBER_MASK | length << 32 | point << 48 | chunk_count << 56
+
+
+@jitable
+def unpack_trailer(trailer: int) -> tuple[int, int, int, int]:
+    return trailer & _GROUP_NUMBER_MASK, trailer >> 32 & 0xFFFF, trailer >> 48 & 0xFF, trailer >> 56
+
+
+@jitable
+def subtract_group_numbers(first: int, second: int) -> int:
+    """Return the signed difference of two numbers that wrap around."""
+    half = _GROUP_NUMBER_MASK >> 1
+    return (first - second + half & _GROUP_NUMBER_MASK) - half
+
+
+@jitable
+def is_group_complete(status: Status, group_number: int) -> bool:
+    age = subtract_group_numbers(status.complete_groups >> GROUP_WINDOW_SIZE, group_number)
+    return 0 <= age < GROUP_WINDOW_SIZE and status.complete_groups >> age & 1 != 0

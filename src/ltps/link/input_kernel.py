@@ -23,6 +23,7 @@ from ltps.link.frames import (
     read_status,
 )
 from ltps.link.grants import schedule_grant
+from ltps.link.parity_receiver import receive_protected
 from ltps.link.path_mtu import update_path_mtu
 from ltps.link.receive_history import ReplayWindow, accept_packet, record_arrival
 from ltps.link.recovery import apply_bitmap
@@ -46,7 +47,7 @@ from ltps.link.status_handler import (
     schedule_acknowledgment,
     set_credit_limit,
 )
-from ltps.link.transmitter import CHUNK_KIND, DISCOVERY_KIND
+from ltps.link.transmitter import CHUNK_KIND, DISCOVERY_KIND, PROTECTED_KIND
 from ltps.tensors.memory import get_pointer, memmove
 
 _FEEDBACK_PACKET_COUNT = 48
@@ -178,6 +179,7 @@ def _read_segments(link: Link, index: int, data: Bytes, offset: int, end: int, t
 def receive_batch(link: Link, batch: BatchArrays, burst_count: int, now: float) -> int:
     """Return the number of notifications, which refer to `batch` and must be read at once."""
     shared = link.shared
+    shared.batch_recovered_count = 0
     for burst_index in range(burst_count):
         burst = batch.headers[burst_index]
         index, stop = burst.connection_index, burst.stop
@@ -206,9 +208,13 @@ def receive_batch(link: Link, batch: BatchArrays, burst_count: int, now: float) 
             connection.unanswered_count = 0
             if not get_allowance(shared.pool, account) and account.reservation:
                 _record_granted_arrival(connection, path, burst, advance, previous_time, now)
+        if burst.kind == PROTECTED_KIND:
+            receive_protected(link, batch, connection, burst)
+            burst.kind = CHUNK_KIND
         if burst.kind == CHUNK_KIND:
             _record_data(shared.pool, connection, advance, now)
-            add_notification(link, CHUNKS_RECEIVED, index, burst.start, burst.stop)
+            if burst.stop > burst.start:
+                add_notification(link, CHUNKS_RECEIVED, index, burst.start, burst.stop)
         else:
             _handle_frames(link, batch, connection, burst, window.largest - highest, now)
         schedule_grant(link, connection)

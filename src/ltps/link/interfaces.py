@@ -101,6 +101,12 @@ class Network(Protocol):
     def get_receive_counts(self) -> tuple[int, int]:
         """Return how many datagrams were received, and how many the full socket buffer dropped."""
 
+    def get_busy_time(self) -> float:
+        """Return the seconds for which the event loop has had work, whether it ran or not."""
+
+    def list_backlogged_peers(self) -> set[PeerId]:
+        """Return the peers that have an unfinished transfer of chunks, other than bulk data."""
+
     def send_unreliable(self, destination: PeerId | Address, message: Message) -> None:
         """Send a one-datagram message once: for discovery and heartbeats."""
 

@@ -3,7 +3,7 @@
 import math
 
 from ltps.link.compilation import NULL, Bytes, jitable
-from ltps.link.frames import ACK_IMMEDIATE, Status
+from ltps.link.frames import ACK_IMMEDIATE, Status, is_group_complete
 from ltps.link.probe_timer import get_reordering_window, record_timeout
 from ltps.link.send_queue import append_span, enqueue_span, free_span, remove_span
 from ltps.link.state import (
@@ -43,12 +43,16 @@ def apply_bitmap(
         received_count = 0
         for bit in range(max(age, 0), min(age + span.copy_count, 8 * status.bitmap_size)):
             received_count += data[offset + (bit >> 3)] >> (bit & 7) & 1
-        if received_count:
+        transfer = link.transfers[span.transfer_index]
+        is_protected = transfer.parity_number > 0 and span.start >= transfer.first_protected
+        if received_count or (
+            is_protected and is_group_complete(status, transfer.first_group_number)
+        ):
             connection.repairable_count -= int(not span.is_in_status)
             free_span(link, remove_span(link, connection.sent_spans, predecessor))
         else:
             predecessor = index
-            if age >= 0:
+            if age >= 0 and not (is_protected and status.largest < transfer.parity_number):
                 span.loss_time = min(span.loss_time, loss_time)
         index = successor
 

@@ -7,7 +7,8 @@ import numpy as np
 
 from ltps.link.compilation import Record, Words, jitable
 from ltps.link.credit import CreditAccount, CreditPool
-from ltps.link.frames import PRIORITY_COUNT, STATUS_FIELD_COUNT
+from ltps.link.erasure_code import Interpolator, SymbolSet
+from ltps.link.frames import GROUP_WINDOW_SIZE, PRIORITY_COUNT, STATUS_FIELD_COUNT
 from ltps.link.path_mtu import PathMtu
 from ltps.link.probe_timer import ProbeTimer
 from ltps.link.rate_ceiling import LossCounter, count_packets, get_loss_rate
@@ -19,13 +20,17 @@ CHUNKS_ONCE, CHUNKS_REPAIRED, STREAM, UNRELIABLE, DISCOVERY = range(5)
 
 # A notification is (type, index, start, stop, priority, stream offset). For these types, the index
 # is a connection's. `start` and `stop` are rows of the input batch for chunks, and otherwise bytes.
-CHUNKS_RECEIVED, SEGMENT_RECEIVED, MESSAGE_RECEIVED, DISCOVERY_RECEIVED, FIRST_CONTACT = range(5)
-PEER_UNRESPONSIVE = 5
+CHUNKS_RECEIVED, SEGMENT_RECEIVED, MESSAGE_RECEIVED, DISCOVERY_RECEIVED = range(4)
+CHUNKS_RECOVERED = 4
+"""`start` and `stop` are rows of the symbol table."""
+FIRST_CONTACT = 5
+PEER_UNRESPONSIVE = 6
 """`start` is the duration in microseconds, and `stop` the number of unacknowledged datagrams."""
-MTU_REDUCED = 6
+MTU_REDUCED = 7
 """`start` is the new MTU."""
 # For these types, the index is a transfer's.
-TRANSFER_SENT, TRANSFER_RELEASED, CHUNKS_OVERSIZED = range(7, 10)
+TRANSFER_SENT, TRANSFER_RELEASED, CHUNKS_OVERSIZED = range(8, 11)
+SYMBOLS_EXHAUSTED = 11
 NOTIFICATION_SIZE = 6
 _LOSS_MEMORY_COUNT = 300
 
@@ -41,6 +46,15 @@ class TransferState(Record):
     stream_offset: int
     span_count: int
     has_callback: bool
+    last_span_start: int
+    """The callback is due after the span that was queued with this start."""
+    chunk_count: int
+    first_protected: int
+    """The index of the first chunk that belongs to a group, or `chunk_count`."""
+    group_size: int
+    first_group_number: int
+    parity_number: int
+    """The packet number of the newest parity datagram."""
 
 
 class Span(Record):
@@ -79,6 +93,23 @@ class SendQueue(Record):
     """Of the next message."""
 
 
+class ReceivedGroup(Record):
+    number: int = -1
+    chunk_count: int
+    delivered_mask: int
+    known: SymbolSet
+
+
+class GroupEncoder(Record):
+    """The group whose chunks are in the symbol table."""
+
+    transfer_index: int
+    start: int
+    max_length: int
+    known: SymbolSet
+    interpolator: Interpolator
+
+
 class Path(Record):
     """What the connections to one site share."""
 
@@ -91,6 +122,7 @@ class Path(Record):
     acknowledged_count: int
     lost_count: int
     loss: LossCounter
+    send_loss: LossCounter
     send_scheduler: Scheduler
     grant_scheduler: Scheduler
 
@@ -105,6 +137,8 @@ class Connection(Record):
     """Only a discovery datagram has arrived, so the peer is not probed."""
     has_new_segments: bool
     has_unreported_loss: bool
+    is_status_critical: bool
+    """A step waits for the next status: for its messages, or for the repair that it starts."""
     queued_priorities: int
     """A bit is set for each queue that may have data."""
     last_number: int
@@ -134,6 +168,10 @@ class Connection(Record):
     status_due_time: float = math.inf
     loss: LossCounter
     """Of both directions."""
+    send_loss: LossCounter
+    sent_group_count: int
+    largest_group_number: int
+    complete_group_mask: int
     sent_spans: SpanList
     unreliable_spans: SpanList
     probe: ProbeTimer
@@ -142,6 +180,7 @@ class Connection(Record):
     history: ReceiveHistory
     queues: Annotated[list[SendQueue], SendQueue, PRIORITY_COUNT]
     discovery_window: ReplayWindow
+    groups: Annotated[list[ReceivedGroup], ReceivedGroup, GROUP_WINDOW_SIZE]
 
 
 class SharedState(Record):
@@ -162,8 +201,14 @@ class SharedState(Record):
     received_count: int
     duplicate_count: int
     rejected_count: int
+    free_symbol_row: int
+    """The head of the list of freed rows, which their first words link."""
+    allocated_symbol_count: int
+    batch_recovered_count: int
     pool: CreditPool
     scratch: Annotated[Words, int, STATUS_FIELD_COUNT]
+    encoder: GroupEncoder
+    decoder: Interpolator
 
 
 class Link(NamedTuple):
@@ -177,6 +222,7 @@ class Link(NamedTuple):
     successors: Words
     """The links of the schedulers' queues."""
     notifications: Words
+    symbols: Words
 
 
 @jitable
@@ -220,6 +266,23 @@ def record_loss(connection: Connection, path: Path, packet_count: int, lost_coun
 def estimate_loss_rate(connection: Connection, path: Path) -> float:
     """With many peers, the path's rate follows a burst several steps before a connection's."""
     return max(get_loss_rate(connection.loss), get_loss_rate(path.loss))
+
+
+@jitable
+def record_send_loss(
+    connection: Connection, path: Path, packet_count: int, lost_count: int
+) -> None:
+    record_loss(connection, path, packet_count, lost_count)
+    count_packets(connection.send_loss, packet_count, lost_count, _LOSS_MEMORY_COUNT)
+    count_packets(path.send_loss, packet_count, lost_count, _LOSS_MEMORY_COUNT)
+
+
+@jitable
+def estimate_send_loss_rate(connection: Connection, path: Path) -> float:
+    """Return the path's rate, unless the connection's exceeds it by more than sampling noise."""
+    rate = get_loss_rate(connection.send_loss)
+    noise = math.sqrt(rate / max(connection.send_loss.packet_count, 1.0))
+    return max(rate - noise, get_loss_rate(path.send_loss))
 
 
 @jitable

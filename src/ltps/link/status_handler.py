@@ -20,7 +20,7 @@ from ltps.link.state import (
     Connection,
     Link,
     Path,
-    record_loss,
+    record_send_loss,
     request_acknowledgment,
 )
 
@@ -79,7 +79,7 @@ def record_feedback(
     connection.acknowledged_count += received_count
     path.acknowledged_count += received_count
     path.lost_count += lost_count
-    record_loss(connection, path, packet_count, lost_count)
+    record_send_loss(connection, path, packet_count, lost_count)
     # With many peers in the site, acknowledgments of data are enough samples.
     has_data = connection.send_time >= connection.acknowledged_time or lost_count < 0
     if has_data or path.is_inter_site or not connection.ack_delay:

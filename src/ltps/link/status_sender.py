@@ -16,6 +16,8 @@ from ltps.link.frames import (
     ACK_IMMEDIATE,
     ACK_NONE,
     BULK_PRIORITY,
+    CRITICAL_PRIORITIES,
+    GROUP_WINDOW_SIZE,
     MAX_COPY_COUNT,
     MAX_SEGMENT_COUNT,
     PRIORITY_COUNT,
@@ -38,7 +40,7 @@ from ltps.link.send_queue import (
     get_stream_size,
     schedule_queue,
 )
-from ltps.link.state import Connection, Link, Path, estimate_loss_rate
+from ltps.link.state import Connection, Link, Path, estimate_loss_rate, estimate_send_loss_rate
 from ltps.link.status_handler import get_ack_delay
 from ltps.link.transmitter import FRAME_KIND, emit_datagram, write_segments
 
@@ -46,6 +48,9 @@ _LOSSY_DOUBLING_S = 0.008
 _CLEAN_DOUBLING_S = 0.04
 _PROBE_DATAGRAM_BUDGET = 640
 """The most copies that all peers of a stalled process send in one round of probes."""
+_MAX_CRITICAL_COPY_COUNT = 8
+_MAX_CRITICAL_LOSS_COUNT = 0.05
+"""The expected number of statuses that lose all copies, if all pairs of peers exchange one."""
 
 
 @jitable
@@ -71,11 +76,21 @@ def _select_small_streams(link: Link, connection: Connection) -> int:
 
 
 @jitable
+def _count_copies(loss_rate: float) -> int:
+    return 1 + (loss_rate > 0.005) + (loss_rate > 0.08)
+
+
+@jitable
 def _choose_copy_count(connection: Connection, path: Path, now: float) -> int:
     if not connection.ack_request and not connection.requested_copy_count:
         return 1
     probe, loss_rate = connection.probe, estimate_loss_rate(connection, path)
-    count = 1 + (loss_rate > 0.005) + (loss_rate > 0.08)
+    count = _count_copies(loss_rate)
+    if connection.is_status_critical:
+        send_loss_rate = max(estimate_send_loss_rate(connection, path), 1e-9)
+        max_probability = _MAX_CRITICAL_LOSS_COUNT / float(connection.max_peer_count) ** 2
+        critical_count = math.log(max_probability) / math.log(min(send_loss_rate, 0.5))
+        count = max(count, min(math.ceil(critical_count), _MAX_CRITICAL_COPY_COUNT))
     if probe.probe_count:
         # More copies outlast a burst of loss. On a clean path the peer is probably just busy.
         doubling_s = _LOSSY_DOUBLING_S if loss_rate > 0.002 else _CLEAN_DOUBLING_S
@@ -92,14 +107,18 @@ def _build_status(
     peer_count: int,
     backlog_count: int,
     backlog_priority: int,
+    copy_count: int,
     now: float,
 ) -> Status:
     history = connection.history
     connection.sent_serial += 1
+    if not connection.probe.probe_count:
+        # A lost acknowledgment costs only a probe, so it does without a critical status's copies.
+        copy_count = _count_copies(estimate_loss_rate(connection, path))
     return Status(
         connection.sent_serial,
         connection.ack_request,
-        _choose_copy_count(connection, path, now),
+        copy_count,
         peer_count,
         path.peer_count,
         connection.account.advertised_limit,
@@ -114,6 +133,7 @@ def _build_status(
         int(history.peak_queue_delay * 1e6),
         int(estimate_host_delay(history, peer_count) * 1e6),
         int(now - history.reordering_time < REORDERING_MEMORY_S),
+        connection.largest_group_number << GROUP_WINDOW_SIZE | connection.complete_group_mask,
         get_bitmap_size(history),
     )
 
@@ -143,22 +163,28 @@ def send_status_if_due(link: Link, batch: BatchArrays, connection: Connection, n
         account.advertised_limit = get_limit(pool, account)
     if is_eliciting or (was_blocked and not is_sender_blocked(account)):
         connection.ack_request = max(connection.ack_request, ACK_DELAYED)
-    status = _build_status(connection, path, pool.peer_count, backlog_count, backlog_priority, now)
+    connection.is_status_critical |= priorities & CRITICAL_PRIORITIES != 0
+    if connection.is_status_critical:
+        connection.ack_request = ACK_IMMEDIATE
+    copy_count = _choose_copy_count(connection, path, now)
+    status = _build_status(
+        connection, path, pool.peer_count, backlog_count, backlog_priority, copy_count, now
+    )
     start = link.shared.output_row_count * batch.row_size
     offset = write_status(batch.data, start, status)
     write_bitmap(connection.history, batch.data, offset, status.bitmap_size)
     size = offset + status.bitmap_size - start
     for priority in range(PRIORITY_COUNT):
         if priorities >> priority & 1:
-            size = write_segments(link, batch, connection, priority, size, status.copy_count)
+            size = write_segments(link, batch, connection, priority, size, copy_count)
     if status.ack_request:
-        track_span(link, connection, create_span(link, NULL, 0, 0), status.copy_count, True)
+        track_span(link, connection, create_span(link, NULL, 0, 0), copy_count, True)
         ack_delay = (
             0.0 if status.ack_request == ACK_IMMEDIATE else get_ack_delay(connection, status)
         )
         await_acknowledgment(connection.probe, connection.last_number + 1, ack_delay, path.rtt, now)
         connection.ack_request, connection.announced_demand = ACK_NONE, demand
-    emit_datagram(link, batch, connection, FRAME_KIND, size, status.copy_count)
+    emit_datagram(link, batch, connection, FRAME_KIND, size, copy_count)
     connection.feedback_time, connection.status_due_time = now, math.inf
     connection.requested_copy_count = 0
-    connection.has_unreported_loss = False
+    connection.has_unreported_loss = connection.is_status_critical = False

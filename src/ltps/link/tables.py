@@ -9,9 +9,11 @@ import numba
 import numpy as np
 
 from ltps.link import input_kernel, output_kernel, transfer_kernels
-from ltps.link.burst import MAX_BATCH_SIZE, BurstBatch
+from ltps.link.burst import MAX_BATCH_SIZE, BurstBatch, get_row_size
 from ltps.link.compilation import JIT_OPTIONS, Record
+from ltps.link.erasure_code import ZERO_ROW
 from ltps.link.frames import MAX_SEGMENT_COUNT
+from ltps.link.interfaces import ChunkBatch
 from ltps.link.scheduler import QUEUE_COUNT
 from ltps.link.state import (
     NOTIFICATION_SIZE,
@@ -22,6 +24,7 @@ from ltps.link.state import (
     TransferState,
 )
 from ltps.link.state import Path as PathState
+from ltps.link.symbols import INITIAL_ROW_COUNT
 
 _MIN_FREE_SPAN_COUNT = 512
 
@@ -35,9 +38,12 @@ def _resize_table(table: np.ndarray, record_type: type[Record], count: int) -> n
 class LinkTables:
     """A record that was read from a table is valid until that table grows."""
 
-    def __init__(self) -> None:
+    def __init__(self, max_payload_size: int) -> None:
         self._shared = SharedState.create_array(1)
         self.shared: SharedState = self._shared[0]
+        self.shared.max_payload_size = max_payload_size
+        self._symbols = np.empty((INITIAL_ROW_COUNT, get_row_size(max_payload_size) // 8), np.int64)
+        self._symbols[ZERO_ROW] = 0
         self.connections = Connection.create_array(8)
         self.paths = PathState.create_array(0)
         self._transfers = TransferState.create_array(256)
@@ -68,9 +74,19 @@ class LinkTables:
             self._update_arrays()
 
     def reserve_spans(self, used_count: int) -> None:
-        if used_count + _MIN_FREE_SPAN_COUNT > len(self._spans):
+        while used_count + _MIN_FREE_SPAN_COUNT > len(self._spans):
             self._spans = _resize_table(self._spans, Span, 2 * len(self._spans))
             self._update_arrays()
+
+    def grow_symbols(self) -> None:
+        symbols = np.empty((2 * len(self._symbols), self._symbols.shape[1]), np.int64)
+        symbols[: len(self._symbols)] = self._symbols
+        self._symbols = symbols
+        self._update_arrays()
+
+    def get_recovered_chunks(self, start: int, stop: int) -> ChunkBatch:
+        rows = self._symbols[start:stop]
+        return ChunkBatch(rows.view(np.uint8), rows[:, -1].astype(np.int32), is_recovered=True)
 
     def list_notifications(self, count: int) -> list[list[int]]:
         return self._notifications[:count].tolist()
@@ -91,6 +107,7 @@ class LinkTables:
             self._spans,
             self._successors,
             self._notifications.reshape(-1),
+            self._symbols,
         )
 
 
@@ -108,12 +125,12 @@ def _compile_kernel(function: Callable[..., Any], *examples: Any) -> Callable[..
         return function(Link(arrays[0][0], *arrays[1:]), *arguments)
 
     run_kernel.__qualname__ = function.__name__
-    signature = numba.typeof(LinkTables().arrays), numba.typeof(examples)
+    signature = numba.typeof(LinkTables(1).arrays), numba.typeof(examples)
     return numba.njit(cache=True, **JIT_OPTIONS)(run_kernel).compile(signature)
 
 
 _BATCH = BurstBatch(1).arrays
 receive_batch = _compile_kernel(input_kernel.receive_batch, _BATCH, 0, 0.0)
 fill_batch = _compile_kernel(output_kernel.fill_batch, _BATCH, True, 0.0, 0.0, True, 0.0)
-add_transfer = _compile_kernel(transfer_kernels.add_transfer, 0, 0, 0, 0, True, (0, 0, 0, 0))
+add_transfer = _compile_kernel(transfer_kernels.add_transfer, 0, 0, 0, 0, True, True, (0, 0, 0, 0))
 discard_transfers = _compile_kernel(transfer_kernels.discard_transfers, 0, 0)

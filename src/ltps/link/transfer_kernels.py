@@ -4,9 +4,11 @@ import math
 
 from ltps.link.compilation import NULL, jitable
 from ltps.link.credit import release_account, set_balanced
-from ltps.link.frames import PRIORITY_COUNT
+from ltps.link.frames import GROUP_WINDOW_SIZE, PRIORITY_COUNT
+from ltps.link.parity_sender import enqueue_groups
 from ltps.link.send_queue import append_span, create_span, discard_spans, enqueue_span
 from ltps.link.state import CHUNKS_ONCE, STREAM, Link, request_flush
+from ltps.link.symbols import free_rows
 
 
 @jitable
@@ -17,6 +19,7 @@ def add_transfer(
     priority: int,
     mode: int,
     has_callback: bool,
+    is_protected: bool,
     source: tuple[int, int, int, int],
 ) -> int:
     """Return the number of used spans.
@@ -27,6 +30,12 @@ def add_transfer(
     transfer, connection = link.transfers[transfer_index], link.connections[connection_index]
     item_count, transfer.data_pointer, transfer.lengths_pointer, transfer.row_size = source
     transfer.priority, transfer.mode, transfer.has_callback = priority, mode, has_callback
+    transfer.chunk_count = transfer.first_protected = item_count
+    transfer.last_span_start = transfer.parity_number = 0
+    if link.shared.encoder.transfer_index == transfer_index:
+        link.shared.encoder.transfer_index = NULL
+    if is_protected and enqueue_groups(link, connection, transfer_index):
+        return link.shared.used_span_count
     span_index = create_span(link, transfer_index, 0, item_count)
     if mode == STREAM:
         queue = connection.queues[priority]
@@ -52,6 +61,8 @@ def discard_transfers(link: Link, connection_index: int, transfer_index: int) ->
     if transfer_index == NULL:
         for spans in (connection.sent_spans, connection.unreliable_spans):
             discard_spans(link, spans, transfer_index)
+        for index in range(GROUP_WINDOW_SIZE):
+            free_rows(link, connection.groups[index].known)
         connection.is_closed, connection.probe.expiry_time = True, math.inf
         release_account(link.shared.pool, connection.account)
         set_balanced(link.shared.pool, connection.account, False)

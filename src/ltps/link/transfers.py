@@ -7,6 +7,7 @@ from numba import njit, types
 from numpy.typing import NDArray
 
 from ltps.link.compilation import NULL, Bytes
+from ltps.link.erasure_code import MAX_GROUP_SIZE
 from ltps.link.interfaces import ChunkBatch
 from ltps.link.state import CHUNKS_ONCE, CHUNKS_REPAIRED, STREAM
 from ltps.link.stream import encode_record
@@ -82,13 +83,18 @@ class TransferTable:
         chunks: ChunkBatch,
         priority: int,
         repair: bool,
+        protect: bool,
         on_sent: SentCallback,
     ) -> OutgoingTransfer:
         mode = CHUNKS_REPAIRED if repair else CHUNKS_ONCE
         transfer = OutgoingTransfer(self._tables, connection_index, priority, mode, on_sent)
         if connection_index and len(chunks.lengths):
             transfer.memory = chunks.payloads, chunks.lengths
-            self._enqueue_transfer(transfer, _describe_chunks(*transfer.memory))
+            source = _describe_chunks(*transfer.memory)
+            if protect and source[0] > MAX_GROUP_SIZE:
+                span_count = 2 * source[0] // MAX_GROUP_SIZE
+                self._tables.reserve_spans(self._tables.shared.used_span_count + span_count)
+            self._enqueue_transfer(transfer, source, protect)
         else:
             self.empty_transfers.append(transfer)
         return transfer
@@ -121,7 +127,9 @@ class TransferTable:
         transfer.index, transfer.memory = NULL, ()
         self._free_indices.append(index)
 
-    def _enqueue_transfer(self, transfer: OutgoingTransfer, source: tuple[int, ...]) -> None:
+    def _enqueue_transfer(
+        self, transfer: OutgoingTransfer, source: tuple[int, ...], protect: bool = False
+    ) -> None:
         tables = self._tables
         if self._free_indices:
             index = self._free_indices.pop()
@@ -131,4 +139,4 @@ class TransferTable:
         self.transfers[index], transfer.index = transfer, index
         has_callback = transfer.on_sent is not None
         fields = index, transfer.connection_index, transfer.priority, transfer.mode
-        tables.reserve_spans(add_transfer(tables.arrays, (*fields, has_callback, source)))
+        tables.reserve_spans(add_transfer(tables.arrays, (*fields, has_callback, protect, source)))

@@ -7,14 +7,17 @@ from ltps.link.frames import (
     ACK_IMMEDIATE,
     ACK_IMMEDIATE_AFTER_LOSS,
     BULK_PRIORITY,
+    CRITICAL_PRIORITIES,
     FRAME_TYPE_SIZE,
     MAX_COPY_COUNT,
     MAX_SEGMENT_COUNT,
     PADDING_FRAME,
     SEGMENT_OVERHEAD,
     SEGMENTS_FRAME,
+    TRAILER_SIZE,
     write_integer,
 )
+from ltps.link.parity_sender import get_chunk_length, resize_parity, write_protection
 from ltps.link.path_mtu import record_sent_size
 from ltps.link.recovery import track_span
 from ltps.link.send_queue import (
@@ -40,7 +43,7 @@ from ltps.link.state import (
 )
 from ltps.tensors.memory import get_pointer, memmove
 
-CHUNK_KIND, FRAME_KIND, DISCOVERY_KIND = map(int, Kind)
+CHUNK_KIND, FRAME_KIND, DISCOVERY_KIND, PROTECTED_KIND = map(int, Kind)
 _MAX_REPEATED_TAIL_COUNT = 3
 _MTU_PROBE_COPY_COUNT = 2
 _LOCAL_FEEDBACK_INTERVAL_S = 0.003
@@ -86,7 +89,8 @@ def _take_items(link: Link, spans: SpanList, count: int) -> int:
         span.start += count
         spans.item_count -= count
         return create_span(link, span.transfer_index, span.start - count, span.start)
-    if not span.last_number and link.transfers[span.transfer_index].has_callback:
+    transfer = link.transfers[span.transfer_index]
+    if transfer.has_callback and not span.last_number and span.stop > transfer.last_span_start:
         add_notification(link, TRANSFER_SENT, span.transfer_index, 0, 0)
         link.shared.has_due_callback = True
     return remove_span(link, spans, NULL)
@@ -133,22 +137,31 @@ def _send_chunk(
         spans, copy_count = queue.chunks, 1
     span = link.spans[spans.head]
     transfer = link.transfers[span.transfer_index]
-    scratch = shared.scratch
-    memmove(get_pointer(scratch), transfer.lengths_pointer + 4 * span.start, 4)
-    size = scratch[0] & 0xFFFFFFFF
-    if size > connection.path_mtu.payload_size:
+    is_protected = span.start >= transfer.first_protected
+    is_parity, is_repaired = span.start >= transfer.chunk_count, transfer.mode == CHUNKS_REPAIRED
+    size = 0 if is_parity else get_chunk_length(link, transfer, span.start)
+    if size + is_protected * TRAILER_SIZE > connection.path_mtu.payload_size:
         add_notification(link, CHUNKS_OVERSIZED, span.transfer_index, span.start, span.stop)
         shared.has_due_callback = True
+        transfer.has_callback &= span.stop < transfer.chunk_count  # Otherwise the stream calls it.
         free_span(link, remove_span(link, spans, NULL))
         return False
     row_pointer = get_pointer(batch.data) + shared.output_row_count * batch.row_size
     memmove(row_pointer, transfer.data_pointer + span.start * transfer.row_size, size)
+    if is_protected:
+        size = write_protection(link, span.transfer_index, span.start, row_pointer, size)
+    if is_repaired and span.start == transfer.chunk_count:
+        resize_parity(link, connection, spans)
     index = _take_items(link, spans, 1)
-    if transfer.mode == CHUNKS_REPAIRED:
+    if is_repaired and not is_parity:
         track_span(link, connection, index, copy_count, False)
     else:
         free_span(link, index)
-    emit_datagram(link, batch, connection, CHUNK_KIND, size, copy_count)
+    if size <= connection.path_mtu.payload_size:  # The parity of oversized chunks is dropped.
+        kind = PROTECTED_KIND if is_protected else CHUNK_KIND
+        emit_datagram(link, batch, connection, kind, size, copy_count)
+    if is_parity:
+        transfer.parity_number = connection.last_number
     return True
 
 
@@ -185,6 +198,8 @@ def send_queued(
         if path.is_inter_site or now > path.feedback_request_time + _LOCAL_FEEDBACK_INTERVAL_S:
             path.feedback_request_time = now  # Rate control needs a recent sample.
             ack_request = ACK_IMMEDIATE
+        if connection.repairable_count and CRITICAL_PRIORITIES >> priority & 1:
+            connection.is_status_critical = True
         request_acknowledgment(connection, ack_request)
     return path.sent_bytes - previous_sent_bytes
 

@@ -27,6 +27,8 @@ class TransportCounters(Event, tag="transport_counters"):
     """The maximum over peers of their minimum network RTT since the previous event."""
     rate_limited_s: float = 0.0
     """Time that step traffic waited for the pacer, to the site for which it is longest."""
+    recovered_chunk_count: int = 0
+    """Incoming chunks that were computed from parity."""
 
 
 class ProcessStalled(Event, tag="process_stalled"):

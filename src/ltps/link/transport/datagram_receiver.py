@@ -27,7 +27,7 @@ from ltps.link.transport.socket_reader import (
 )
 from ltps.tensors.memory import get_pointer, memmove
 
-_CHUNK = int(Kind.CHUNK)
+_CHUNK_KINDS = int(Kind.CHUNK), int(Kind.PROTECTED)
 _SLOT_COUNT = 2 * MAX_BATCH_SIZE
 
 _Bytes = NDArray[np.uint8]
@@ -65,7 +65,7 @@ def _group_rows(
         for offset in range(row_count):
             row = (first_row + offset) % len(entries)
             number, _, kind = cipher.unpack_descriptor(entries[row, DESCRIPTOR])
-            if (kind == _CHUNK) != is_chunk:
+            if (kind in _CHUNK_KINDS) != is_chunk:
                 continue
             low, high = entries[row, SOURCE_LOW], entries[row, SOURCE_HIGH]
             slot = (low + kind) % _SLOT_COUNT

@@ -96,7 +96,7 @@ def _accept_datagram(
         return False
     memmove(get_pointer(state), pointer, HEADER_SIZE)
     _, payload_size, kind = cipher.unpack_descriptor(state[DESCRIPTOR])
-    if payload_size > body_size or kind > _DISCOVERY:
+    if payload_size > body_size:
         return False
     key = _find_key(key_context, keys, state[SOURCE_LOW], state[SOURCE_HIGH], kind == _DISCOVERY)
     for column in range(ADDRESS):
