@@ -17,7 +17,7 @@ from ltps.config.schema import JobConfig
 from ltps.logs.base import EventSink
 
 T = TypeVar("T")
-Role = Literal["coordinator", "server", "worker", "launcher"]
+Role = Literal["coordinator", "server", "worker", "relay", "launcher"]
 Address = tuple[str, int]
 PeerId = bytes
 """An incarnation: 128 random bits that identify one process for its lifetime."""
