@@ -4,20 +4,23 @@ VENV ?= .venv
 TEST_PROCESS_COUNT ?= $(shell echo $$(( $$(nproc) / 3 + 1 )))
 PIP_INSTALL = $(VENV)/bin/python -m pip install --constraint constraints.txt --editable
 
-.PHONY: demo test lint
+.PHONY: demo test lint system-packages
 
 demo: $(VENV)/runtime.stamp
 	rm -rf runs/demo
 	$(VENV)/bin/ltps run demo --faults src/ltps/workloads/faults/demo.toml \
 		--output-directory runs/demo
 
-test: $(VENV)/development.stamp
+test: system-packages $(VENV)/development.stamp
 	$(VENV)/bin/pytest -q -n $(TEST_PROCESS_COUNT) --dist worksteal $(PYTEST_ARGUMENTS)
 
 lint: $(VENV)/development.stamp
 	$(VENV)/bin/ruff check .
 	$(VENV)/bin/ruff format --check .
 	$(VENV)/bin/mypy
+
+system-packages:
+	bash .ci/install-packages
 
 $(VENV)/bin/pip:
 	$(PYTHON) -m venv $(VENV)

@@ -7,8 +7,7 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from etcd3gw.client import Etcd3Client
-from etcd3gw.exceptions import ConnectionTimeoutError
+import requests
 
 from ltps.coordinator.metadata import MetadataError
 from ltps.coordinator.metadata_etcd import EtcdMetadataStore
@@ -120,15 +119,15 @@ def test_expired_etcd_lease_fences_its_holder(stores):
 
 @pytest.mark.parametrize("stores", ["etcd"], indirect=True)
 def test_etcd_write_with_a_lost_response_succeeds_once(stores, monkeypatch):
-    post = Etcd3Client.post
+    post = requests.Session.post
 
     def post_and_time_out(*arguments, **options):
         monkeypatch.undo()
         post(*arguments, **options)
-        raise ConnectionTimeoutError("response lost")
+        raise requests.Timeout("response lost")
 
     assert acquire_lease(stores[0])
-    monkeypatch.setattr(Etcd3Client, "post", post_and_time_out)
+    monkeypatch.setattr(requests.Session, "post", post_and_time_out)
     assert stores[0].compare_and_swap(0, b"once")
     assert stores[0].get_value() == (1, b"once")
 

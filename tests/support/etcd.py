@@ -4,6 +4,7 @@ import contextlib
 import socket
 import subprocess
 import time
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Self
 
@@ -12,9 +13,10 @@ from ltps.coordinator.metadata_etcd import EtcdMetadataStore
 
 
 class EtcdCluster:
-    def __init__(self, directory: Path, member_count: int = 1) -> None:
+    def __init__(self, directory: Path, member_count: int = 1, options: Sequence[str] = ()) -> None:
         directory.mkdir(parents=True, exist_ok=True)
         self._directory = directory
+        self.options = options
         with contextlib.ExitStack() as stack:
             listeners = [
                 stack.enter_context(socket.create_server(("127.0.0.1", 0)))
@@ -48,6 +50,7 @@ class EtcdCluster:
             f"--listen-peer-urls={self._peer_urls[index]}",
             f"--initial-advertise-peer-urls={self._peer_urls[index]}",
             f"--initial-cluster={members}",
+            *self.options,
         ]
         with open(self._directory / f"etcd-{index}.log", "ab") as log:
             self.processes[index] = subprocess.Popen(command, stdout=log, stderr=log)

@@ -18,7 +18,7 @@ from ltps.cli.options import (
     PortRange,
     load_faults,
 )
-from ltps.config.loading import ConfigError, load_config
+from ltps.config.loading import PATH_KEYS, ConfigError, load_config
 from ltps.config.schema import JobConfig
 from ltps.coordinator.errors import format_names
 from ltps.exchange.assignment import ExitCode
@@ -141,6 +141,7 @@ def run_node(
         "script": worker_count,
         "initial_state": worker_count or server_count,
         "evaluation_script": run_coordinator,
+        **{key: run_coordinator for key in PATH_KEYS if key.startswith("etcd_")},
     }
     config = load_config(
         job, overrides or (), [key for key, count in path_readers.items() if count]
@@ -237,7 +238,7 @@ def _launch_host(
     port_count = worker_count + server_count + AUXILIARY_PORT_COUNT
     if record.port_range and len(addresses.parse_port_range(record.port_range)) < port_count:
         raise ConfigError(f"--port-range {record.port_range}: this host needs {port_count} ports")
-    if coordinator_address and record.config.metadata.etcd_endpoints and not find_spec("etcd3gw"):
+    if coordinator_address and record.config.metadata.etcd_endpoints and not find_spec("requests"):
         raise ConfigError("metadata.etcd_endpoints: requires ltps to be installed with [etcd]")
     is_whole_cluster = record.secret_file is None
     output_directory = output_directory.absolute()

@@ -1,6 +1,7 @@
 """Reads job files. Every invalid input raises ConfigError with one line that names the key."""
 
 import difflib
+import os
 import tomllib
 from collections.abc import Sequence
 from importlib import resources
@@ -9,10 +10,17 @@ from typing import Any, TypeVar
 
 from pydantic import BaseModel, ValidationError
 
+from ltps.config.etcd_urls import redact_password
 from ltps.config.schema import JobConfig
 
 Model = TypeVar("Model", bound=BaseModel)
-PATH_KEYS = ("script", "initial_state", "evaluation_script")
+_PATH_SECTIONS = {
+    name: section
+    for section, section_field in JobConfig.model_fields.items()
+    for name, field in getattr(section_field.annotation, "model_fields", {}).items()
+    if field.annotation in (Path, Path | None)
+}
+PATH_KEYS = tuple(_PATH_SECTIONS)
 
 
 class ConfigError(ValueError):
@@ -42,6 +50,7 @@ def validate_document(model: type[Model], document: dict[str, Any], source: obje
     key = "".join(f"[{part}]" if isinstance(part, int) else f".{part}" for part in detail["loc"])[
         1:
     ]
+    value = redact_password(repr(detail["input"]))
     if detail["type"] == "extra_forbidden":
         problem = "unknown key" + _suggest_key(model, str(detail["loc"][-1]))
     elif detail["type"] == "missing":
@@ -49,9 +58,9 @@ def validate_document(model: type[Model], document: dict[str, Any], source: obje
     elif detail["type"] == "value_error":
         problem = str(detail["ctx"]["error"])
     elif detail["type"] == "model_type":
-        problem = f"should be a table, got {detail['input']!r}"
+        problem = f"should be a table, got {value}"
     else:
-        problem = f"{detail['msg'].removeprefix('Input ')}, got {detail['input']!r}"
+        problem = f"{detail['msg'].removeprefix('Input ')}, got {value}"
     raise ConfigError(": ".join(str(part) for part in (source, key, problem) if part))
 
 
@@ -78,7 +87,7 @@ def parse_assignment(assignment: str) -> tuple[str, Any]:
     """Parse KEY=VALUE. A VALUE that is not a TOML value is a string."""
     key, separator, text = (part.strip() for part in assignment.partition("="))
     if not key or not separator:
-        raise ConfigError(f"expected KEY=VALUE, got {assignment!r}")
+        raise ConfigError(f"expected KEY=VALUE, got {redact_password(assignment)!r}")
     try:
         return key, tomllib.loads(f"value = {text}")["value"]
     except tomllib.TOMLDecodeError:
@@ -91,7 +100,7 @@ def load_config(
     """Load `job` with `overrides` (SECTION.KEY=VALUE) applied and its paths made absolute.
 
     Paths in the file are relative to the file, and paths in `overrides` to the working directory.
-    The files under the `job` keys in `required_paths` must exist.
+    The files under the keys in `required_paths` must exist.
     """
     path = find_job_file(job)
     document: dict[str, Any] = {"job": {}, "cluster": {}} | read_toml(path)
@@ -102,14 +111,17 @@ def load_config(
             raise ConfigError(f"--set {key}: unknown key{_suggest_key(JobConfig, name or key)}")
         if isinstance(document.setdefault(section, {}), dict):
             document[section][name] = value
-    for name in PATH_KEYS:
-        if isinstance(document["job"], dict) and name in document["job"]:
-            value = document["job"][name]
+    for name, section in _PATH_SECTIONS.items():
+        if isinstance(table := document.get(section), dict) and name in table:
+            key, value = f"{section}.{name}", table[name]
             if not isinstance(value, str):
-                raise ConfigError(f"{job}: job.{name}: should be a path string, got {value!r}")
-            base_directory = Path() if f"job.{name}" in assignments else path.parent
-            file_path = (base_directory / Path(value).expanduser()).absolute()
+                raise ConfigError(f"{job}: {key}: should be a path string, got {value!r}")
+            base_directory = Path() if key in assignments else path.parent
+            file_path = (base_directory / os.path.expanduser(value)).absolute()
             if name in required_paths and not file_path.is_file():
-                raise ConfigError(f"{job}: job.{name}: no such file: {file_path}")
-            document["job"][name] = file_path
+                problem = (
+                    "expected a file, got a directory" if file_path.is_dir() else "no such file"
+                )
+                raise ConfigError(f"{job}: {key}: {problem}: {file_path}")
+            table[name] = file_path
     return validate_document(JobConfig, document, job)

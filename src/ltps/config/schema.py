@@ -5,7 +5,16 @@ import re
 from pathlib import Path
 from typing import Literal, Self
 
-from pydantic import BaseModel, ConfigDict, Field, field_validator, model_validator
+from pydantic import (
+    BaseModel,
+    ConfigDict,
+    Field,
+    field_serializer,
+    field_validator,
+    model_validator,
+)
+
+from ltps.config.etcd_urls import parse_endpoint, redact_password
 
 Encoding = Literal["fp32", "bf16", "int8"]
 RowEncoding = Literal[Encoding, "int4"]
@@ -40,6 +49,7 @@ class JobSection(Section):
     initial_state: Path | None = None
     evaluation_script: Path | None = None
     stop_time: str | None = None
+    max_restart_count: int = Field(default=0, ge=0)
     seed: int = Field(default=0, ge=0, lt=2**63)
 
     @field_validator("stop_time", mode="before")
@@ -137,8 +147,32 @@ class CheckpointSection(Section):
 
 
 class MetadataSection(Section):
-    etcd_endpoints: list[str] = []
+    etcd_endpoints: list[str] = Field(default=[], repr=False)
     etcd_prefix: str = "/ltps"
+    etcd_ca_file: Path | None = None
+    etcd_certificate_file: Path | None = None
+    etcd_key_file: Path | None = None
+    etcd_password_file: Path | None = None
+
+    @field_validator("etcd_endpoints")
+    @classmethod
+    def _validate_endpoints(cls, endpoints: list[str]) -> list[str]:
+        for endpoint in endpoints:
+            parse_endpoint(endpoint)
+        return endpoints
+
+    @model_validator(mode="after")
+    def _validate_files(self) -> Self:
+        for url, user, _ in map(parse_endpoint, self.etcd_endpoints):
+            if (self.etcd_ca_file or self.etcd_certificate_file) and url.startswith("http:"):
+                raise ValueError(f"a certificate file requires https:// endpoints, got {url}")
+            if self.etcd_password_file and not user:
+                raise ValueError(f"etcd_password_file requires USER@ in the endpoint {url}")
+        return self
+
+    @field_serializer("etcd_endpoints")
+    def _redact_passwords(self, endpoints: list[str]) -> list[str]:
+        return list(map(redact_password, endpoints))
 
 
 class MetricsSection(Section):

@@ -139,6 +139,12 @@ class WorkersBlocked(Message, frozen=True):
     peer_ids: list[PeerId]
 
 
+class MetadataUnavailable(Message, frozen=True):
+    """Answers a heartbeat while the coordinator cannot acquire or renew its lease."""
+
+    reason: str
+
+
 class Register(Message, frozen=True):
     term: int
     session_number: int
@@ -154,6 +160,8 @@ class Register(Message, frozen=True):
     job_outcome: Outcome | None
     is_collector: bool
     server_status: ServerStatus | None
+    source_digests: dict[str, str] = msgspec.field(default_factory=dict)
+    """Of a worker's script and its modules, which must be equal on all hosts."""
 
 
 class Registered(Message, frozen=True):

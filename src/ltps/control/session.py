@@ -31,6 +31,9 @@ class SessionNode:
         self.job_outcome: Outcome | None = None
         self.job_step: int | None = None
         self.saved_step: int | None = None
+        self.source_digests: dict[str, str] = {}
+        """Set by the owner of a worker's session."""
+        self._metadata_error: str | None = None
         self._context = context
         self._network = context.network
         self._slot = messages.Slot(context.host_id, role, context.local_index)
@@ -58,6 +61,8 @@ class SessionNode:
         self._clock.advance(now)
         if isinstance(message, messages.HeartbeatReply):
             self._handle_reply(source, message)
+        elif isinstance(message, messages.MetadataUnavailable):
+            self._metadata_error = message.reason
         elif isinstance(message, messages.ReachabilityProbe):
             self._reachability.handle_probe(source, message)
         elif source == self._leader:
@@ -134,6 +139,7 @@ class SessionNode:
             job_outcome=self.job_outcome,
             is_collector=self._is_collector,
             server_status=server_status,
+            source_digests=self.source_digests,
         )
         if self._leader is not None:
             self._network.send_message(self._leader, registration)
@@ -169,6 +175,7 @@ class SessionNode:
         if is_new_term and self._sequence - reply.sequence > HEARTBEATS_PER_TIMEOUT:
             return
         self._leader, self._reply, self._reply_time = source, reply, self._clock.now
+        self._metadata_error = None
         if reply.step is not None:
             self.job_step = reply.step
         if reply.saved_step is not None and self.job_outcome is None:
@@ -232,10 +239,20 @@ class SessionNode:
             if is_stalled or (not is_needed and self._clock.has_elapsed(self._reply_time, 3)):
                 self._set_outcome(outcome)
         elif is_stalled:
-            addresses = [f"{host}:{port}" for host, port in self._context.coordinator_addresses]
-            reason = (
-                f"no coordinator at {', '.join(addresses)} answered within "
-                f"cluster.stall_timeout_s={timeout_s:g}: check the address, the job secret "
-                "and the firewall"
+            self._set_outcome(Outcome(ExitCode.STALLED, self._describe_silence(timeout_s)))
+
+    def _describe_silence(self, timeout_s: float) -> str:
+        addresses = [f"{host}:{port}" for host, port in self._context.coordinator_addresses]
+        subject = f"coordinator at {', '.join(addresses)}"
+        timeout = f"cluster.stall_timeout_s={timeout_s:g}"
+        if self._metadata_error:
+            return f"the metadata store was unavailable for {timeout}: {self._metadata_error}"
+        if self._leader:
+            return (
+                f"lost contact with the {subject} at step {self.job_step or 0}, for {timeout}: "
+                f"it has stopped, or this host in site {self._context.site} is cut off from it"
             )
-            self._set_outcome(Outcome(ExitCode.STALLED, reason))
+        return (
+            f"no {subject} answered within {timeout}: check that it is running, and check the "
+            "address, the job secret and the firewall"
+        )

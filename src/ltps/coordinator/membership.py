@@ -90,6 +90,7 @@ class Membership:
         self._is_successor = False
         """Whether an earlier leader started or ended the job."""
         self._contact_since: float | None = None
+        self._first_worker: messages.Register | None = None
         self._waiting: dict[PeerId, messages.Register] = {}
         self._by_role: dict[Role, dict[int, Member]] = {"server": {}, "worker": {}, "launcher": {}}
         self._exited: dict[PeerId, float] = {}
@@ -130,17 +131,22 @@ class Membership:
         elif self._contact_since is None:
             self._contact_since = self._clock.now
 
+    def _describe_mismatch(self, registration: messages.Register) -> str | None:
+        host = f"host {registration.slot.host_id}"
+        for key, value in messages.get_shared_settings(self._context.config).items():
+            if (actual := registration.settings.get(key)) != value:
+                return f"{key} is {actual!r} on {host}, but {value!r} on the coordinator"
+        for name, digest in registration.source_digests.items():
+            first = self._first_worker = self._first_worker or registration
+            if first.source_digests.get(name, digest) != digest:
+                return f"{name} differs between {host} and host {first.slot.host_id}"
+        return None
+
     def handle_registration(self, source: PeerId, registration: messages.Register) -> None:
-        expected = messages.get_shared_settings(self._context.config)
-        for key, value in expected.items():
-            if registration.settings.get(key) != value:
-                reason = (
-                    f"{key} is {registration.settings.get(key)!r} on host "
-                    f"{registration.slot.host_id}, but {value!r} on the coordinator"
-                )
-                refusal = messages.RegistrationRefused(Outcome(ExitCode.INVALID_INPUT, reason))
-                self._network.send_message(source, refusal)
-                return
+        if reason := self._describe_mismatch(registration):
+            refusal = messages.RegistrationRefused(Outcome(ExitCode.INVALID_INPUT, reason))
+            self._network.send_message(source, refusal)
+            return
         if registration.has_job_started and not self.has_job_started:
             self.has_job_started = self._is_successor = True
         # A launcher may learn the outcome of a short job without ever having seen a step.

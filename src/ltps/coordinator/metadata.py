@@ -7,6 +7,10 @@ class MetadataError(Exception):
     """The store is unavailable. The operation may or may not have taken effect."""
 
 
+class MetadataAccessError(MetadataError):
+    """The store rejects the credentials, or the client rejects the store's certificate."""
+
+
 class VersionedValue(NamedTuple):
     version: int
     """The number of successful writes; 0 if the value has never been written."""

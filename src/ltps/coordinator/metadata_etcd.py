@@ -1,19 +1,18 @@
 """The etcd metadata store, for a job with standby coordinators."""
 
 import base64
+import contextlib
 import math
 from collections import deque
 from collections.abc import Sequence
 from typing import Any
-from urllib.parse import urlsplit
 
-import requests
-from etcd3gw.client import Etcd3Client
-from etcd3gw.exceptions import Etcd3Exception
+from ltps.coordinator.metadata import MetadataAccessError, MetadataError, VersionedValue
+from ltps.coordinator.metadata_etcd_client import EtcdClient, EtcdFiles
 
-from ltps.coordinator.metadata import MetadataError, VersionedValue
-
-_DEFAULT_PORT = 2379
+COMPACTION_WRITE_COUNT = 64
+"""etcd keeps every version until it is compacted. Between 1 and 2 times this many remain."""
+_NO_FILES = EtcdFiles()
 
 
 class EtcdMetadataStore:
@@ -22,13 +21,20 @@ class EtcdMetadataStore:
     A request that fails is repeated on each other endpoint, so every request is idempotent.
     """
 
-    def __init__(self, endpoints: Sequence[str], prefix: str, timeout_s: float = 1.0) -> None:
+    def __init__(
+        self,
+        endpoints: Sequence[str],
+        prefix: str,
+        timeout_s: float = 1.0,
+        files: EtcdFiles = _NO_FILES,
+    ) -> None:
         if not endpoints:
             raise ValueError("metadata.etcd_endpoints is empty")
-        self._clients = deque(_create_client(endpoint, timeout_s) for endpoint in endpoints)
+        self._clients = deque(EtcdClient(endpoint, files, timeout_s) for endpoint in endpoints)
         self._leader_key = _encode(f"{prefix}/leader".encode())
         self._value_key = _encode(f"{prefix}/state".encode())
         self._lease_id: str | None = None
+        self._compaction_revision: str | None = None
 
     def acquire_lease(self, holder: bytes, duration_s: float) -> bool:
         leader = self._get_entry(self._leader_key)
@@ -65,7 +71,8 @@ class EtcdMetadataStore:
             "success": [{"request_put": {"key": self._value_key, "value": _encode(value)}}],
         }
         first_client = self._clients[0]
-        if self._post("/kv/txn", transaction).get("succeeded"):
+        if (response := self._post("/kv/txn", transaction)).get("succeeded"):
+            self._compact_history(expected_version + 1, response["header"]["revision"])
             return True
         # After a failover, the attempt whose response was lost may have written the value.
         was_repeated = self._clients[0] is not first_client
@@ -75,7 +82,16 @@ class EtcdMetadataStore:
 
     def close(self) -> None:
         for client in self._clients:
-            client.session.close()
+            client.close()
+
+    def _compact_history(self, version: int, revision: str) -> None:
+        """Compaction applies to all keys, so it spares the recent history that watchers need."""
+        self._compaction_revision = self._compaction_revision or revision
+        if version % COMPACTION_WRITE_COUNT == 0:
+            with contextlib.suppress(MetadataError):  # Another client may have compacted further.
+                request = {"revision": self._compaction_revision}
+                self._clients[0].post_request("/kv/compaction", request)
+            self._compaction_revision = revision
 
     def _compare_lease(self) -> dict[str, Any]:
         return {"key": self._leader_key, "target": "LEASE", "lease": self._lease_id}
@@ -93,33 +109,16 @@ class EtcdMetadataStore:
         return self._post("/kv/range", {"key": key}).get("kvs", [{}])[0]
 
     def _post(self, path: str, request: dict[str, Any]) -> dict[str, Any]:
-        failures = []
+        errors = []
         for _ in range(len(self._clients)):
-            client = self._clients[0]
             try:
-                response = client.post(client.get_url(path), json=request)
-            except Etcd3Exception as error:
-                response = {"error": error.detail_text}
-            except requests.RequestException as error:
-                response = {"error": error}
-            # Streaming calls report errors in the body, with status 200.
-            if "error" not in response:
-                return response
-            failures.append(f"{client.base_url}: {response['error']}")
+                return self._clients[0].post_request(path, request)
+            except MetadataError as error:
+                errors.append(error)
             self._clients.rotate(-1)
-        raise MetadataError(f"etcd request {path} failed: {'; '.join(failures)}")
-
-
-def _create_client(endpoint: str, timeout_s: float) -> Etcd3Client:
-    url = urlsplit(endpoint if "://" in endpoint else f"http://{endpoint}")
-    if url.scheme not in ("http", "https") or not url.hostname:
-        raise ValueError(f"etcd endpoint {endpoint!r} must be HOST:PORT or an http(s) URL")
-    client = Etcd3Client(
-        url.hostname, url.port or _DEFAULT_PORT, url.scheme, timeout=timeout_s, api_path="/v3/"
-    )
-    # A member without a quorum then rejects requests at once instead of timing out.
-    client.session.headers["Grpc-Metadata-hasleader"] = "true"
-    return client
+        is_rejected = any(isinstance(error, MetadataAccessError) for error in errors)
+        error_type = MetadataAccessError if is_rejected else MetadataError
+        raise error_type("; ".join(sorted(set(map(str, errors)))))
 
 
 def _encode(data: bytes) -> str:

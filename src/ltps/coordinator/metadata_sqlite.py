@@ -81,4 +81,4 @@ class SqliteMetadataStore:
         try:
             yield
         except (OSError, sqlite3.Error) as error:
-            raise MetadataError(f"{self._path}: {error}") from error
+            raise MetadataError(f"cannot lock, read or write {self._path}: {error}") from error

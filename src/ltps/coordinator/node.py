@@ -15,6 +15,7 @@ _MIN_UPDATE_INTERVAL_S = 0.002
 _UPDATE_INTERVAL_PER_MEMBER_S = 50e-6
 """An update takes time linear in the member count, so larger clusters batch more messages."""
 _MAX_EVICTION_REASON_LENGTH = 100
+_MAX_METADATA_ERROR_LENGTH = 200
 
 
 class Coordinator:
@@ -46,6 +47,10 @@ class Coordinator:
         context.network.set_identity(self.identity)
         context.events.set_node_name(self.identity.name)
 
+    @property
+    def metadata_error(self) -> str | None:
+        return self._leadership.error
+
     def request_stop(self, exit_code: ExitCode, reason: str) -> None:
         """Save a checkpoint and end the job. A standby only exits."""
         outcome = Outcome(ExitCode(exit_code), reason)
@@ -56,10 +61,13 @@ class Coordinator:
             self.outcome = outcome
 
     def handle_message(self, source: PeerId, message: Message, now: float) -> None:
-        job = self.job
+        job, error = self.job, self._leadership.error
+        holds_lease = self._leadership.holds_lease(now)
+        if error and not holds_lease and isinstance(message, messages.Heartbeat):
+            notice = messages.MetadataUnavailable(error[:_MAX_METADATA_ERROR_LENGTH])
+            self._context.network.send_unreliable(source, notice)
         if job is None:
             return
-        holds_lease = self._leadership.holds_lease(now)
         if holds_lease:
             self._clock.advance(now)
         membership = job.cluster.membership

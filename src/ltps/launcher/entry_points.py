@@ -1,6 +1,6 @@
 """The main functions of forked processes."""
 
-import gc
+import functools
 import hmac
 import os
 import shutil
@@ -14,7 +14,7 @@ from pathlib import Path
 from ltps.checkpoint.file_system import LocalFileSystem
 from ltps.checkpoint.format import CheckpointError
 from ltps.checkpoint.store import CheckpointStore
-from ltps.coordinator.metadata import MetadataStore
+from ltps.coordinator.metadata import MetadataAccessError, MetadataError, MetadataStore
 from ltps.coordinator.metadata_sqlite import SqliteMetadataStore
 from ltps.coordinator.node import Coordinator
 from ltps.evaluation import Checkpoint, set_current_checkpoint
@@ -25,13 +25,20 @@ from ltps.launcher.directories import MODEL_FILE_NAME
 from ltps.launcher.launch import Launch
 from ltps.launcher.model_export import export_from_servers, export_from_stores
 from ltps.launcher.node_process import NodeProcess, ProcessEvents
+from ltps.launcher.output import print_error
 from ltps.launcher.process_messages import (
     MAX_MESSAGE_BYTES,
     ExceptionRaised,
     OutcomeReached,
     ProcessSpec,
+    RestartRequested,
 )
-from ltps.launcher.scripts import describe_exception, finalize_script, run_script
+from ltps.launcher.scripts import (
+    describe_exception,
+    finalize_script,
+    run_script,
+    set_rank_variables,
+)
 from ltps.launcher.sources import SourceSnapshot
 from ltps.logs.training_events import ScriptFailed
 from ltps.server.node import ServerNode
@@ -88,8 +95,22 @@ class ProcessMain:
     def _run_coordinator(self) -> Outcome:
         process = NodeProcess(self._launch, self._spec, self._events)
         metadata = _open_metadata(self._launch.connection, self._directory)
+        if self._config.metadata.etcd_endpoints and self._launch.faults.time_origin is None:
+            try:
+                metadata.get_value()
+            except MetadataAccessError as error:
+                return Outcome(ExitCode.INVALID_INPUT, str(error))
+            except MetadataError:
+                pass  # An outage may end within cluster.stall_timeout_s.
         node = Coordinator(process.context, metadata, self._launch.logged_saved_step)
-        return process.run_node(node, lambda: node.outcome)
+        print_once = functools.cache(print_error)
+
+        def get_outcome() -> Outcome | None:
+            if node.metadata_error:
+                print_once(f"warning: the metadata store failed: {node.metadata_error}")
+            return node.outcome
+
+        return process.run_node(node, get_outcome)
 
     def _run_server(self) -> Outcome:
         process = NodeProcess(self._launch, self._spec, self._events)
@@ -103,6 +124,7 @@ class ProcessMain:
     def _run_worker(self) -> Outcome:
         process = NodeProcess(self._launch, self._spec, self._events)
         node = WorkerNode(process.context)
+        node.control.source_digests = self._launch.sources.compute_digests()
         client = WorkerClient(node, process.loop)
         set_current_client(client)
         node_outcome: Future[Outcome] = Future()
@@ -122,10 +144,7 @@ class ProcessMain:
                 os._exit(self._report_outcome(outcome))
 
         threading.Thread(target=run_loop, name="event-loop", daemon=True).start()
-        job = self._config.job
-        while isinstance(error := run_script(self._launch.sources, job.arguments), ScriptRestart):
-            del error  # Its traceback holds the script's model and data.
-            gc.collect()
+        error = self._run_training_script(client)
         if isinstance(error, JobEndedError) or (error is None and node.outcome):
             outcome = node_outcome.result()
         elif client.is_restarting:  # The script cannot run twice in one process.
@@ -134,10 +153,31 @@ class ProcessMain:
             identity = node.control.identity
             name = f"{identity.name if identity else 'a worker'} on {socket.gethostname()}"
             outcome = self._describe_script_failure(name, error)
+            restart_count, limit = self._spec.restart_count + 1, self._config.job.max_restart_count
+            if error and restart_count <= limit and node.control.job_outcome is None:
+                self._launch.reports.send_report(RestartRequested(self._spec.name))
+                reason = (
+                    f"{outcome.reason}; restart {restart_count} of job.max_restart_count={limit}"
+                )
+                print_error(f"warning: {reason}")
+                return Outcome(ExitCode.EVICTED, reason)
             client.fail(outcome.exit_code, outcome.reason)
             wait([node_outcome], FAILURE_REPORT_TIMEOUT_S)
         finalize_script()
         return outcome
+
+    def _run_training_script(self, client: WorkerClient) -> BaseException | None:
+        try:
+            index = client.wait_for_identity().index
+        except JobEndedError as end:
+            return end
+        launch, config = self._launch, self._config
+        set_rank_variables(
+            index, config.cluster.worker_count, self._spec.local_index, launch.worker_count
+        )
+        while isinstance(error := run_script(launch.sources, config.job.arguments), ScriptRestart):
+            del error  # Its traceback holds the script's model and data.
+        return error
 
     def _describe_script_failure(self, name: str, error: BaseException | None) -> Outcome:
         if error is None:
@@ -176,6 +216,13 @@ def _open_metadata(connection: Connection, directory: Path) -> MetadataStore:
     if not config.etcd_endpoints:
         return SqliteMetadataStore(directory / "metadata.sqlite")
     from ltps.coordinator.metadata_etcd import EtcdMetadataStore
+    from ltps.coordinator.metadata_etcd_client import EtcdFiles
 
     job_id = hmac.digest(connection.secret, b"etcd prefix", "sha256")[:8].hex()
-    return EtcdMetadataStore(config.etcd_endpoints, f"{config.etcd_prefix}/{job_id}")
+    files = EtcdFiles(
+        config.etcd_ca_file,
+        config.etcd_certificate_file,
+        config.etcd_key_file,
+        config.etcd_password_file,
+    )
+    return EtcdMetadataStore(config.etcd_endpoints, f"{config.etcd_prefix}/{job_id}", files=files)

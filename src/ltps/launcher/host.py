@@ -146,6 +146,7 @@ class HostLauncher:
         self._check_loop()
         for process in self._supervisor.wait_for_exits(POLL_INTERVAL_S):
             self._handle_exit(process)
+        self._client.blocked_workers = self._supervisor.find_blocked_workers()
 
     def _handle_exit(self, process: Process) -> None:
         spec, role, reason = process.spec, process.spec.role, process.describe_exit()
@@ -158,6 +159,8 @@ class HostLauncher:
         elif not process.needs_restart:
             if role == "worker" and outcome.exit_code == ExitCode.FAILED:
                 self._script_failure = self._script_failure or outcome
+            if outcome.exit_code == ExitCode.INVALID_INPUT and self._client.step is None:
+                self._abort_job(outcome)  # The refused host may be the one with the right script.
             self._set_local_outcome(outcome, OUTCOME_TIMEOUT_S)
         else:
             self._loop.call_soon(
@@ -169,11 +172,12 @@ class HostLauncher:
                 failure = Outcome(ExitCode.FAILED, f"{spec.name} keeps crashing: {reason}")
                 self._set_local_outcome(failure, OUTCOME_TIMEOUT_S)
                 if self._has_coordinator:
-                    self._loop.call_soon(
-                        lambda _: self._client.request_stop(
-                            failure.exit_code, failure.reason, save=False
-                        )
-                    )
+                    self._abort_job(failure)
+
+    def _abort_job(self, outcome: Outcome) -> None:
+        self._loop.call_soon(
+            lambda _: self._client.request_stop(outcome.exit_code, outcome.reason, save=False)
+        )
 
     def _wait_until(self, condition: Callable[[], bool], timeout_s: float = math.inf) -> None:
         deadline = time.monotonic() + timeout_s

@@ -70,7 +70,7 @@ class NodeProcess:
             local_index=spec.local_index,
             requested_index=spec.requested_index,
         )
-        launch.reports.send_report(LoopStarted(spec.name, self.loop.network.peer_id))
+        launch.reports.send_report(LoopStarted(spec.name, self.loop.network.peer_id, os.getpid()))
 
     def run_node(
         self,

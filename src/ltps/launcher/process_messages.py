@@ -24,6 +24,8 @@ class ProcessSpec(msgspec.Struct, frozen=True):
     extra_store_directories: tuple[str, ...] = ()
     exported_step: int | None = None
     """For an evaluation: the step of the final model, or None for the newest saved checkpoint."""
+    restart_count: int = 0
+    """For a worker: how often an exception in its script has restarted it."""
 
     @property
     def name(self) -> str:
@@ -34,6 +36,7 @@ class ProcessSpec(msgspec.Struct, frozen=True):
 class LoopStarted(msgspec.Struct, tag=True):
     name: str
     peer_id: PeerId
+    pid: int
 
 
 class LoopPolled(msgspec.Struct, tag=True):
@@ -62,6 +65,12 @@ class ExceptionRaised(msgspec.Struct, tag=True):
     traceback: str
 
 
+class RestartRequested(msgspec.Struct, tag=True):
+    """The process's exit will count toward `job.max_restart_count`."""
+
+    name: str
+
+
 class OutcomeReached(msgspec.Struct, tag=True):
     """Precedes every deliberate exit."""
 
@@ -82,6 +91,7 @@ Report = (
     | IdentityAssigned
     | FirstStepReached
     | ExceptionRaised
+    | RestartRequested
     | OutcomeReached
     | ProcessExited
 )

@@ -4,6 +4,7 @@ import atexit
 import contextlib
 import gc
 import io
+import os
 import sys
 import threading
 import traceback
@@ -18,6 +19,12 @@ from ltps.launcher.sources import SourceSnapshot
 _MAX_DESCRIPTION_LENGTH = 300
 
 
+def set_rank_variables(index: int, count: int, local_index: int, local_count: int) -> None:
+    """Set the environment variables by which torchrun identifies a worker."""
+    os.environ.update(RANK=str(index), WORLD_SIZE=str(count))
+    os.environ.update(LOCAL_RANK=str(local_index), LOCAL_WORLD_SIZE=str(local_count))
+
+
 def run_script(sources: SourceSnapshot, arguments: Sequence[str]) -> BaseException | None:
     """Return the exception that ended the script, or None if it succeeded."""
     path = sources.script
@@ -25,6 +32,7 @@ def run_script(sources: SourceSnapshot, arguments: Sequence[str]) -> BaseExcepti
     sources.install_importer()
     module = sys.modules["__main__"] = types.ModuleType("__main__")
     module.__file__ = str(path)
+    gc.collect()  # Frees the model of an earlier run.
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(line_buffering=True)
     # Forked processes would otherwise all draw the same random numbers.

@@ -5,7 +5,10 @@ import time
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from ltps.control.clock import ActiveClock
+import psutil
+from msgspec.structs import replace
+
+from ltps.control.clock import ActiveClock, get_hang_timeout
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.launcher.fork_server import ForkServer
 from ltps.launcher.launch import Launch
@@ -20,6 +23,7 @@ from ltps.launcher.process_messages import (
     OutcomeReached,
     ProcessRole,
     ProcessSpec,
+    RestartRequested,
 )
 from ltps.link.interfaces import PeerId
 
@@ -30,6 +34,8 @@ MAX_CRASH_COUNT = 5
 """Consecutive early crashes after which a process is not restarted. SIGKILL is not a crash."""
 HANG_TIMEOUT_COUNT = 10
 """Failure timeouts after which a process whose event loop does not run is killed."""
+BLOCKED_TIMEOUT_COUNT = 0.65
+"""Failure timeouts without a report after which a worker's event loop counts as blocked."""
 END_TIMEOUT_COUNT = 3
 """Failure timeouts that a worker has to learn of the job's end."""
 
@@ -41,6 +47,7 @@ class Process:
     early_exit_count: int = 0
     crash_count: int = 0
     peer_id: PeerId | None = None
+    pid: int | None = None
     has_identity: bool = False
     has_stepped: bool = False
     has_job_ended: bool = False
@@ -54,6 +61,14 @@ class Process:
     @property
     def needs_restart(self) -> bool:
         return self.outcome is None or self.outcome.exit_code == ExitCode.EVICTED
+
+    def is_stopped(self) -> bool:
+        """Return whether a signal or a debugger has stopped the process, or it has exited."""
+        try:
+            status = psutil.Process(self.pid).status()
+        except psutil.NoSuchProcess:
+            return True
+        return status in (psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP, psutil.STATUS_ZOMBIE)
 
     def describe_exit(self) -> str:
         if self.outcome:
@@ -144,6 +159,10 @@ class Supervisor:
                 self._tracebacks.print_traceback(report.name, report.traceback)
             elif isinstance(report, LoopStarted):
                 self.running[report.name].peer_id = report.peer_id
+                self.running[report.name].pid = report.pid
+            elif isinstance(report, RestartRequested):
+                spec = self.running[report.name].spec
+                self.running[report.name].spec = replace(spec, restart_count=spec.restart_count + 1)
             elif isinstance(report, IdentityAssigned):
                 self.running[report.name].has_identity = True
             elif isinstance(report, OutcomeReached):
@@ -158,6 +177,22 @@ class Supervisor:
                 self._fork_servers[process.spec.role].kill_process(name)
         return exited
 
+    def find_blocked_workers(self) -> list[PeerId]:
+        """Return the workers that cannot send heartbeats because their scripts hold the GIL."""
+        return [
+            process.peer_id
+            for process in self.running.values()
+            if process.peer_id and self._is_blocked_worker(process)
+        ]
+
+    def _is_blocked_worker(self, process: Process) -> bool:
+        return (
+            process.spec.role == "worker"
+            and process.poll_time is not None
+            and self._clock.has_elapsed(process.poll_time, BLOCKED_TIMEOUT_COUNT)
+            and not process.is_stopped()
+        )
+
     def _diagnose_hang(self, process: Process) -> str | None:
         if process.poll_time is None or process.has_job_ended:
             return None
@@ -167,7 +202,9 @@ class Supervisor:
             return "it did not learn of the job's end"
         # The restart has to come before the timeouts that end the job.
         timeout_s = config.cluster.stall_timeout_s / 2
-        if process.has_stepped or not is_worker:  # Loading data may hold the GIL for minutes.
+        if self._is_blocked_worker(process):  # Loading data may hold the GIL for minutes.
+            timeout_s = max(get_hang_timeout(config), 0 if process.has_stepped else timeout_s)
+        elif process.has_stepped or not is_worker:
             absence_s = config.data.max_partition_absence_s
             timeout_s = min(timeout_s, absence_s / 2, HANG_TIMEOUT_COUNT * clock.failure_timeout_s)
         timeout_s = max(timeout_s, 2 * clock.failure_timeout_s)
