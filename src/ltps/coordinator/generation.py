@@ -10,6 +10,7 @@ from ltps.coordinator.errors import JobError, format_names
 from ltps.coordinator.hung_scripts import HungScriptDetector
 from ltps.coordinator.membership import Member
 from ltps.coordinator.placement import select_servers
+from ltps.coordinator.readers import ReaderTracker
 from ltps.exchange.assignment import ExitCode
 from ltps.link.interfaces import Peer, PeerId
 from ltps.logs.control_events import NodeLost
@@ -36,6 +37,7 @@ class RunningGeneration:
         self._change_number = 0
         self._applied_numbers: dict[Member, int] = {}
         self._finish_steps: dict[int, int] = {}
+        self.readers = ReaderTracker(cluster, placement, self._finish_steps)
         self._hung_scripts = HungScriptDetector(cluster.config, cluster.clock, self.number)
         self._unread_since: dict[int, float] = {}
         self._membership.has_job_started = True
@@ -46,6 +48,7 @@ class RunningGeneration:
 
     def send_first_assignment(self, servers: list[Member], workers: list[Member]) -> None:
         self.is_adopted = False
+        self.readers.start_generation()
         self.servers = list(dict.fromkeys(servers))
         self._workers = DeltaEncoder({member.peer.peer_id: member.peer for member in workers})
         self._initial_workers = set(self.workers)
@@ -127,7 +130,13 @@ class RunningGeneration:
             self._change_number += 1
         self._workers = encoder
         self._send_changes(self.servers, encoder)
-        if all(self._applied_numbers.get(item) == self._change_number for item in self.servers):
+        is_applied = all(self._applied_numbers.get(item) == self._change_number for item in servers)
+        self.readers.update_readers(
+            {peer.index: self._membership.members.get(key) for key, peer in workers.items()},
+            self.shard_servers if is_applied else [],
+            self.get_step_range(),
+        )
+        if is_applied:
             self._send_changes(self.get_worker_members(), encoder)
         self._evict_hung_workers()
         self._check_partitions()
@@ -142,7 +151,7 @@ class RunningGeneration:
         step = max(*finished.values(), self.get_step_range()[1])
         if config.job.step_count is not None and step >= config.job.step_count:
             return step
-        return None if self._find_unread_partitions(list(finished)) else step
+        return None if self.readers.find_unread_partitions(finished) else step
 
     def describe_stall(self) -> str:
         members = self._membership.members
@@ -159,6 +168,8 @@ class RunningGeneration:
             return paths
         if not self.workers:
             return "no worker is running"
+        if wait := self.readers.describe_wait():
+            return wait
         step = self.get_step_range()[0]
         steps = {
             member.peer.name: (member.get_steps(self.number) or (-1,))[0]
@@ -219,7 +230,9 @@ class RunningGeneration:
     def _admit_workers(self, workers: PeerList) -> None:
         """Add the ready workers to `workers`."""
         for member in self._cluster.get_ready_workers(self.servers):
-            if member.peer.peer_id not in workers:
+            if member.peer.peer_id not in workers and self.readers.reclaim_partition(
+                member.peer.index, self.get_step_range()[0]
+            ):
                 workers[member.peer.peer_id] = member.peer
                 self._finish_steps.pop(member.peer.index, None)
         counts = Counter(peer.index for peer in workers.values())
@@ -247,18 +260,9 @@ class RunningGeneration:
         for member, reason in reasons.items():
             self._evict_worker(member.peer, reason)
 
-    def _find_unread_partitions(self, readers: list[int]) -> list[int]:
-        """Return the unfinished partitions that none of the workers `readers` can read."""
-        scope, sites = self._membership.data_scope, self.placement.partition_sites
-        if scope == "global" and readers:
-            return []
-        reader_sites = {sites[index] for index in readers} if scope == "site" else set()
-        covered = {*readers, *self._finish_steps}
-        return [i for i, site in enumerate(sites) if i not in covered and site not in reader_sites]
-
     def _check_partitions(self) -> None:
         now, limit_s = self._cluster.clock.now, self._cluster.config.data.max_partition_absence_s
-        unread = self._find_unread_partitions([peer.index for peer in self.workers.values()])
+        unread = self.readers.find_unread_partitions(peer.index for peer in self.workers.values())
         self._unread_since = {index: self._unread_since.get(index, now) for index in unread}
         expired = [index for index, since in self._unread_since.items() if now - since > limit_s]
         if expired and self.get_final_step() is None:

@@ -9,6 +9,7 @@ from ltps.checkpoint.replication import PartLocation
 from ltps.config.schema import DataScope
 from ltps.control import messages
 from ltps.control.peer_list import PeerList
+from ltps.control.reader_messages import ReaderStatus
 from ltps.coordinator.checkpoints import CheckpointScheduler
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.errors import JobError, MetadataPendingError, RecoveryBlockedError
@@ -119,6 +120,8 @@ class JobController:
                 self._attempt.handle_restore_result(member, message)
             case messages.AssignmentApplied() if self._generation:
                 self._generation.handle_acknowledgment(member, message)
+            case ReaderStatus() if self._generation:
+                self._generation.readers.handle_status(member, message)
             case messages.WorkerFinished():
                 member.finish = message
             case messages.CheckpointRequested():

@@ -24,10 +24,14 @@ class WorkerStateTable:
         self._restored = restored
         self._states = {index: [state] for index, state in restored.items()}
         self._finished: set[int] = set()
+        self.oldest_needed_step = 0
+        """No checkpoint that is still to be written has a lower step."""
 
     def add_state(self, submission: messages.WorkerStateSubmitted) -> None:
         states = [*self._states.get(submission.index, []), submission.state]
-        self._states[submission.index] = sorted(states, key=lambda state: state.step)[-3:]
+        states.sort(key=lambda state: state.step)
+        later_count = sum(state.step > self.oldest_needed_step for state in states)
+        self._states[submission.index] = states[-max(later_count + 1, 3) :]
         if submission.is_final:
             self._finished.add(submission.index)
 
@@ -95,6 +99,7 @@ class PartCreator:
     def create_workers_part(self, workers: Iterable[Peer]) -> None:
         """Write the workers' part, if it is due and the states of `workers` have arrived."""
         if self._announcement is None or self._state_wait_start is None:
+            self.worker_states.oldest_needed_step = self._data_plane.get_steps().get(0, 0)
             return
         checkpoint_id = self._announcement.checkpoint_id
         step = checkpoint_id.step

@@ -10,15 +10,20 @@ from ltps.checkpoint.replication import RANGE_SIZE, PartExchange, PartRangeReque
 from ltps.config.schema import DataScope
 from ltps.control import messages
 from ltps.control.peer_list import AssignmentDecoder
+from ltps.control.reader_messages import PartitionsAssigned, ReaderStatus
 from ltps.control.session import SessionNode
 from ltps.exchange.assignment import Assignment, ExitCode, Outcome, WorkerState
 from ltps.link.interfaces import Message, NodeContext, Peer, PeerId, Priority
 from ltps.tensors.initializers import encode_initial_rows
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import ModelSpec
+from ltps.worker.rotation import PartitionRotation
+from ltps.worker.state_offers import StateOffers
 
 _MAX_CONTROL_STATE_SIZE = 4096
 """A larger state is sent as bulk data, so that it does not delay step boundaries."""
+_OFFER_DELAY_TICK_COUNT = 5
+"""How long a stopping job waits for the script's state before it uses an offered one."""
 
 
 class InitialValueSource:
@@ -62,6 +67,15 @@ class WorkerControl(SessionNode):
         """Set by the owner: whether the script may pull rows after the job has finished."""
         self.is_retaining_shards = False
         """Whether the job has finished, and servers keep running because of `needs_shards`."""
+        self.is_script_waiting: Callable[[], bool] = lambda: False
+        """Set by the owner: whether the script is blocked in a call to this node."""
+        self.offers = StateOffers()
+        self.rotation: PartitionRotation | None = None
+        self._data_scope: DataScope = "worker"
+        self._partitions = PartitionsAssigned(0, 0, {}, False)
+        self._is_loading = False
+        self._announcement_time = 0.0
+        self._is_immediate = False
         self._assignments = AssignmentDecoder()
         self._next_assignment: Assignment | None = None
         """Becomes `assignment` when its restored states arrive."""
@@ -83,10 +97,22 @@ class WorkerControl(SessionNode):
         if self.saved_step is None:
             layout = Layout(model, self._context.config.cluster.shard_count)
             self._initial_values = InitialValueSource(layout, initial_values, initial_state)
-        self._send_persistent(messages.ModelDeclared(model, data_scope))
+        self.restrict_data_scope(model, data_scope)
 
     def restrict_data_scope(self, model: ModelSpec, data_scope: DataScope) -> None:
+        self._data_scope = data_scope
         self._send_persistent(messages.ModelDeclared(model, data_scope))
+        self._create_rotation()
+
+    @property
+    def is_waiting_for_readers(self) -> bool:
+        return self._partitions.is_waiting and self._partitions.generation == self._generation
+
+    def set_loading(self, is_loading: bool) -> None:
+        """Report whether this worker has rejoined, but cannot read its partition yet."""
+        if is_loading != self._is_loading:
+            self._is_loading = is_loading
+            self._report_reader_status()
 
     def submit_state(self, state: WorkerState) -> None:
         if self.checkpoint_step is not None and state.step >= self.checkpoint_step:
@@ -109,6 +135,8 @@ class WorkerControl(SessionNode):
 
     def poll(self, now: float) -> float:
         timer = super().poll(now)
+        if self.checkpoint_step is not None:
+            self._submit_offered_state(self.checkpoint_step)
         if self._deferred_outcome and self.outcome is None:
             outcome, deadline = self._deferred_outcome
             is_ready = self.job_outcome is not None and not self._needs_parameters()
@@ -119,6 +147,34 @@ class WorkerControl(SessionNode):
                 self._send_persistent(messages.EndAcknowledged())
                 self._set_outcome(outcome)
         return timer
+
+    def _submit_offered_state(self, step: int) -> None:
+        """Answer an announcement that the script cannot answer in time."""
+        is_stopping = self._reply.is_stopping
+        delay_s = _OFFER_DELAY_TICK_COUNT * self._clock.tick_interval_s
+        is_late = self._clock.now - self._announcement_time > delay_s
+        if not (self._is_immediate or (is_stopping and is_late and (self.job_step or 0) > step)):
+            return
+        if state := self.offers.encode_state(self._generation, 0 if is_stopping else step, step):
+            self.checkpoint_step = None
+            self._send_state(state, is_final=state.step < step)
+
+    def _create_rotation(self) -> None:
+        if self.assignment and self.identity:
+            sites = self.assignment.partition_sites
+            self.rotation = PartitionRotation(self.identity.index, sites, self._data_scope)
+            self._report_reader_status()
+
+    def _report_reader_status(self) -> None:
+        partitions = self._partitions
+        if self.rotation and partitions.generation == self._generation:
+            stop_step = self.rotation.set_substitutions(partitions.substitutions)
+            self._send_to_leader(
+                ReaderStatus(self._generation, partitions.number, stop_step, self._is_loading)
+            )
+
+    def _is_script_waiting(self) -> bool:
+        return self.is_script_waiting()
 
     def _needs_parameters(self) -> bool:
         return (
@@ -155,6 +211,10 @@ class WorkerControl(SessionNode):
                 self._announced_step = message.checkpoint_id.step
             case messages.CheckpointAnnounced():
                 self.checkpoint_step = message.checkpoint_id.step
+                self._announcement_time, self._is_immediate = self._clock.now, message.is_immediate
+            case PartitionsAssigned():
+                self._partitions = message
+                self._report_reader_status()
             case messages.EndJob():
                 self._defer_outcome(message.outcome)
 
@@ -166,7 +226,8 @@ class WorkerControl(SessionNode):
             self.assignment, self._next_assignment = self._next_assignment, None
             self.checkpoint_step, self.step = self._announced_step, None
             self._generation = message.generation
-            self._has_finished = False
+            self._has_finished = self._is_loading = self._is_immediate = False
+            self._create_rotation()
 
     def _change_assignment(self, assignment: Assignment) -> None:
         if assignment.generation == self._generation:

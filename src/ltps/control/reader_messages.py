@@ -1,0 +1,22 @@
+"""The messages that decide which worker reads which data partition."""
+
+from ltps.link.interfaces import Message
+
+
+class PartitionsAssigned(Message, frozen=True):
+    generation: int
+    number: int
+    substitutions: dict[int, int]
+    """By partition of an absent worker: the first step in which another worker may read it."""
+    is_waiting: bool
+    """Whether so many partitions have no reader that no step may start."""
+
+
+class ReaderStatus(Message, frozen=True):
+    generation: int
+    number: int
+    """Of the latest PartitionsAssigned."""
+    substitution_stop_step: int
+    """Follows the last step for which the worker has chosen another worker's partition."""
+    is_loading: bool
+    """Whether a rejoining worker is still seeking its first batch."""

@@ -1,0 +1,27 @@
+"""Snapshots from which a stopping job is saved without the script's cooperation."""
+
+from collections.abc import Callable
+
+from ltps.exchange.assignment import WorkerState
+
+_OFFER_COUNT = 3
+
+
+class StateOffers:
+    """The script's thread adds offers, and the node's thread reads them."""
+
+    def __init__(self) -> None:
+        self._offers: dict[tuple[int, int], Callable[[], WorkerState]] = {}
+
+    def add_offer(self, generation: int, step: int, encode: Callable[[], WorkerState]) -> None:
+        offers = self._offers | {(generation, step): encode}
+        self._offers = {key: offers[key] for key in sorted(offers)[-_OFFER_COUNT:]}
+
+    def clear_offers(self) -> None:
+        self._offers = {}
+
+    def encode_state(self, generation: int, min_step: int, max_step: int) -> WorkerState | None:
+        """Return the newest state of `generation` from `min_step` to `max_step`."""
+        offers = self._offers
+        keys = [key for key in offers if (generation, min_step) <= key <= (generation, max_step)]
+        return offers[max(keys)]() if keys else None
