@@ -1,10 +1,13 @@
 """Voter sets: majorities, erased stores and replacements."""
 
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
 from ltps.control.messages import Slot
 from ltps.coordinator import quorum
+from ltps.coordinator.catalog import Catalog
+from tests.recovery.quorum_model import Bounds, InvariantError, Model
 
 STORE_IDS = st.sets(st.sampled_from("abcdefgh"))
 
@@ -26,6 +29,46 @@ def test_active_stores_are_a_majority_of_the_next_voters(previous, active):
     voters = quorum.choose_voters(voter_count, create_voters(active))
     assert quorum.has_quorum([voters], active)
     assert len(voters) <= max(len(previous), len(active))
+
+
+@pytest.mark.parametrize("voter_sets", [[], [{}], [create_voters("a"), {}]])
+def test_empty_voter_sets_are_no_quorum(voter_sets):
+    assert not quorum.has_quorum(voter_sets, {"a"})
+    assert not quorum.intersects_every_quorum(voter_sets, {"a"})
+
+
+VOTER_CHANGE = Bounds(voter_count=2, voter_change_count=1, leader_count=0)
+IMPORT = Bounds(voter_count=2, import_count=1, leader_count=0, generation_count=2)
+
+
+@pytest.mark.parametrize(
+    ("bounds", "action"),
+    [
+        (Bounds(), "elect"),
+        (Bounds(server_count=2, voter_count=2, erasure_count=2), "erase"),
+        (VOTER_CHANGE, "change_voters"),
+        (IMPORT, "import"),
+    ],
+)
+def test_no_reachable_state_loses_a_saved_checkpoint(bounds, action):
+    model = Model(bounds)
+    assert model.explore_states() > 1000
+    assert model.action_names >= {action, "checkpoint", "grant", "restore", "replicate"}
+
+
+@pytest.mark.parametrize(
+    ("bounds", "owner", "name", "replacement"),
+    [
+        (Bounds(), quorum, "has_quorum", lambda voter_sets, store_ids: bool(store_ids)),
+        (Bounds(2, 2, erasure_count=2), quorum, "intersects_every_quorum", lambda *_: True),
+        (IMPORT, Catalog, "_must_replace_metadata", lambda *_: False),
+        (IMPORT, Catalog, "_reserve_generation", lambda catalog: catalog.generation + 1),
+    ],
+)
+def test_model_finds_a_planted_defect(monkeypatch, bounds, owner, name, replacement):
+    monkeypatch.setattr(owner, name, replacement)
+    with pytest.raises(InvariantError):
+        Model(bounds).explore_states()
 
 
 def test_voter_change_needs_a_majority_of_both_sets():
