@@ -10,12 +10,12 @@ from typing import NamedTuple
 import numpy as np
 import safetensors.torch
 import torch
+from numba import njit
 from torch.nn.functional import embedding_bag, pad
 from torch.nn.utils import parameters_to_vector, vector_to_parameters
 
 from ltps.config.schema import JobConfig
 from ltps.exchange.lookahead import Lookahead, RowLookahead
-from ltps.tensors.codec import add_rows
 from ltps.tensors.initializers import generate_rows
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import GroupSpec, ModelSpec, OptimizerKind, ParameterSpec
@@ -24,6 +24,14 @@ from ltps.workloads import train
 from ltps.workloads.data import Batch, RouteDataset
 from ltps.workloads.model import TABLE_NAME, TABLE_WIDTH, build_ranker, compute_loss
 from ltps.workloads.options import parse_options
+
+
+@njit("void(f4[:, ::1], i8[::1], f4[:, ::1])", cache=True, nogil=True)
+def add_rows(target: np.ndarray, positions: np.ndarray, values: np.ndarray) -> None:
+    """Compute `target[positions] += values` without temporary arrays."""
+    for row, position in enumerate(positions):
+        for column in range(values.shape[1]):
+            target[position, column] += values[row, column]
 
 
 class ShardedBatch(NamedTuple):

@@ -95,7 +95,12 @@ class SyncSection(Section):
     loss_limit: float = Field(default=0.125, ge=0, le=1)
     compensation: Compensation | None = None
     pipeline_depth: int | None = Field(default=None, ge=0, le=2)
-    prefetch_depth: int = Field(default=0, ge=0, le=4)
+    """Hides the exchange behind the next computation. Off, because it multiplies the error of SGD
+    and RMSprop; turn it on for an Adam job after comparing its quality (journal/exchange.md)."""
+    prefetch_depth: int = Field(default=1, ge=0, le=4)
+    stale_hot_rows: bool = False
+    """Takes every table row off the critical path. Off, because it costs SGD tables 4%; turn it on
+    for Adagrad tables with uniform ids on slow links (journal/exchange.md)."""
     extrapolation: bool = True
     aggregation: bool = True
     defer_rows: bool = True
@@ -116,29 +121,29 @@ class SyncSection(Section):
         return self.compensation or ("residual" if self.staleness_bound else "rescale")
 
     def get_pipeline_depth(self) -> int:
-        depth = self.pipeline_depth or 0
-        return min(depth, self.staleness_bound)
+        return self.pipeline_depth or 0
+
+    def get_prefetch_depth(self) -> int:
+        return min(self.prefetch_depth, self.staleness_bound)
 
 
 class TransportSection(Section):
-    encoding: Encoding = "bf16"
+    encoding: Encoding | None = None
     inter_site_encoding: Encoding | None = None
     inter_site_row_encoding: RowEncoding | None = None
+    """int4 saves a third of the rows' bytes. Off, because it ruins rows with a dominant column;
+    turn it on for slow links after comparing the model's quality (journal/exchange.md)."""
     mtu: int = Field(default=1500, ge=576, le=9000)
     site_rate_mbit: float | None = Field(default=None, gt=0)
     congestion_control: bool = True
+    error_correction: bool = True
 
-    def get_inter_site_encoding(self) -> Encoding:
-        return self.inter_site_encoding or ("fp32" if self.encoding == "fp32" else "int8")
-
-    def get_inter_site_row_encoding(self) -> RowEncoding:
-        default: RowEncoding = "fp32" if self.encoding == "fp32" else "int8"
-        return self.inter_site_row_encoding or self.inter_site_encoding or default
-
-    def get_encoding(self, is_inter_site: bool, is_table: bool) -> RowEncoding:
+    def get_encoding(self, is_inter_site: bool, is_table: bool) -> RowEncoding | None:
+        """Return the configured encoding, or None for the defaults by kind of traffic."""
         if not is_inter_site:
             return self.encoding
-        return self.get_inter_site_row_encoding() if is_table else self.get_inter_site_encoding()
+        encoding = self.inter_site_encoding or ("fp32" if self.encoding == "fp32" else None)
+        return (self.inter_site_row_encoding if is_table else None) or encoding
 
 
 class CheckpointSection(Section):
@@ -197,10 +202,3 @@ class JobConfig(Section):
     metadata: MetadataSection = MetadataSection()
     metrics: MetricsSection = MetricsSection()
     logs: LogsSection = LogsSection()
-
-    def has_deferred_rows(self) -> bool:
-        """Return whether aggregators add their table gradients to the next step's message."""
-        sync = self.sync
-        has_aggregators = sync.aggregation and len(self.cluster.sites) > 1
-        can_defer = sync.get_pipeline_depth() > 0 and sync.get_compensation() == "residual"
-        return sync.defer_rows and has_aggregators and can_defer

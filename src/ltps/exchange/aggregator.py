@@ -1,113 +1,206 @@
-"""An aggregator: a remote shard's representative in one site.
+"""An aggregator: the representative of one remote shard in a site, or of all shards on a host.
 
-It sums the site's gradients and forwards them as one message, taking over the residual for what
-it accepted. It relays dense parameters and caches rows, both with their versions unchanged.
+It sums its clients' gradients and forwards them as one message, taking over the residual for what
+it accepted. It forwards dense parameters and caches rows, both with their versions unchanged.
 """
 
 import copy
-import functools
+import math
+from collections.abc import Container
 
-from ltps.exchange.chunks import ChunkKind, MessageKey
+import msgspec
+
+from ltps.exchange.chunks import ALL_SHARDS, COLD, ChunkKind, MessageKey, concatenate_chunks
 from ltps.exchange.closed_step import ClosedStep
 from ltps.exchange.context import DataContext
-from ltps.exchange.messages import Join, RowRequest
-from ltps.exchange.row_cache import RowCache
-from ltps.exchange.shard_client import ShardClient, decode_request_ids
-from ltps.exchange.shard_service import ShardService
-from ltps.link.interfaces import ChunkBatch, DataPlaneMessage, Peer, PeerId
-from ltps.logs.exchange_events import (
-    AccountClosed,
-    DiscardReason,
-    GradientAccount,
-    GradientForwarded,
-)
-from ltps.tensors.codec import get_record_size
+from ltps.exchange.inbox import SealedMessage
+from ltps.exchange.messages import EndMarker, Reply, Request, Subscribe, Unsubscribed
+from ltps.exchange.row_forwarder import RowForwarder
+from ltps.exchange.row_requests import RowRequest
+from ltps.exchange.service import Service
+from ltps.exchange.step_sum import StepSum
+from ltps.exchange.upstream import Upstream
+from ltps.link.interfaces import ChunkBatch, Peer, PeerId
+from ltps.logs.exchange_events import DiscardReason, GradientForwarded, Hop
 
-MAX_CUT_THROUGH_FAN_OUT = 16
-"""With more workers per site, a transfer per worker and received batch costs more than it saves."""
+FORWARDED_RANGE_CHUNK_COUNT = 128
+"""Dense chunks are forwarded in ranges of this many, and when they complete a version."""
+MAX_FORWARDING_DELAY_S = 0.02
+"""A late shard must not hold up the others' versions at a relay."""
 
 
-class Aggregator(ShardService):
-    def __init__(self, context: DataContext, shard: int) -> None:
-        super().__init__(context, shard, is_aggregator=True)
-        self._account = GradientAccount()
-        self._upstream = ShardClient(context, shard, context.shard_servers[shard], self._account)
-        self._get_encoding = functools.partial(context.get_encoding, self._upstream.server)
-        cluster = context.config.cluster
-        self._is_cut_through = cluster.worker_count <= MAX_CUT_THROUGH_FAN_OUT * len(cluster.sites)
-        self.checkpoint_step: int | None = None
-        """Nothing is deferred across this step, since a restore would lose it."""
-        self._caches = {}
-        for index in context.layout.table_segments.values():
-            segment = context.layout.segments[index]
-            record_size = get_record_size(self._get_encoding(index), segment.block_width)
-            self._caches[index] = RowCache(
-                self._upstream, index, segment.local_block_count, record_size
-            )
+class Aggregator:
+    def __init__(self, context: DataContext, shard: int, upstream: Upstream) -> None:
+        """`shard` is ALL_SHARDS for a relay."""
+        self._context = context
+        self._shard = shard
+        self.upstream = upstream
+        self._rows = RowForwarder(context, shard, upstream)
+        self.service: Service | None = None
+        """None until the first step is known, and after `retire_service`."""
+        self.is_retired = False
+        self._clients: tuple[list[Peer], Container[PeerId]] = ([], ())
+        self._early_subscriptions: list[Subscribe] = []
+        self._unforwarded_dense: list[ChunkBatch] = []
+        self._unforwarded_count = 0
+        self._publish_time = math.inf
+        self._dense_version = -1
+        self._deferred: StepSum | None = None
+        self._is_backlog_due = self._has_sent_backlog = False
+        self._markers: dict[int, EndMarker] = {}
+        """A relay's, for the recent steps."""
+        self._start_service(0.0)
 
-    def get_version(self) -> int:
-        return self._upstream.dense.newest_version
+    def _start_service(self, now: float) -> None:
+        if self.service or self.is_retired or (step := self.upstream.next_step) is None:
+            return
+        is_relay = self._shard == ALL_SHARDS
+        hop: Hop = "relay" if is_relay else "aggregator"
+        service = Service(self._context, self._shard, hop, step, self.upstream.dense, self)
+        self.service = service
+        if is_relay:
+            service.receiver.forward_late_message = self._forward_late_message
+        service.clients.set_clients(*self._clients)
+        service.receiver.allow_empty_steps(self._dense_version + 1)
+        for request in self._early_subscriptions:
+            service.handle_request(request.client.peer_id, request, now)
+        self._early_subscriptions = []
 
-    def handle_join(self, first_step: int) -> None:
-        self._upstream.send_participation(Join, first_step)
+    def set_clients(self, peers: list[Peer], joining_workers: Container[PeerId]) -> None:
+        self._clients = peers, joining_workers
+        if self.service:
+            self.service.clients.set_clients(peers, joining_workers)
 
-    def handle_closed_step(self, closed: ClosedStep) -> None:
-        self._upstream.sender.queue_message(closed.marker, closed.parts)
-        self._upstream.sender.send_messages(
-            defer_rows=self.context.config.has_deferred_rows()
-            and closed.marker.step + 1 != self.checkpoint_step
-        )
-        self.context.log_carried_blocks()
-        self.context.events.emit(
-            GradientForwarded(
-                self.context.generation, self.shard, closed.marker.step, copy.copy(self._account)
-            )
-        )
+    def handle_request(self, source: PeerId, request: Request, now: float) -> None:
+        if self.service:
+            self.service.handle_request(source, request, now)
+        elif isinstance(request, Subscribe):
+            self._early_subscriptions.append(request)
 
-    def serve_rows(self, client: Peer, request: RowRequest) -> None:
-        self._caches[request.segment].read_blocks(
-            decode_request_ids(request),
-            request.minimum_version,
-            functools.partial(self.send_rows, client, request, self._get_encoding(request.segment)),
-        )
-
-    def handle_message(self, source: PeerId, message: DataPlaneMessage, now: float) -> None:
-        if source == self._upstream.server.peer_id:
-            self._upstream.handle_message(message)
-        else:
-            super().handle_message(source, message, now)
+    def handle_reply(self, source: PeerId, reply: Reply, now: float) -> None:
+        self.upstream.handle_reply(source, reply)
+        self._start_service(now)
 
     def handle_chunks(
         self, source: PeerId, key: MessageKey, chunks: ChunkBatch, now: float
     ) -> None:
-        if source != self._upstream.server.peer_id:
-            super().handle_chunks(source, key, chunks, now)
-        elif key.kind == ChunkKind.DENSE:
-            self._relay_dense(key.message_id, chunks)
-        else:
-            self._upstream.handle_chunks(key, chunks)
+        if key.kind == ChunkKind.ROWS:
+            self.upstream.handle_rows(key, chunks)
+        elif key.kind in (ChunkKind.DENSE_VALUES, ChunkKind.DENSE_DELTAS):
+            self._forward_dense(key, chunks)
+        elif self.service:
+            self.service.handle_chunks(source, key, chunks, now)
+            # A client's traffic for the open step shows that the critical traffic has ended.
+            is_open = key.message_id == self.service.receiver.open_step
+            self._is_backlog_due |= key.kind == ChunkKind.GRADIENT and is_open
 
-    def _relay_dense(self, version: int, chunks: ChunkBatch) -> None:
-        dense = self._upstream.dense
-        batch_count = len(dense.get_batches(version))
-        dense.add_chunks(version, chunks)
-        if self._is_cut_through:
-            for batch in dense.get_batches(version)[batch_count:]:
-                self.publisher.relay_chunks(version, batch)
-        if dense.complete_version > self.publisher.version:
-            complete_chunks = dense.get_complete_chunks()
-            self.publisher.publish_version(dense.complete_version, lambda _: complete_chunks)
-            # Without workers in this site, the shard's open step gets an empty message.
-            self.receiver.allow_empty_steps(dense.complete_version + 1)
+    def handle_join(self, first_step: int) -> None:
+        self.upstream.announce_join(first_step)
+
+    def handle_row_request(self, request: RowRequest, now: float) -> None:
+        if service := self.service:
+            self._rows.add_request(request, len(service.clients.subscribers), now)
+            depth = self._context.config.sync.get_pipeline_depth()
+            self._is_backlog_due |= self._dense_version + depth >= service.receiver.open_step
+
+    def _forward_dense(self, key: MessageKey, chunks: ChunkBatch) -> None:
+        if not (new_chunks := self.upstream.dense.add_chunks(key, chunks)):
+            return
+        self._unforwarded_dense.append(new_chunks)
+        self._unforwarded_count += len(new_chunks)
+        version = self.upstream.dense.get_oldest_version()
+        if version > self._dense_version or self._unforwarded_count >= FORWARDED_RANGE_CHUNK_COUNT:
+            self._dense_version = version
+            self._publish_dense()
+
+    def _publish_dense(self) -> None:
+        batches, self._unforwarded_dense, self._unforwarded_count = self._unforwarded_dense, [], 0
+        self._publish_time = math.inf
+        if self.service:
+            self.service.publisher.publish_chunks(self._dense_version, concatenate_chunks(batches))
+            # Without clients, the next hop's open step gets an empty message.
+            self.service.receiver.allow_empty_steps(self._dense_version + 1)
 
     def poll(self, now: float) -> float:
-        timer = super().poll(now)
-        for cache in self._caches.values():
-            cache.send_fetch()
+        """Do at most one long task. Return `now` if more work may be pending."""
+        if self.service is None:
+            return math.inf
+        if closed := self.service.receiver.poll(now):
+            self._forward_step(closed, now)
+            return now
+        if self._unforwarded_dense:
+            self._publish_time = min(self._publish_time, now + MAX_FORWARDING_DELAY_S)
+            if self._publish_time <= now:
+                self._publish_dense()
+        timer = min(self._rows.poll(now), self.service.receiver.get_timer(), self._publish_time)
+        if self._is_backlog_due and not self._has_sent_backlog:
+            self._has_sent_backlog = True
+            self._encode_deferred_sum()
+            self.upstream.send_backlog(self.service.receiver.open_step)
         return timer
 
-    def close(self, reason: DiscardReason) -> None:
-        super().close(reason)
-        self._upstream.sender.discard_pending(reason)
-        self.context.log_carried_blocks()
-        self.context.events.emit(AccountClosed(self.context.generation, self.shard, self._account))
+    def _encode_deferred_sum(self) -> None:
+        if self._deferred and self._deferred.has_background:
+            table = self._deferred.sum_background()
+            self.upstream.defer_chunks(self.upstream.encoder.encode_sum(table, COLD))
+        self._deferred = None
+
+    def _forward_step(self, closed: ClosedStep, now: float) -> None:
+        context, upstream, marker = self._context, self.upstream, closed.marker
+        self._rows.record_close(now)
+        self._encode_deferred_sum()
+        self._deferred, self._is_backlog_due, self._has_sent_backlog = closed.gradient, False, False
+        if marker.is_urgent and not marker.norm_limit:
+            context.carry_log.add_checkpoint(marker.step + 1)
+        if marker.is_flush or marker.is_urgent or context.carry_log.has_checkpoint(marker.step + 1):
+            self._encode_deferred_sum()
+        if self._shard == ALL_SHARDS:
+            marker = msgspec.structs.replace(
+                marker, absent_workers=closed.absent_senders, missing_fraction=0.0
+            )
+            self._markers[marker.step] = marker
+            self._markers.pop(marker.step - context.config.sync.staleness_bound - 1, None)
+        upstream.send_message(marker, upstream.encoder.encode_sum(closed.gradient.critical, 0))
+        context.log_carried_blocks()
+        context.events.emit(
+            GradientForwarded(
+                context.generation, self._shard, marker.step, copy.copy(upstream.account)
+            )
+        )
+
+    def _forward_late_message(self, message: SealedMessage) -> None:
+        """Add a relay's late worker to its step's messages, since a next hop may wait for it."""
+        step = message.marker.step
+        marker = self._markers.get(step) or EndMarker(0, -1)
+        absent_workers = [name for name in marker.absent_workers if name != message.peer.name]
+        marker = msgspec.structs.replace(marker, absent_workers=absent_workers)
+        if step in self._markers:
+            self._markers[step] = marker
+        gradient, encoder = StepSum(self._context, step, True, None), self.upstream.encoder
+        for batch in message.batches:
+            gradient.add_batch(batch)
+        critical = encoder.encode_sum(gradient.critical, 0)
+        for sender, batch in zip(self.upstream.senders, critical, strict=True):
+            sender.amend_message(marker, [batch])
+        self.upstream.defer_chunks(encoder.encode_sum(gradient.sum_background(), COLD))
+
+    def retire_service(self, now: float) -> None:
+        """Send the clients away, and deliver what they left with a last message."""
+        self.is_retired, service, self.service = True, self.service, None
+        for request in self._early_subscriptions:
+            self._context.outbox.add_message(request.client.peer_id, Unsubscribed(self._shard))
+        if service:
+            service.clients.unsubscribe_clients()
+            if service.receiver.open_step < (self._context.config.job.step_count or math.inf):
+                self._forward_step(service.receiver.close_without_senders(now), now)
+            self.upstream.announce_leave(service.receiver.open_step)
+
+    @property
+    def has_departed(self) -> bool:
+        return self.is_retired and self.upstream.has_receipts(self.upstream.stop_step or 0)
+
+    def close_account(self, reason: DiscardReason) -> None:
+        if self.service:
+            self.service.receiver.discard_late_messages(reason)
+        self._encode_deferred_sum()
+        self.upstream.close_account(reason, self._shard)

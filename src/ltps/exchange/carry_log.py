@@ -22,6 +22,9 @@ class CarryLog:
             other for other in self._checkpoint_steps if other > step - RETAINED_STEP_COUNT
         } | {step}
 
+    def has_checkpoint(self, step: int) -> bool:
+        return step in self._checkpoint_steps
+
     def add_accepted_blocks(self, origin_step: int, joined_step: int, block_count: int) -> None:
         for step in range(origin_step + 1, joined_step + 1):
             self._block_counts[step] += block_count

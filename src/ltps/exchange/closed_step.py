@@ -1,12 +1,14 @@
 """The result of closing a step, and its summary for the event log."""
 
+import statistics
 from collections import defaultdict
 from dataclasses import dataclass
 
-from ltps.exchange.gradient import GradientPart
 from ltps.exchange.inbox import SealedMessage
+from ltps.exchange.loss_limit import SiteStatus
 from ltps.exchange.messages import EndMarker
-from ltps.logs.exchange_events import MessageGroup
+from ltps.exchange.step_sum import StepSum
+from ltps.logs.exchange_events import MessageGroup, StepClosed
 
 
 class HyperparameterMismatchError(Exception):
@@ -17,8 +19,8 @@ class HyperparameterMismatchError(Exception):
 class ClosedStep:
     marker: EndMarker
     """The senders' end markers, combined into the one that an aggregator forwards."""
-    parts: list[GradientPart]
-    divisor: int
+    gradient: StepSum
+    absent_senders: list[str]
 
 
 def select_hyperparameters(messages: list[SealedMessage], step: int) -> bytes:
@@ -35,6 +37,52 @@ def select_hyperparameters(messages: list[SealedMessage], step: int) -> bytes:
             f" step {step}; every worker must use the same schedule"
         )
     return next(iter(names), b"")
+
+
+def combine_markers(
+    step: int, statuses: list[SiteStatus], messages: list[SealedMessage]
+) -> EndMarker:
+    worker_count, delivered_worker_count = 0, 0.0
+    markers = []
+    for status in statuses:
+        site_markers = [message.marker for message in status.messages]
+        markers += site_markers
+        site_worker_count = sum(marker.worker_count for marker in site_markers) + sum(
+            sender.last_marked.marker.worker_count
+            if sender.last_marked and sender.peer.role != "worker"
+            else 1
+            for sender in status.absent_senders
+        )
+        upstream_fraction = max((marker.missing_fraction for marker in site_markers), default=0)
+        hop_fraction = status.counts.missing / max(1, status.counts.expected)
+        worker_count += site_worker_count
+        delivered_worker_count += site_worker_count * (1 - upstream_fraction) * (1 - hop_fraction)
+    # The messages of the step itself come last.
+    norm_limits = [message.marker.norm_limit for message in messages if message.marker.norm_limit]
+    return EndMarker(
+        0,
+        step,
+        select_hyperparameters(messages, step),
+        sorted({segment for message in messages for segment in message.marker.segments}),
+        is_flush=all(marker.is_flush for marker in markers),
+        is_urgent=any(marker.is_urgent for marker in markers),
+        norm_limit=norm_limits[-1] if norm_limits else None,
+        worker_count=worker_count,
+        missing_fraction=1 - delivered_worker_count / worker_count if worker_count else 0.0,
+        discarded_fraction=statistics.fmean([item.discarded_fraction for item in markers] or [0]),
+    )
+
+
+def add_arrival_times(event: StepClosed, statuses: list[SiteStatus], now: float) -> None:
+    if arrivals := sorted(
+        (message for status in statuses for message in status.messages),
+        key=lambda message: message.end_time or now,
+    ):
+        event.first_message_ms, event.median_message_ms, event.last_message_ms = (
+            round(1000 * (now - (arrivals[index].end_time or now)), 2)
+            for index in (0, len(arrivals) // 2, -1)
+        )
+        event.last_sender = arrivals[-1].sender.peer.name
 
 
 def group_messages(messages: list[SealedMessage]) -> list[MessageGroup]:

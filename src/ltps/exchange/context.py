@@ -1,69 +1,96 @@
-"""What all data plane components of one process share during one generation."""
+"""What all exchange components of one process share during one generation."""
 
-from collections import Counter
-from dataclasses import dataclass, field
+import itertools
+from collections.abc import Iterator
 
-from ltps.config.schema import JobConfig
-from ltps.exchange.assignment import Assignment
+from ltps.exchange.assignment import Assignment, compute_routes
 from ltps.exchange.carry_log import CarryLog
-from ltps.link.interfaces import Network, NodeContext, Peer
-from ltps.logs.base import EventSink
-from ltps.tensors.codec import ENCODING_CODES
-from ltps.tensors.layout import DENSE_SEGMENT, Layout
+from ltps.exchange.chunks import ALL_SHARDS, MessageKey, split_runs
+from ltps.exchange.encodings import Encodings, select_encodings, select_relay_encodings
+from ltps.exchange.messages import AnyMessage, Bundle
+from ltps.exchange.outbox import Outbox
+from ltps.exchange.stripes import Stripes
+from ltps.link.interfaces import ChunkBatch, Message, NodeContext, Peer, PeerId
+from ltps.tensors.layout import Layout
 
 
-@dataclass(frozen=True)
 class DataContext:
-    config: JobConfig
-    network: Network
-    events: EventSink
-    identity: Peer
-    layout: Layout
-    generation: int
-    first_step: int
-    chunk_size: int
-    shard_servers: list[Peer]
-    spare_servers: list[Peer] = field(default_factory=list)
-    carry_log: CarryLog = field(default_factory=CarryLog)
+    def __init__(
+        self,
+        node_context: NodeContext,
+        identity: Peer,
+        assignment: Assignment,
+        layout: Layout,
+        relay: Peer | None = None,
+    ) -> None:
+        """A worker with a `relay` sends all of its traffic there."""
+        self.config = config = node_context.config
+        self.network = node_context.network
+        self.events = node_context.events
+        self.identity = identity
+        self.relay = relay
+        self.layout = layout
+        self.stripes = Stripes(layout)
+        self.generation = assignment.generation
+        self.first_step = assignment.first_step
+        self.chunk_size = assignment.chunk_size
+        self.carry_log = CarryLog()
+        self.row_set_ids = itertools.count()
+        self.outbox = Outbox(self.network, self.generation, config.transport.error_correction)
+        self._encodings = [select_encodings(config.transport, flag) for flag in (False, True)]
+        self._relay_encodings = select_relay_encodings(config.transport)
+        self._held_bundles: list[tuple[PeerId, Bundle]] = []
+        self.set_assignment(assignment)
 
-    @classmethod
-    def from_assignment(
-        cls, context: NodeContext, identity: Peer, assignment: Assignment, layout: Layout
-    ) -> "DataContext":
-        return cls(
-            context.config,
-            context.network,
-            context.events,
-            identity,
-            layout,
-            assignment.generation,
-            assignment.first_step,
-            assignment.chunk_size,
-            assignment.shard_servers,
-            assignment.spare_servers,
-        )
+    def set_assignment(self, assignment: Assignment) -> None:
+        self.assignment = assignment
+        self.outbox.epoch = assignment.epoch
+        self.server_ids = {server.peer_id for server in assignment.servers}
+        self.routes = assignment.routes or {}
+        if assignment.routes is None and self.config.sync.aggregation:
+            self.routes = compute_routes(assignment.shard_servers, assignment.spare_servers)
+
+    def get_route(self, site: str, shard: int) -> Peer:
+        """Return the server that the workers of `site` use for `shard`."""
+        return self.routes.get(site, self.assignment.shard_servers)[shard]
+
+    def get_next_hop(self, shard: int) -> Peer:
+        if self.identity.role == "server":
+            return self.assignment.shard_servers[shard]
+        return self.relay or self.get_route(self.identity.site, shard)
+
+    def get_encodings(self, shard: int, site: str | None) -> Encodings:
+        """Return the encodings between `shard` and the clients in `site`; None is every site.
+
+        They also hold on the hop to an aggregator, which would round more precise values anyway.
+        """
+        if shard == ALL_SHARDS:
+            return self._relay_encodings
+        if site is None:
+            return self._encodings[len(self.config.cluster.sites) > 1]
+        return self._encodings[site != self.assignment.shard_servers[shard].site]
+
+    def can_defer(self, origin_step: int, step: int) -> bool:
+        """Return whether a gradient may miss the message of `step` and still have two attempts."""
+        sync = self.config.sync
+        has_attempts = origin_step + sync.staleness_bound >= step + 2
+        return has_attempts and sync.defer_rows and sync.get_compensation() == "residual"
+
+    def split_runs(self, chunks: ChunkBatch) -> Iterator[tuple[MessageKey, ChunkBatch]]:
+        return split_runs(chunks, self.stripes, self.generation)
+
+    def open_bundle(self, source: PeerId, bundle: Message) -> list[AnyMessage]:
+        """Return the messages in `bundle`, or hold it for `take_held_bundles` if it is early."""
+        if not isinstance(bundle, Bundle) or bundle.generation != self.generation:
+            return []
+        if bundle.epoch > self.assignment.epoch and self.relay is None:
+            self._held_bundles.append((source, bundle))
+            return []
+        return bundle.messages
+
+    def take_held_bundles(self) -> list[tuple[PeerId, Bundle]]:
+        bundles, self._held_bundles = self._held_bundles, []
+        return bundles
 
     def log_carried_blocks(self) -> None:
         self.carry_log.emit_counts(self.events, self.generation)
-
-    def get_encoding(self, peer: Peer, segment: int) -> int:
-        is_inter_site, is_table = peer.site != self.identity.site, segment != DENSE_SEGMENT
-        return ENCODING_CODES[self.config.transport.get_encoding(is_inter_site, is_table)]
-
-    def compute_routes(self, site: str) -> list[Peer]:
-        """Return the server that the workers of `site` use for each shard.
-
-        The site's servers take turns as the aggregators of remote shards. Workers in a site
-        without a server use the shards directly.
-        """
-        shard_counts = Counter({server: 0 for server in self.spare_servers if server.site == site})
-        for server in self.shard_servers:
-            if server.site == site:
-                shard_counts[server] += 1
-        routes = list(self.shard_servers)
-        if shard_counts and self.config.sync.aggregation:
-            for shard, server in enumerate(self.shard_servers):
-                if server.site != site:
-                    routes[shard] = min(shard_counts, key=shard_counts.__getitem__)
-                    shard_counts[routes[shard]] += 1
-        return routes

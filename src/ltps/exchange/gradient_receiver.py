@@ -2,18 +2,18 @@
 
 Invariants:
 - A message joins exactly one step, never one before its own, and is sealed when it does.
-- A step closes only with every source site's missing fraction within the loss limit.
+- A step closes only with every source site's missing fraction within the loss limit. A relay
+  is the exception: it names its absent workers, and its next hops apply the limit.
 """
 
 import math
-import statistics
 import zlib
-from collections import defaultdict, deque
+from collections import defaultdict
+from collections.abc import Callable
 
-from ltps.exchange.closed_step import ClosedStep, group_messages, select_hyperparameters
+from ltps.exchange.closed_step import ClosedStep, add_arrival_times, combine_markers, group_messages
 from ltps.exchange.context import DataContext
-from ltps.exchange.gradient import sum_chunks
-from ltps.exchange.gradient_sender import log_discard
+from ltps.exchange.discards import log_discarded_chunks
 from ltps.exchange.inbox import Inbox, IncomingMessage, SealedMessage, Sender
 from ltps.exchange.link_monitor import LinkMonitor
 from ltps.exchange.loss_limit import (
@@ -22,12 +22,14 @@ from ltps.exchange.loss_limit import (
     measure_site,
     request_excess,
 )
-from ltps.exchange.messages import EndMarker, Join, Leave, Subscribed
+from ltps.exchange.messages import EndMarker
+from ltps.exchange.step_sum import StepSum
 from ltps.exchange.step_timer import StepTimer
-from ltps.link.interfaces import ChunkBatch, Peer, PeerId
+from ltps.link.interfaces import ChunkBatch, PeerId
 from ltps.logs.exchange_events import (
     DelayCause,
     DiscardReason,
+    Hop,
     LinkDegraded,
     LinkRecovered,
     StepClosed,
@@ -36,35 +38,37 @@ from ltps.logs.exchange_events import (
 
 EVALUATION_INTERVAL_PER_SENDER_S = 4e-5
 """Bounds the share of time spent on evaluating a delayed step, which is linear in senders."""
+RELAY_GRACE_FRACTION = 0.05
+"""Of the step timeout: how long a relay waits at least, once most of its workers have pushed."""
 
 
 class GradientReceiver:
-    def __init__(self, context: DataContext, shard: int, is_aggregator: bool) -> None:
+    def __init__(self, context: DataContext, shard: int, hop: Hop, first_step: int) -> None:
         self._context = context
         self._shard = shard
-        self._is_aggregator = is_aggregator
-        self._block_widths = [segment.block_width for segment in context.layout.segments]
-        self.open_step = context.first_step
+        self._hop: Hop = hop
+        self.open_step = first_step
+        self.forward_late_message: Callable[[SealedMessage], None] | None = None
+        """If set, it takes the chunks of late messages instead of the open step's sum."""
         self.senders: dict[PeerId, Sender] = {}
         self._inbox = Inbox(context, shard)
         self._timer = StepTimer(context.config)
         self._link_monitors: dict[str, LinkMonitor] = defaultdict(
             lambda: LinkMonitor(context.config.sync.loss_limit)
         )
-        self._rejoin_steps: dict[int, int] = {}
-        self._first_absent_steps: dict[int, int] = defaultdict(lambda: context.first_step)
         self._empty_step_limit = 0
-        self._worker_counts: deque[int] = deque(maxlen=context.config.sync.staleness_bound + 1)
         self._evaluation_time = -math.inf
-        self._start_step()
+        self._start_step(None)
 
-    def _start_step(self) -> None:
+    def _start_step(self, previous: StepSum | None) -> None:
+        self._sum = StepSum(self._context, self.open_step, self._hop != "shard", previous)
         self._joined_messages: list[SealedMessage] = []
         self._delay_causes: dict[tuple[str, DelayCause], None] = {}
         self._inbox.start_step()
-        self._select_expected_senders()
+        self.select_expected_senders()
 
-    def _select_expected_senders(self) -> None:
+    def select_expected_senders(self) -> None:
+        """Call this after any change of `senders`."""
         step = self.open_step
         active = [
             sender
@@ -89,37 +93,17 @@ class GradientReceiver:
 
     def _record_flush(self, message: IncomingMessage) -> None:
         """A worker's last step may be the job's, so it waits for every sender."""
-        self._is_flushing |= message.marker.is_flush and message.sender.peer.role == "worker"
+        marker = message.marker
+        if marker.is_flush and marker.worker_count and message.sender.peer.role != "server":
+            self._is_flushing = True
 
-    def add_senders(self, peers: list[Peer], is_initial: bool) -> None:
-        first_step = self._context.first_step if is_initial else math.inf
-        for peer in peers:
-            self.senders[peer.peer_id] = Sender(
-                peer, first_step, is_initial, last_ended_step=self._context.first_step - 1
-            )
-        self._select_expected_senders()
+    @property
+    def has_accepted_messages(self) -> bool:
+        """Whether a late message has joined the open step."""
+        return bool(self._joined_messages)
 
-    def remove_sender(self, peer_id: PeerId) -> None:
-        """Fence a worker's incarnation and drop its unsealed messages."""
-        sender = self.senders.pop(peer_id)
-        sender.messages.clear()
-        # No version above open_step exists, so the worker cannot have computed this step.
-        bound, index = self._context.config.sync.staleness_bound, sender.peer.index
-        self._rejoin_steps[index] = self.open_step + bound + 1
-        stop_step = min(sender.last_ended_step + 1, self.open_step)
-        self._first_absent_steps[index] = max(self._first_absent_steps[index], stop_step)
-        self._select_expected_senders()
-
-    def subscribe_sender(self, peer: Peer) -> Subscribed:
-        context, sender = self._context, self.senders[peer.peer_id]
-        first_step = max(self.open_step, self._rejoin_steps.get(peer.index, 0))
-        if not sender.is_established and context.config.sync.staleness_bound == 0:
-            # A late message would be refused, so steps wait for the worker from `first_step` on.
-            sender.first_step, sender.is_established = first_step, True
-            self._select_expected_senders()
-        return Subscribed(
-            context.generation, self._shard, first_step, self._first_absent_steps[peer.index]
-        )
+    def is_overdue(self, now: float) -> bool:
+        return self._timer.is_overdue(now)
 
     def allow_empty_steps(self, stop_step: int) -> None:
         """Let the steps below `stop_step` close even if no worker contributes to them."""
@@ -127,38 +111,42 @@ class GradientReceiver:
             self._empty_step_limit = stop_step
             self._has_changed = True
 
-    def handle_message(self, source: PeerId, message: EndMarker | Join | Leave, now: float) -> None:
-        sender = self.senders[source]
-        if isinstance(message, EndMarker):
-            self._inbox.add_marker(sender, message, now)
-            return
-        if isinstance(message, Leave):
-            sender.stop_step = message.stop_step
-        elif sender.peer.role == "worker":
-            sender.first_step = message.first_step
-        self._select_expected_senders()
+    def handle_marker(self, sender: Sender, marker: EndMarker, now: float) -> None:
+        self._inbox.add_marker(sender, marker, now)
 
-    def handle_chunks(self, source: PeerId, step: int, chunks: ChunkBatch, now: float) -> None:
-        if sender := self.senders.get(source):
-            self._has_changed |= self._inbox.add_chunks(sender, step, chunks, now)
+    def handle_chunks(self, sender: Sender, step: int, chunks: ChunkBatch, now: float) -> None:
+        if new_chunks := self._inbox.add_chunks(sender, step, chunks, now):
+            self._has_changed |= sender.messages[step].end_time is not None
+            if step == self.open_step:
+                self._sum.add_batch(new_chunks)
 
     def _handle_ended_message(self, message: IncomingMessage, now: float) -> None:
         sender = message.sender
+        if not message.is_ended:
+            return
         sender.last_ended_step = max(sender.last_ended_step, message.step)
         self._timer.record_message(now)
         self._has_changed = True
         if message.step < self.open_step:
             self._joined_messages.append(self._inbox.seal_message(message, self.open_step))
+            if self.forward_late_message:
+                self.forward_late_message(self._joined_messages[-1])
         if message.step < self.open_step or not sender.is_established:
             sender.is_established = True
-            self._select_expected_senders()
+            self.select_expected_senders()
         elif message.step == self.open_step:
             self._awaited[sender.peer.site].discard(sender)
             self._record_flush(message)
+            site = sender.peer.site
+            if self._hop == "relay" and 2 * len(self._awaited[site]) + 2 >= len(
+                self._expected.get(site, ())
+            ):
+                self._timer.postpone_expiry(now, RELAY_GRACE_FRACTION)
 
     def get_timer(self) -> float:
         if self._has_changed:
-            time = self._evaluation_time + EVALUATION_INTERVAL_PER_SENDER_S * len(self.senders)
+            interval_s = EVALUATION_INTERVAL_PER_SENDER_S * sum(map(len, self._expected.values()))
+            time = self._evaluation_time + (interval_s if self._delay_causes else 0)
         elif self._evaluation_time < self._timer.expiry_time:
             time = self._timer.expiry_time
         else:
@@ -204,6 +192,9 @@ class GradientReceiver:
         """Return whether the site lets the step close, and log the delay if it does not."""
         context, counts = self._context, status.counts
         sync = context.config.sync
+        if self._hop == "relay":
+            can_omit_workers = sync.staleness_bound > 0 and not self._is_flushing
+            return len(status.absent_senders) <= len(status.messages) * can_omit_workers
         cause = enforce_loss_limit(status, sync, self._inbox)
         if self._is_flushing and status.absent_senders:
             cause = "absent_senders"
@@ -218,7 +209,7 @@ class GradientReceiver:
             self._delay_causes[counts.site, cause] = None
             context.events.emit(
                 StepDelayed(
-                    "aggregator" if self._is_aggregator else "shard",
+                    self._hop,
                     context.generation,
                     self._shard,
                     self.open_step,
@@ -232,94 +223,79 @@ class GradientReceiver:
 
     def _close_step(self, statuses: list[SiteStatus], now: float) -> ClosedStep:
         context, step = self._context, self.open_step
+        # A sender that has left may still deliver what was left over.
         messages = self._joined_messages + [
             self._inbox.seal_message(message, step)
-            for status in statuses
-            for message in status.messages
+            for sender in self.senders.values()
+            if (message := sender.messages.get(step)) and message.is_ended
         ]
-        is_rescaled = context.config.sync.get_compensation() == "rescale"
-        scaled_batches = [
-            (batch, message.marker.chunk_count / message.accepted_count if is_rescaled else 1.0)
-            for message in messages
-            for batch in message.batches
-        ]
-        parts = sum_chunks(scaled_batches, self._block_widths, by_origin=self._is_aggregator)
-        marker = self._combine_markers(statuses, messages)
-        oldest_step = min((part.origin_step for part in parts), default=step)
-        # Workers that have left still count while parts from their steps arrive.
-        self._worker_counts.append(marker.worker_count)
-        divisor = max(1, *list(self._worker_counts)[oldest_step - step - 1 :])
+        forwarded_count = len(self._joined_messages) if self.forward_late_message else 0
+        self._complete_sum(messages[forwarded_count:])
+        marker = combine_markers(step, statuses, messages)
         sites = [status.counts for status in statuses]
         expected_count = max(1, sum(site.expected for site in sites))
         causes = [cause for _, cause in self._delay_causes]
-        context.events.emit(
-            StepClosed(
-                "aggregator" if self._is_aggregator else "shard",
-                context.generation,
-                self._shard,
-                step,
-                interval_ms=self._timer.record_close(now),
-                missing_fraction=round(
-                    sum(site.lost + site.absent for site in sites) / expected_count, 5
-                ),
-                end_to_end_missing_fraction=round(marker.missing_fraction, 5),
-                delay_cause=min(causes, default=None),
-                worker_count=marker.worker_count,
-                sites=sites,
-                messages=group_messages(messages),
-                summed_chunk_count=sum(len(batch) for batch, _ in scaled_batches),
-                oldest_origin_step=oldest_step if parts else None,
-                duplicate_chunk_count=self._inbox.duplicate_count,
-                refused_chunk_count=self._inbox.refused_count,
-                hyperparameter_checksum=(
-                    zlib.crc32(marker.hyperparameters) if marker.hyperparameters else None
-                ),
-                divisor=divisor,
-            )
+        event = StepClosed(
+            self._hop,
+            context.generation,
+            self._shard,
+            step,
+            interval_ms=self._timer.record_close(now),
+            missing_fraction=round(
+                sum(site.lost + site.absent for site in sites) / expected_count, 5
+            ),
+            end_to_end_missing_fraction=round(marker.missing_fraction, 5),
+            delay_cause=min(causes, default=None),
+            worker_count=marker.worker_count,
+            sites=sites,
+            messages=group_messages(messages),
+            summed_chunk_count=sum(map(len, self._sum.batches.values()))
+            + sum(item.accepted_count for item in messages[:forwarded_count]),
+            oldest_origin_step=self._sum.oldest_origin_step,
+            duplicate_chunk_count=self._inbox.duplicate_count,
+            refused_chunk_count=self._inbox.refused_count,
+            hyperparameter_checksum=(
+                zlib.crc32(marker.hyperparameters) if marker.hyperparameters else None
+            ),
+            divisor=context.config.cluster.worker_count,
         )
+        add_arrival_times(event, statuses, now)
+        context.events.emit(event)
         self._monitor_links(messages)
         self.open_step += 1
-        self._start_step()
-        return ClosedStep(marker, parts, divisor)
+        closed = ClosedStep(
+            marker, self._sum, [name for site in sites for name in site.absent_senders]
+        )
+        self._start_step(self._sum)
+        return closed
+
+    def _complete_sum(self, messages: list[SealedMessage]) -> None:
+        """Make the sum that of `messages`. It is rebuilt if it has a part of any other message."""
+        is_rescaled = self._context.config.sync.get_compensation() == "rescale"
+        scaled_batches = {
+            id(batch): (batch, item.marker.chunk_count / item.accepted_count if is_rescaled else 1)
+            for item in messages
+            for batch in item.batches
+        }
+        if any(
+            key not in scaled_batches or scaled_batches[key][1] != 1 for key in self._sum.batches
+        ):
+            self._sum = StepSum(self._context, self.open_step, self._hop != "shard", self._sum)
+        for key, (batch, scale) in scaled_batches.items():
+            if key not in self._sum.batches:
+                self._sum.add_batch(batch, scale)
 
     def discard_late_messages(self, reason: DiscardReason) -> None:
         """Log the accepted late messages of an open step that will never close."""
-        batches = [(batch, 1.0) for message in self._joined_messages for batch in message.batches]
+        for message in () if self.forward_late_message else self._joined_messages:
+            for batch in message.batches:
+                log_discarded_chunks(self._context, self._shard, batch, reason, is_in_account=False)
         self._joined_messages = []
-        for part in sum_chunks(batches, self._block_widths, by_origin=True):
-            log_discard(self._context, self._shard, part, reason, is_in_account=False)
 
-    def _combine_markers(
-        self, statuses: list[SiteStatus], messages: list[SealedMessage]
-    ) -> EndMarker:
-        worker_count, delivered_worker_count = 0, 0.0
-        markers = []
-        for status in statuses:
-            site_markers = [message.marker for message in status.messages]
-            markers += site_markers
-            site_worker_count = sum(marker.worker_count for marker in site_markers) + sum(
-                sender.last_marked.marker.worker_count if sender.last_marked else 1
-                for sender in status.absent_senders
-            )
-            upstream_fraction = max((marker.missing_fraction for marker in site_markers), default=0)
-            hop_fraction = status.counts.missing / max(1, status.counts.expected)
-            worker_count += site_worker_count
-            delivered_worker_count += (
-                site_worker_count * (1 - upstream_fraction) * (1 - hop_fraction)
-            )
-        return EndMarker(
-            self._context.generation,
-            self._shard,
-            self.open_step,
-            select_hyperparameters(messages, self.open_step),
-            sorted({segment for message in messages for segment in message.marker.segments}),
-            is_flush=all(marker.is_flush for marker in markers),
-            worker_count=worker_count,
-            missing_fraction=1 - delivered_worker_count / worker_count if worker_count else 0.0,
-            discarded_fraction=statistics.fmean(
-                [marker.discarded_fraction for marker in markers] or [0]
-            ),
-        )
+    def close_without_senders(self, now: float) -> ClosedStep:
+        """Close the open step with only the late messages that have joined it."""
+        self.senders = {}
+        return self._close_step([], now)
 
     def _monitor_links(self, messages: list[SealedMessage]) -> None:
         messages_by_site = defaultdict(list)

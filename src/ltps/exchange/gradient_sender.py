@@ -1,9 +1,13 @@
-"""The sending side of a gradient hop, with bounded residual carry.
+"""The sending side of a gradient hop.
+
+The *backlog* holds deferred chunks and the residual: the chunks that a receipt lists as missing.
+It becomes the start of the next message.
 
 Invariants:
-- Every pending block is in exactly one of: an unsent message, a message without a receipt, or
-  the residual. Only a receipt moves a sent block anywhere, so none is delivered twice.
-- No chunk contains a part older than `staleness_bound` relative to its message's step.
+- Every pending chunk is in exactly one of: a queued message, a message without a receipt, or the
+  backlog. Only the receiver's statement that it did not accept a chunk lets it be sent again.
+- No chunk is older than `staleness_bound` relative to its message's step.
+- End markers leave in the order of their steps.
 """
 
 import functools
@@ -12,250 +16,277 @@ from dataclasses import dataclass, field
 
 import msgspec
 import numpy as np
+from numba import njit
 
 from ltps.exchange.chunks import (
-    IS_RETRANSMISSION,
+    BLOCK_COUNT,
+    CHUNK_INDEX,
+    FLAGS,
+    MESSAGE_ID,
+    OLDEST_STEP,
+    RETRANSMITTED,
     ChunkKind,
     MessageKey,
     concatenate_chunks,
-    write_field,
+    count_blocks,
+    create_empty_chunk,
+    read_field,
+    read_integer,
+    write_integer,
 )
 from ltps.exchange.context import DataContext
-from ltps.exchange.gradient import GradientPart, encode_gradient, merge_ids
+from ltps.exchange.discards import log_discarded_chunks
 from ltps.exchange.messages import EndMarker, Receipt, RetransmitRequest
-from ltps.link.interfaces import ChunkBatch, Peer, Priority, Transfer
-from ltps.logs.exchange_events import DiscardReason, GradientAccount, GradientDiscarded
-from ltps.tensors.layout import DENSE_SEGMENT, Ids
+from ltps.link.interfaces import ChunkBatch, PeerId, Priority
+from ltps.logs.exchange_events import DiscardReason, GradientAccount
+from ltps.tensors.codec import Bytes
+from ltps.tensors.layout import Ids
+from ltps.tensors.memory import NO_ALLOCATION
 
-MAX_LOGGED_ROW_COUNT = 128
 DISCARD_WINDOW_STEP_COUNT = 16
-MIN_DEFERRED_ATTEMPT_COUNT = 3
-"""A part is deferred only if that leaves it this many steps in which to arrive."""
-_NO_POSITIONS = np.empty(0, np.int64)
 
 
-def log_discard(
-    context: DataContext,
-    shard: int,
-    part: GradientPart,
-    reason: DiscardReason,
-    is_in_account: bool = True,
-) -> None:
-    segment = context.layout.segments[part.segment]
-    local_rows = merge_ids([part.ids // segment.blocks_per_row])
-    rows = {}
-    if part.segment != DENSE_SEGMENT and len(local_rows) <= MAX_LOGGED_ROW_COUNT:
-        rows[segment.name] = context.layout.get_global_rows(shard, local_rows).tolist()
-    context.events.emit(
-        GradientDiscarded(
-            context.generation, shard, part.origin_step, reason, len(part.ids), rows, is_in_account
-        )
-    )
+@njit("void(u1[:, ::1], i8, i8)", cache=True, **NO_ALLOCATION)
+def _number_chunks(payloads: Bytes, step: int, first_index: int) -> None:
+    for chunk in range(len(payloads)):
+        write_integer(payloads[chunk], MESSAGE_ID, step)
+        write_integer(payloads[chunk], CHUNK_INDEX, first_index + chunk)
+
+
+@njit("void(u1[:, ::1], i8, i8[::1])", cache=True, **NO_ALLOCATION)
+def _count_blocks_by_age(payloads: Bytes, step: int, counts: Ids) -> None:
+    for chunk in range(len(payloads)):
+        age = step - read_integer(payloads[chunk], OLDEST_STEP)
+        counts[min(max(age, 0), len(counts) - 1)] += read_integer(payloads[chunk], BLOCK_COUNT)
 
 
 @dataclass(slots=True)
-class _SentMessage:
-    """One step's chunks: those deferred from the previous step, if any, then its own."""
-
-    batches: list[ChunkBatch] = field(default_factory=list)
-    parts: list[tuple[GradientPart, Ids]] = field(default_factory=list)
-    rounding_errors: list[tuple[GradientPart, Ids]] = field(default_factory=list)
-    transfers: list[Transfer] = field(default_factory=list)
-    retransmitted_indices: list[int] = field(default_factory=list)
-    chunk_count: int = 0
-    unsent_transfer_count: int = 0
+class _Message:
+    step: int
     marker: EndMarker | None = None
+    batches: list[ChunkBatch] = field(default_factory=list)
+    chunk_count: int = 0
+    unsent_batch_count: int = 0
+    sent_marker: EndMarker | None = None
 
 
 class GradientSender:
-    def __init__(
-        self, context: DataContext, shard: int, receiver: Peer, account: GradientAccount
-    ) -> None:
+    def __init__(self, context: DataContext, shard: int, account: GradientAccount) -> None:
         self._context = context
         self._shard = shard
-        self._receiver = receiver
         self._account = account
-        self._unsent: deque[tuple[EndMarker, list[GradientPart]]] = deque()
-        self._sent: dict[int, _SentMessage] = {}
-        self._residual: list[GradientPart] = []
-        self._rounding_errors: list[GradientPart] = []
+        self._receiver: PeerId | None = None
+        self._queued: deque[tuple[EndMarker, list[ChunkBatch]]] = deque()
+        self._sent: dict[int, _Message] = {}
+        self._backlog: list[ChunkBatch] = []
         self._recent_computed_count = 0.0
         self._recent_discarded_count = 0.0
-        self._generator = np.random.default_rng(
-            (context.config.job.seed, context.generation, context.identity.index, shard)
-        )
 
-    @property
-    def is_idle(self) -> bool:
-        """Whether every pushed message has its receipt."""
-        return not self._unsent and not self._sent
+    def get_first_pending_step(self) -> int | None:
+        """Return the lowest step whose message has no receipt."""
+        return next(iter(self._sent), self._queued[0][0].step if self._queued else None)
+
+    def needs_flush(self) -> bool:
+        """Return whether chunks can be left over once the pending messages have their receipts."""
+        markers = [item.marker for item in self._sent.values()] + [item[0] for item in self._queued]
+        if markers and not (markers[-1] and markers[-1].is_flush):
+            return True
+        return bool(self._backlog and not self._queued)
 
     def has_unsent_chunks(self, stop_step: int) -> bool:
         """Return whether a message of a step below `stop_step` still waits for the network."""
-        return any(
-            message.unsent_transfer_count
-            for step, message in self._sent.items()
-            if step < stop_step
-        )
+        for step, message in self._sent.items():
+            if step < stop_step and message.unsent_batch_count:
+                return True
+        return False
 
-    def queue_message(self, marker: EndMarker, parts: list[GradientPart]) -> None:
-        """Enter `parts` in the account; `send_messages` encodes and sends them."""
-        block_count = sum(len(part.ids) for part in parts)
-        self._account.computed += block_count
-        self._account.pending += block_count
-        decay = 1 - 1 / DISCARD_WINDOW_STEP_COUNT
-        self._recent_computed_count = self._recent_computed_count * decay + block_count
-        self._recent_discarded_count *= decay
-        self._unsent.append((marker, parts))
+    def connect_receiver(self, receiver: PeerId) -> None:
+        self._receiver = receiver
+        self._send_queued_messages()
 
-    def send_messages(self, defer_rows: bool = False) -> None:
-        """Send the queued messages. A flush waits for the receipts of all earlier messages.
-
-        With `defer_rows`, table parts become the start of the next step's message, which the
-        caller must then push. They use idle link time, and no step waits for them meanwhile.
-        """
-        while self._unsent:
-            marker, parts = self._unsent[0]
-            if marker.is_flush and any(step < marker.step for step in self._sent):
-                return
-            self._unsent.popleft()
-            self._send_message(marker, parts, defer_rows and not marker.is_flush)
-
-    def _send_message(self, marker: EndMarker, parts: list[GradientPart], defer_rows: bool) -> None:
-        oldest_step = marker.step - self._context.config.sync.staleness_bound
-        current_parts: list[GradientPart] = []
-        deferred_parts: list[GradientPart] = []
-        for part in parts:
-            can_wait = part.origin_step - oldest_step >= MIN_DEFERRED_ATTEMPT_COUNT
-            is_deferred = defer_rows and can_wait and part.segment != DENSE_SEGMENT
-            (deferred_parts if is_deferred else current_parts).append(part)
-        for part in self._residual:
-            if part.origin_step < oldest_step:
-                self._discard_part(part, "expired")
+    def disconnect_receiver(self, is_lost: bool) -> None:
+        """Queue the messages without a receipt again, except what a lost receiver may have used."""
+        self._receiver = None
+        for message in reversed(self._sent.values()):
+            batches = [ChunkBatch(item.payloads.copy(), item.lengths) for item in message.batches]
+            if is_lost and message.sent_marker:
+                self._discard_chunks(batches, "lost_server")
+                batches = []
+            if message.marker:
+                self._queued.appendleft((message.marker, batches))
             else:
-                current_parts.append(part)
-        # Each rounding error goes into one encoding only.
-        deferred_segments = {part.segment for part in deferred_parts}
-        errors = self._rounding_errors
-        deferred_errors = [error for error in errors if error.segment in deferred_segments]
-        current_errors = [error for error in errors if error.segment not in deferred_segments]
-        self._residual, self._rounding_errors = [], []
-        message = self._send_parts(marker.step, current_parts, current_errors, Priority.GRADIENTS)
-        discarded_fraction = self._recent_discarded_count / max(1, self._recent_computed_count)
-        message.marker = msgspec.structs.replace(
-            marker,
-            chunk_count=message.chunk_count,
-            discarded_fraction=marker.discarded_fraction + discarded_fraction,
+                self._backlog += batches
+        self._sent = {}
+
+    def queue_message(self, marker: EndMarker, batches: list[ChunkBatch]) -> None:
+        decay = 1 - 1 / DISCARD_WINDOW_STEP_COUNT
+        self._recent_computed_count *= decay
+        self._recent_discarded_count *= decay
+        self._queued.append((marker, self._add_to_account(batches)))
+        self._send_queued_messages()
+
+    def amend_message(self, marker: EndMarker, batches: list[ChunkBatch]) -> None:
+        """Add `batches` to the message of `marker.step` if it has no receipt, else defer them."""
+        batches = self._add_to_account(batches)
+        if message := self._sent.get(marker.step):
+            message.marker = marker
+            self._send_batches(message, batches, Priority.GRADIENTS)
+            self._send_due_markers()
+            return
+        for index, (queued_marker, queued_batches) in enumerate(self._queued):
+            if queued_marker.step == marker.step:
+                self._queued[index] = marker, queued_batches + batches
+                return
+        self._backlog += batches
+
+    def defer_chunks(self, chunks: ChunkBatch) -> None:
+        self._backlog += self._add_to_account([chunks])
+
+    def send_backlog(self, step: int) -> None:
+        """Start the message of `step`, which is the next to be queued, as background traffic."""
+        if self._backlog and self._receiver and not self._queued:
+            batches = self._take_backlog(step)
+            self._send_batches(self._open_message(step), batches, Priority.DEFERRED_GRADIENTS)
+
+    def _add_to_account(self, batches: list[ChunkBatch]) -> list[ChunkBatch]:
+        batches = [batch for batch in batches if len(batch.lengths)]
+        for batch in batches:
+            block_count = count_blocks(batch.payloads)
+            self._account.computed += block_count
+            self._account.pending += block_count
+            self._recent_computed_count += block_count
+        return batches
+
+    def _take_backlog(self, step: int) -> list[ChunkBatch]:
+        if not self._backlog:
+            return []
+        chunks, self._backlog = concatenate_chunks(self._backlog), []
+        ages, bound = (
+            step - read_field(chunks, OLDEST_STEP),
+            self._context.config.sync.staleness_bound,
         )
-        self._send_marker_if_due(message)
-        if deferred_parts:
-            priority = Priority.DEFERRED_GRADIENTS
-            self._send_parts(marker.step + 1, deferred_parts, deferred_errors, priority)
+        if (ages.view(np.uint64) <= bound).all():
+            return [chunks]
+        self._discard_chunks([chunks[ages > bound]], "expired")
+        self._backlog = list(filter(None, [chunks[ages < 0]]))
+        return list(filter(None, [chunks[(ages >= 0) & (ages <= bound)]]))
 
-    def _send_parts(
-        self,
-        step: int,
-        parts: list[GradientPart],
-        rounding_errors: list[GradientPart],
-        priority: Priority,
-    ) -> _SentMessage:
-        context, message = self._context, self._sent.setdefault(step, _SentMessage())
-        gradient = encode_gradient(
-            MessageKey(ChunkKind.GRADIENT, context.generation, self._shard, step),
-            parts,
-            rounding_errors,
-            # An aggregator rounds to its shard's encoding, so it needs no more precise input.
-            functools.partial(context.get_encoding, context.shard_servers[self._shard]),
-            context.chunk_size,
-            self._generator,
-            first_index=message.chunk_count,
-        )
+    def _open_message(self, step: int) -> _Message:
+        for message in self._sent.values():
+            if message.step < step and not message.marker:  # The worker has skipped that step.
+                message.marker = EndMarker(self._shard, message.step, worker_count=0)
+                self._send_due_markers()
+        return self._sent.setdefault(step, _Message(step))
 
-        def handle_sent() -> None:
-            message.unsent_transfer_count -= 1
-            self._send_marker_if_due(message)
+    def _send_queued_messages(self) -> None:
+        """A flush waits for the receipts of all earlier messages."""
+        while self._queued and self._receiver:
+            marker, batches = self._queued[0]
+            message = self._open_message(marker.step)
+            if marker.is_flush and len(self._sent) > 1:
+                return
+            self._queued.popleft()
+            message.marker, batches = marker, self._take_backlog(marker.step) + batches
+            if not batches and not message.chunk_count and marker.worker_count:
+                # The loss limit counts chunks, so a worker without any would have no weight in it.
+                key = ChunkKind.GRADIENT, self._context.generation, self._shard, marker.step
+                batches = [create_empty_chunk(MessageKey(*key))]
+            self._send_batches(message, batches, Priority.GRADIENTS)
+            if not batches:
+                self._send_due_markers()
 
-        if chunks := gradient.chunks:
-            self._account.sent_chunk_count += len(chunks)
-            message.chunk_count += len(chunks)
-            message.batches.append(chunks)
-            message.parts += gradient.parts
-            message.rounding_errors += gradient.rounding_errors
-            message.unsent_transfer_count += 1
-            peer_id = self._receiver.peer_id
-            message.transfers.append(
-                context.network.send_chunks(peer_id, chunks, priority, on_sent=handle_sent)
-            )
-        return message
+    def _send_batches(
+        self, message: _Message, batches: list[ChunkBatch], priority: Priority
+    ) -> None:
+        on_sent = functools.partial(self._handle_sent_batch, message)
+        for batch in batches:
+            _number_chunks(batch.payloads, message.step, message.chunk_count)
+            message.batches.append(batch)
+            message.chunk_count += len(batch.lengths)
+            message.unsent_batch_count += 1
+            self._account.sent_chunk_count += len(batch.lengths)
+            self._context.outbox.add_chunks(self._receiver or b"", batch, priority, False, on_sent)
 
-    def _send_marker_if_due(self, message: _SentMessage) -> None:
-        if message.marker and not message.unsent_transfer_count:
-            self._context.network.send_message(self._receiver.peer_id, message.marker)
+    def _handle_sent_batch(self, message: _Message) -> None:
+        message.unsent_batch_count -= 1
+        self._send_due_markers()
+
+    def _send_due_markers(self) -> None:
+        for message in self._sent.values():
+            if not (marker := message.marker) or message.unsent_batch_count or not self._receiver:
+                return
+            if marker is not message.sent_marker:
+                message.sent_marker = marker
+                fraction = self._recent_discarded_count / max(1, self._recent_computed_count)
+                marker = msgspec.structs.replace(
+                    marker,
+                    shard=self._shard,
+                    chunk_count=message.chunk_count,
+                    discarded_fraction=marker.discarded_fraction + fraction,
+                )
+                self._context.outbox.add_message(self._receiver, marker)
 
     def handle_retransmit_request(self, request: RetransmitRequest) -> None:
-        message = self._sent[request.step]
-        chunks = concatenate_chunks(message.batches)[np.array(request.chunk_indices)]
-        write_field(chunks, IS_RETRANSMISSION, np.ones(len(chunks), np.int64))
-        message.retransmitted_indices += request.chunk_indices
-        self._account.retransmitted_chunk_count += len(chunks)
-        # The open step waits for these chunks, so they precede the gradients of later steps.
-        message.transfers.append(
-            self._context.network.send_chunks(
-                self._receiver.peer_id, chunks, Priority.PARAMETERS, repair=True
-            )
-        )
+        if self._receiver and (message := self._sent.get(request.step)):
+            chunks = concatenate_chunks(message.batches)[np.array(request.chunk_indices)]
+            chunks.payloads[:, FLAGS[0]] |= RETRANSMITTED
+            self._account.retransmitted_chunk_count += len(chunks)
+            # The open step waits for these chunks, so they precede the gradients of later steps.
+            self._context.outbox.add_chunks(self._receiver, chunks, Priority.PARAMETERS)
 
     def handle_receipt(self, receipt: Receipt) -> None:
+        context, account = self._context, self._account
         message = self._sent.pop(receipt.step)
-        for transfer in message.transfers:
-            transfer.cancel()
-        bitmap = np.frombuffer(receipt.bitmap, np.uint8)
-        is_missing = np.unpackbits(bitmap, count=message.chunk_count) == 0
-        accepted_chunk_count = len(is_missing) - int(np.count_nonzero(is_missing))
-        self._account.accepted_chunk_count += accepted_chunk_count
-        self._account.sealed_chunk_count += len(is_missing)
-        if indices := message.retransmitted_indices:
-            self._account.repaired_chunk_count += int(np.count_nonzero(~is_missing[indices]))
-        compensation = self._context.config.sync.get_compensation()
-        is_complete = accepted_chunk_count == message.chunk_count
-        for part, chunk_indices in message.parts:
-            positions = _NO_POSITIONS if is_complete else is_missing[chunk_indices].nonzero()[0]
-            applied_count = len(part.ids) - len(positions)
-            self._account.applied += applied_count
-            self._account.pending -= applied_count
-            if part.origin_step < receipt.joined_step:
-                self._context.carry_log.add_accepted_blocks(
-                    part.origin_step, receipt.joined_step, applied_count
+        accepted, accepted_count = (
+            message.batches,
+            receipt.chunk_count - len(receipt.missing_indices),
+        )
+        account.accepted_chunk_count += accepted_count
+        account.repaired_chunk_count += receipt.repaired_count
+        account.sealed_chunk_count += receipt.chunk_count
+        if accepted_count < message.chunk_count:
+            is_missing = np.arange(message.chunk_count) >= receipt.chunk_count
+            is_missing[receipt.missing_indices] = True
+            chunks = concatenate_chunks(message.batches)
+            accepted = [chunks[~is_missing]]
+            self._compensate_chunks(chunks[is_missing], accepted_count > 0)
+        block_counts = np.zeros(context.config.sync.staleness_bound + 1, np.int64)
+        for batch in accepted:
+            _count_blocks_by_age(batch.payloads, message.step, block_counts)
+        for age, count in enumerate(block_counts.tolist()):
+            if count:
+                account.applied += count
+                account.pending -= count
+                context.carry_log.add_accepted_blocks(
+                    message.step - age, receipt.joined_step, count
                 )
-            if not len(positions):
-                continue
-            missing = part.select_blocks(positions)
-            if compensation == "residual":
-                self._residual.append(missing)
-            elif compensation == "rescale" and accepted_chunk_count:
-                self._account.rescaled += len(missing.ids)
-                self._account.pending -= len(missing.ids)
-            else:
-                self._discard_part(missing, "uncompensated")
-        for error, chunk_indices in message.rounding_errors:
-            if not is_complete:
-                error.values[is_missing[chunk_indices]] = 0
-            self._rounding_errors.append(error)
-        self.send_messages()
+        self._send_due_markers()
+        self._send_queued_messages()
+
+    def _compensate_chunks(self, chunks: ChunkBatch, has_accepted_chunks: bool) -> None:
+        compensation = self._context.config.sync.get_compensation()
+        if not (block_count := count_blocks(chunks.payloads)):
+            return
+        if compensation == "residual":
+            self._backlog.append(chunks)
+        elif compensation == "rescale" and has_accepted_chunks:
+            self._account.rescaled += block_count
+            self._account.pending -= block_count
+        else:
+            self._discard_chunks([chunks], "uncompensated")
 
     def discard_pending(self, reason: DiscardReason) -> None:
-        """Stop sending. Blocks without a receipt count as discarded, though some may be applied."""
-        parts = self._residual + [part for _, parts in self._unsent for part in parts]
-        for message in self._sent.values():
-            parts += [part for part, _ in message.parts]
-            for transfer in message.transfers:
-                transfer.cancel()
-        self._residual, self._unsent, self._sent = [], deque(), {}
-        for part in parts:
-            self._discard_part(part, reason)
+        """Stop sending. Chunks without a receipt count as discarded, though some may be applied."""
+        self.disconnect_receiver(is_lost=False)
+        batches = self._backlog + [batch for _, queued in self._queued for batch in queued]
+        self._backlog, self._queued = [], deque()
+        self._discard_chunks(batches, reason)
 
-    def _discard_part(self, part: GradientPart, reason: DiscardReason) -> None:
-        self._account.pending -= len(part.ids)
-        self._account.discarded += len(part.ids)
-        self._recent_discarded_count += len(part.ids)
-        log_discard(self._context, self._shard, part, reason)
+    def _discard_chunks(self, batches: list[ChunkBatch], reason: DiscardReason) -> None:
+        if batches:
+            chunks = concatenate_chunks(batches)
+            block_count = count_blocks(chunks.payloads)
+            self._account.pending -= block_count
+            self._account.discarded += block_count
+            self._recent_discarded_count += block_count
+            log_discarded_chunks(self._context, self._shard, chunks, reason, is_in_account=True)

@@ -1,7 +1,7 @@
 """Reassembly and sealing of the gradient messages that one receiver gets.
 
-A message is *ended* when its end marker has arrived and its chunks have either all arrived or
-had time to. A *sealed* message has a receipt and accepts nothing more.
+A message is *ended* when its end marker has arrived and either enough of its chunks have, or
+they had time to. A *sealed* message has a receipt and accepts nothing more.
 """
 
 import heapq
@@ -9,12 +9,10 @@ import itertools
 import math
 from dataclasses import dataclass, field
 
-import numpy as np
-
+from ltps.exchange.chunk_collector import ChunkCollector
 from ltps.exchange.chunks import (
     CHUNK_INDEX,
     OLDEST_STEP,
-    ChunkCollector,
     concatenate_chunks,
     read_field,
 )
@@ -33,6 +31,8 @@ class Sender:
     """Infinite until a rejoining worker has joined."""
     is_established: bool
     """False while no step waits for a rejoining worker, because its first message may be late."""
+    is_joining: bool = False
+    """Whether its next `Join` sets `first_step`."""
     stop_step: float = math.inf
     last_ended_step: int = -1
     last_marked: "IncomingMessage | None" = None
@@ -46,8 +46,13 @@ class IncomingMessage:
     collector: ChunkCollector = field(default_factory=ChunkCollector)
     marker: EndMarker = field(init=False)
     marker_time: float | None = None
-    is_ended: bool = False
+    end_time: float | None = None
     requested_indices: set[int] = field(default_factory=set)
+
+    @property
+    def is_ended(self) -> bool:
+        """A chunk beyond the end marker's count shows that another marker is on its way."""
+        return self.end_time is not None and self.collector.stop_index <= self.marker.chunk_count
 
     @property
     def missing_count(self) -> int:
@@ -78,40 +83,55 @@ class Inbox:
         self._end_timers: list[tuple[float, int, IncomingMessage]] = []
         self._timer_ids = itertools.count()
 
-    def add_chunks(self, sender: Sender, step: int, chunks: ChunkBatch, now: float) -> bool:
-        """Store `chunks`. Return whether they belong to a message that has already ended."""
-        message, last_marked = sender.messages.get(step), sender.last_marked
-        if message is None and last_marked is not None and step <= last_marked.step:
+    def add_chunks(
+        self, sender: Sender, step: int, chunks: ChunkBatch, now: float
+    ) -> ChunkBatch | None:
+        """Store and return those of `chunks` that are new, unless their message is sealed."""
+        if self._is_sealed(sender, step):
             self.refused_count += len(chunks)
-            if step == last_marked.step:
+            if (last_marked := sender.last_marked) and step == last_marked.step:
                 self._collect_chunks(last_marked, chunks, now)
                 last_marked.collector.batches = []
-            return False
+            return None
         message = self._get_message(sender, step)
-        self.duplicate_count += len(chunks) - self._collect_chunks(message, chunks, now)
+        new_chunks = self._collect_chunks(message, chunks, now)
+        self.duplicate_count += len(chunks) - len(new_chunks)
         if message.marker_time is not None and not message.is_ended and not message.missing_count:
             self._schedule_end(message, now)
-        return message.is_ended
+        return new_chunks
+
+    def _is_sealed(self, sender: Sender, step: int) -> bool:
+        """End markers arrive in order, so a step up to the last marked one has had its marker."""
+        last_marked = sender.last_marked
+        return last_marked is not None and step <= last_marked.step and step not in sender.messages
 
     def _get_message(self, sender: Sender, step: int) -> IncomingMessage:
         if step not in sender.messages:
             sender.messages[step] = IncomingMessage(sender, step)
         return sender.messages[step]
 
-    def _collect_chunks(self, message: IncomingMessage, chunks: ChunkBatch, now: float) -> int:
+    def _collect_chunks(
+        self, message: IncomingMessage, chunks: ChunkBatch, now: float
+    ) -> ChunkBatch:
         """Widen the reorder window if the end marker overtook any of `chunks`."""
         previous_count = message.collector.first_transmission_count
-        new_count = message.collector.add_chunks(chunks)
+        new_chunks = message.collector.add_chunks(chunks)
         has_first_transmissions = message.collector.first_transmission_count > previous_count
         if message.marker_time is not None and has_first_transmissions:
             window_s = min(1.25 * (now - message.marker_time), MAX_REORDER_WINDOW_S)
             self._reorder_window_s = max(self._reorder_window_s, window_s)
-        return new_count
+        return new_chunks
 
     def add_marker(self, sender: Sender, marker: EndMarker, now: float) -> None:
-        message = sender.last_marked = self._get_message(sender, marker.step)
-        message.marker, message.marker_time = marker, now
-        self._schedule_end(message, now + self._reorder_window_s if message.missing_count else now)
+        if self._is_sealed(sender, marker.step):
+            return
+        message = self._get_message(sender, marker.step)
+        if message.marker_time is None:
+            sender.last_marked = message
+        message.marker, message.marker_time, message.end_time = marker, now, None
+        allowed_count = self._context.config.sync.loss_limit * marker.chunk_count
+        is_sufficient = message.missing_count <= (0 if marker.is_flush else allowed_count)
+        self._schedule_end(message, now if is_sufficient else now + self._reorder_window_s)
 
     def _schedule_end(self, message: IncomingMessage, time: float) -> None:
         heapq.heappush(self._end_timers, (time, next(self._timer_ids), message))
@@ -123,12 +143,12 @@ class Inbox:
         ended = []
         while self.get_timer() <= now:
             message = heapq.heappop(self._end_timers)[2]
-            if message.is_ended or message.step not in message.sender.messages:
+            if message.end_time is not None or message.step not in message.sender.messages:
                 continue
-            if message.marker.is_flush and message.missing_count:
+            if message.marker.is_flush and message.missing_count > 0:
                 self.request_chunks(message, message.missing_count)
             else:
-                message.is_ended = True
+                message.end_time = now
                 ended.append(message)
         return ended
 
@@ -137,9 +157,9 @@ class Inbox:
         # The sender assigns indices in shuffled order, so the lowest ones are a random sample.
         if indices := message.find_unrequested_indices()[:chunk_count]:
             message.requested_indices.update(indices)
-            self._context.network.send_message(
+            self._context.outbox.add_message(
                 message.sender.peer.peer_id,
-                RetransmitRequest(self._context.generation, self._shard, message.step, indices),
+                RetransmitRequest(self._shard, message.step, indices),
             )
         return len(indices)
 
@@ -147,22 +167,33 @@ class Inbox:
         """Accept the chunks that are fresh enough for `open_step`, and send the receipt."""
         context, collector, marker = self._context, message.collector, message.marker
         del message.sender.messages[message.step]
-        is_accepted = collector.get_received_mask(marker.chunk_count)
         batches, collector.batches = collector.batches, []
         oldest_step = open_step - context.config.sync.staleness_bound
-        if collector.oldest_step < oldest_step:
-            chunks = concatenate_chunks(batches)
-            is_stale = read_field(chunks, OLDEST_STEP) < oldest_step
-            is_accepted[read_field(chunks, CHUNK_INDEX)[is_stale]] = False
-            self.refused_count += int(is_stale.sum())
-            batches = [] if is_stale.all() else [chunks[~is_stale]]
-        peer = message.sender.peer
-        bitmap = np.packbits(is_accepted).tobytes()
-        context.network.send_message(
-            peer.peer_id, Receipt(context.generation, self._shard, message.step, bitmap, open_step)
+        missing_indices: list[int] = []
+        if message.missing_count or collector.oldest_step < oldest_step:
+            is_accepted = collector.get_received_mask(marker.chunk_count)
+            if collector.oldest_step < oldest_step:
+                chunks = concatenate_chunks(batches)
+                is_stale = read_field(chunks, OLDEST_STEP) < oldest_step
+                is_accepted[read_field(chunks, CHUNK_INDEX)[is_stale]] = False
+                self.refused_count += int(is_stale.sum())
+                batches = [] if is_stale.all() else [chunks[~is_stale]]
+            missing_indices = (~is_accepted).nonzero()[0].tolist()
+        peer, first_count = message.sender.peer, collector.first_transmission_count
+        accepted_count = marker.chunk_count - len(missing_indices)
+        repaired_count = max(accepted_count - first_count, 0)
+        receipt = Receipt(
+            self._shard,
+            message.step,
+            marker.chunk_count,
+            missing_indices,
+            repaired_count,
+            open_step,
         )
-        lost_count = marker.chunk_count - collector.first_transmission_count
-        return SealedMessage(peer, marker, batches, int(np.count_nonzero(is_accepted)), lost_count)
+        context.outbox.add_message(peer.peer_id, receipt)
+        return SealedMessage(
+            peer, marker, batches, accepted_count, marker.chunk_count - first_count
+        )
 
     def start_step(self) -> None:
         self.duplicate_count = self.refused_count = 0

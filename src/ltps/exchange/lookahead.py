@@ -14,7 +14,6 @@ import numpy as np
 from numba import njit
 
 from ltps.config.schema import SyncSection
-from ltps.exchange.gradient import add_matching_rows
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, ModelSpec
 
@@ -132,12 +131,14 @@ class RowLookahead:
         if updates := [item for step, item in self._updates.items() if step >= first_step]:
             values = values.copy()
         for update_ids, update in updates:
-            add_matching_rows(ids, values, update_ids, update)
+            _, targets, sources = np.intersect1d(ids, update_ids, True, return_indices=True)
+            values[targets] += update[sources]
         return values
 
 
 def create_row_lookaheads(model: ModelSpec, sync: SyncSection) -> dict[str, RowLookahead]:
-    if not (sync.extrapolation and sync.staleness_bound):
+    has_stale_rows = sync.get_pipeline_depth() or (sync.stale_hot_rows and sync.staleness_bound)
+    if not (sync.extrapolation and has_stale_rows):
         return {}
     return {
         table.name: RowLookahead(table.shape[0], table.group_index, sync.staleness_bound)

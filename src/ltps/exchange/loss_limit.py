@@ -34,13 +34,19 @@ def measure_site(site: str, senders: list[Sender], step: int) -> SiteStatus:
         max(1, sender.last_marked.marker.chunk_count if sender.last_marked else mean_size)
         for sender in absent_senders
     )
+    absent_names = [sender.peer.name for sender in absent_senders]
+    for message in messages:
+        if names := message.marker.absent_workers:
+            present_count = max(1, message.marker.worker_count - len(names))
+            absent += len(names) * max(1, message.marker.chunk_count // present_count)
+            absent_names += names
     counts = SiteCounts(
         site,
         expected=announced + absent,
         absent=absent,
         lost=announced - sum(message.collector.first_transmission_count for message in messages),
         missing=absent + sum(message.missing_count for message in messages),
-        absent_senders=[sender.peer.name for sender in absent_senders],
+        absent_senders=absent_names,
     )
     return SiteStatus(counts, messages, absent_senders)
 
@@ -57,7 +63,7 @@ def enforce_loss_limit(status: SiteStatus, sync: SyncSection, inbox: Inbox) -> D
                 inbox.request_chunks(message, 0 if message.requested_indices else 1)
                 cause = "loss"
     discarded_fractions = [message.marker.discarded_fraction for message in status.messages]
-    if statistics.fmean(discarded_fractions or [0]) > sync.loss_limit and request_excess(
+    if statistics.fmean(discarded_fractions) > sync.loss_limit and request_excess(
         status, status.counts.absent, inbox
     ):
         return "discards"

@@ -1,42 +1,74 @@
-"""Reliable messages between a client (a worker or an aggregator) and its next hop."""
+"""Reliable messages between a client (a worker, relay or aggregator) and its next hop."""
 
-from ltps.link.interfaces import DataPlaneMessage
+import msgspec
 
-
-class Subscribe(DataPlaneMessage, frozen=True):
-    """Requests the current dense parameters and every later version."""
+from ltps.link.interfaces import DataPlaneMessage, Peer, PeerId
 
 
-class Subscribed(DataPlaneMessage, frozen=True):
+class ShardMessage(msgspec.Struct, frozen=True, array_like=True):
+    shard: int
+
+
+class Subscribe(ShardMessage, frozen=True, tag=0):
+    """Opens a connection. The client sends no chunk before `Subscribed`."""
+
+    client: Peer
+    next_step: int | None
+    """The lowest step that the client will push, or None if it has yet to learn its first step."""
+    stop_step: int | None
+    dense_version: int
+    """The version that the client has, or -1."""
+    relayed_workers: list[PeerId] = []
+
+
+class Subscribed(ShardMessage, frozen=True, tag=1):
     first_step: int
-    """The lowest step that a rejoining worker may push."""
+    """The lowest step that a client without a `next_step` may push."""
     first_absent_step: int
     """No earlier incarnation of the worker contributed this or a later step of the generation."""
 
 
-class Join(DataPlaneMessage, frozen=True):
+class Unsubscribed(ShardMessage, frozen=True, tag=2):
+    """The route has changed. This hop accepted nothing for which it has sent no receipt."""
+
+
+class Join(ShardMessage, frozen=True, tag=3):
     """A rejoining worker starts at `first_step`; earlier steps may close without any worker."""
 
     first_step: int
 
 
-class Leave(DataPlaneMessage, frozen=True):
-    """The worker pushes no step at or above `stop_step`."""
+class Leave(ShardMessage, frozen=True, tag=4):
+    """No step at or above `stop_step` waits for the client."""
 
     stop_step: int
 
 
-class EndMarker(DataPlaneMessage, frozen=True):
-    """Follows the chunks of a gradient message."""
+class LeaveRequest(ShardMessage, frozen=True, tag=5):
+    """A shard asks an aggregator that is no longer routed to deliver what it holds, and leave."""
+
+
+class WorkersRelayed(ShardMessage, frozen=True, tag=6):
+    relayed_workers: list[PeerId]
+
+
+class EndMarker(ShardMessage, frozen=True, tag=7):
+    """Follows the chunks of a gradient message. A relay sends another if it adds a late worker."""
 
     step: int
-    hyperparameters: bytes
+    hyperparameters: bytes = b""
     """MessagePack; empty if no worker contributed."""
-    segments: list[int]
+    segments: list[int] = []
     """The segments that have a gradient on any shard."""
-    is_flush: bool
+    is_flush: bool = False
     """No message follows to carry a residual, so the receiver must obtain every chunk."""
+    is_urgent: bool = False
+    """No hop may defer a part of the step: a checkpoint follows it, or its norm is clipped."""
+    norm_limit: tuple[float, float] | None = None
+    """The `max_norm` and `norm_type` with which to clip the step's averaged gradient."""
     worker_count: int = 1
+    absent_workers: list[str] = []
+    """Those of a relay's `worker_count` workers whose gradients the message lacks."""
     missing_fraction: float = 0.0
     """What an aggregator missed of its workers' messages."""
     discarded_fraction: float = 0.0
@@ -44,24 +76,38 @@ class EndMarker(DataPlaneMessage, frozen=True):
     chunk_count: int = 0
 
 
-class RetransmitRequest(DataPlaneMessage, frozen=True):
+class RetransmitRequest(ShardMessage, frozen=True, tag=8):
     step: int
     chunk_indices: list[int]
 
 
-class Receipt(DataPlaneMessage, frozen=True):
-    """The final bitmap of a sealed message's accepted chunks."""
+class Receipt(ShardMessage, frozen=True, tag=9):
+    """Lists the chunks of a sealed message that were not accepted, and never will be."""
 
     step: int
-    bitmap: bytes
+    chunk_count: int
+    """Of the end marker. No chunk at or above this index was accepted either."""
+    missing_indices: list[int]
+    repaired_count: int
     joined_step: int
     """Above `step` for a late message."""
 
 
-class RowRequest(DataPlaneMessage, frozen=True):
-    request_id: int
-    segment: int
-    minimum_version: int
-    delta_size: int
-    deltas: bytes
-    """Differences between ascending block ids, as little-endian integers of `delta_size` bytes."""
+class PartialNorm(ShardMessage, frozen=True, tag=10):
+    """The norm of the part of a step's averaged gradient that `shard` holds."""
+
+    step: int
+    norm: float
+
+
+Request = Subscribe | Join | Leave | WorkersRelayed | EndMarker
+Reply = Subscribed | Unsubscribed | RetransmitRequest | Receipt
+AnyMessage = Request | Reply | LeaveRequest | PartialNorm
+
+
+class Bundle(DataPlaneMessage, frozen=True):
+    """All messages that one process has for another at one time."""
+
+    epoch: int
+    """The receiver holds the bundle until it has an assignment of this epoch."""
+    messages: list[AnyMessage]

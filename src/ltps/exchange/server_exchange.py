@@ -1,25 +1,35 @@
 """The shards and aggregators that one server hosts during one generation."""
 
 import math
+from collections import defaultdict
+from collections.abc import Callable
+
+import msgspec
 
 from ltps.exchange.aggregator import Aggregator
 from ltps.exchange.assignment import Assignment
-from ltps.exchange.chunks import ChunkParser
+from ltps.exchange.chunks import ChunkKind
 from ltps.exchange.closed_step import HyperparameterMismatchError
 from ltps.exchange.context import DataContext
-from ltps.exchange.shard import Shard, SnapshotCallback
-from ltps.exchange.shard_service import ShardService
-from ltps.link.interfaces import (
-    ChunkBatch,
-    DataPlaneMessage,
-    Message,
-    NodeContext,
-    Peer,
-    PeerId,
+from ltps.exchange.gradient_norms import GradientNorms
+from ltps.exchange.messages import (
+    AnyMessage,
+    Leave,
+    LeaveRequest,
+    PartialNorm,
+    Reply,
+    Subscribe,
+    Unsubscribed,
+    WorkersRelayed,
 )
+from ltps.exchange.shard import FrozenShard, Shard, SnapshotCallback
+from ltps.exchange.upstream import Upstream
+from ltps.link.interfaces import ChunkBatch, Message, NodeContext, Peer, PeerId
 from ltps.logs.exchange_events import DiscardReason
 from ltps.tensors.layout import Layout
 from ltps.tensors.shard_state import ShardState
+
+_CLIENT_CHUNK_KINDS = (ChunkKind.GRADIENT, ChunkKind.ROW_REQUEST)
 
 
 class ServerExchange:
@@ -31,50 +41,98 @@ class ServerExchange:
         layout: Layout,
         states: dict[int, ShardState],
     ) -> None:
-        context = DataContext.from_assignment(node_context, identity, assignment, layout)
-        self._context = context
-        self.assignment = assignment
+        """`states` are the shards that this server has at the start of the generation."""
+        self._context = context = DataContext(node_context, identity, assignment, layout)
         self.states = states
-        self._parser = ChunkParser(layout, context.generation)
         self.failure: str | None = None
-        self._shards = {shard: Shard(context, shard, state) for shard, state in states.items()}
-        self._services: dict[int, ShardService] = dict(self._shards)
-        servers = assignment.shard_servers + assignment.spare_servers
-        for site in dict.fromkeys(server.site for server in servers):
-            for shard, server in enumerate(context.compute_routes(site)):
-                if server == assignment.shard_servers[shard]:
-                    continue
-                if server.peer_id == identity.peer_id:
-                    self._services[shard] = Aggregator(context, shard)
-                elif shard in self._shards:
-                    self._shards[shard].add_clients([server], is_initial=True)
-        self._workers: dict[PeerId, Peer] = {}
-        initial_workers = assignment.initial_workers
-        self._add_workers(
-            [peer for peer in assignment.workers if peer.peer_id in initial_workers], True
-        )
-        self.update_workers(assignment.workers)
+        self._norms = GradientNorms(context)
+        self._shards = {shard: Shard(context, item, self._norms) for shard, item in states.items()}
+        self._staged: dict[int, tuple[ShardState, FrozenShard]] = {}
+        self._aggregators: dict[int, Aggregator] = {}
+        self._hops: list[Shard | Aggregator] = []
+        self._worker_ids = assignment.initial_workers
+        if assignment.epoch:
+            self._worker_ids = frozenset(worker.peer_id for worker in assignment.workers)
+        self._relayed_workers: dict[PeerId, list[PeerId]] = {}
+        self._now = 0.0
+        self.update_assignment(assignment)
 
-    def _add_workers(self, workers: list[Peer], is_initial: bool) -> None:
-        self._workers.update((peer.peer_id, peer) for peer in workers)
-        for site in dict.fromkeys(peer.site for peer in workers):
-            site_workers = [peer for peer in workers if peer.site == site]
-            for shard, server in enumerate(self._context.compute_routes(site)):
-                if server.peer_id == self._context.identity.peer_id:
-                    self._services[shard].add_clients(site_workers, is_initial)
+    @property
+    def assignment(self) -> Assignment:
+        return self._context.assignment
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether this server has no shard, and its aggregators have delivered everything."""
+        return not self._shards and not self._aggregators
+
+    def update_assignment(self, assignment: Assignment) -> None:
+        """Follow a change of the workers or of the placement, and fence the workers that left."""
+        context, previous = self._context, self.assignment
+        context.set_assignment(assignment)
+        known_ids, self._worker_ids = (
+            self._worker_ids,
+            frozenset(worker.peer_id for worker in assignment.workers),
+        )
+        for peer_id in sorted(known_ids - self._worker_ids):
+            context.network.remove_peer(peer_id)
+        for relay_id, worker_ids in list(self._relayed_workers.items()):
+            if self._worker_ids.isdisjoint(worker_ids) and not known_ids.isdisjoint(worker_ids):
+                context.network.remove_peer(relay_id)
+                del self._relayed_workers[relay_id]
+        if assignment.shard_servers != previous.shard_servers:
+            self._move_shards()
+        for shard, aggregator in self._aggregators.items():
+            aggregator.upstream.replace_lost_servers()
+            if not (aggregator.is_retired or self._is_aggregator(shard)):
+                aggregator.retire_service(self._now)
+        self._update_hops(self._worker_ids - known_ids)
+        for source, bundle in context.take_held_bundles():
+            self.handle_message(source, bundle, self._now)
 
     def update_workers(self, workers: list[Peer]) -> None:
-        """Fence the incarnations that are not in `workers`, and admit the new ones."""
-        live_ids = {peer.peer_id for peer in workers}
-        for peer_id in [peer_id for peer_id in self._workers if peer_id not in live_ids]:
-            del self._workers[peer_id]
-            for service in self._services.values():
-                service.remove_client(peer_id)
-            self._context.network.remove_peer(peer_id)
-        self._add_workers([peer for peer in workers if peer.peer_id not in self._workers], False)
+        self.update_assignment(msgspec.structs.replace(self.assignment, workers=workers))
+
+    def _move_shards(self) -> None:
+        context = self._context
+        for shard, server in enumerate(self.assignment.shard_servers):
+            if server.peer_id != context.identity.peer_id and shard in self._shards:
+                self._shards.pop(shard).service.clients.unsubscribe_clients()
+                del self.states[shard]
+            elif server.peer_id == context.identity.peer_id and shard not in self._shards:
+                if shard not in self._staged:
+                    raise RuntimeError(f"shard {shard} was assigned before it was staged")
+                self.states[shard], frozen = self._staged.pop(shard)
+                self._shards[shard] = Shard(context, self.states[shard], self._norms, frozen)
+        self._norms.repeat_reports()
+
+    def _is_aggregator(self, shard: int) -> bool:
+        identity = self._context.identity
+        route = self._context.get_route(identity.site, shard)
+        return route.peer_id == identity.peer_id and shard not in self._shards
+
+    def _update_hops(self, joining_workers: frozenset[PeerId]) -> None:
+        """Create the missing aggregators, and give every shard and aggregator its clients."""
+        context, workers_by_site = self._context, defaultdict(list)
+        for worker in self.assignment.workers:
+            workers_by_site[worker.site].append(worker)
+        for shard in filter(self._is_aggregator, range(context.layout.shard_count)):
+            if shard not in self._aggregators:
+                upstream = Upstream(context, [shard], None)
+                self._aggregators[shard] = Aggregator(context, shard, upstream)
+            workers = workers_by_site[context.identity.site]
+            self._aggregators[shard].set_clients(workers, joining_workers)
+        for index, owned in self._shards.items():
+            clients: list[Peer] = []
+            for site in dict.fromkeys([*context.routes, *workers_by_site]):
+                route = context.get_route(site, index)
+                is_direct = route.peer_id == context.identity.peer_id
+                clients += workers_by_site[site] if is_direct else [route]
+            owned.service.clients.set_clients(clients, joining_workers)
+        self._hops = [*self._aggregators.values(), *self._shards.values()]
 
     def get_steps(self) -> dict[int, int]:
-        return {index: shard.get_version() for index, shard in self._shards.items()}
+        return {index: shard.version for index, shard in self._shards.items()}
 
     def request_snapshot(self, step: int, on_reached: SnapshotCallback) -> bool:
         """Call `on_reached` as each shard reaches `step`. Return False if one is past it."""
@@ -83,43 +141,91 @@ class ServerExchange:
         self._context.carry_log.add_checkpoint(step)
         for shard in self._shards.values():
             shard.request_snapshot(step, on_reached)
-        for service in self._services.values():
-            if isinstance(service, Aggregator):
-                service.checkpoint_step = step
         return True
 
     def advance_to(self, step: int) -> None:
         """Let every shard reach version `step` although no worker is left."""
         for shard in self._shards.values():
-            shard.receiver.allow_empty_steps(step)
+            shard.handle_join(step)
+
+    def freeze_shard(self, shard: int, on_frozen: Callable[[bytes], None]) -> None:
+        """Stop `shard` at a step boundary, and call `on_frozen` with the data for `stage_shard`."""
+        self._shards[shard].request_freeze(on_frozen)
+
+    def resume_shard(self, shard: int) -> None:
+        """Undo or cancel `freeze_shard`."""
+        self._shards[shard].request_freeze(None)
+
+    def stage_shard(self, shard: int, state: ShardState, data: bytes) -> None:
+        """Keep a frozen shard of another server until an assignment moves it here."""
+        self._staged[shard] = state, msgspec.msgpack.decode(data, type=FrozenShard)
+
+    def unstage_shard(self, shard: int) -> None:
+        self._staged.pop(shard, None)
 
     def handle_message(self, source: PeerId, message: Message, now: float) -> None:
-        if (
-            isinstance(message, DataPlaneMessage)
-            and message.generation == self._context.generation
-            and (service := self._services.get(message.shard))
-        ):
-            service.handle_message(source, message, now)
+        for item in self._context.open_bundle(source, message):
+            self._dispatch_message(source, item, now)
+
+    def _dispatch_message(self, source: PeerId, message: AnyMessage, now: float) -> None:
+        context, aggregator = self._context, self._aggregators.get(message.shard)
+        if isinstance(message, Subscribe | WorkersRelayed) and message.relayed_workers:
+            self._relayed_workers[source] = message.relayed_workers
+        if isinstance(message, PartialNorm):
+            self._norms.add_report(message)
+        elif isinstance(message, Reply):
+            if aggregator:
+                aggregator.handle_reply(source, message, now)
+        elif isinstance(message, LeaveRequest):
+            if aggregator and not aggregator.is_retired:
+                aggregator.retire_service(now)
+            if aggregator is None or aggregator.has_departed:
+                context.outbox.add_message(source, Leave(message.shard, 0))
+        elif shard := self._shards.get(message.shard):
+            shard.service.handle_request(source, message, now)
+        elif aggregator and not aggregator.is_retired:
+            aggregator.handle_request(source, message, now)
+        elif isinstance(message, Subscribe):
+            context.outbox.add_message(source, Unsubscribed(message.shard))
 
     def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
-        for key, run in self._parser.split_runs(chunks):
-            if service := self._services.get(key.shard):
-                service.handle_chunks(source, key, run, now)
+        for key, run in self._context.split_runs(chunks):
+            if key.kind in _CLIENT_CHUNK_KINDS and (shard := self._shards.get(key.shard)):
+                shard.service.handle_chunks(source, key, run, now)
+            elif aggregator := self._aggregators.get(key.shard):
+                aggregator.handle_chunks(source, key, run, now)
 
     def poll(self, now: float) -> float:
-        """Do at most one long task, because the pacer sends nothing during this call."""
-        timer = math.inf
+        self._now, timer, context = now, math.inf, self._context
+        items, context.outbox.local_items = context.outbox.local_items, []
+        for item in items:
+            if isinstance(item, ChunkBatch):
+                self.handle_chunks(context.identity.peer_id, item, now)
+            else:
+                self.handle_message(context.identity.peer_id, item, now)
         try:
-            for shard, service in self._services.items() if self.failure is None else ():
-                timer = min(timer, service.poll(now))
-                if timer <= now:
-                    self._services[shard] = self._services.pop(shard)  # Round-robin.
-                    return now
+            timer = self._poll_hops(now) if self.failure is None else timer
         except HyperparameterMismatchError as error:
             self.failure = str(error)
+        for shard in [shard for shard, item in self._aggregators.items() if item.has_departed]:
+            self._aggregators.pop(shard).close_account("expired")
+            self._update_hops(frozenset())
+        context.outbox.send_pending()
+        return now if context.outbox.local_items else timer
+
+    def _poll_hops(self, now: float) -> float:
+        """Do at most one long task, because the pacer sends nothing meanwhile."""
+        timer = math.inf
+        for index, hop in enumerate(self._hops):
+            timer = min(timer, hop.poll(now))
+            if timer <= now:
+                self._hops.append(self._hops.pop(index))  # Round-robin.
+                return now
         return timer
 
     def close(self, reason: DiscardReason) -> None:
-        for service in self._services.values():
-            service.close(reason)
-        self._services = {}
+        for shard in self._shards.values():
+            shard.service.receiver.discard_late_messages(reason)
+        for aggregator in self._aggregators.values():
+            aggregator.close_account(reason)
+        self._aggregators, self._hops = {}, []

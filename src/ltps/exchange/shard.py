@@ -1,112 +1,183 @@
 """A shard: applies each closed step and serves the resulting parameters."""
 
-import functools
+import itertools
+import math
 from collections.abc import Callable
 
 import msgspec
 import numpy as np
 
-from ltps.exchange.chunks import ChunkKind, MessageKey, pack_chunks
+from ltps.exchange.client_table import RejoinHistory
 from ltps.exchange.closed_step import ClosedStep
 from ltps.exchange.context import DataContext
-from ltps.exchange.gradient import GradientPart
-from ltps.exchange.gradient_sender import log_discard
-from ltps.exchange.messages import RowRequest
-from ltps.exchange.parameters import list_dense_rows
-from ltps.exchange.shard_client import decode_request_ids
-from ltps.exchange.shard_service import ShardService
-from ltps.link.interfaces import ChunkBatch, Peer
-from ltps.tensors.codec import FP32, encode_records, find_finite_rows
+from ltps.exchange.dense_copy import DenseCopy
+from ltps.exchange.discards import log_discarded_blocks
+from ltps.exchange.gradient_norms import GradientNorms, compute_norm
+from ltps.exchange.messages import EndMarker, PartialNorm
+from ltps.exchange.row_requests import BACKGROUND, ReplyWriter, RowRequest
+from ltps.exchange.service import Service
+from ltps.link.interfaces import Peer
+from ltps.tensors.codec import find_finite_rows
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
+from ltps.tensors.model import Hyperparameters
 from ltps.tensors.shard_state import ShardState
+
+MAX_BLOCK_COUNT_PER_POLL = 8192
+"""Of background replies, since the pacer sends nothing while they are encoded."""
+FREEZE_POLL_INTERVAL_S = 0.05
 
 SnapshotCallback = Callable[[int, ShardState], None]
 
 
-class Shard(ShardService):
-    def __init__(self, context: DataContext, shard: int, state: ShardState) -> None:
-        super().__init__(context, shard, is_aggregator=False)
-        self._state = state
-        self._hyperparameters = [group.options for group in context.layout.model.groups]
-        self._dense_ids = np.arange(len(list_dense_rows(context.layout, shard)))
-        self._snapshot_request: tuple[int, SnapshotCallback] | None = None
-        self._publish_dense(state.parameters[DENSE_SEGMENT].copy(), is_exact=True)
+class FrozenShard(msgspec.Struct):
+    """What a shard's next owner needs besides its ShardState."""
 
-    def get_version(self) -> int:
-        return self.receiver.open_step
+    version: int
+    hyperparameters: Hyperparameters
+    published_dense: bytes
+    aggregators: list[Peer]
+    history: RejoinHistory
+
+
+class Shard:
+    def __init__(
+        self,
+        context: DataContext,
+        state: ShardState,
+        norms: GradientNorms,
+        frozen: FrozenShard | None = None,
+    ) -> None:
+        self._context = context
+        self._shard = shard = state.shard
+        self._state = state
+        self._norms = norms
+        self.version = frozen.version if frozen else context.first_step
+        self._dense = DenseCopy(context, [shard])
+        self.service = Service(context, shard, "shard", self.version, self._dense, self)
+        self._hyperparameters = [group.options for group in context.layout.model.groups]
+        self._dense.versions[shard] = self.version
+        self._dense.values[:] = state.parameters[DENSE_SEGMENT]
+        if frozen:
+            self._hyperparameters = frozen.hyperparameters
+            self._dense.values.flat[:] = np.frombuffer(frozen.published_dense, np.float32)
+            self.service.clients.history.by_index = frozen.history.by_index
+            self.service.clients.set_clients(frozen.aggregators, ())
+        self._row_requests: list[RowRequest] = []
+        self._has_new_requests = False
+        self._unapplied: tuple[EndMarker, dict[int, tuple[Ids, Values]]] | None = None
+        """A closed step's averaged gradient by segment, until its norm is known."""
+        self._snapshot_request: tuple[int, SnapshotCallback] | None = None
+        self._on_frozen: Callable[[bytes], None] | None = None
+        self._is_frozen = False
 
     def handle_join(self, first_step: int) -> None:
-        self.receiver.allow_empty_steps(first_step)
+        self.service.receiver.allow_empty_steps(first_step)
+
+    def handle_row_request(self, request: RowRequest, now: float) -> None:
+        self._row_requests.append(request)
+        self._has_new_requests = True
 
     def request_snapshot(self, step: int, on_reached: SnapshotCallback) -> None:
         self._snapshot_request = (step, on_reached)
         self._serve_snapshot_request()
 
     def _serve_snapshot_request(self) -> None:
-        if self._snapshot_request and self._snapshot_request[0] == self.get_version():
+        if self._snapshot_request and self._snapshot_request[0] == self.version:
             on_reached, self._snapshot_request = self._snapshot_request[1], None
-            on_reached(self.shard, self._state)
+            on_reached(self._shard, self._state)
 
-    def handle_closed_step(self, closed: ClosedStep) -> None:
-        marker, sync = closed.marker, self.context.config.sync
+    def request_freeze(self, on_frozen: Callable[[bytes], None] | None) -> None:
+        """Stop after the next step, or between steps if none closes. None resumes the shard."""
+        self._on_frozen, self._is_frozen = on_frozen, False
+
+    def _serve_freeze_request(self) -> None:
+        if self._on_frozen and not self.service.receiver.has_accepted_messages:
+            on_frozen, self._on_frozen, self._is_frozen = self._on_frozen, None, True
+            clients, dense = self.service.clients, self._dense.values.tobytes()
+            frozen = FrozenShard(
+                self.version,
+                self._hyperparameters,
+                dense,
+                clients.list_aggregators(),
+                clients.history,
+            )
+            on_frozen(msgspec.msgpack.encode(frozen))
+
+    def poll(self, now: float) -> float:
+        """Apply one step or serve some rows. Return `now` if more work may be pending."""
+        receiver, timer = self.service.receiver, math.inf
+        if self._on_frozen and not self._unapplied and receiver.is_overdue(now):
+            self._serve_freeze_request()
+        if not (self._is_frozen or self._unapplied):
+            if closed := receiver.poll(now):
+                self._average_gradient(closed)
+            timer = min(
+                receiver.get_timer(), now + FREEZE_POLL_INTERVAL_S if self._on_frozen else timer
+            )
+        if self._unapplied and self._apply_step(*self._unapplied):
+            timer = now
+        self._norms.report_unclipped_steps(self._shard, self.version)
+        if self._has_new_requests:
+            self._serve_rows()
+        return now if self._has_new_requests else timer
+
+    def _average_gradient(self, closed: ClosedStep) -> None:
+        context, marker, table = self._context, closed.marker, closed.gradient.critical
+        blocks = table.values[: table.count]
+        blocks /= np.float32(context.config.cluster.worker_count)
+        is_finite = find_finite_rows(blocks)
+        if not is_finite.all():
+            keys = table.groups[~is_finite], table.ids[~is_finite]
+            log_discarded_blocks(context, self._shard, marker.step, keys, "non_finite", False)
+        positions = dict.fromkeys(marker.segments, np.empty(0, np.int64))
+        positions.update(context.stripes.group_blocks(table.groups))
+        rows = {
+            segment: context.stripes.join_blocks(segment, table, indices[is_finite[indices]])
+            for segment, indices in sorted(positions.items())
+        }
+        self._unapplied = marker, rows
+        if marker.norm_limit:
+            norm = compute_norm([values for _, values in rows.values()], marker.norm_limit[1])
+            self._norms.report_norm(PartialNorm(self._shard, marker.step, norm))
+
+    def _apply_step(self, marker: EndMarker, rows: dict[int, tuple[Ids, Values]]) -> bool:
+        scale = self._norms.get_scale(marker.step, *marker.norm_limit) if marker.norm_limit else 1
+        if scale is None:
+            return False
         if marker.hyperparameters:
             self._hyperparameters = msgspec.msgpack.decode(marker.hyperparameters)
-        dense = self._state.parameters[DENSE_SEGMENT]
+        sync, published = self._context.config.sync, self._state.parameters[DENSE_SEGMENT]
         age = sync.get_pipeline_depth() if sync.extrapolation and not marker.is_flush else 0
-        previous_dense = dense.copy() if age else None
-        parts = {part.segment: part for part in closed.parts}
-        for segment in sorted({*marker.segments, *parts}):
-            rows, gradient = self._average_rows(segment, parts.get(segment), closed.divisor)
-            self._state.apply_gradient(segment, rows, gradient, self._hyperparameters)
-        if previous_dense is None:
-            published = dense.copy()
-        else:
-            # Workers use this version `age` steps from now: dense + age * (dense - previous).
-            published = np.subtract(dense, previous_dense, out=previous_dense)
-            if age > 1:
-                published *= age
-            published += dense
-        self._publish_dense(published, is_exact=marker.is_flush)
+        previous = published.copy() if age else published
+        for segment, (ids, gradient) in rows.items():
+            if scale < 1:
+                gradient *= np.float32(scale)
+            self._state.apply_rows(segment, ids, gradient, self._hyperparameters, marker.step)
+        if age:  # Workers use this version `age` steps from now.
+            published = published + age * (published - previous)
+        self.version, self._unapplied, self._has_new_requests = marker.step + 1, None, True
+        # A version that may be the last is exact, because scripts keep it.
+        chunks = self._dense.set_version(self._shard, self.version, published, marker.is_flush)
+        self.service.publisher.publish_chunks(self.version, chunks)
+        self.service.clients.remove_departed_aggregators()
         self._serve_snapshot_request()
+        self._serve_freeze_request()
+        return True
 
-    def _average_rows(
-        self, segment_index: int, part: GradientPart | None, divisor: int
-    ) -> tuple[Ids, Values]:
-        segment = self.context.layout.segments[segment_index]
-        if part is None:
-            return np.empty(0, np.int64), np.empty((0, segment.row_width), np.float32)
-        part.values /= np.float32(divisor)
-        is_finite = find_finite_rows(part.values)
-        if not is_finite.all():
-            refused = part.select_blocks(~is_finite)
-            log_discard(self.context, self.shard, refused, "non_finite", is_in_account=False)
-            part = part.select_blocks(is_finite)
-        return segment.join_blocks(part.ids, part.values)
-
-    def _publish_dense(self, values: Values, is_exact: bool) -> None:
-        """Publish `values`. A version that may be the last is exact: scripts keep it."""
-        context, version, ids = self.context, self.get_version(), self._dense_ids
-        key = MessageKey(ChunkKind.DENSE, context.generation, self.shard, version)
-
-        @functools.cache
-        def encode_chunks(encoding: int) -> ChunkBatch:
-            records = encode_records(values, ids, encoding)
-            return pack_chunks(
-                key, DENSE_SEGMENT, encoding, ids, records, version, context.chunk_size
-            )
-
-        self.publisher.publish_version(
-            version, lambda encoding: encode_chunks(FP32 if is_exact else encoding)
-        )
-
-    def serve_rows(self, client: Peer, request: RowRequest) -> None:
-        segment = self.context.layout.segments[request.segment]
-        blocks = self._state.parameters[request.segment]
-        ids = indices = decode_request_ids(request)
-        if segment.blocks_per_row > 1:
-            rows, positions = np.unique(ids // segment.blocks_per_row, return_inverse=True)
-            blocks = segment.split_rows(blocks[rows])
-            indices = positions * segment.blocks_per_row + ids % segment.blocks_per_row
-        encoding = self.context.get_encoding(client, request.segment)
-        records = encode_records(blocks, indices, encoding)
-        self.send_rows(client, request, encoding, ids, records, self.get_version())
+    def _serve_rows(self) -> None:
+        """Answer the critical requests for the current version, or else some background ones."""
+        ready = [item for item in self._row_requests if item.min_version <= self.version]
+        requests = [item for item in ready if item.flags != BACKGROUND]
+        if not requests:
+            sizes = itertools.accumulate((len(item.ids) for item in ready), initial=0)
+            requests = ready[: sum(size < MAX_BLOCK_COUNT_PER_POLL for size in sizes)]
+        self._has_new_requests = len(requests) < len(ready)
+        if not requests:
+            return
+        answered = set(map(id, requests))
+        self._row_requests = [item for item in self._row_requests if id(item) not in answered]
+        writer = ReplyWriter(self._context, self._shard, requests, itertools.repeat(self.version))
+        for segment, indices in self._context.stripes.group_blocks(writer.stripes):
+            values = self._state.read_rows(segment, writer.ids.take(indices))
+            writer.add_blocks(indices, values, np.arange(len(indices)))
+        writer.send_replies()

@@ -1,82 +1,139 @@
-"""The rows of one table that a worker reads during one step.
+"""The table rows that a worker reads, by step.
 
 Each row is pulled once per step, so every lookup in the step sees the same value.
 """
 
-import functools
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 
-from ltps.exchange.chunks import OLDEST_STEP, add_values, read_field, read_ids
-from ltps.exchange.gradient import locate_ids
-from ltps.exchange.shard_client import ShardClient
-from ltps.exchange.worker_gradient import sort_rows_by_shard
-from ltps.link.interfaces import ChunkBatch
-from ltps.tensors.layout import Ids, Layout, Values
+from ltps.exchange.chunks import COLD, PREFETCH
+from ltps.exchange.context import DataContext
+from ltps.exchange.hot_rows import HotRowDetector
+from ltps.exchange.row_requests import BACKGROUND
+from ltps.exchange.row_set import RowSet
+from ltps.exchange.stripes import Stripes
+from ltps.exchange.upstream import Upstream
+from ltps.tensors.id_probe import ABSENT
+from ltps.tensors.layout import Ids, Values
 
 
-@dataclass(slots=True)
-class _RowSet:
+@dataclass(frozen=True)
+class Lookup:
+    """Some rows of one table. Another thread may gather them, since arrived rows never change."""
+
+    stripes: Stripes
+    rows: RowSet
+    segment: int
     ids: Ids
-    rows: Values
+    positions: Ids
+    stop_position: int
+
+    def gather_rows(self, ids: Ids) -> Values | None:
+        """Return the rows, or None if any is pending or `ids` differ from the requested ones."""
+        if self.rows.arrived_count < self.stop_position or not np.array_equal(ids, self.ids):
+            return None
+        return self.stripes.gather_rows(self.segment, self.rows.values, self.positions)
+
+    def get_versions(self) -> Ids:
+        """Return the version of each row."""
+        return self.rows.versions.take(self.positions[: len(self.ids)])
+
+
+@dataclass
+class _Step:
+    rows: RowSet
+    lookups: dict[str, Lookup] = field(default_factory=dict)
+    """The first of each table."""
+    hot_masks: list[np.ndarray] = field(default_factory=list)
+    """Of the blocks from `requested_count` on."""
+    requested_count: int = 0
+    spare_rows: RowSet | None = None
+    """Older copies of the hot blocks that the previous step lacks, in case a shard is late."""
 
 
 class StepRows:
-    def __init__(self, layout: Layout, table: str, clients: list[ShardClient]) -> None:
-        self._layout = layout
-        self._segment_index = layout.table_segments[table]
-        self._segment = layout.segments[self._segment_index]
-        self._clients = clients
-        self._row_sets: tuple[_RowSet, ...] = ()
-        self.pending_fetch_count = 0
-        self.versions: set[int] = set()
+    def __init__(self, context: DataContext, upstream: Upstream) -> None:
+        self._context = context
+        self._upstream = upstream
+        self.detector = HotRowDetector(context.config.sync)
+        self._steps: dict[int, _Step] = {}
+        self._previous: RowSet | None = None
 
-    def request_rows(self, ids: Ids, minimum_version: int) -> None:
-        """Pull those of ascending `ids` that have not been requested for this step."""
-        if self._find_row_set(ids):
-            return
-        for row_set in self._row_sets:
-            ids = ids[~locate_ids(row_set.ids, ids)[1]]
-        if not len(ids):
-            return
-        segment = self._segment
-        blocks = np.zeros((len(ids) * segment.blocks_per_row, segment.block_width), np.float32)
-        order, block_ids, slices = sort_rows_by_shard(self._layout, segment, ids)
-        positions = segment.get_block_ids(order)
-        for shard, span in slices.items():
-            self.pending_fetch_count += 1
-            self._clients[shard].fetch_blocks(
-                self._segment_index,
-                block_ids[span],
-                minimum_version,
-                functools.partial(self._store_blocks, blocks, block_ids[span], positions[span]),
-            )
-        rows = blocks.reshape(len(ids), -1)[:, : segment.row_width]
-        self._row_sets += (_RowSet(ids, rows),)
+    def add_rows(self, step: int, table: str, ids: Ids) -> Lookup:
+        """Add the rows with ascending `ids` to those of `step`, for the next `send_requests`."""
+        if step not in self._steps:
+            capacity = 9 * self._previous.count // 8 if self._previous else 0
+            self._steps[step] = _Step(self._upstream.create_row_set(capacity))
+        state, segment = self._steps[step], self._context.layout.table_segments[table]
+        if (first := state.lookups.get(table)) and np.array_equal(first.ids, ids):
+            return first
+        start = state.rows.count
+        lookup = self._insert_rows(state.rows, segment, ids)
+        new_ids = ids[lookup.positions[: len(ids)] >= start] if first else ids
+        self.detector.record_rows(segment, new_ids, is_first=first is None)
+        is_hot = self.detector.find_hot_rows(segment, new_ids)
+        state.hot_masks += [is_hot] * self._context.layout.segments[segment].blocks_per_row
+        state.lookups.setdefault(table, lookup)
+        return lookup
 
-    def _store_blocks(
-        self, blocks: Values, block_ids: Ids, positions: Ids, chunks: ChunkBatch
-    ) -> None:
-        add_values(
-            chunks.payloads, 1.0, blocks, positions[block_ids.searchsorted(read_ids(chunks))]
-        )
-        self.versions.add(int(read_field(chunks, OLDEST_STEP).min()))
-        self.pending_fetch_count -= 1
+    def _insert_rows(self, rows: RowSet, segment: int, ids: Ids) -> Lookup:
+        stripes, block_ids = self._context.stripes.list_keys(segment, ids)
+        positions = rows.insert_keys(block_ids, stripes)
+        return Lookup(self._context.stripes, rows, segment, ids, positions, rows.count)
 
-    def _find_row_set(self, ids: Ids) -> _RowSet | None:
-        return next((item for item in self._row_sets if np.array_equal(item.ids, ids)), None)
+    def request_final_rows(self, table: str, ids: Ids, version: int) -> Lookup:
+        rows = self._upstream.create_row_set(0)
+        lookup = self._insert_rows(rows, self._context.layout.table_segments[table], ids)
+        self._upstream.request_blocks(rows, lookup.positions, version, 0)
+        return lookup
 
-    def gather_rows(self, ids: Ids) -> Values | None:
-        """Return the rows, for reading only, or None if any is pending or was not requested."""
-        if self.pending_fetch_count:
+    def send_requests(self, current_step: int, dense_version: int) -> None:
+        """Request the added rows. No shard is known to have more than `dense_version`."""
+        sync, request_blocks = self._context.config.sync, self._upstream.request_blocks
+        for step, state in self._steps.items():
+            if not state.hot_masks:
+                continue
+            rows, is_hot = state.rows, np.concatenate(state.hot_masks)
+            hot, cold = (state.requested_count + mask.nonzero()[0] for mask in (is_hot, ~is_hot))
+            state.hot_masks, state.requested_count = [], rows.count
+            hot_version = cold_version = max(dense_version, step - sync.staleness_bound)
+            flags = PREFETCH if step > current_step else 0
+            if flags:
+                hot_version = max(step - sync.get_pipeline_depth(), cold_version)
+            request_blocks(rows, hot, hot_version, flags)
+            is_late = flags and cold_version > dense_version
+            request_blocks(rows, cold, cold_version, COLD if is_late else flags | COLD)
+            if hot_version > cold_version and sync.step_deadline_ms:
+                self._request_spare_rows(step, hot, cold_version)
+
+    def _request_spare_rows(self, step: int, positions: Ids, version: int) -> None:
+        state = self._steps[step]
+        ids, stripes = state.rows.ids.take(positions), state.rows.groups.take(positions)
+        if previous := self._steps.get(step - 1):
+            is_absent = previous.rows.find_positions(ids, stripes) == ABSENT
+            ids, stripes = ids[is_absent], stripes[is_absent]
+        spare = state.spare_rows = state.spare_rows or self._upstream.create_row_set(0)
+        self._upstream.request_blocks(spare, spare.insert_keys(ids, stripes), version, BACKGROUND)
+
+    def has_rows(self, step: int) -> bool:
+        return step not in self._steps or self._steps[step].rows.is_complete
+
+    def use_older_copies(self, step: int, min_version: int) -> None:
+        """Stop waiting for the rows of `step` of which this worker has an older copy."""
+        state = self._steps[step]
+        for source in filter(None, (self._previous, state.spare_rows)):
+            state.rows.copy_blocks(source, min_version)
+
+    def copy_lookups(self, step: int) -> dict[str, Lookup]:
+        return dict(self._steps[step].lookups) if step in self._steps else {}
+
+    def end_step(self, step: int) -> int | None:
+        """Drop the rows up to `step`, and return the oldest version that `step` used."""
+        self.detector.start_step()
+        state = self._steps.get(step)
+        self._steps = {key: item for key, item in self._steps.items() if key > step}
+        if state is None:
             return None
-        if matching_set := self._find_row_set(ids):
-            return matching_set.rows
-        values = np.empty((len(ids), self._segment.row_width), np.float32)
-        found_count = 0
-        for row_set in self._row_sets:
-            positions, is_present = locate_ids(row_set.ids, ids)
-            values[is_present] = row_set.rows[positions[is_present]]
-            found_count += int(np.count_nonzero(is_present))
-        return values if found_count == len(ids) else None
+        self._previous, versions = state.rows, state.rows.versions[: state.rows.arrived_count]
+        return int(versions.min()) if len(versions) else None

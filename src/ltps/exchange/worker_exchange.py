@@ -6,226 +6,215 @@ and rows for it are requested with at least that minimum version.
 
 import copy
 import math
-from collections import deque
 
 import msgspec
 
-from ltps.exchange.chunks import ChunkParser
+from ltps.exchange.assignment import Assignment
+from ltps.exchange.chunks import ALL_SHARDS, NO_STEP, ChunkKind
 from ltps.exchange.context import DataContext
-from ltps.exchange.gradient import GradientPart
+from ltps.exchange.gradient_encoder import EncodedGradient
 from ltps.exchange.lookahead import Lookahead
-from ltps.exchange.messages import EndMarker, Join, Leave
-from ltps.exchange.shard_client import ShardClient
-from ltps.exchange.start_pacer import StartPacer
-from ltps.exchange.step_rows import StepRows
-from ltps.exchange.worker_gradient import ShardedGradient
-from ltps.link.interfaces import ChunkBatch, DataPlaneMessage
-from ltps.logs.exchange_events import (
-    AccountClosed,
-    DiscardReason,
-    GradientAccount,
-    GradientDiscarded,
-    StepsSkipped,
-    WorkerStep,
-)
-from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
+from ltps.exchange.messages import EndMarker, Reply
+from ltps.exchange.step_rows import Lookup, StepRows
+from ltps.exchange.upstream import Upstream
+from ltps.exchange.worker_gradient import Gradient
+from ltps.link.interfaces import ChunkBatch, Message, PeerId
+from ltps.logs.exchange_events import DiscardReason, GradientDiscarded, StepsSkipped, WorkerStep
+from ltps.tensors.layout import Ids, Values
 from ltps.tensors.model import Hyperparameters
 
 FALLBACK_DEADLINE_FRACTION = 0.85
-"""A worker uses older dense chunks if its step would otherwise exceed this part of the deadline."""
-MAX_POLL_COUNT_PER_PUSH = 8
-MIN_CURRENT_FRACTION = 0.95
-"""A pipelined worker does not wait for the repair of the rest of a shard's dense rows."""
+"""A worker uses a shard's previous version if its step would exceed this part of the deadline."""
+MAX_STALE_FRACTION = 0.02
+"""Of all steps, beyond a burst of `staleness_bound` steps."""
 
 
 class WorkerExchange:
     def __init__(self, context: DataContext, is_initial: bool) -> None:
         self.context = context
-        self._parser = ChunkParser(context.layout, context.generation)
-        self._account = GradientAccount()
-        self._clients = [
-            ShardClient(context, shard, server, self._account)
-            for shard, server in enumerate(context.compute_routes(context.identity.site))
-        ]
-        # Workers start at different servers. Aggregators come first, being a hop further away.
-        servers = list(dict.fromkeys(client.server for client in self._clients))
-        self._push_order = sorted(
-            range(len(self._clients)),
-            key=lambda shard: (
-                self._clients[shard].server == context.shard_servers[shard],
-                (servers.index(self._clients[shard].server) - context.identity.index)
-                % len(servers),
-            ),
-        )
-        self._unsent_shards: deque[int] = deque()
-        self._has_joined = is_initial
-        self.step = context.first_step
-        """The step being computed, or else the next one."""
-        self.first_absent_step = context.first_step
+        self._sync = sync = context.config.sync
+        shards = [ALL_SHARDS] if context.relay else list(range(context.layout.shard_count))
+        self._upstream = Upstream(context, shards, context.first_step if is_initial else None)
+        self._rows = StepRows(context, self._upstream)
         self._stop_step: float = context.config.job.step_count or math.inf
-        self._has_left = False
-        self._rows: dict[int, dict[str, StepRows]] = {}
-        self._dense_version = 0
-        self._lookahead = Lookahead(context.layout)
-        self._dense_parts: dict[int, GradientPart] = {}
-        """By shard: the last pushed dense gradient, for the lookahead."""
+        self._dense_version = context.first_step
+        self._row_version = NO_STEP
+        """While a step is open, the version that every shard is known to have."""
+        self._last_shard: int | None = None
+        is_corrected = sync.extrapolation and sync.get_pipeline_depth()
+        self._lookahead = Lookahead(context.layout) if is_corrected else None
+        self._last_dense_gradient: tuple[Ids, Values] | None = None
         self._push_time: float | None = None
         self._fallback_time = math.inf
+        self._stale_step_count = 0.0
         self.wait_s = 0.0
         self.script_s: float | None = None
-        self.has_backlog = False
-        """Whether only unsent gradients delay the next step. That time is not in `wait_s`."""
-        deadline_s = (context.config.sync.step_deadline_ms or 0) / 1000
-        self.pacer = StartPacer(FALLBACK_DEADLINE_FRACTION * deadline_s)
+        """The time in the user's script since the previous push, if the caller measures it."""
 
-    def handle_message(self, message: DataPlaneMessage) -> None:
-        if message.generation != self.context.generation:
-            return
-        self._clients[message.shard].handle_message(message)
-        if not self._has_joined:
-            replies = [client.subscription for client in self._clients if client.subscription]
-            if len(replies) == len(self._clients):
-                self._has_joined = True
-                self.step = int(min(max(reply.first_step for reply in replies), self._stop_step))
-                self.first_absent_step = max(reply.first_absent_step for reply in replies)
-                for client in self._clients:
-                    client.send_participation(Join, self.step)
+    @property
+    def step(self) -> int:
+        """The step being computed, or else the next one."""
+        return self._upstream.next_step or self.context.first_step
 
-    def handle_chunks(self, chunks: ChunkBatch) -> None:
-        for key, run in self._parser.split_runs(chunks):
-            if key.shard < len(self._clients):
-                self._clients[key.shard].handle_chunks(key, run)
+    @property
+    def first_absent_step(self) -> int:
+        return self._upstream.first_absent_step
 
     @property
     def has_steps_left(self) -> bool:
-        return not self._has_joined or self.step < self._stop_step
+        return self._upstream.next_step is None or self.step < self._stop_step
+
+    def update_assignment(self, assignment: Assignment) -> None:
+        self.context.set_assignment(assignment)
+        for source, bundle in self.context.take_held_bundles():
+            self.handle_message(source, bundle)
+        self._upstream.replace_lost_servers()
+
+    def handle_message(self, source: PeerId, message: Message) -> None:
+        for reply in self.context.open_bundle(source, message):
+            if isinstance(reply, Reply):
+                self._upstream.handle_reply(source, reply)
+
+    def handle_chunks(self, chunks: ChunkBatch) -> None:
+        for key, run in self.context.split_runs(chunks):
+            if key.kind == ChunkKind.ROWS:
+                self._upstream.handle_rows(key, run)
+            elif key.kind in (ChunkKind.DENSE_VALUES, ChunkKind.DENSE_DELTAS):
+                is_new = self._upstream.dense.add_chunks(key, run)
+                if is_new and self._row_version == NO_STEP:
+                    self._last_shard = key.shard
+
+    def send_pending(self) -> None:
+        """Call this at the end of every poll."""
+        self._rows.send_requests(self.step, min(self._row_version, self._get_target_version()))
+        self.context.outbox.send_pending()
 
     def get_oldest_version(self) -> int:
-        return min([client.dense.complete_version for client in self._clients])
-
-    def get_start_time(self) -> float:
-        """Return when the next step can start."""
-        start_time, target_version = self._get_parameter_time(), self._get_target_version()
-        # Steps close without a worker whose uplink is too slow. It must skip some, or its queue
-        # grows without bound and everything in it arrives stale.
-        self.has_backlog = start_time < math.inf and any(
-            client.sender.has_unsent_chunks(target_version) for client in self._clients
-        )
-        return math.inf if self.has_backlog else start_time
-
-    def _get_parameter_time(self) -> float:
-        """Return when the parameters received so far suffice for the next step."""
-        if not self._has_joined:
-            return math.inf
-        oldest_version = self.get_oldest_version()
-        target_version = self._get_target_version()
-        is_pipelined = self.context.config.sync.get_pipeline_depth() > 0
-        if oldest_version >= target_version + is_pipelined:
-            return -math.inf
-        if (
-            is_pipelined
-            and oldest_version >= max(target_version - 1, self._get_minimum_version(self.step))
-            and all(
-                client.dense.has_fraction(target_version, MIN_CURRENT_FRACTION)
-                for client in self._clients
-            )
-        ):
-            return self.pacer.earliest_start_time
-        # Older copies replace lost chunks only. A step that is delayed is waited for, since
-        # running ahead of it would make all of the following steps stale.
-        is_published = all(
-            client.dense.newest_version >= target_version for client in self._clients
-        )
-        if is_published and oldest_version >= self._get_minimum_version(self.step):
-            return self._fallback_time
-        return math.inf
+        return self._upstream.dense.get_oldest_version()
 
     def _get_target_version(self) -> int:
-        depth = self.context.config.sync.get_pipeline_depth()
-        return max(self.step - depth, self.context.first_step)
+        return max(self.step - self._sync.get_pipeline_depth(), self.context.first_step)
 
-    def _get_minimum_version(self, step: int) -> int:
-        return max(step - self.context.config.sync.staleness_bound, self.context.first_step)
+    def _get_minimum_version(self) -> int:
+        return max(self.step - self._sync.staleness_bound, self.context.first_step)
+
+    @property
+    def has_backlog(self) -> bool:
+        """Whether only unsent gradients delay the next step. That time is not in `wait_s`.
+
+        Steps close without a worker whose uplink is too slow. It must skip some, or its queue
+        grows without bound and everything in it arrives stale.
+        """
+        version = self._get_target_version()
+        return self.get_oldest_version() >= version and self._has_unsent_chunks(version)
+
+    def _has_unsent_chunks(self, stop_step: int) -> bool:
+        return any(sender.has_unsent_chunks(stop_step) for sender in self._upstream.senders)
+
+    def prepare_step(self, now: float) -> float:
+        """Return when the next step can start, after any substitution of older rows."""
+        if self._upstream.next_step is None:
+            return math.inf
+        versions, target_version = (
+            self._upstream.dense.versions.values(),
+            self._get_target_version(),
+        )
+        if min(versions) < target_version or not self._rows.has_rows(self.step):
+            # A step that no shard has closed is waited for: running ahead would gain nothing.
+            min_version = max(target_version - 1, self._get_minimum_version())
+            if min(versions) < min_version or max(versions) < target_version:
+                return math.inf
+            if now < self._fallback_time:
+                return self._fallback_time
+            if not self._rows.has_rows(self.step):
+                self._rows.use_older_copies(self.step, self._get_minimum_version())
+        is_ready = self._rows.has_rows(self.step) and not self._has_unsent_chunks(target_version)
+        return now if is_ready else math.inf
 
     def skip_closed_steps(self) -> None:
         """Move a lagging worker to the lowest open step."""
         open_step = self.get_oldest_version()
-        if self._has_joined and self.has_steps_left and open_step > self.step:
+        if self._upstream.next_step is not None and self.has_steps_left and open_step > self.step:
             self.context.events.emit(
                 StepsSkipped(self.context.generation, self.step, open_step - self.step)
             )
-            self.step = open_step
-            self._rows = {step: rows for step, rows in self._rows.items() if step >= open_step}
+            self._upstream.next_step = open_step
+            self._rows.end_step(open_step - 1)
+
+    def start_step(self, dense: Values) -> dict[str, Lookup]:
+        """Write the dense parameters, start the background traffic, and return prefetched rows."""
+        self.read_dense(dense)
+        self._row_version = self._dense_version
+        self._upstream.send_backlog(self.step)
+        return self._rows.copy_lookups(self.step)
 
     def read_dense(self, dense: Values) -> None:
         self._dense_version = self.get_oldest_version()
-        for shard, client in enumerate(self._clients):
-            cache = client.dense
-            cache.decode_rows(dense, self._get_target_version())
-            part = self._dense_parts.pop(shard, None)
-            if part and cache.complete_version <= part.origin_step:
-                self._lookahead.subtract_update(dense, cache.global_rows[part.ids], part.values)
+        dense[:] = self._upstream.dense.values
+        gradient, self._last_dense_gradient = self._last_dense_gradient, None
+        if self._lookahead and gradient and self._dense_version < self.step:
+            self._lookahead.subtract_update(dense, *gradient)
 
-    def copy_step_rows(self) -> dict[str, StepRows]:
-        return {table: copy.copy(rows) for table, rows in self._rows.get(self.step, {}).items()}
+    def request_rows(self, step: int, table: str, ids: Ids) -> Lookup:
+        return self._rows.add_rows(step, table, ids)
 
-    def request_rows(self, step: int, table: str, ids: Ids) -> StepRows:
-        tables = self._rows.setdefault(step, {})
-        if table not in tables:
-            tables[table] = StepRows(self.context.layout, table, self._clients)
-        minimum_version = max(self._get_target_version(), self._get_minimum_version(step))
-        tables[table].request_rows(ids, minimum_version)
-        return tables[table]
-
-    def request_final_rows(self, table: str, ids: Ids) -> StepRows:
+    def request_final_rows(self, table: str, ids: Ids) -> Lookup:
         """Request rows of the finished job's last version."""
-        rows = StepRows(self.context.layout, table, self._clients)
-        rows.request_rows(ids, self.get_oldest_version())
-        return rows
+        return self._rows.request_final_rows(table, ids, self.get_oldest_version())
+
+    def encode_gradient(self, gradient: Gradient, step: int) -> EncodedGradient:
+        """Safe on the script's thread, between `start_step` and `push_gradient`."""
+        encoded = self._upstream.encoder.encode_gradient(gradient, step, self._rows.detector)
+        if self._lookahead and encoded.is_finite:
+            self._last_dense_gradient = gradient.dense_rows, gradient.dense_values.copy()
+        return encoded
 
     def push_gradient(
         self,
-        sharded: ShardedGradient,
+        gradient: EncodedGradient,
         hyperparameters: Hyperparameters,
         is_last: bool,
         is_flush: bool,
         partition: int,
         now: float,
+        norm_limit: tuple[float, float] | None = None,
     ) -> None:
-        """Queue the current step's gradient, or an empty one if it is not finite."""
-        context, step = self.context, self.step
-        self.step += 1
-        if is_last or not self.has_steps_left:
-            self.leave()
-            is_flush = True
-        if not sharded.is_finite:
-            block_count = sum(len(part.ids) for parts in sharded.parts_by_shard for part in parts)
-            self._account.computed += block_count
-            self._account.discarded += block_count
+        """Send the current step's gradient, or an empty one if it is not finite."""
+        context, upstream, step = self.context, self._upstream, self.step
+        self._row_version = NO_STEP
+        is_last = is_last or step + 1 >= self._stop_step
+        if block_count := gradient.non_finite_block_count:
+            upstream.account.computed += block_count
+            upstream.account.discarded += block_count
             context.events.emit(
                 GradientDiscarded(context.generation, None, step, "non_finite", block_count, {})
             )
-        encoded = msgspec.msgpack.encode(hyperparameters, order="sorted")
-        segments = sharded.segments if sharded.is_finite else []
-        for shard, parts in enumerate(sharded.parts_by_shard):
-            marker = EndMarker(context.generation, shard, step, encoded, segments, is_flush)
-            self._clients[shard].sender.queue_message(marker, parts if sharded.is_finite else [])
-        self._unsent_shards.extend(self._push_order)
-        if sharded.is_finite and context.config.sync.extrapolation:
+        marker = EndMarker(
+            *(0, step, msgspec.msgpack.encode(hyperparameters, order="sorted"), gradient.segments),
+            is_flush=is_flush or is_last,
+            is_urgent=norm_limit is not None or context.carry_log.has_checkpoint(step + 1),
+            norm_limit=norm_limit,
+        )
+        # A relay defers the sum of its workers' cold rows instead.
+        if (
+            marker.is_flush
+            or marker.is_urgent
+            or context.relay
+            or not context.can_defer(step, step + 1)
+        ):
+            upstream.send_message(marker, gradient.critical, gradient.cold)
+        else:
+            upstream.send_message(marker, gradient.critical)
+            upstream.defer_chunks(gradient.cold)
+        if is_last:
+            self.leave()
+        if self._lookahead:
             self._lookahead.set_hyperparameters(hyperparameters, step)
-            self._dense_parts = {
-                shard: part
-                for shard, parts in enumerate(sharded.parts_by_shard)
-                for part in parts
-                if part.segment == DENSE_SEGMENT
-            }
-        self.pacer.record_push(now, self.wait_s)
-        self._record_step(step, partition, is_flush, now)
+        self._record_step(step, partition, marker.is_flush, now)
 
     def _record_step(self, step: int, partition: int, is_flush: bool, now: float) -> None:
         context = self.context
         interval_s = None if self._push_time is None else now - self._push_time
-        tables = self._rows.pop(step, {}).values()
         context.log_carried_blocks()
         context.events.emit(
             WorkerStep(
@@ -235,50 +224,41 @@ class WorkerExchange:
                 interval_ms=None if interval_s is None else round(interval_s * 1000, 3),
                 wait_ms=round(self.wait_s * 1000, 3),
                 dense_version=self._dense_version,
-                row_version=min(
-                    (version for rows in tables for version in rows.versions), default=None
-                ),
-                account=copy.copy(self._account),
+                row_version=self._rows.end_step(step),
+                account=copy.copy(self._upstream.account),
                 is_flush=is_flush,
                 script_ms=None if self.script_s is None else round(self.script_s * 1000, 3),
+                last_shard=self._last_shard,
             )
         )
-        self._fallback_time = math.inf
-        if interval_s is not None and (deadline_ms := context.config.sync.step_deadline_ms):
+        self._fallback_time, self._last_shard = math.inf, None
+        if interval_s is not None and (deadline_ms := self._sync.step_deadline_ms):
             slack_s = FALLBACK_DEADLINE_FRACTION * deadline_ms / 1000 - (interval_s - self.wait_s)
             # A job that misses its deadline anyway gains nothing from stale parameters.
-            if slack_s > 0 and interval_s * 1000 <= deadline_ms:
+            if slack_s > 0 and interval_s * 1000 <= deadline_ms and self._has_fallback_budget():
                 self._fallback_time = now + slack_s
-        self._push_time, self.wait_s = now, 0.0
+        self._push_time, self.wait_s, self.script_s = now, 0.0, None
 
-    def send_next_shards(self) -> bool:
-        """Encode a few shards' messages, so that their datagrams leave while the rest are encoded.
-
-        Return whether more remain.
-        """
-        shard_count = -(-len(self._clients) // MAX_POLL_COUNT_PER_PUSH)
-        for _ in range(min(shard_count, len(self._unsent_shards))):
-            self._clients[self._unsent_shards.popleft()].sender.send_messages()
-        return bool(self._unsent_shards)
+    def _has_fallback_budget(self) -> bool:
+        """Count the pushed step. Frequent stale steps would be pipelining, which harms models."""
+        is_stale = self._dense_version < self.step - 1 - self._sync.get_pipeline_depth()
+        self._stale_step_count = max(self._stale_step_count + is_stale - MAX_STALE_FRACTION, 0)
+        return self._stale_step_count < self._sync.staleness_bound
 
     def leave(self) -> None:
         """Tell every hop that this worker pushes no further step."""
-        if self._has_joined and not self._has_left:
-            self._has_left, self._stop_step = True, self.step
-            for client in self._clients:
-                client.send_participation(Leave, self.step)
+        if self._upstream.next_step is not None and self._upstream.stop_step is None:
+            self._stop_step = self.step
+            self._upstream.announce_leave(self.step)
 
     @property
     def is_drained(self) -> bool:
         """Whether the worker has left and every shard has applied its last step."""
         return (
-            self._has_left
+            self._upstream.stop_step is not None
             and self.get_oldest_version() >= self.step
-            and all(client.sender.is_idle for client in self._clients)
+            and self._upstream.has_receipts(self.step)
         )
 
     def close(self, reason: DiscardReason) -> None:
-        for client in self._clients:
-            client.sender.discard_pending(reason)
-        self.context.log_carried_blocks()
-        self.context.events.emit(AccountClosed(self.context.generation, None, self._account))
+        self._upstream.close_account(reason, None)

@@ -10,12 +10,13 @@ import numpy as np
 
 from ltps.config.schema import DataScope, JobConfig
 from ltps.exchange.assignment import ExitCode, WorkerState
+from ltps.exchange.encodings import select_encodings
 from ltps.exchange.worker_gradient import Gradient
 from ltps.launcher.connection import NULL_SINK
 from ltps.launcher.scripts import run_script
 from ltps.launcher.sources import SourceSnapshot
 from ltps.link.interfaces import Peer
-from ltps.tensors.codec import ENCODING_CODES, get_record_size
+from ltps.tensors.codec import ADAPTIVE, get_encoded_size
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, ModelSpec
 from ltps.worker.client import WorkerClient, set_current_client
@@ -101,6 +102,7 @@ class _DryRunClient(WorkerClient):
         hyperparameters: Hyperparameters,
         is_last: bool = False,
         is_flush: bool = False,
+        norm_limit: tuple[float, float] | None = None,
     ) -> bool:
         self.durations.append(time.monotonic() - self._start_time)
         rows = {
@@ -117,8 +119,9 @@ class _DryRunClient(WorkerClient):
         size = 0
         for index, ids in rows.items():
             segment = self._layout.segments[index]
-            encoding = self.config.transport.get_encoding(is_inter_site, index != DENSE_SEGMENT)
-            record_size = get_record_size(ENCODING_CODES[encoding], segment.block_width)
+            encodings = select_encodings(self.config.transport, is_inter_site)
+            encoding = encodings.dense if index == DENSE_SEGMENT else encodings.cold_rows
+            record_size = get_encoded_size.py_func(encoding & ~ADAPTIVE, segment.block_width)
             size += len(ids) * segment.blocks_per_row * (record_size + ROW_ID_BYTES)
         return size
 

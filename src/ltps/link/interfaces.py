@@ -40,10 +40,9 @@ class Message(msgspec.Struct, frozen=True, tag=True, array_like=True):
 
 
 class DataPlaneMessage(Message, frozen=True):
-    """Base of the messages that belong to one shard in one generation."""
+    """Base of the messages that belong to the exchange of one generation."""
 
     generation: int
-    shard: int
 
 
 class Priority(enum.IntEnum):

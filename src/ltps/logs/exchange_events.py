@@ -146,6 +146,8 @@ class WorkerStep(Event, tag="worker_step"):
     """Whether the step may be the worker's last, so that it waits for every worker."""
     script_ms: float | None = None
     """The part of the interval spent in the user's script, outside of ltps calls."""
+    last_shard: int | None = None
+    """The shard whose dense parameters ended the wait for this step, if there was one."""
 
 
 class GradientForwarded(Event, tag="gradient_forwarded"):

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from ltps.config.schema import SyncSection
-from ltps.exchange.gradient_sender import MAX_LOGGED_ROW_COUNT
+from ltps.exchange.discards import MAX_LOGGED_ROW_COUNT
 from ltps.link.interfaces import PeerId
 from ltps.logs.exchange_events import GradientDiscarded, StepClosed
 from ltps.simulation.batch_oracle import Batch, BatchOracle

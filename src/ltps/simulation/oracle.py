@@ -8,6 +8,7 @@ import numpy as np
 
 from ltps.config.schema import JobConfig
 from ltps.exchange.assignment import ExitCode, WorkerState
+from ltps.exchange.encodings import select_encodings
 from ltps.link.interfaces import Peer, PeerId
 from ltps.logs.base import Event
 from ltps.logs.control_events import CheckpointSaved, GenerationStarted
@@ -19,6 +20,7 @@ from ltps.simulation.counter_oracle import CounterOracle
 from ltps.simulation.process import SimulatedProcess
 from ltps.simulation.value_history import ValueHistory
 from ltps.simulation.workload import EMBEDDING_SEGMENT, Cell, CountingWorkload
+from ltps.tensors.codec import FP32
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
 from ltps.worker.node import StepStart, WorkerNode
 
@@ -51,12 +53,9 @@ class Oracle:
         self._report_violation = report_violation
         self._generations: dict[int, _Generation] = {}
         self._finished_workers: dict[PeerId, WorkerNode] = {}
-        encodings: set[str] = {
-            config.transport.encoding,
-            config.transport.get_inter_site_encoding(),
-        }
-        encodings.add(config.transport.get_inter_site_row_encoding())
-        self._tolerance = EXACT_TOLERANCE if encodings == {"fp32"} else QUANTIZED_TOLERANCE
+        transport = config.transport
+        encodings = {*select_encodings(transport, False), *select_encodings(transport, True)}
+        self._tolerance = EXACT_TOLERANCE if encodings == {FP32} else QUANTIZED_TOLERANCE
 
     @staticmethod
     def create_worker_state(worker_index: int, step: int) -> WorkerState:
@@ -66,7 +65,7 @@ class Oracle:
         if number not in self._generations:
             sync, layout, options = self._config.sync, self.workload.layout, self.workload.options
             age = sync.get_pipeline_depth() if sync.extrapolation else 0
-            has_int4 = self._config.transport.get_inter_site_row_encoding() == "int4"
+            has_int4 = self._config.transport.inter_site_row_encoding == "int4"
             batches = BatchOracle(
                 self._config, self.workload, self.worker_sites, self.counts, self._report_violation
             )
@@ -75,7 +74,11 @@ class Oracle:
                 CounterOracle(self.workload, sync, batches, self.counts, self._report_violation),
                 {
                     DENSE_SEGMENT: ValueHistory(
-                        layout, DENSE_SEGMENT, options.weight_row_count, age
+                        layout,
+                        DENSE_SEGMENT,
+                        options.weight_row_count,
+                        age,
+                        has_deltas=self._tolerance > EXACT_TOLERANCE,
                     ),
                     EMBEDDING_SEGMENT: ValueHistory(
                         layout, EMBEDDING_SEGMENT, options.embedding_row_count, 0, has_int4

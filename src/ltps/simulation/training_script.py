@@ -104,8 +104,8 @@ class TrainingScript:
         self._next_step = start.step + 1
         is_last = self._next_step >= self._stop_step
         is_flush = self._rng.random() < workload.options.flush_probability
-        sharded = self._node.split_gradient(gradient)
-        self._node.push_sharded_gradient(sharded, workload.hyperparameters, is_last, is_flush, now)
+        encoded = self._node.encode_gradient(gradient)
+        self._node.push_gradient(encoded, workload.hyperparameters, is_last, is_flush, now)
         self._begin_step()
 
     def _pull_final_rows(self) -> None:

@@ -6,13 +6,15 @@ from ltps.tensors.layout import Ids, Layout, Segment, Values
 from ltps.tensors.shard_state import ShardState
 
 VERSION_CAPACITY = 256
+DELTA_ERROR_FRACTION = 1.01 / 14
+"""Of the largest value of a block of int4 deltas: half a level, and the magnitude's rounding."""
 
 
 def _subtract_int4(segment: Segment, values: Values, candidates: Values) -> Values:
     """Return the distance of each value from the nearest int4 level of its candidate."""
     blocks = segment.split_rows(candidates.reshape(-1, segment.row_width))
     magnitude_bits = np.abs(blocks).max(axis=1).view(np.uint32)
-    units = np.maximum((magnitude_bits + 0xFFFF & 0xFFFF0000).view(np.float32) / 7, 1e-30)
+    units = np.maximum((magnitude_bits + 0x8000 & 0xFFFF0000).view(np.float32) / 7, 1e-30)
     units = units.reshape(*candidates.shape[:-1], segment.blocks_per_row)
     units = units.repeat(segment.block_width, axis=-1)[..., : segment.row_width]
     # Either level is correct for a candidate halfway between two.
@@ -28,6 +30,7 @@ class ValueHistory:
         row_count: int,
         extrapolation_age: int,
         has_int4_copies: bool = False,
+        has_deltas: bool = False,
     ) -> None:
         """Track the first `row_count` rows of `segment`."""
         self._segment = segment
@@ -40,6 +43,9 @@ class ValueHistory:
         self._values = np.zeros((VERSION_CAPACITY, row_count, row_width), np.float32)
         self._versions = np.full((VERSION_CAPACITY, row_count), -1)
         self._newest_version = 0
+        self._has_deltas = has_deltas
+        self._update_sizes = np.zeros(row_count)
+        self._max_errors = np.zeros((VERSION_CAPACITY, row_count))
 
     def record_version(self, state: ShardState, version: int) -> None:
         rows = self._shard_rows[state.shard]
@@ -48,6 +54,13 @@ class ValueHistory:
         ]
         self._versions[version % VERSION_CAPACITY, rows] = version
         self._newest_version = max(self._newest_version, version)
+        current, previous = version % VERSION_CAPACITY, (version - 1) % VERSION_CAPACITY
+        if self._has_deltas and (self._versions[previous, rows] == max(version - 1, 0)).all():
+            sizes = np.abs(self._values[current, rows] - self._values[previous, rows]).max(axis=1)
+            deltas = sizes + self._extrapolation_age * (sizes + self._update_sizes[rows])
+            deltas += self._max_errors[previous, rows]
+            self._max_errors[current, rows] = DELTA_ERROR_FRACTION * deltas
+            self._update_sizes[rows] = sizes
 
     def has_evicted(self, version: int) -> bool:
         return version <= self._newest_version - VERSION_CAPACITY + 1
@@ -79,6 +92,8 @@ class ValueHistory:
         if max_offsets is not None:
             factors = np.vecdot(differences, max_offsets) / np.vecdot(max_offsets, max_offsets)
             differences -= factors.clip(0, 1)[..., None] * max_offsets
-        is_match = np.abs(differences).max(axis=3) <= tolerance * np.abs(candidates).max(axis=3)
+        max_errors = tolerance * np.abs(candidates).max(axis=3)
+        max_errors += self._max_errors[versions % VERSION_CAPACITY, rows]
+        is_match = np.abs(differences).max(axis=3) <= max_errors
         is_match &= self._versions[versions % VERSION_CAPACITY, rows] == versions
         return rows[~is_match.any(axis=(0, 1))].tolist()

@@ -1,153 +1,171 @@
-"""Wire encodings of one block of values, called a record.
+"""Wire encodings of one block of values.
 
-fp32 and bf16 records are little-endian values. An int8 record is the block's largest magnitude
-as bf16, rounded up, followed by each value as a multiple of 1/127 of that magnitude. An int4
-record has multiples of 1/7 instead: the first half of the block in the low nibbles, and the rest
-in the high nibbles.
+fp32 and bf16 are little-endian values. An integer encoding is the block's largest magnitude as
+bf16, followed by each value as a multiple of 1/7, 1/127 or 1/32767 of it. int4 has the first half
+of the block in the low nibbles, and the rest in the high nibbles. `ZERO` has no bytes.
 """
+
+from typing import Any
 
 import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
 from ltps.config.schema import RowEncoding
-from ltps.tensors.layout import Ids, Values
+from ltps.tensors.layout import Values
+from ltps.tensors.memory import NO_ALLOCATION
 
-FP32, BF16, INT8, INT4 = range(4)
+ZERO, INT4, INT8, INT16, BF16, FP32 = range(6)
+ADAPTIVE = 8
+"""A flag: the encoding gets wider for a block in which most values are far below the largest."""
 ENCODING_CODES: dict[RowEncoding, int] = {"fp32": FP32, "bf16": BF16, "int8": INT8, "int4": INT4}
 MAX_GRADIENT_MAGNITUDE = np.float32(1e18)
 """Optimizers square gradients, so a much larger value would make their state infinite."""
-_ROUND_UP = -1
+INLINED: dict[str, Any] = NO_ALLOCATION | {"forceinline": True, "no_cfunc_wrapper": True}
+_DOMINANCE_RATIO = 8
+"""Half of the values of a normal distribution are below a quarter of the largest of 64."""
+_MIN_MAGNITUDE = 1e-33
+"""The scale of a smaller block would overflow, so it is encoded as zero."""
 
-Records = NDArray[np.uint8]
+Bytes = NDArray[np.uint8]
 
 
-@njit("i8(i8, i8)", cache=True, nogil=True)
-def get_record_size(encoding: int, width: int) -> int:
-    if encoding == INT8:
-        return width + 2
-    if encoding == INT4:
-        return (width + 1) // 2 + 2
+@njit(**INLINED)
+def get_encoded_size(encoding: int, width: int) -> int:
+    if encoding == ZERO:
+        return 0
+    if encoding <= INT16:
+        return 2 + ((width << encoding) + 3) // 4
     return width * (4 if encoding == FP32 else 2)
 
 
-@njit(inline="always")
-def _write_magnitude(block: Values, record: Records, max_level: int, dither: int) -> np.float32:
-    """Write the record's first two bytes, and return the factor from values to levels.
+# Unsigned indices remove the negative-index check, which prevents vectorization.
+@njit(**INLINED)
+def _read_uint16(data: Bytes, offset: int) -> np.uint32:
+    return np.uint32(data[np.uint64(offset)] | np.uint32(data[np.uint64(offset + 1)]) << 8)
 
-    `dither` is 16 random bits, or `_ROUND_UP`. When the magnitude itself is rounded
-    stochastically, the largest value has exactly `max_level` and cannot lose a whole level.
-    """
-    magnitude_bits = np.uint32(0)
+
+@njit(**INLINED)
+def _write_uint16(data: Bytes, offset: int, value: int) -> None:
+    data[np.uint64(offset)], data[np.uint64(offset + 1)] = value & 0xFF, value >> 8 & 0xFF
+
+
+@njit(**INLINED)
+def _get_magnitude_bits(value: np.float32) -> np.uint32:
+    return np.uint32(np.float32(value).view(np.uint32) & 0x7FFFFFFF)
+
+
+@njit(**INLINED)
+def _is_dominated(block: Values, limit: np.float32) -> bool:
+    """Return whether most of the nonzero values of `block` have a magnitude below `limit`."""
+    balance = np.int32(0)
     for column in range(len(block)):
-        bits = np.uint32(np.float32(block[column]).view(np.uint32) & 0x7FFFFFFF)
-        magnitude_bits = max(magnitude_bits, bits)
-    rounded_bits = (magnitude_bits + (dither & 0xFFFF)) >> 16
-    record[0], record[1] = rounded_bits & 0xFF, rounded_bits >> 8
-    if dither == _ROUND_UP:
-        magnitude_bits = np.uint32(rounded_bits << 16)
-    magnitude = np.uint32(magnitude_bits).view(np.float32)
-    return np.float32(max_level) / magnitude if magnitude > 1e-35 else np.float32(0)
+        magnitude = abs(block[column])
+        balance = np.int32(balance + np.int32(magnitude > 0) - 2 * np.int32(magnitude >= limit))
+    return bool(balance > 0)
 
 
-@njit(inline="always")
-def _encode_int8(block: Values, record: Records) -> None:
-    scale = _write_magnitude(block, record, 127, _ROUND_UP)
-    levels = record[2:]
-    for column in range(len(block)):
-        levels[column] = np.int32(np.rint(block[column] * scale))
-
-
-@njit(inline="always")
+@njit(**INLINED)
 def _round_level(level: np.float32, phase: int, amplitude: np.float32) -> np.int32:
     """Round after adding a dither that is uniform for a random `phase` (a Weyl sequence)."""
-    dither = np.float32(np.int32(phase * 0x9E3779B9)) * amplitude
-    return np.int32(np.rint(level + dither))
+    return np.int32(np.rint(level + np.float32(np.int32(phase * 0x9E3779B9)) * amplitude))
 
 
-@njit(inline="always")
-def _encode_int4(block: Values, record: Records, phase: int, amplitude: np.float32) -> None:
-    dither = phase * 0x6A09E667 >> 16 & 0xFFFF if amplitude else _ROUND_UP
-    scale = _write_magnitude(block, record, 7, dither)
-    levels = record[2:]
-    for column in range(len(levels)):
-        levels[column] = _round_level(block[column] * scale, phase + column, amplitude) & 0xF
-    second_half, second_phase = block[len(levels) :], phase + len(levels)
-    for column in range(len(second_half)):
-        level = _round_level(second_half[column] * scale, second_phase + column, amplitude)
-        levels[column] |= level << 4
+@njit(**INLINED)
+def _encode_int4(block: Values, scale: np.float32, phase: int, levels: Bytes) -> None:
+    # Just under half a level, so that a value on a level stays there.
+    amplitude = np.float32(0.9999 / 2**32 if phase else 0)
+    pair_count, byte_count = len(block) // 2, (len(block) + 1) // 2
+    for column in range(pair_count):
+        low = _round_level(block[column] * scale, phase + column, amplitude)
+        other = byte_count + column
+        high = _round_level(block[np.uint64(other)] * scale, phase + other, amplitude)
+        levels[column] = low & 0xF | high << 4
+    if pair_count < byte_count:
+        levels[pair_count] = _round_level(block[pair_count] * scale, phase - 1, amplitude) & 0xF
 
 
-@njit("u1[:, ::1](f4[:, ::1], i8[::1], i8, i8)", cache=True, nogil=True, error_model="numpy")
-def _encode_records(values: Values, indices: Ids, encoding: int, seed: int) -> Records:
-    width = values.shape[1]
-    records = np.empty((len(indices), get_record_size(encoding, width)), np.uint8)
-    bits = values.view(np.uint32)
-    if encoding == INT8:
-        for index, source in enumerate(indices):
-            _encode_int8(values[source], records[index])
-    elif encoding == INT4:
-        # Just under half a level, so that a value on a level stays there.
-        amplitude = np.float32(0.9999 / 2**32 if seed else 0)
-        for index, source in enumerate(indices):
-            _encode_int4(values[source], records[index], seed + index * width, amplitude)
-    elif encoding == BF16:
-        halves = records.view(np.uint16)
-        for index, source in enumerate(indices):
-            for column in range(width):
-                word = bits[source, column]
-                halves[index, column] = np.uint32(word + 0x7FFF + ((word >> 16) & 1)) >> 16
-    else:
-        words = records.view(np.uint32)
-        for index, source in enumerate(indices):
-            for column in range(width):
-                words[index, column] = bits[source, column]
-    return records
+@njit(**INLINED)
+def encode_block(block: Values, encoding: int, phase: int, data: Bytes) -> int:
+    """Write `block` to the start of `data`, and return the encoding that was used.
 
-
-def encode_records(values: Values, indices: Ids, encoding: int, seed: int = 0) -> Records:
-    """Encode the blocks `values[indices]`, rounding to nearest.
-
-    With a random nonzero `seed`, int4 rounds stochastically instead, which is unbiased.
+    With a random nonzero `phase`, int4 rounds stochastically, which is unbiased. Encoding a decoded
+    int4 or int8 block again does not change it.
     """
-    return _encode_records(values, indices, encoding, seed)
-
-
-@njit(inline="always")
-def _read_uint16(record: Records, offset: int) -> np.uint32:
-    # Unsigned indices remove the negative-index check, which prevents vectorization.
-    return np.uint32(record[np.uint64(offset)] | np.uint32(record[np.uint64(offset + 1)]) << 8)
-
-
-@njit(inline="always")
-def _read_magnitude(record: Records) -> np.float32:
-    return np.uint32(_read_uint16(record, 0) << 16).view(np.float32)
-
-
-@njit(inline="always")
-def add_record(record: Records, encoding: int, scale: np.float32, block: Values) -> None:
-    """Add `scale` times the values at the start of `record` to `block`."""
-    if encoding == INT8:
-        unit = scale * _read_magnitude(record) / np.float32(127)
+    if encoding == FP32:
         for column in range(len(block)):
-            block[column] += unit * np.float32(np.int8(record[np.uint64(column + 2)]))
-    elif encoding == INT4:
-        # A nibble in the high half of an int8 is 16 times its signed value.
-        unit = scale * _read_magnitude(record) / np.float32(7 * 16)
-        byte_count = (len(block) + 1) // 2
-        for column in range(byte_count):
-            block[column] += unit * np.float32(np.int8(record[np.uint64(column + 2)] << 4))
-        second_half = block[byte_count:]
-        for column in range(len(second_half)):
-            second_half[column] += unit * np.float32(np.int8(record[np.uint64(column + 2)] & 0xF0))
+            bits = np.float32(block[column]).view(np.uint32)
+            _write_uint16(data, 4 * column, bits)
+            _write_uint16(data, 4 * column + 2, bits >> 16)
+        return FP32
+    if encoding == BF16:
+        for column in range(len(block)):
+            bits = np.float32(block[column]).view(np.uint32)
+            _write_uint16(data, 2 * column, np.uint32(bits + 0x7FFF + (bits >> 16 & 1)) >> 16)
+        return BF16
+    largest_bits = np.uint32(0)
+    for column in range(len(block)):
+        largest_bits = max(largest_bits, _get_magnitude_bits(block[column]))
+    magnitude = np.uint32(largest_bits).view(np.float32)
+    if magnitude < _MIN_MAGNITUDE:
+        return ZERO
+    if encoding & ADAPTIVE:
+        encoding, limit = encoding - ADAPTIVE, np.float32(magnitude / _DOMINANCE_RATIO)
+        while encoding < INT16 and _is_dominated(block, limit):
+            encoding, limit = encoding + 1, np.float32(limit / 16)
+    if encoding == INT4 and phase:
+        # The magnitude is rounded stochastically too, so the largest value keeps the top level.
+        _write_uint16(data, 0, (largest_bits + (phase * 0x6A09E667 >> 16 & 0xFFFF)) >> 16)
+    else:
+        rounded_bits = (largest_bits + (0xFFFF if encoding == INT16 else 0x8000)) >> 16
+        _write_uint16(data, 0, rounded_bits)
+        magnitude = np.uint32(rounded_bits << 16).view(np.float32)
+    levels = data[2:]
+    if encoding == INT4:
+        _encode_int4(block, np.float32(7) / magnitude, phase, levels)
+    elif encoding == INT8:
+        scale = np.float32(127) / magnitude
+        for column in range(len(block)):
+            levels[column] = np.int32(np.rint(block[column] * scale))
+    else:
+        scale = np.float32(32767) / magnitude
+        for column in range(len(block)):
+            _write_uint16(levels, 2 * column, np.int32(np.rint(block[column] * scale)))
+    return encoding
+
+
+@njit(**INLINED)
+def add_block(data: Bytes, encoding: int, scale: np.float32, block: Values) -> None:
+    """Add `scale` times the values at the start of `data` to `block`."""
+    if encoding == FP32:
+        for column in range(len(block)):
+            bits = _read_uint16(data, 4 * column) | _read_uint16(data, 4 * column + 2) << 16
+            block[column] += scale * np.uint32(bits).view(np.float32)
     elif encoding == BF16:
         for column in range(len(block)):
-            bits = np.uint32(_read_uint16(record, 2 * column) << 16)
+            bits = np.uint32(_read_uint16(data, 2 * column) << 16)
             block[column] += scale * np.uint32(bits).view(np.float32)
-    else:
-        for column in range(len(block)):
-            bits = _read_uint16(record, 4 * column) | _read_uint16(record, 4 * column + 2) << 16
-            block[column] += scale * np.uint32(bits).view(np.float32)
+    elif encoding != ZERO:
+        magnitude, levels = (
+            scale * np.uint32(_read_uint16(data, 0) << 16).view(np.float32),
+            data[2:],
+        )
+        if encoding == INT16:
+            unit = magnitude / np.float32(32767)
+            for column in range(len(block)):
+                block[column] += unit * np.float32(np.int16(_read_uint16(levels, 2 * column)))
+        elif encoding == INT8:
+            unit = magnitude / np.float32(127)
+            for column in range(len(block)):
+                block[column] += unit * np.float32(np.int8(levels[column]))
+        else:
+            # A nibble in the high half of an int8 is 16 times its signed value.
+            unit, byte_count = magnitude / np.float32(7 * 16), (len(block) + 1) // 2
+            for column in range(byte_count):
+                block[column] += unit * np.float32(np.int8(levels[column] << 4))
+            second_half = block[byte_count:]
+            for column in range(len(second_half)):
+                second_half[column] += unit * np.float32(np.int8(levels[column] & 0xF0))
 
 
 @njit("b1[::1](f4[:, ::1])", cache=True, nogil=True)
@@ -155,16 +173,8 @@ def find_finite_rows(values: Values) -> NDArray[np.bool_]:
     """Return which rows have only magnitudes of at most MAX_GRADIENT_MAGNITUDE."""
     is_finite = np.empty(len(values), np.bool_)
     for row in range(len(values)):
-        finite_count = np.int32(0)
+        largest_bits = np.uint32(0)
         for column in range(values.shape[1]):
-            finite_count += np.int32(abs(values[row, column]) <= MAX_GRADIENT_MAGNITUDE)
-        is_finite[row] = finite_count == values.shape[1]
+            largest_bits = max(largest_bits, _get_magnitude_bits(values[row, column]))
+        is_finite[row] = largest_bits <= _get_magnitude_bits(MAX_GRADIENT_MAGNITUDE)
     return is_finite
-
-
-@njit("void(f4[:, ::1], i8[::1], f4[:, ::1])", cache=True, nogil=True)
-def add_rows(target: Values, positions: Ids, values: Values) -> None:
-    """Compute `target[positions] += values` without temporary arrays."""
-    for row, position in enumerate(positions):
-        for column in range(values.shape[1]):
-            target[position, column] += values[row, column]

@@ -128,12 +128,14 @@ class WorkerClient:
         rows = self._start and self._start.prefetched_rows.get(table)
         # The node's thread is busy sending the previous gradient, so avoid waiting for it.
         values = rows.gather_rows(ids) if rows else None
+        is_prefetched = values is not None
         if values is None:
             values = self._run_operation(
                 lambda set_result, _: self._node.pull_rows(table, ids, set_result)
             )
-        if rows and rows.versions and (lookahead := self._row_lookaheads.get(table)):
-            first_step = min(rows.versions) - self.config.has_deferred_rows()
+        if is_prefetched and rows and (lookahead := self._row_lookaheads.get(table)):
+            sync = self.config.sync
+            first_step = int(rows.get_versions().max()) - (sync.stale_hot_rows and sync.defer_rows)
             return lookahead.add_updates(ids, values, first_step)
         return values
 
@@ -147,21 +149,28 @@ class WorkerClient:
         hyperparameters: Hyperparameters,
         is_last: bool = False,
         is_flush: bool = False,
+        norm_limit: tuple[float, float] | None = None,
     ) -> bool:
-        """Copy and queue `gradient`. Return False if it is refused as non-finite.
+        """Encode and queue `gradient`. Return False if it is refused as non-finite.
 
         `is_flush` marks a step that may be the last, so that it leaves no residual.
+        `norm_limit` is the `max_norm` and `norm_type` with which to clip the averaged gradient.
         """
-        sharded = self._node.split_gradient(gradient)
+        encoded = self._node.encode_gradient(gradient)
         self._loop.call_soon(
             functools.partial(
-                self._node.push_sharded_gradient, sharded, hyperparameters, is_last, is_flush
+                self._node.push_gradient,
+                encoded,
+                hyperparameters,
+                is_last,
+                is_flush,
+                norm_limit=norm_limit,
             )
         )
-        for table, (ids, values) in gradient.tables.items() if sharded.is_finite else ():
+        for table, (ids, values) in gradient.tables.items() if encoded.is_finite else ():
             if self._start and (lookahead := self._row_lookaheads.get(table)):
                 lookahead.record_gradient(self._start.step, ids, values, hyperparameters)
-        return sharded.is_finite
+        return encoded.is_finite
 
     def submit_state(self, state: WorkerState) -> None:
         self._loop.call_soon(lambda _: self._node.submit_state(state))

@@ -12,9 +12,10 @@ import numpy as np
 from ltps.config.schema import DataScope
 from ltps.exchange.assignment import Assignment, Outcome, WorkerState
 from ltps.exchange.context import DataContext
-from ltps.exchange.step_rows import StepRows
+from ltps.exchange.gradient_encoder import EncodedGradient
+from ltps.exchange.step_rows import Lookup
 from ltps.exchange.worker_exchange import WorkerExchange
-from ltps.exchange.worker_gradient import Gradient, ShardedGradient, split_gradient
+from ltps.exchange.worker_gradient import Gradient
 from ltps.link.interfaces import (
     ChunkBatch,
     DataPlaneMessage,
@@ -43,7 +44,7 @@ class StepStart:
     restored_states: dict[int, WorkerState]
     needs_state: bool
     """Whether a checkpoint needs `submit_state` for this step."""
-    prefetched_rows: dict[str, StepRows]
+    prefetched_rows: dict[str, Lookup]
     """By table: copies that another thread may gather from."""
     first_step: int = 0
     """The generation's first step."""
@@ -119,9 +120,8 @@ class WorkerNode:
             if (plane := self._data_plane) is None:
                 return math.inf
             plane.skip_closed_steps()
-            if plane.has_steps_left and (start_time := plane.get_start_time()) > now:
+            if plane.has_steps_left and (start_time := plane.prepare_step(now)) > now:
                 return start_time
-            plane.pacer.record_start(now, plane.wait_s)
             step_start = self._start_step(plane) if plane.has_steps_left else None
             self._caller_generation = plane.context.generation
             on_ready(step_start)
@@ -131,7 +131,7 @@ class WorkerNode:
 
     def _start_step(self, plane: WorkerExchange) -> StepStart:
         generation, checkpoint_step = plane.context.generation, self.control.checkpoint_step
-        plane.read_dense(self.dense)
+        prefetched_rows = plane.start_step(self.dense)
         self.control.step = self._caller_step = plane.step
         needs_state = False
         if checkpoint_step is not None and plane.step >= checkpoint_step:
@@ -151,7 +151,7 @@ class WorkerNode:
             is_restore,
             states,
             needs_state,
-            plane.copy_step_rows(),
+            prefetched_rows,
             plane.context.first_step,
             plane.first_absent_step,
         )
@@ -202,21 +202,26 @@ class WorkerNode:
     def release_shards(self) -> None:
         self.control.needs_shards = False
 
-    def split_gradient(self, gradient: Gradient) -> ShardedGradient:
-        """Copy `gradient` for `push_sharded_gradient`. Safe on the caller's thread."""
-        return split_gradient(self._layout, gradient, self._caller_step)
+    def encode_gradient(self, gradient: Gradient) -> EncodedGradient:
+        """Encode `gradient` for `push_gradient`. Safe on the caller's thread."""
+        if plane := self._get_caller_data_plane():
+            return plane.encode_gradient(gradient, self._caller_step)
+        return EncodedGradient([], [], [])
 
-    def push_sharded_gradient(
+    def push_gradient(
         self,
-        sharded: ShardedGradient,
+        gradient: EncodedGradient,
         hyperparameters: Hyperparameters,
         is_last: bool,
         is_flush: bool,
         now: float,
+        norm_limit: tuple[float, float] | None = None,
     ) -> None:
         if plane := self._get_caller_data_plane():
             partition = self.get_partition(plane.step)
-            plane.push_gradient(sharded, hyperparameters, is_last, is_flush, partition, now)
+            plane.push_gradient(
+                gradient, hyperparameters, is_last, is_flush, partition, now, norm_limit
+            )
 
     def submit_state(self, state: WorkerState) -> None:
         if self._get_caller_data_plane():
@@ -262,7 +267,7 @@ class WorkerNode:
             if self._data_plane and self.control.checkpoint_step is not None:
                 self._data_plane.context.carry_log.add_checkpoint(self.control.checkpoint_step)
         elif self._data_plane:
-            self._data_plane.handle_message(message)
+            self._data_plane.handle_message(source, message)
 
     def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
         if self._data_plane:
@@ -274,11 +279,12 @@ class WorkerNode:
             return
         previous, self._assignment = self._assignment, assignment
         self._rotation = PartitionRotation(identity, assignment, self._data_scope)
-        if previous and previous.generation == assignment.generation:
+        if self._data_plane and previous and previous.generation == assignment.generation:
+            self._data_plane.update_assignment(assignment)
             return
         if self._data_plane:
             self._data_plane.close("rollback")
-        context = DataContext.from_assignment(self.context, identity, assignment, self._layout)
+        context = DataContext(self.context, identity, assignment, self._layout)
         self._data_plane = WorkerExchange(context, identity.peer_id in assignment.initial_workers)
         self._wait_start_time = None
 
@@ -286,8 +292,8 @@ class WorkerNode:
         timer = math.inf
         if self._operation and not self.outcome:
             timer = self._poll_operation(self._operation, now)
-        if self._data_plane and self._data_plane.send_next_shards():
-            timer = now
+        if self._data_plane:
+            self._data_plane.send_pending()
         timer = min(timer, self.control.poll(now))
         if self.outcome and (plane := self._data_plane):
             if plane.is_drained:

@@ -1,0 +1,280 @@
+"""Encodes blocks straight into the chunks of many messages, in one pass over the values."""
+
+import itertools
+from typing import NamedTuple
+
+import numpy as np
+from numba import njit
+
+from ltps.exchange.chunks import (
+    BLOCK_COUNT,
+    CHUNK_INDEX,
+    FLAGS,
+    GENERATION,
+    HEADER_SIZE,
+    KIND,
+    MAX_KEY_SIZE,
+    MESSAGE_ID,
+    OLDEST_STEP,
+    SHARD,
+    TAG_HAS_STRIPE,
+    TAG_ID_SIZE_SHIFT,
+    Lengths,
+    write_integer,
+)
+from ltps.exchange.context import DataContext
+from ltps.exchange.stripes import DENSE_STRIPE
+from ltps.link.interfaces import ChunkBatch
+from ltps.tensors.codec import (
+    ADAPTIVE,
+    INLINED,
+    ZERO,
+    Bytes,
+    add_block,
+    encode_block,
+    get_encoded_size,
+)
+from ltps.tensors.layout import MAX_BLOCK_WIDTH, Ids, Values
+from ltps.tensors.memory import NO_ALLOCATION, get_pointer, memmove
+
+NO_VALUES: Values = np.empty((0, 0), np.float32)
+_MAX_RECORD_SIZE = MAX_KEY_SIZE + 4 * MAX_BLOCK_WIDTH
+# Columns of a bucket's state, after the fields of `Bucket`; and of a chunk's state.
+_SHARD, _MESSAGE_ID, _FLAGS, _STEP, _DENSE_ENCODING, _ROW_ENCODING, _CHUNK, _STRIPE, _ID = range(9)
+_BUCKET, _LENGTH, _BLOCK_COUNT = range(3)
+
+
+class Bucket(NamedTuple):
+    """The header and the encodings of some chunks. Blocks of two buckets never share a chunk."""
+
+    shard: int
+    message_id: int
+    flags: int
+    oldest_step: int
+    dense_encoding: int = ZERO
+    row_encoding: int = ZERO
+
+
+class Feedback(NamedTuple):
+    """Carries the rounding errors of dense blocks from one encoding to the next.
+
+    Row `id // id_divisor` of `reference` is subtracted from a block before it is encoded.
+    """
+
+    reference: Values = NO_VALUES
+    id_divisor: int = 1
+    is_delta: bool = False
+    """`reference` is the sum of everything sent so far, instead of the last rounding error."""
+
+
+NO_FEEDBACK = Feedback()
+
+
+@njit(**INLINED)
+def _write_key(data: Bytes, offset: int, state: Ids, stripe: int, block_id: int) -> int:
+    """Write a record's tag without its encoding, and its key. Return the offset of its values."""
+    difference = block_id - state[_ID]
+    code, id_size = difference << 1 ^ difference >> 63, 0
+    while id_size < 8 and code >> 8 * id_size:
+        id_size += 1
+    data[offset] = id_size << TAG_ID_SIZE_SHIFT
+    if stripe != state[_STRIPE]:
+        data[offset] |= TAG_HAS_STRIPE
+        write_integer(data, (offset + 1, 2), stripe)
+        offset += 2
+    write_integer(data, (offset + 1, id_size), code)
+    state[_STRIPE], state[_ID] = stripe, block_id
+    return offset + 1 + id_size
+
+
+@njit(
+    "UniTuple(i8, 2)(u1[:, ::1], i8[:, ::1], i8, i8[:, ::1], i8, i8[::1], i8[::1], i8[::1],"
+    " f4[:, ::1], i8[::1], i8[::1], i8[::1], f4[:, ::1], i8, b1, f4[::1], i8)",
+    cache=True,
+    nogil=True,
+    **NO_ALLOCATION,
+)
+def _write_records(
+    pool: Bytes,
+    chunk_states: Ids,
+    chunk_count: int,
+    bucket_states: Ids,
+    start: int,
+    stripes: Ids,
+    ids: Ids,
+    buckets: Ids,
+    values: Values,
+    rows: Ids,
+    columns: Ids,
+    widths: Ids,
+    reference: Values,
+    id_divisor: int,
+    is_delta: bool,
+    scratch: Values,
+    seed: int,
+) -> tuple[int, int]:
+    """Write blocks from `start` on until the pool is full. Return the next, and the chunk count."""
+    chunk_size = pool.shape[1] - _MAX_RECORD_SIZE
+    for index in range(start, len(ids)):
+        if chunk_count + 1 >= len(pool):
+            return index, chunk_count
+        bucket, stripe, block_id = buckets[index], stripes[index], ids[index]
+        state, width = bucket_states[bucket], widths[stripe]
+        # A bucket's first record is written to the spare chunk, as if that were full.
+        chunk = state[_CHUNK] - 1 if state[_CHUNK] else len(pool) - 1
+        tag_offset = chunk_states[chunk, _LENGTH] if state[_CHUNK] else chunk_size
+        offset = _write_key(pool[chunk], tag_offset, state, stripe, block_id)
+        encoded = pool[chunk][offset:]
+        encoding = state[_DENSE_ENCODING if stripe == DENSE_STRIPE else _ROW_ENCODING]
+        if encoding != ZERO:
+            block = values[rows[index]][columns[stripe] : columns[stripe] + width]
+            has_feedback = stripe == DENSE_STRIPE and len(reference) > 0
+            phase, previous = (seed + index * MAX_BLOCK_WIDTH if seed else 0), block
+            if has_feedback:
+                previous = reference[np.uint32(block_id) // np.uint32(id_divisor)]
+                for column in range(width):
+                    scratch[column] = block[column] - previous[column]
+                block, phase = scratch[:width], 0
+            encoding = encode_block(block, encoding, phase, encoded)
+            if has_feedback:
+                for column in range(0 if is_delta else width):
+                    previous[column] = -scratch[column]
+                add_block(encoded, encoding, np.float32(1), previous)
+        size = get_encoded_size(encoding, width)
+        if offset + size > chunk_size:  # Move the record to a new chunk.
+            chunk = chunk_count
+            state[_CHUNK] = chunk_count = chunk_count + 1
+            state[_STRIPE] = state[_ID] = chunk_states[chunk, _BLOCK_COUNT] = 0
+            chunk_states[chunk, _BUCKET], tag_offset = bucket, HEADER_SIZE
+            offset = _write_key(pool[chunk], tag_offset, state, stripe, block_id)
+            memmove(get_pointer(pool[chunk]) + offset, get_pointer(encoded), size)
+        pool[chunk, tag_offset] |= encoding
+        chunk_states[chunk, _LENGTH] = offset + size
+        chunk_states[chunk, _BLOCK_COUNT] += 1
+    return len(ids), chunk_count
+
+
+@njit(
+    "void(u1[:, ::1], i8[:, ::1], i8[:, ::1], i8, i8, i8, i8, i8[::1], u1[:, ::1], i4[::1],"
+    " i8[::1])",
+    cache=True,
+    nogil=True,
+    **NO_ALLOCATION,
+)
+def _gather_chunks(
+    pool: Bytes,
+    chunk_states: Ids,
+    bucket_states: Ids,
+    kind: int,
+    generation: int,
+    buckets_per_message: int,
+    seed: int,
+    order: Ids,
+    payloads: Bytes,
+    lengths: Lengths,
+    starts: Ids,
+) -> None:
+    """Sort the chunks by message, shuffle each message's if `seed` is set, and write the headers.
+
+    `starts` is zero, has two more entries than there are messages, and receives their bounds.
+    """
+    for chunk in range(len(order)):
+        starts[chunk_states[chunk, _BUCKET] // buckets_per_message + 2] += 1
+    for message in range(1, len(starts)):
+        starts[message] += starts[message - 1]
+    for chunk in range(len(order)):
+        message = chunk_states[chunk, _BUCKET] // buckets_per_message
+        order[starts[message + 1]] = chunk
+        starts[message + 1] += 1
+    for message in range(len(starts) - 2):
+        start, stop = starts[message], starts[message + 1]
+        for position in range(start, stop):
+            if seed:
+                seed = seed * 0x5851F42D4C957F2D | 1
+                other = position + (seed >> 33 & 0x7FFFFFFF) % (stop - position)
+                order[position], order[other] = order[other], order[position]
+            chunk, data = order[position], payloads[position]
+            state = bucket_states[chunk_states[chunk, _BUCKET]]
+            lengths[position] = chunk_states[chunk, _LENGTH]
+            memmove(get_pointer(data), get_pointer(pool[chunk]), chunk_states[chunk, _LENGTH])
+            write_integer(data, KIND, kind)
+            write_integer(data, FLAGS, state[_FLAGS])
+            write_integer(data, SHARD, state[_SHARD] + 1)
+            write_integer(data, GENERATION, generation)
+            write_integer(data, MESSAGE_ID, state[_MESSAGE_ID])
+            write_integer(data, CHUNK_INDEX, position - start)
+            write_integer(data, BLOCK_COUNT, chunk_states[chunk, _BLOCK_COUNT])
+            write_integer(data, OLDEST_STEP, state[_STEP])
+
+
+class ChunkWriter:
+    def __init__(
+        self, context: DataContext, kind: int, buckets: list[Bucket] | Ids, seed: int = 0
+    ) -> None:
+        """A nonzero `seed` shuffles the chunks, and rounds int4 table rows stochastically."""
+        self._context = context
+        self._kind = int(kind)
+        self._seed = seed
+        self._bucket_states = np.zeros((len(buckets), _ID + 1), np.int64)
+        self._bucket_states[:, :_CHUNK] = buckets
+        self._pool: Bytes = np.empty((0, context.chunk_size + _MAX_RECORD_SIZE), np.uint8)
+        self._chunk_states: Ids = np.empty((0, _BLOCK_COUNT + 1), np.int64)
+        self._chunk_count = 0
+
+    def add_blocks(
+        self,
+        stripes: Ids,
+        ids: Ids,
+        buckets: Ids,
+        values: Values = NO_VALUES,
+        rows: Ids | None = None,
+        feedback: Feedback = NO_FEEDBACK,
+    ) -> None:
+        """Encode `values[rows[i]]` for `buckets[i]`. `values` holds blocks, or whole rows."""
+        layout = self._context.stripes
+        columns = layout.columns if values.shape[1] > MAX_BLOCK_WIDTH else 0 * layout.columns
+        source = values, ids if rows is None else rows, columns, layout.widths
+        scratch, start = np.empty(MAX_BLOCK_WIDTH, np.float32), 0
+        while start < len(ids):
+            self._reserve_chunks(len(ids) - start)
+            state = self._pool, self._chunk_states, self._chunk_count, self._bucket_states
+            start, self._chunk_count = _write_records(
+                *state, start, stripes, ids, buckets, *source, *feedback, scratch, self._seed
+            )
+        self._seed += self._seed and len(ids) * MAX_BLOCK_WIDTH
+
+    def _reserve_chunks(self, block_count: int) -> None:
+        encoding = max(self._bucket_states[0, _DENSE_ENCODING:_CHUNK] % ADAPTIVE)
+        size = block_count * (MAX_KEY_SIZE + (MAX_BLOCK_WIDTH << encoding) // 4)
+        count = self._chunk_count + size // self._context.chunk_size + 2
+        if count > len(self._pool):
+            count += self._chunk_count + len(self._bucket_states)
+            used = slice(self._chunk_count)
+            pool, states = self._pool[used], self._chunk_states[used]
+            self._pool = np.empty((count, pool.shape[1]), np.uint8)
+            self._chunk_states = np.empty((count, states.shape[1]), np.int64)
+            self._pool[used], self._chunk_states[used] = pool, states
+
+    def build_messages(self, buckets_per_message: int = 1) -> list[ChunkBatch]:
+        """Return the chunks of each `buckets_per_message` consecutive buckets, indexed from 0."""
+        context, count = self._context, self._chunk_count
+        payloads = np.empty((count, context.chunk_size), np.uint8)
+        lengths = np.empty(count, np.int32)
+        starts = np.zeros(len(self._bucket_states) // buckets_per_message + 2, np.int64)
+        _gather_chunks(
+            self._pool,
+            self._chunk_states,
+            self._bucket_states,
+            self._kind,
+            context.generation,
+            buckets_per_message,
+            self._seed,
+            np.empty(count, np.int64),
+            payloads,
+            lengths,
+            starts,
+        )
+        return [
+            ChunkBatch(payloads[start:stop], lengths[start:stop])
+            for start, stop in itertools.pairwise(starts[:-1].tolist())
+        ]

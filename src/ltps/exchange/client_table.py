@@ -1,0 +1,185 @@
+"""The clients of one hop: which it expects in which steps, as workers and routes change."""
+
+import math
+from collections.abc import Container
+
+import msgspec
+
+from ltps.exchange.context import DataContext
+from ltps.exchange.dense_publisher import DensePublisher
+from ltps.exchange.gradient_receiver import GradientReceiver
+from ltps.exchange.inbox import Sender
+from ltps.exchange.messages import (
+    Join,
+    Leave,
+    LeaveRequest,
+    Subscribe,
+    Subscribed,
+    Unsubscribed,
+    WorkersRelayed,
+)
+from ltps.link.interfaces import Peer, PeerId
+
+
+class RejoinHistory(msgspec.Struct):
+    """The `first_step` and `first_absent_step` of `Subscribed` for a worker's next incarnation."""
+
+    default: tuple[int, int]
+    by_index: dict[int, tuple[int, int]] = {}
+
+
+class ClientTable:
+    def __init__(
+        self,
+        context: DataContext,
+        shard: int,
+        receiver: GradientReceiver,
+        publisher: DensePublisher,
+    ) -> None:
+        self._context = context
+        self._shard = shard
+        self._receiver = receiver
+        self._publisher = publisher
+        self.history = RejoinHistory((context.first_step, context.first_step))
+        if (step := receiver.open_step) > context.first_step:  # Any worker may have come before.
+            self.history.default = step + context.config.sync.staleness_bound + 1, step
+        self.subscribers: set[PeerId] = set()
+        self._routed: dict[PeerId, Peer] = {}
+        self._departing: set[PeerId] = set()
+        """Aggregators that still deliver what they accepted before their route changed."""
+        self._relays: dict[PeerId, Sender] = {}
+        """By worker."""
+        self._early_subscriptions: dict[PeerId, Subscribe] = {}
+
+    def set_clients(self, peers: list[Peer], joining_workers: Container[PeerId]) -> None:
+        """Serve `peers`. Steps wait for each new one, except `joining_workers`."""
+        context, senders = self._context, self._receiver.senders
+        previous, self._routed = self._routed, {peer.peer_id: peer for peer in peers}
+        for peer_id in previous.keys() - self._routed.keys():
+            if relay := self._relays.pop(peer_id, None):
+                self._record_departure(previous[peer_id].index, relay)
+        used_relays = set(self._relays.values())
+        for peer_id, sender in list(senders.items()):
+            if peer_id in self._routed or sender in used_relays:
+                continue
+            if peer_id not in context.server_ids:
+                self._remove_sender(peer_id)
+                context.outbox.add_message(peer_id, Unsubscribed(self._shard))
+            elif peer_id not in self._departing:
+                self._departing.add(peer_id)
+                context.outbox.add_message(peer_id, LeaveRequest(self._shard))
+        self._add_routed_senders(joining_workers)
+
+    def _add_routed_senders(self, joining_workers: Container[PeerId]) -> None:
+        for peer_id, peer in self._routed.items():
+            if peer_id not in self._receiver.senders and peer_id not in self._relays:
+                self._add_sender(peer, is_expected=peer_id not in joining_workers)
+        subscriptions, self._early_subscriptions = self._early_subscriptions, {}
+        for subscription in subscriptions.values():
+            self.subscribe_client(subscription)
+        self._receiver.select_expected_senders()
+
+    def _add_sender(self, peer: Peer, is_expected: bool) -> None:
+        step = self._receiver.open_step
+        if peer.peer_id != self._context.identity.peer_id:
+            self._context.network.add_peer(peer)
+        self._receiver.senders[peer.peer_id] = Sender(
+            peer, step if is_expected else math.inf, is_expected, last_ended_step=step - 1
+        )
+
+    def _remove_sender(self, peer_id: PeerId) -> None:
+        """Drop a client and its unsealed messages."""
+        sender = self._receiver.senders.pop(peer_id)
+        sender.messages.clear()
+        self.subscribers.discard(peer_id)
+        self._departing.discard(peer_id)
+        self._publisher.remove_subscriber(peer_id)
+        if sender.peer.role == "worker":
+            self._record_departure(sender.peer.index, sender)
+
+    def _record_departure(self, index: int, sender: Sender) -> None:
+        # No version above open_step exists, so the worker cannot have computed rejoin_step.
+        open_step, history = self._receiver.open_step, self.history
+        rejoin_step = open_step + self._context.config.sync.staleness_bound + 1
+        absent_step = history.by_index.get(index, history.default)[1]
+        if sender.is_established:
+            absent_step = max(absent_step, min(sender.last_ended_step + 1, open_step))
+        history.by_index[index] = rejoin_step, absent_step
+
+    def remove_departed_aggregators(self) -> None:
+        senders, open_step = self._receiver.senders, self._receiver.open_step
+        if departed := [key for key in self._departing if senders[key].stop_step <= open_step]:
+            for peer_id in departed:
+                if senders[peer_id].last_ended_step + 1 >= senders[peer_id].stop_step:
+                    self._remove_sender(peer_id)
+            self._add_routed_senders(())
+
+    def list_aggregators(self) -> list[Peer]:
+        return [item.peer for item in self._receiver.senders.values() if item.peer.role == "server"]
+
+    def unsubscribe_clients(self) -> None:
+        for peer_id in [*self._receiver.senders, *self._early_subscriptions]:
+            if peer_id in self.subscribers or peer_id in self._early_subscriptions:
+                self._context.outbox.add_message(peer_id, Unsubscribed(self._shard))
+            self._publisher.remove_subscriber(peer_id)
+        self.subscribers = set()
+
+    def subscribe_client(self, request: Subscribe) -> None:
+        context, receiver, peer = self._context, self._receiver, request.client
+        workers = [self._routed[key] for key in request.relayed_workers if key in self._routed]
+        if workers and peer.peer_id not in receiver.senders:
+            self._add_sender(peer, is_expected=False)
+        if (sender := receiver.senders.get(peer.peer_id)) is None:
+            self._hold_subscription(request)
+            return
+        self._replace_workers(sender, request.relayed_workers)
+        history, is_aggregator = self.history, peer.role == "server"
+        steps = [history.by_index.get(item.index, history.default) for item in workers or [peer]]
+        first_step = max(receiver.open_step, 0 if is_aggregator else max(steps)[0])
+        sender.is_joining = request.next_step is None and not is_aggregator
+        if request.next_step is not None:
+            sender.first_step, sender.is_established = request.next_step, True
+            sender.last_ended_step = request.next_step - 1
+        elif is_aggregator or not context.config.sync.staleness_bound:
+            # A late message would be refused, so steps wait for the client from first_step on.
+            sender.first_step, sender.is_established = first_step, True
+        else:
+            sender.first_step, sender.is_established = math.inf, False
+        self.subscribers.add(peer.peer_id)
+        reply = Subscribed(self._shard, first_step, max(step for _, step in steps))
+        context.outbox.add_message(peer.peer_id, reply)
+        self._publisher.add_subscriber(peer, request.dense_version)
+        if request.stop_step is not None:
+            self.update_client(sender, Leave(self._shard, request.stop_step))
+        receiver.select_expected_senders()
+
+    def _hold_subscription(self, request: Subscribe) -> None:
+        """Hold the request of a worker that learned of its membership before this hop did."""
+        context, peer = self._context, request.client
+        if peer.peer_id != context.identity.peer_id:
+            context.network.add_peer(peer)
+        is_relay = context.identity.role == "relay"
+        if peer.role != "server" and (
+            is_relay or context.get_route(peer.site, self._shard) == context.identity
+        ):
+            self._early_subscriptions[peer.peer_id] = request
+        else:
+            context.outbox.add_message(peer.peer_id, Unsubscribed(self._shard))
+
+    def _replace_workers(self, relay: Sender, worker_ids: list[PeerId]) -> None:
+        for peer_id in worker_ids:
+            if peer_id in self._routed:
+                self._relays[peer_id] = relay
+                self._receiver.senders.pop(peer_id, None)
+
+    def update_client(self, sender: Sender, message: Join | Leave | WorkersRelayed) -> None:
+        if isinstance(message, WorkersRelayed):
+            self._replace_workers(sender, message.relayed_workers)
+        elif isinstance(message, Leave):
+            sender.stop_step = message.stop_step
+            if sender.peer.role == "server":
+                self._departing.add(sender.peer.peer_id)
+                self.remove_departed_aggregators()
+        elif sender.is_joining:
+            sender.first_step, sender.is_joining = message.first_step, False
+        self._receiver.select_expected_senders()

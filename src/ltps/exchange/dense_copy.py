@@ -1,0 +1,104 @@
+"""A receiver's copy of the published dense parameters.
+
+A version is either whole values, or deltas from the previous version. A shard's deltas apply once
+and in order, so every receiver's copy is bit-identical to the shard's own.
+"""
+
+import numpy as np
+
+from ltps.exchange.chunk_collector import ChunkCollector
+from ltps.exchange.chunk_writer import NO_FEEDBACK, Bucket, ChunkWriter, Feedback
+from ltps.exchange.chunks import ChunkKind, MessageKey, add_values, create_empty_chunk, read_keys
+from ltps.exchange.context import DataContext
+from ltps.link.interfaces import ChunkBatch
+from ltps.tensors.codec import ADAPTIVE, FP32
+from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout, Values
+
+
+def allocate_dense_rows(layout: Layout, shards: list[int]) -> tuple[Values, int]:
+    """Return zeros for the dense rows of one or all shards, and the divisor from id to index."""
+    divisor = layout.shard_count if len(shards) == 1 else 1
+    row_count = -(-layout.segments[DENSE_SEGMENT].row_count // divisor)
+    return np.zeros((row_count, DENSE_WIDTH), np.float32), divisor
+
+
+def list_dense_rows(layout: Layout, shard: int) -> Ids:
+    """Return the global id of each of the shard's dense rows."""
+    segment = layout.segments[DENSE_SEGMENT]
+    rows = layout.get_global_rows(shard, np.arange(segment.local_row_count))
+    return rows[rows < segment.row_count]
+
+
+class DenseCopy:
+    def __init__(self, context: DataContext, shards: list[int]) -> None:
+        self._context = context
+        self.values, self._id_divisor = allocate_dense_rows(context.layout, shards)
+        self.versions = dict.fromkeys(shards, -1)
+        self._ids = {shard: list_dense_rows(context.layout, shard) for shard in shards}
+        self._collectors: dict[int, dict[tuple[int, int], ChunkCollector]] = {
+            shard: {} for shard in shards
+        }
+        """By shard, then by version and chunk kind."""
+
+    def get_oldest_version(self) -> int:
+        return min(self.versions.values())
+
+    def add_chunks(self, key: MessageKey, chunks: ChunkBatch) -> ChunkBatch | None:
+        """Apply the versions that `chunks` complete. Return those of `chunks` that are new."""
+        if key.message_id <= self.versions.get(key.shard, key.message_id):
+            return None
+        collectors = self._collectors[key.shard]
+        if not (collector := collectors.get((key.message_id, key.kind))):
+            collector = collectors[key.message_id, key.kind] = ChunkCollector()
+        new_chunks = collector.add_chunks(chunks)
+        block_count = len(self._ids[key.shard])
+        for version, kind in sorted(collectors) if collector.block_count == block_count else ():
+            is_next = kind == ChunkKind.DENSE_VALUES or version == self.versions[key.shard] + 1
+            if version <= self.versions[key.shard]:
+                del collectors[version, kind]
+            elif is_next and collectors[version, kind].block_count == block_count:
+                self._apply_version(key.shard, kind, collectors.pop((version, kind)).batches)
+                self.versions[key.shard] = version
+        return new_chunks
+
+    def _apply_version(self, shard: int, kind: int, batches: list[ChunkBatch]) -> None:
+        widths = self._context.stripes.widths
+        for batch in batches:
+            positions = read_keys(batch.payloads, widths, 0)[1]
+            if self._id_divisor > 1:
+                positions //= self._id_divisor
+            if kind == ChunkKind.DENSE_VALUES:
+                self.values[positions] = 0
+            add_values(batch.payloads, widths, 1.0, self.values, positions)
+
+    def set_version(self, shard: int, version: int, values: Values, is_exact: bool) -> ChunkBatch:
+        """Move the only shard's copy towards `values`, and return the chunks that do the same."""
+        encoding = self._context.get_encodings(shard, None).dense
+        self.versions[shard] = version
+        if is_exact or encoding == FP32:
+            self.values[:] = values
+            return self._encode_version(shard, ChunkKind.DENSE_VALUES, FP32, values, NO_FEEDBACK)
+        # A small value's error is tiny compared with the parameter, so deltas need no more bits.
+        feedback = Feedback(self.values, self._id_divisor, is_delta=True)
+        return self._encode_version(
+            shard, ChunkKind.DENSE_DELTAS, encoding & ~ADAPTIVE, values, feedback
+        )
+
+    def list_chunks(self, shard: int, known_version: int) -> list[ChunkBatch]:
+        """Return what brings a receiver from `known_version` to the state of this copy."""
+        batches = [batch for item in self._collectors[shard].values() for batch in item.batches]
+        if known_version < self.versions[shard]:
+            kind = ChunkKind.DENSE_VALUES
+            batches.append(self._encode_version(shard, kind, FP32, self.values, NO_FEEDBACK))
+        return batches
+
+    def _encode_version(
+        self, shard: int, kind: int, encoding: int, values: Values, feedback: Feedback
+    ) -> ChunkBatch:
+        ids, version = self._ids[shard], self.versions[shard]
+        if not len(ids):
+            return create_empty_chunk(MessageKey(kind, self._context.generation, shard, version))
+        writer = ChunkWriter(self._context, kind, [Bucket(shard, version, 0, version, encoding)])
+        zeros = np.zeros(len(ids), np.int64)
+        writer.add_blocks(zeros, ids, zeros, values, ids // self._id_divisor, feedback)
+        return writer.build_messages()[0]

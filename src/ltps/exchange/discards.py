@@ -1,0 +1,45 @@
+"""The logging of gradient blocks that are never applied."""
+
+import numpy as np
+
+from ltps.exchange.chunks import ALL_SHARDS, read_keys
+from ltps.exchange.context import DataContext
+from ltps.exchange.step_sum import ORIGIN_FACTOR
+from ltps.link.interfaces import ChunkBatch
+from ltps.logs.exchange_events import DiscardReason, GradientDiscarded
+from ltps.tensors.layout import DENSE_SEGMENT, Ids
+
+MAX_LOGGED_ROW_COUNT = 128
+
+
+def log_discarded_blocks(
+    context: DataContext,
+    shard: int,
+    origin_step: int,
+    keys: tuple[Ids, Ids],
+    reason: DiscardReason,
+    is_in_account: bool,
+) -> None:
+    (stripes, ids), rows = keys, {}
+    for segment, indices in context.stripes.group_blocks(stripes):
+        if segment != DENSE_SEGMENT:
+            row_ids = np.unique(ids[indices])
+            if len(row_ids) <= MAX_LOGGED_ROW_COUNT:
+                rows[context.layout.segments[segment].name] = row_ids.tolist()
+    logged_shard = None if shard == ALL_SHARDS else shard
+    context.events.emit(
+        GradientDiscarded(
+            context.generation, logged_shard, origin_step, reason, len(ids), rows, is_in_account
+        )
+    )
+
+
+def log_discarded_chunks(
+    context: DataContext, shard: int, chunks: ChunkBatch, reason: DiscardReason, is_in_account: bool
+) -> None:
+    groups, ids = read_keys(chunks.payloads, context.stripes.widths, ORIGIN_FACTOR)
+    origin_steps, stripes = np.divmod(groups, ORIGIN_FACTOR)
+    for step in np.unique(origin_steps).tolist():
+        mask = origin_steps == step
+        keys = stripes[mask], ids[mask]
+        log_discarded_blocks(context, shard, step, keys, reason, is_in_account)

@@ -1,0 +1,116 @@
+"""Divides gradients among shards and traffic classes, and encodes them."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from ltps.exchange.chunk_writer import Bucket, ChunkWriter, Feedback
+from ltps.exchange.chunks import ALL_SHARDS, COLD, ChunkKind
+from ltps.exchange.context import DataContext
+from ltps.exchange.dense_copy import allocate_dense_rows
+from ltps.exchange.hot_rows import HotRowDetector
+from ltps.exchange.step_sum import ORIGIN_FACTOR
+from ltps.exchange.stripes import BlockTable
+from ltps.exchange.worker_gradient import Gradient
+from ltps.link.interfaces import ChunkBatch
+from ltps.tensors.codec import FP32, find_finite_rows
+from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
+
+
+@dataclass(frozen=True)
+class EncodedGradient:
+    """A worker's gradient. Both lists are by shard, and have no chunks unless it is finite."""
+
+    critical: list[ChunkBatch]
+    cold: list[ChunkBatch]
+    segments: list[int]
+    non_finite_block_count: int = 0
+
+    @property
+    def is_finite(self) -> bool:
+        return not self.non_finite_block_count
+
+
+class GradientEncoder:
+    """`shards` is one shard, every shard in order, or ALL_SHARDS alone."""
+
+    def __init__(self, context: DataContext, shards: list[int]) -> None:
+        self._context = context
+        self._shards = shards
+        self._feedback = Feedback()
+        if shards != [ALL_SHARDS] and context.get_encodings(shards[0], None).dense != FP32:
+            self._feedback = Feedback(*allocate_dense_rows(context.layout, shards))
+        identity = context.identity
+        self._generator = np.random.default_rng(
+            (context.config.job.seed, context.generation, *identity.name.encode(), shards[0] + 1)
+        )
+        self._dense_keys: tuple[Ids, ...] = (np.empty(0, np.int64),) * 4
+
+    def _create_writer(self, origin_steps: range, flags: int) -> ChunkWriter:
+        context, buckets = self._context, []
+        for shard in self._shards:
+            encodings = context.get_encodings(shard, context.identity.site)
+            rows = encodings.cold_gradients if flags & COLD else encodings.hot_gradients
+            buckets += [
+                Bucket(shard, 0, flags, step, encodings.dense, rows) for step in origin_steps
+            ]
+        seed = 1 + int(self._generator.random() * 2**32)
+        return ChunkWriter(context, ChunkKind.GRADIENT, buckets, seed)
+
+    def encode_sum(self, table: BlockTable, flags: int) -> list[ChunkBatch]:
+        """Encode a table of `StepSum`. Blocks of different origin steps share no chunk."""
+        origins, stripes = table.groups // ORIGIN_FACTOR, table.groups & ORIGIN_FACTOR - 1
+        steps = range(origins.min(), origins.max() + 1) if table.count else range(1)
+        writer = self._create_writer(steps, flags)
+        shards = locate_shards(self._context, self._shards, table.ids)
+        buckets = shards if len(steps) == 1 else shards * len(steps) + origins - steps.start
+        positions = np.arange(table.count)
+        writer.add_blocks(stripes, table.ids, buckets, table.values, positions, self._feedback)
+        return writer.build_messages(len(steps))
+
+    def encode_gradient(
+        self, gradient: Gradient, step: int, detector: HotRowDetector
+    ) -> EncodedGradient:
+        layout = self._context.layout
+        rows = {layout.table_segments[name]: item for name, item in gradient.tables.items()}
+        if len(gradient.dense_rows):
+            rows = {DENSE_SEGMENT: (gradient.dense_rows, gradient.dense_values)} | rows
+        rows = {
+            segment: (np.ascontiguousarray(ids), np.ascontiguousarray(values))
+            for segment, (ids, values) in rows.items()
+        }
+        critical, cold = (self._create_writer(range(step, step + 1), flags) for flags in (0, COLD))
+        if not all(find_finite_rows(values).all() for _, values in rows.values()):
+            count = sum(
+                len(ids) * layout.segments[i].blocks_per_row for i, (ids, _) in rows.items()
+            )
+            return EncodedGradient(critical.build_messages(), cold.build_messages(), [], count)
+        for segment, (ids, values) in rows.items():
+            if segment == DENSE_SEGMENT:
+                self._add_dense_rows(critical, ids, values)
+            else:
+                is_hot = detector.find_hot_rows(segment, ids)
+                self._add_table_rows(critical, segment, ids, values, is_hot.nonzero()[0])
+                self._add_table_rows(cold, segment, ids, values, (~is_hot).nonzero()[0])
+        return EncodedGradient(critical.build_messages(), cold.build_messages(), sorted(rows))
+
+    def _add_dense_rows(self, writer: ChunkWriter, ids: Ids, values: Values) -> None:
+        if not np.array_equal(ids, self._dense_keys[1]):
+            buckets = locate_shards(self._context, self._shards, ids)
+            self._dense_keys = np.zeros_like(ids), ids.copy(), buckets, np.arange(len(ids))
+        stripes, ids, buckets, indices = self._dense_keys
+        writer.add_blocks(stripes, ids, buckets, values, indices, self._feedback)
+
+    def _add_table_rows(
+        self, writer: ChunkWriter, segment: int, ids: Ids, values: Values, indices: Ids
+    ) -> None:
+        if len(indices):
+            stripes, indices = self._context.stripes.list_keys(segment, indices)
+            ids = ids.take(indices)
+            buckets = locate_shards(self._context, self._shards, ids)
+            writer.add_blocks(stripes, ids, buckets, values, indices)
+
+
+def locate_shards(context: DataContext, shards: list[int], ids: Ids) -> Ids:
+    """Return the index in `shards` of the shard of each row."""
+    return context.layout.locate_rows(ids)[0] if len(shards) > 1 else np.zeros(len(ids), np.int64)

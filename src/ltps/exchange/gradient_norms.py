@@ -1,0 +1,57 @@
+"""Combines the shards' partial norms of a step's averaged gradient, for clipping."""
+
+from collections import defaultdict
+
+import numpy as np
+
+from ltps.exchange.context import DataContext
+from ltps.exchange.messages import PartialNorm
+from ltps.tensors.layout import Values
+
+
+def compute_norm(arrays: list[Values], norm_type: float) -> float:
+    norms = [
+        np.linalg.norm(item.ravel().astype(np.float64), norm_type) for item in arrays if item.size
+    ]
+    return float(np.linalg.norm(norms or [0.0], norm_type))
+
+
+class GradientNorms:
+    """One server's table. A shard reports to every server with a shard, so a step needs one hop."""
+
+    def __init__(self, context: DataContext) -> None:
+        self._context = context
+        self._norms: dict[int, dict[int, float]] = defaultdict(dict)
+        """By step and shard."""
+
+    def add_report(self, report: PartialNorm) -> None:
+        self._norms[report.step].setdefault(report.shard, report.norm)
+
+    def report_norm(self, report: PartialNorm) -> None:
+        self.add_report(report)
+        context = self._context
+        for peer_id in dict.fromkeys(item.peer_id for item in context.assignment.shard_servers):
+            if peer_id != context.identity.peer_id:
+                context.outbox.add_message(peer_id, report)
+
+    def report_unclipped_steps(self, shard: int, version: int) -> None:
+        """Release the shards that wait for `shard`, which had no worker's gradient to clip."""
+        for step, norms in list(self._norms.items()):
+            if step < version and shard not in norms:
+                self.report_norm(PartialNorm(shard, step, 0.0))
+
+    def repeat_reports(self) -> None:
+        """Inform the servers that have gained a shard."""
+        for step, norms in list(self._norms.items()):
+            for shard, norm in norms.items():
+                self.report_norm(PartialNorm(shard, step, norm))
+
+    def get_scale(self, step: int, max_norm: float, norm_type: float) -> float | None:
+        """Return the factor of `clip_grad_norm_`, or None while a shard has not reported."""
+        norms = self._norms[step]
+        if len(norms) < self._context.layout.shard_count:
+            return None
+        for earlier_step in [key for key in self._norms if key < step]:
+            del self._norms[earlier_step]
+        norm = float(np.linalg.norm([norms[shard] for shard in sorted(norms)], norm_type))
+        return min(max_norm / (norm + 1e-6), 1.0)

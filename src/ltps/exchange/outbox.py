@@ -1,0 +1,77 @@
+"""Combines what a process sends to one peer, whatever the shards and roles behind it."""
+
+import functools
+from collections import defaultdict
+from collections.abc import Callable
+
+from ltps.exchange.chunks import concatenate_chunks
+from ltps.exchange.messages import AnyMessage, Bundle
+from ltps.link.interfaces import ChunkBatch, Network, PeerId, Priority
+
+Callback = Callable[[], None]
+
+
+class Outbox:
+    def __init__(self, network: Network, generation: int, uses_parity: bool) -> None:
+        self.epoch = 0
+        self.local_items: list[Bundle | ChunkBatch] = []
+        """What this process has sent to itself. The owner delivers it."""
+        self._network = network
+        self._generation = generation
+        self._uses_parity = uses_parity
+        self._messages: dict[PeerId, list[AnyMessage]] = defaultdict(list)
+        self._transfers: dict[
+            tuple[PeerId, Priority, bool], tuple[list[ChunkBatch], list[Callback]]
+        ] = defaultdict(lambda: ([], []))
+
+    def add_message(self, peer_id: PeerId, message: AnyMessage) -> None:
+        self._messages[peer_id].append(message)
+
+    def add_chunks(
+        self,
+        peer_id: PeerId,
+        chunks: ChunkBatch,
+        priority: Priority,
+        repair: bool = True,
+        on_sent: Callback | None = None,
+    ) -> None:
+        """Like `Network.send_chunks`."""
+        batches, callbacks = self._transfers[peer_id, priority, repair]
+        batches.append(chunks)
+        if on_sent:
+            callbacks.append(on_sent)
+
+    def send_pending(self) -> None:
+        """Send one bundle per peer, and one transfer per peer and class of traffic."""
+        self._send_bundles()
+        transfers = list(self._transfers.items())
+        self._transfers.clear()
+        for (peer_id, priority, repair), (batches, callbacks) in transfers:
+            chunks = concatenate_chunks(batches)
+            if peer_id == self._network.peer_id:
+                self.local_items.append(chunks)
+                self._run_callbacks(callbacks)
+                continue
+            self._network.send_chunks(
+                peer_id,
+                chunks,
+                priority,
+                repair=repair,
+                # Retransmission needs fewer bytes than parity, and a prefetch has time for it.
+                protect=self._uses_parity and priority != Priority.ROWS,
+                on_sent=functools.partial(self._run_callbacks, callbacks) if callbacks else None,
+            )
+
+    def _send_bundles(self) -> None:
+        for peer_id, messages in self._messages.items():
+            bundle = Bundle(self._generation, self.epoch, messages)
+            if peer_id == self._network.peer_id:
+                self.local_items.append(bundle)
+            else:
+                self._network.send_message(peer_id, bundle, Priority.PARAMETERS)
+        self._messages.clear()
+
+    def _run_callbacks(self, callbacks: list[Callback]) -> None:
+        for callback in callbacks:
+            callback()
+        self.send_pending()

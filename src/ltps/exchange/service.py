@@ -1,0 +1,63 @@
+"""What shards, aggregators and relays have in common: the service that they offer to clients."""
+
+from typing import Protocol
+
+from ltps.exchange.chunks import ChunkKind, MessageKey
+from ltps.exchange.client_table import ClientTable
+from ltps.exchange.context import DataContext
+from ltps.exchange.dense_copy import DenseCopy
+from ltps.exchange.dense_publisher import DensePublisher
+from ltps.exchange.gradient_receiver import GradientReceiver
+from ltps.exchange.messages import EndMarker, Join, Request, Subscribe
+from ltps.exchange.row_requests import RowRequest, parse_requests
+from ltps.link.interfaces import ChunkBatch, PeerId
+from ltps.logs.exchange_events import Hop
+
+
+class ServiceOwner(Protocol):
+    def handle_join(self, first_step: int) -> None:
+        """Let the shard reach `first_step` even if no worker contributes before it."""
+
+    def handle_row_request(self, request: RowRequest, now: float) -> None: ...
+
+
+class Service:
+    def __init__(
+        self,
+        context: DataContext,
+        shard: int,
+        hop: Hop,
+        first_step: int,
+        dense: DenseCopy,
+        owner: ServiceOwner,
+    ) -> None:
+        self._widths = context.stripes.widths
+        self._owner = owner
+        self.receiver = GradientReceiver(context, shard, hop, first_step)
+        self.publisher = DensePublisher(context, dense)
+        self.clients = ClientTable(context, shard, self.receiver, self.publisher)
+
+    def handle_request(self, source: PeerId, request: Request, now: float) -> None:
+        if isinstance(request, Subscribe):
+            self.clients.subscribe_client(request)
+        elif (sender := self.receiver.senders.get(source)) is None:
+            return
+        elif isinstance(request, EndMarker):
+            if source in self.clients.subscribers:
+                self.receiver.handle_marker(sender, request, now)
+        else:
+            self.clients.update_client(sender, request)
+            if isinstance(request, Join):
+                self._owner.handle_join(request.first_step)
+
+    def handle_chunks(
+        self, source: PeerId, key: MessageKey, chunks: ChunkBatch, now: float
+    ) -> None:
+        if source not in self.clients.subscribers:
+            return
+        sender = self.receiver.senders[source]
+        if key.kind == ChunkKind.GRADIENT:
+            self.receiver.handle_chunks(sender, key.message_id, chunks, now)
+        elif key.kind == ChunkKind.ROW_REQUEST:
+            for request in parse_requests(sender.peer, key.message_id, chunks, self._widths):
+                self._owner.handle_row_request(request, now)

@@ -1,0 +1,88 @@
+"""The division of a model into blocks, the unit of transfer.
+
+A *stripe* is a range of at most MAX_BLOCK_WIDTH columns of one segment. A block is one row of one
+stripe, so its key is a stripe index and a global row id. The dense segment is stripe 0.
+"""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from ltps.tensors.id_index import IdIndex
+from ltps.tensors.layout import MAX_BLOCK_WIDTH, Ids, Layout, Values
+
+DENSE_STRIPE = 0
+ANY_ID = -1
+
+
+class Stripes:
+    """The arrays are indexed by stripe."""
+
+    def __init__(self, layout: Layout) -> None:
+        self.by_segment: list[range] = []
+        fields: list[tuple[int, int, int, int]] = []
+        for index, segment in enumerate(layout.segments):
+            self.by_segment.append(range(len(fields), len(fields) + segment.blocks_per_row))
+            row_count = ANY_ID if segment.is_dynamic else segment.row_count
+            for block in range(segment.blocks_per_row):
+                column = block * segment.block_width
+                width = min(segment.block_width, segment.row_width - column)
+                fields.append((index, column, width, row_count))
+        self.segments, self.columns, self.widths, self.row_counts = np.array(fields).T.copy()
+        self._row_widths = [segment.row_width for segment in layout.segments]
+
+    def list_keys(self, segment: int, ids: Ids) -> tuple[Ids, Ids]:
+        """Return the stripe and the id of each block of the rows `ids`, stripe by stripe."""
+        stripes = self.by_segment[segment]
+        block_ids = ids if len(stripes) == 1 else np.tile(ids, len(stripes))
+        return np.arange(stripes.start, stripes.stop).repeat(len(ids)), block_ids
+
+    def group_blocks(self, stripes: Ids) -> Iterator[tuple[int, Ids]]:
+        """Yield each segment that has one of `stripes`, in order, and the indices of its blocks."""
+        segments = self.segments.take(stripes)
+        order, start = segments.astype(np.uint16).argsort(kind="stable"), 0
+        for segment, count in enumerate(np.bincount(segments).tolist()):
+            if count:
+                yield segment, order[start : start + count]
+            start += count
+
+    def gather_rows(self, segment: int, blocks: Values, positions: Ids) -> Values:
+        """Return whole rows. `positions` index `blocks` in the order of `list_keys`."""
+        stripes = self.by_segment[segment]
+        if self._row_widths[segment] == MAX_BLOCK_WIDTH:
+            return blocks.take(positions, axis=0, mode="clip")
+        parts = zip(stripes, positions.reshape(len(stripes), -1), strict=True)
+        return np.hstack([blocks[indices, : self.widths[stripe]] for stripe, indices in parts])
+
+    def join_blocks(self, segment: int, table: "BlockTable", positions: Ids) -> tuple[Ids, Values]:
+        """Return the rows that contain the blocks at `positions`; their other blocks are zero."""
+        ids, stripes = table.ids.take(positions), self.by_segment[segment]
+        if len(stripes) == 1:
+            return ids, self.gather_rows(segment, table.values, positions)
+        rows = IdIndex(len(ids))
+        row_indices, block_stripes = rows.insert_keys(ids), table.groups.take(positions)
+        values = np.zeros((rows.count, self._row_widths[segment]), np.float32)
+        for stripe in stripes:
+            mask, column, width = block_stripes == stripe, self.columns[stripe], self.widths[stripe]
+            values[row_indices[mask], column : column + width] = table.values[
+                positions[mask], :width
+            ]
+        return rows.ids, values
+
+
+class BlockTable(IdIndex):
+    """Blocks by key. A new block is zero, and a narrow block uses the first columns."""
+
+    def __init__(self, capacity: int = 0) -> None:
+        super().__init__(capacity)
+        self.values: Values = np.empty((capacity, MAX_BLOCK_WIDTH), np.float32)
+
+    def insert_keys(self, ids: Ids, groups: Ids | int = 0) -> Ids:
+        start = self.count
+        positions = super().insert_keys(ids, groups)
+        if self.count > len(self.values):
+            values = np.empty((self.capacity, MAX_BLOCK_WIDTH), np.float32)
+            values[:start] = self.values[:start]
+            self.values = values
+        self.values[start : self.count] = 0
+        return positions

@@ -1,0 +1,228 @@
+"""The client side of a worker, relay or aggregator: its connections to the next hop of its shards.
+
+A connection moves to a new route when its server says `Unsubscribed`, or is lost. It then repeats
+its unanswered requests and the messages that the old server cannot have accepted.
+"""
+
+import itertools
+import weakref
+from dataclasses import dataclass
+
+from ltps.exchange.chunk_writer import Bucket, ChunkWriter
+from ltps.exchange.chunks import ALL_SHARDS, PREFETCH, ChunkKind, MessageKey
+from ltps.exchange.context import DataContext
+from ltps.exchange.dense_copy import DenseCopy
+from ltps.exchange.gradient_encoder import GradientEncoder, locate_shards
+from ltps.exchange.gradient_sender import GradientSender
+from ltps.exchange.messages import (
+    EndMarker,
+    Join,
+    Leave,
+    Receipt,
+    Reply,
+    RetransmitRequest,
+    Subscribe,
+    Subscribed,
+    WorkersRelayed,
+)
+from ltps.exchange.row_set import RowSet
+from ltps.link.interfaces import ChunkBatch, PeerId, Priority
+from ltps.logs.exchange_events import AccountClosed, DiscardReason, GradientAccount
+from ltps.tensors.layout import Ids
+
+
+@dataclass(slots=True)
+class _Connection:
+    shard: int
+    sender: GradientSender
+    server_id: PeerId = b""
+    subscription: Subscribed | None = None
+
+
+class Upstream:
+    def __init__(
+        self,
+        context: DataContext,
+        shards: list[int],
+        first_step: int | None,
+        relayed_workers: list[PeerId] | None = None,
+    ) -> None:
+        """`shards` is one shard, every shard in order, or ALL_SHARDS alone.
+
+        Without `first_step`, the next hops decide it.
+        """
+        self._context = context
+        self._shards = shards
+        self.next_step = first_step
+        """The step of the next message; None until every next hop has answered."""
+        self.first_absent_step = context.first_step
+        self.stop_step: int | None = None
+        self.account = GradientAccount()
+        self.encoder = GradientEncoder(context, shards)
+        every_shard = list(range(context.layout.shard_count))
+        self.dense = DenseCopy(context, every_shard if shards == [ALL_SHARDS] else shards)
+        self.senders = [GradientSender(context, shard, self.account) for shard in shards]
+        self._connections = {
+            shard: _Connection(shard, sender)
+            for shard, sender in zip(shards, self.senders, strict=True)
+        }
+        self._relayed_workers = relayed_workers or []
+        self._join_step: int | None = None
+        self._row_sets: weakref.WeakValueDictionary[int, RowSet] = weakref.WeakValueDictionary()
+        for connection in self._connections.values():
+            self._subscribe_connection(connection)
+        self._order_shards()
+
+    def _subscribe_connection(self, connection: _Connection) -> None:
+        context, shard = self._context, connection.shard
+        server = context.get_next_hop(shard)
+        if server.peer_id != context.identity.peer_id:
+            context.network.add_peer(server)
+        connection.server_id, connection.subscription = server.peer_id, None
+        pending_step = connection.sender.get_first_pending_step()
+        message = Subscribe(
+            shard,
+            context.identity,
+            self.next_step if pending_step is None else pending_step,
+            self.stop_step,
+            self.dense.versions.get(shard, -1),
+            self._relayed_workers,
+        )
+        context.outbox.add_message(server.peer_id, message)
+
+    def _order_shards(self) -> None:
+        """Clients start at different servers. Aggregators come first, being a hop further away."""
+        context, connections = self._context, list(self._connections.values())
+        server_ids = dict.fromkeys(connection.server_id for connection in connections)
+        ranks = dict(zip(server_ids, itertools.count(context.identity.index), strict=False))
+        shard_servers = context.assignment.shard_servers
+        self._send_order = sorted(
+            range(len(connections)),
+            key=lambda index: (
+                connections[index].server_id == shard_servers[self._shards[index]].peer_id,
+                ranks[connections[index].server_id] % len(ranks),
+            ),
+        )
+
+    def replace_lost_servers(self) -> None:
+        for connection in self._connections.values() if self._context.relay is None else ():
+            if connection.server_id not in self._context.server_ids:
+                self._reroute_connection(connection, is_lost=True)
+
+    def _reroute_connection(self, connection: _Connection, is_lost: bool) -> None:
+        connection.sender.disconnect_receiver(is_lost)
+        self._subscribe_connection(connection)
+        self._order_shards()
+
+    def handle_reply(self, source: PeerId, reply: Reply) -> None:
+        connection = self._connections.get(reply.shard)
+        if connection is None or connection.server_id != source:
+            return
+        if isinstance(reply, Receipt):
+            connection.sender.handle_receipt(reply)
+        elif isinstance(reply, RetransmitRequest):
+            connection.sender.handle_retransmit_request(reply)
+        elif not isinstance(reply, Subscribed):
+            self._reroute_connection(connection, is_lost=False)
+        elif connection.subscription is None:
+            self._open_connection(connection, reply)
+
+    def _open_connection(self, connection: _Connection, subscription: Subscribed) -> None:
+        connection.subscription = subscription
+        self._send_participation([connection])
+        connection.sender.connect_receiver(connection.server_id)
+        index = self._shards.index(connection.shard)
+        for row_set in self._row_sets.values():
+            for priority, requests in row_set.requests:
+                if requests[index]:
+                    self._context.outbox.add_chunks(connection.server_id, requests[index], priority)
+        replies = [item.subscription for item in self._connections.values() if item.subscription]
+        if self.next_step is None and len(replies) == len(self._connections):
+            first_step = max(reply.first_step for reply in replies)
+            self.next_step = min(first_step, self._context.config.job.step_count or first_step)
+            self.first_absent_step = max(reply.first_absent_step for reply in replies)
+            self.announce_join(self.next_step)
+
+    def _send_participation(self, connections: list[_Connection] | None = None) -> None:
+        """Repeat what may have changed since `Subscribe`. Each of these messages is idempotent."""
+        outbox = self._context.outbox
+        for connection in connections or self._connections.values():
+            server_id, shard = connection.server_id, connection.shard
+            if connection.subscription is None:
+                continue
+            if self._relayed_workers:
+                outbox.add_message(server_id, WorkersRelayed(shard, self._relayed_workers))
+            if self._join_step is not None:
+                outbox.add_message(server_id, Join(shard, self._join_step))
+            if self.stop_step is not None:
+                outbox.add_message(server_id, Leave(shard, self.stop_step))
+
+    def announce_join(self, first_step: int) -> None:
+        self._join_step = max(self._join_step or 0, first_step)
+        self._send_participation()
+
+    def announce_workers(self, relayed_workers: list[PeerId]) -> None:
+        self._relayed_workers = relayed_workers
+        self._send_participation()
+
+    def announce_leave(self, step: int) -> None:
+        """What is left over joins `step`, if other clients make that close."""
+        for sender in self.senders:
+            if sender.needs_flush():
+                sender.queue_message(EndMarker(0, step, is_flush=True, worker_count=0), [])
+        self.stop_step = step
+        self._send_participation()
+
+    def has_receipts(self, stop_step: int) -> bool:
+        """Return whether every message of a step below `stop_step` has its receipt."""
+        steps = (sender.get_first_pending_step() for sender in self.senders)
+        return all(step is None or step >= stop_step for step in steps)
+
+    def send_message(self, marker: EndMarker, *parts: list[ChunkBatch]) -> None:
+        """Send a step's gradient. Each of `parts` has one batch per shard."""
+        self.next_step = marker.step + 1
+        for index in self._send_order:
+            self.senders[index].queue_message(marker, [part[index] for part in parts])
+
+    def defer_chunks(self, batches: list[ChunkBatch]) -> None:
+        for sender, batch in zip(self.senders, batches, strict=True):
+            sender.defer_chunks(batch)
+
+    def send_backlog(self, step: int) -> None:
+        for index in self._send_order:
+            self.senders[index].send_backlog(step)
+
+    def create_row_set(self, capacity: int) -> RowSet:
+        """Replies reach the set for as long as the caller keeps it."""
+        row_set = RowSet(next(self._context.row_set_ids) % 2**32, capacity)
+        self._row_sets[row_set.set_id] = row_set
+        return row_set
+
+    def request_blocks(self, row_set: RowSet, positions: Ids, min_version: int, flags: int) -> None:
+        """Pull the blocks at `positions` once their shards have `min_version`."""
+        if not len(positions):
+            return
+        context, ids = self._context, row_set.ids.take(positions)
+        buckets = [Bucket(shard, row_set.set_id, flags, min_version) for shard in self._shards]
+        writer = ChunkWriter(context, ChunkKind.ROW_REQUEST, buckets)
+        stripes = row_set.groups.take(positions)
+        writer.add_blocks(stripes, ids, locate_shards(context, self._shards, ids))
+        requests = writer.build_messages()
+        priority = Priority.ROWS if flags & PREFETCH else Priority.PARAMETERS
+        row_set.requests.append((priority, requests))
+        for index in self._send_order:
+            connection = self._connections[self._shards[index]]
+            if connection.subscription and len(requests[index].lengths):
+                context.outbox.add_chunks(connection.server_id, requests[index], priority)
+
+    def handle_rows(self, key: MessageKey, chunks: ChunkBatch) -> None:
+        if row_set := self._row_sets.get(key.message_id):
+            row_set.add_chunks(chunks, self._context.stripes.widths)
+
+    def close_account(self, reason: DiscardReason, logged_shard: int | None) -> None:
+        for sender in self.senders:
+            sender.discard_pending(reason)
+        self._context.log_carried_blocks()
+        self._context.events.emit(
+            AccountClosed(self._context.generation, logged_shard, self.account)
+        )
