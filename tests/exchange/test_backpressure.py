@@ -11,7 +11,7 @@ def test_slow_uplink_skips_steps_instead_of_queueing_stale_gradients(monkeypatch
     def add_peer_and_limit_rate(endpoint, peer):
         add_peer(endpoint, peer)
         if endpoint.identity and endpoint.identity.name == "worker:1":
-            endpoint._tables.paths["send_scheduler"]["max_rate"] = 600e3
+            endpoint.tables.paths["send_scheduler"]["max_rate"] = 600e3
 
     monkeypatch.setattr(Endpoint, "add_peer", add_peer_and_limit_rate)
     settings = {

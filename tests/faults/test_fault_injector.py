@@ -5,8 +5,9 @@ import pytest
 
 from ltps.config.loading import ConfigError
 from ltps.config.schema import ClusterSection
-from ltps.link.interfaces import ChunkBatch, Peer
-from ltps.link.transport.faults import IP_UDP_HEADER_SIZE, FaultInjector
+from ltps.link.burst import IP_UDP_HEADER_SIZE
+from ltps.link.interfaces import Peer
+from ltps.link.transport.faults import FaultInjector
 from ltps.link.transport.faults_file import FaultFile, FaultRule, load_fault_file
 
 WORKER = Peer(b"w", ("127.0.0.1", 1), "worker", 3, "c")
@@ -18,28 +19,13 @@ def create_injector(*rules, seed=1, stream_name=""):
     return FaultInjector(FaultFile.model_validate({"seed": seed, "rule": list(rules)}), stream_name)
 
 
-def create_datagrams(count):
-    """Datagram i starts with the integer i."""
-    payloads = np.zeros((count, DATAGRAM_SIZE), np.uint8)
-    payloads.view(np.int64)[:, 0] = np.arange(count)
-    return ChunkBatch(payloads, np.full(count, DATAGRAM_SIZE, np.int32))
-
-
-def read_indices(batch):
-    return batch.payloads.view(np.int64)[:, 0].tolist()
-
-
 def send_datagrams(injector, count, now=0.0, source=WORKER, destination=SERVER, batch_size=37):
     """Return the (index, delay in seconds) of each delivered datagram."""
-    datagrams = create_datagrams(count)
     deliveries = []
     for start in range(0, count, batch_size):
-        batch = datagrams[start : start + batch_size]
-        if batch := injector.filter_batch(source, destination, SERVER.address, batch, now):
-            deliveries += [(index, 0) for index in read_indices(batch)]
-    while (release_time := injector.get_next_release_time()) < np.inf:
-        for _, batch in injector.release_batches(release_time):
-            deliveries += [(index, release_time - now) for index in read_indices(batch)]
+        sizes = [DATAGRAM_SIZE] * min(batch_size, count - start)
+        for delay, indices in injector.plan_deliveries(source, destination, sizes, now):
+            deliveries += [(start + index, delay) for index in indices]
     return deliveries
 
 
@@ -109,14 +95,10 @@ def test_delays_of_several_rules_add_up():
     np.testing.assert_allclose(np.quantile(delays, [0, 0.5, 1]), [0.010, 0.012, 0.014], atol=3e-4)
 
 
-def test_corruption_flips_one_bit_of_a_copy():
+def test_corrupt_datagrams_are_counted_and_not_delivered():
     injector = create_injector({"corrupt": 0.5})
-    datagrams = create_datagrams(1000)
-    delivered = injector.filter_batch(WORKER, SERVER, SERVER.address, datagrams, 0)
-    flip_counts = np.unpackbits(delivered.payloads ^ datagrams.payloads, axis=1).sum(axis=1)
-    assert set(flip_counts) == {0, 1}
-    assert flip_counts.sum() == injector.counts["corrupted"] == pytest.approx(500, rel=0.15)
-    assert read_indices(datagrams) == list(range(1000))
+    corrupt_count = 1000 - len(send_datagrams(injector, 1000))
+    assert corrupt_count == injector.counts["corrupted"] == pytest.approx(500, rel=0.15)
 
 
 def test_rate_limit_queues_up_to_the_buffer_and_drops_the_rest():
@@ -126,19 +108,6 @@ def test_rate_limit_queues_up_to_the_buffer_and_drops_the_rest():
     assert deliveries[-1][1] == pytest.approx(0.102, abs=3e-4)
     assert injector.counts["overflowed"] == 98
     assert len(send_datagrams(injector, 200, now=0.05)) == 50
-
-
-def test_delayed_datagrams_survive_buffer_reuse_and_a_rule_change():
-    injector = create_injector({"delay_ms": 20})
-    datagrams = create_datagrams(3)
-    assert injector.filter_batch(WORKER, SERVER, SERVER.address, datagrams, 1.0) is None
-    datagrams.payloads[:] = 0
-    injector.set_rules([FaultRule(source="server", drop=1)])
-    assert injector.filter_batch(WORKER, SERVER, SERVER.address, datagrams, 1.0) is datagrams
-    assert injector.get_next_release_time() == 1.02
-    assert not list(injector.release_batches(1.019))
-    [(address, batch)] = injector.release_batches(1.02)
-    assert (address, read_indices(batch)) == (SERVER.address, [0, 1, 2])
 
 
 @pytest.mark.parametrize(

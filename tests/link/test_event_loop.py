@@ -14,7 +14,7 @@ from benchmarks.transport.traffic import create_config
 from ltps.link.interfaces import Peer, Priority
 from ltps.link.transport.event_loop import EventLoop
 from ltps.link.transport.faults import FaultInjector
-from ltps.link.transport.faults_file import FaultRule
+from ltps.link.transport.faults_file import FaultFile, FaultRule
 from ltps.logs.link_events import ProcessStalled, TransportCounters
 from tests.link.support import (
     NumberedMessage,
@@ -27,7 +27,7 @@ from tests.link.support import (
 class Host:
     def __init__(self, index, role, secret=b"secret", mtu=1500, rule=None):
         self.node = Recorder()
-        faults = FaultInjector(stream_name=str(index))
+        faults = FaultInjector(FaultFile(rule=[rule] if rule else []), str(index))
         config, address = create_config(mtu=mtu), ("127.0.0.1", 0)
         self.loop = EventLoop(
             config, secret, address, self.node, faults, buffer_size=STOCK_BUFFER_SIZE
@@ -37,7 +37,6 @@ class Host:
         self.network.set_identity(self.peer)
         self.thread = threading.Thread(target=self.loop.run, args=(self.node,))
         self.thread.start()
-        self.call_in_loop(faults.set_rules, [rule] if rule else [])
 
     def call_in_loop(self, function, *arguments, **options):
         future = Future()
@@ -112,6 +111,73 @@ def test_messages_and_repaired_chunks_survive_all_faults(create_host, mtu):
     assert set(receiver.node.chunks) == set(list_chunks(chunks))
     assert receiver.get_counters().rejected_datagram_count > 0
     assert sender.get_counters().fault_counts["dropped"] > 0
+
+
+def test_fault_rules_leave_the_io_threads_on(create_host):
+    previous_threads = set(threading.enumerate())
+    host = create_host(rule=FaultRule(drop=0.1))
+    host.get_counters()
+    names = {thread.name for thread in set(threading.enumerate()) - previous_threads}
+    has_threads = host.peer.role == "server" and len(os.sched_getaffinity(0)) >= 3
+    assert ({"ltps-sender", "ltps-receiver"} <= names) == has_threads
+
+
+def test_duplicates_are_identical_except_for_one_corrupt_bit(create_host, plain_socket):
+    """Different datagrams with one nonce would reveal the cipher's state."""
+    sender = create_host(rule=FaultRule(duplicate=1, duplicate_delay_ms=2, corrupt=0.5))
+    flip_counts = []
+    for _ in range(50):
+        datagrams = capture_datagram(sender, os.urandom(16), plain_socket), plain_socket.recv(2000)
+        first, second = map(int.from_bytes, datagrams)
+        flip_counts.append((first ^ second).bit_count())
+    assert set(flip_counts) == {0, 1, 2}
+    assert sum(flip_counts) == sender.get_counters().fault_counts["corrupted"]
+
+
+def test_delayed_datagrams_keep_their_order_and_delay_after_a_rule_change(create_host):
+    sender, receiver = create_host(), create_host()
+    messages = [NumberedMessage(number) for number in range(3000)]
+    sender.call_in_loop(sender.network.add_peer, receiver.peer)
+    rule = FaultRule(delay_ms=500, rate_mbit=2, buffer_kb=1024)
+    sender.call_in_loop(sender.loop.faults.set_rules, [rule])
+    send, start_time = sender.network.send_unreliable, time.monotonic()
+    sender.call_in_loop(lambda: [send(receiver.peer.peer_id, message) for message in messages])
+    wait_until(lambda: sender.get_counters().fault_counts.get("delayed", 0) >= len(messages))
+    sender.call_in_loop(sender.loop.faults.set_rules, [])
+    wait_until(lambda: receiver.node.messages)
+    assert time.monotonic() - start_time >= 0.5
+    wait_until(lambda: len(receiver.node.messages) == len(messages))
+    assert receiver.node.messages == messages
+
+
+def test_an_injected_delay_appears_in_the_rtt(create_host):
+    sender, receiver = create_host(rule=FaultRule(delay_ms=30)), create_host()
+    sender.send_message(receiver.peer, NumberedMessage(1))
+    wait_until(lambda: not sender.call_in_loop(sender.network.has_undelivered_messages))
+    counters = [sender.get_counters(), *sender.node.events]
+    assert max(getattr(event, "max_rtt_ms", 0) for event in counters) >= 30
+
+
+def test_a_removed_peer_never_gets_a_second_sequence_of_nonces(plain_socket):
+    node = Recorder()
+    loop = EventLoop(create_config(), b"secret", ("127.0.0.1", 0), node)
+    peer = Peer(os.urandom(16), plain_socket.getsockname(), "server", 9, "a")
+
+    def send_and_remove():
+        loop.network.add_peer(peer)
+        loop.network.send_unreliable(peer.peer_id, NumberedMessage(1))
+        loop.stop()
+        loop.run(node)
+        loop.network.remove_peer(peer.peer_id)
+
+    send_and_remove()
+    send_and_remove()
+    assert loop.collect_counters().sent_datagram_count == 1
+    loop.network._removed_addresses.clear()
+    with pytest.raises(RuntimeError, match="would reuse nonces"):
+        send_and_remove()
+    assert loop.collect_counters().sent_datagram_count == 1
+    loop.close()
 
 
 def test_credit_protects_a_stock_buffer_while_the_receiver_blocks(create_host):

@@ -128,8 +128,8 @@ def test_repaired_transfers_rarely_need_a_round_trip(count):
 
 def test_group_numbers_wrap_around():
     network, sender, receiver = create_pair(0.2)
-    sender.endpoint._tables.connections["sent_group_count"] = 2**32 - 3
-    receiver.endpoint._tables.connections["largest_group_number"] = 2**32 - 3
+    sender.endpoint.tables.connections["sent_group_count"] = 2**32 - 3
+    receiver.endpoint.tables.connections["largest_group_number"] = 2**32 - 3
     network.conditions.loss = 0
     kinds = intercept_data(network, lambda index: index == 0)
     for _ in range(6):
@@ -147,5 +147,5 @@ def test_the_incomplete_groups_of_many_senders_grow_the_symbol_table():
     for loss in (0.5, 0.05):
         network.conditions.loss = loss
         received = [sorted(send_protected(network, sender, receiver, chunks)) for sender in senders]
-    assert receiver.endpoint._tables.shared.allocated_symbol_count > INITIAL_ROW_COUNT
+    assert receiver.endpoint.tables.shared.allocated_symbol_count > INITIAL_ROW_COUNT
     assert received == [sorted(list_chunks(chunks))] * len(senders)

@@ -156,6 +156,6 @@ def test_churn_loses_and_repeats_nothing(seed, process_count):
     for process in network.processes:
         assert not process.node.messages_by_channel and not process.node.chunk_counts
         assert process.endpoint.collect_counters().rejected_datagram_count == 0
-        shared = process.endpoint._tables.shared
+        shared = process.endpoint.tables.shared
         assert (shared.used_span_count, shared.pool.reserved_count) == (1, 0)
         assert not process.endpoint._transfers.transfers

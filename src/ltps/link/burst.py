@@ -108,17 +108,9 @@ class BurstBatch:
         )
         self.view = self.arrays.data.data
         self.connection_indices = self.arrays.headers["connection_index"]
-        self.arrival_times = self.arrays.headers["arrival_time"]
-        self._stops = self.arrays.headers["stop"]
-
-    def count_datagrams(self) -> int:
-        return int(self._stops[self.burst_count - 1]) if self.burst_count else 0
 
     def get_chunks(self, start: int, stop: int) -> ChunkBatch:
         return ChunkBatch(self.payloads[start:stop], self.arrays.lengths[start:stop])
-
-    def list_headers(self) -> list[tuple[int, int, int, int, float, int]]:
-        return self.arrays.headers[: self.burst_count].tolist()
 
     def load_burst(self, burst: Burst, connection_index: int) -> None:
         """Replace the contents with `burst`."""
@@ -136,15 +128,15 @@ class BurstBatch:
 
     def copy_bursts(self, destinations: Sequence[tuple[PeerId, Address]]) -> list[Burst]:
         """Return the contents as objects. `destinations` is indexed by connection."""
-        _, packet_numbers, lengths, _, _ = self.arrays
+        headers, packet_numbers, lengths, _, _ = self.arrays
         bursts = []
         payloads: ChunkBatch | list[bytes]
-        for index, kind, start, stop, _, _ in self.list_headers():
+        for index, kind, start, stop, _, _ in headers[: self.burst_count].tolist():
             if kind in (Kind.CHUNK, Kind.PROTECTED):
                 payloads = ChunkBatch(self.payloads[start:stop].copy(), lengths[start:stop].copy())
             else:
                 rows = range(start, stop)
                 payloads = [self.payloads[row, : lengths[row]].tobytes() for row in rows]
             numbers = packet_numbers[start:stop].tolist()
-            bursts.append(Burst(kind, *destinations[index], numbers, payloads))
+            bursts.append(Burst(kind, *destinations[int(index)], numbers, payloads))
         return bursts

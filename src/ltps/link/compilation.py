@@ -6,6 +6,7 @@ import typing
 from collections.abc import Callable
 from typing import Any, Self, TypeVar
 
+import numba
 import numpy as np
 from numba.extending import register_jitable
 from numpy.typing import NDArray
@@ -32,6 +33,12 @@ class Record:
     @classmethod
     def create_array(cls: Any, count: int) -> np.ndarray:
         return _create_template(cls).repeat(count)
+
+    @classmethod
+    def resize_array(cls, array: np.ndarray, count: int) -> np.ndarray:
+        resized = cls.create_array(count)
+        resized[: len(array)] = array
+        return resized
 
     @classmethod
     def create_record(cls) -> Self:
@@ -67,3 +74,16 @@ def _create_template(record_type: Any) -> np.ndarray:
 def jitable(function: F) -> F:
     """Compile `function` into the kernels that call it. Python callers run it uncompiled."""
     return register_jitable(**JIT_OPTIONS)(function)
+
+
+def compile_kernel(*examples: Any, nogil: bool = False) -> Callable[[F], F]:
+    """Compile a function for the types of `examples`.
+
+    The result does not check the types of its arrays, which would take longer than most kernels.
+    """
+
+    def compile_function(function: F) -> F:
+        dispatcher: Any = numba.njit(cache=True, nogil=nogil, **JIT_OPTIONS)(function)
+        return dispatcher.compile(tuple(map(numba.typeof, examples)))
+
+    return compile_function

@@ -1,11 +1,11 @@
 """The `Network` of one process, as a state machine over batches of plaintext datagrams.
 
-The owner repeats: `receive_batch`, `Node.poll`, `poll`, `take_batch`. Kernels handle datagrams and
-statuses; Python runs only per message, per transfer and per burst of chunks.
+A simulator repeats `receive_burst`, `Node.poll`, `poll` and `take_bursts`; a socket runs the same
+kernels from `transport.io_kernel`. Python runs only per message, transfer and burst of chunks.
 """
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -52,12 +52,17 @@ class _Remote:
     address: Address
     peer: Peer | None = None
     has_contact: bool = False
+    has_chunks: bool = False
     is_closed: bool = False
     unverified_message: bytes | None = None
     streams: dict[int, ReceiveStream] = field(default_factory=lambda: defaultdict(ReceiveStream))
 
     def get_name(self) -> str:
         return self.peer.name if self.peer else f"{self.address[0]}:{self.address[1]}"
+
+    def get_class(self) -> str:
+        role = self.peer.role if self.peer else ""
+        return role if role == "relay" or (role == "worker" and not self.has_chunks) else "other"
 
     def get_site(self) -> str:
         return self.peer.site if self.peer else UNKNOWN_SITE
@@ -80,33 +85,35 @@ class Endpoint:
         """By connection index. Indices are never reused."""
         self.peer_count = 0
         """The number of peers that share this process's receive capacity."""
-        self.has_waiting_senders = False
-        """Whether any peer waited for credit at the last `poll`."""
+        self.revision = 0
+        """Increases with every change of `identity`, `destinations` or the result of `get_peer`."""
         self.busy_time = 0.0
-        """The owner adds the duration of its work."""
+        """Set by the socket."""
         self._config = config
         self._events = events
         self._get_overflow_count = get_overflow_count
         self._receive_capacity, self._ring_capacity = receive_capacity, 0
         self._max_payload_size = config.transport.mtu - PACKET_OVERHEAD
-        self._tables = tables.LinkTables(self._max_payload_size)
-        self._paths = PathTable(config, self._tables)
-        self._transfers = TransferTable(self._tables)
-        self._output = BurstBatch(self._max_payload_size)
-        self._input: BurstBatch | None = None
-        self._is_output_taken = True
+        self.tables = tables.LinkTables(self._max_payload_size)
+        self._paths = PathTable(config, self.tables)
+        self._transfers = TransferTable(self.tables)
+        self.input_batch = BurstBatch(self._max_payload_size)
+        self.output_batch = BurstBatch(self._max_payload_size)
         self._remotes: list[_Remote] = []
         self._indices: dict[PeerId, int] = {}
         self._discovery_indices: dict[Address, int] = {}
         self._removed_addresses: dict[PeerId, Address | None] = {}
         """Never pruned. A second connection to an incarnation would have the same key and start
         again at packet number 1, which reuses nonces and accepts replayed datagrams."""
-        self._active_peer_count = self._recovered_count = 0
+        self._recovered_count = 0
+        self._peer_counts: Counter[str] = Counter()
+        self._contact_counts: Counter[str] = Counter()
         self._close_connection(self._create_connection(UNKNOWN_PEER_ID, ("0.0.0.0", 0)))  # NULL
         self._update_peer_count()
 
     def set_identity(self, identity: Peer) -> None:
         self.identity = identity
+        self.revision += 1
         self._paths.set_local_site(identity.site)
 
     def set_ring_capacity(self, capacity: int) -> None:
@@ -118,19 +125,19 @@ class Endpoint:
         index = self.resolve_source(peer.peer_id, peer.address)
         remote = self._remotes[index]
         if index and remote.peer != peer:
-            self._paths.count_peer(remote.get_site(), -1)
+            self._count_peer(remote, -1)
             remote.peer, remote.unverified_message = peer, None
-            connection = self._tables.connections[index]
-            connection.path_index = self._paths.count_peer(peer.site, 1)
+            connection = self.tables.connections[index]
+            connection.path_index = self._count_peer(remote, 1)
             connection.is_unverified = False
+            self.revision += 1
 
     def resolve_source(self, peer_id: PeerId, address: Address) -> int:
         """Return the index of a peer's connection, which is created if necessary."""
         index = self._indices.get(peer_id, NULL)
         if not index and peer_id not in self._removed_addresses:
             index = self._indices[peer_id] = self._create_connection(peer_id, address)
-            self._paths.count_peer(UNKNOWN_SITE, 1)
-            self._update_peer_count()
+            self._count_peer(self._remotes[index], 1)
         return index
 
     def remove_peer(self, peer_id: PeerId) -> None:
@@ -139,9 +146,7 @@ class Endpoint:
         self._removed_addresses.setdefault(peer_id, remote.address if index else None)
         if index:
             self._close_connection(index)
-            self._paths.count_peer(remote.get_site(), -1)
-            self._active_peer_count -= remote.has_contact
-            self._update_peer_count()
+            self._count_peer(remote, -1)
 
     def get_peer(self, peer_id: PeerId) -> Peer | None:
         """Return what `add_peer` was given for `peer_id`, if anything."""
@@ -151,11 +156,11 @@ class Endpoint:
         return self._removed_addresses.get(peer_id) or self._remotes[self._indices[peer_id]].address
 
     def get_chunk_size(self) -> int:
-        sizes = self._tables.connections["path_mtu"]["payload_size"][list(self._indices.values())]
+        sizes = self.tables.connections["path_mtu"]["payload_size"][list(self._indices.values())]
         return int(sizes.min(initial=self._max_payload_size)) - TRAILER_SIZE
 
     def get_receive_counts(self) -> tuple[int, int]:
-        return int(self._tables.shared.received_count), self._get_overflow_count()
+        return int(self.tables.shared.received_count), self._get_overflow_count()
 
     def get_busy_time(self) -> float:
         return self.busy_time
@@ -195,12 +200,21 @@ class Endpoint:
         on_sent: Callable[[], None] | None = None,
     ) -> Transfer:
         index = self._find_connection(peer_id)
+        if index and not (remote := self._remotes[index]).has_chunks:
+            self._count_peer(remote, -1)
+            remote.has_chunks = True
+            self._count_peer(remote, 1)
         return self._transfers.add_chunks(index, chunks, priority, repair, protect, on_sent)
 
-    def receive_batch(self, batch: BurstBatch, node: Node, now: float) -> None:
-        """Process authenticated datagrams and pass their messages and chunks to `node`."""
-        count = tables.receive_batch(self._tables.arrays, (batch.arrays, batch.burst_count, now))
-        for kind, index, start, stop, priority, offset in self._tables.list_notifications(count):
+    def receive_batch(self, node: Node, now: float) -> None:
+        """Process the authenticated datagrams of `input_batch`."""
+        arguments = self.input_batch.arrays, self.input_batch.burst_count, now
+        self.dispatch_notifications(tables.receive_batch(self.tables.arrays, arguments), node, now)
+
+    def dispatch_notifications(self, count: int, node: Node, now: float) -> None:
+        """Handle what a kernel left for Python, and pass messages and chunks to `node`."""
+        batch = self.input_batch
+        for kind, index, start, stop, priority, offset in self.tables.list_notifications(count):
             if kind > state.FIRST_CONTACT:
                 self._handle_notification(kind, index, start, stop)
                 continue
@@ -213,13 +227,13 @@ class Endpoint:
                 try:
                     records = remote.streams[priority].add_segment(offset, batch.view[start:stop])
                 except ProtocolError:
-                    self._tables.shared.rejected_count += 1
+                    self.tables.shared.rejected_count += 1
                     continue
                 for data, is_chunk in records:
                     self._deliver_record(remote, data, is_chunk, node, now)
             elif kind == state.CHUNKS_RECOVERED:
                 self._recovered_count += stop - start
-                chunks = self._tables.get_recovered_chunks(start, stop)
+                chunks = self.tables.get_recovered_chunks(start, stop)
                 node.handle_chunks(remote.peer_id, chunks, now)
             elif kind == state.FIRST_CONTACT:
                 self._handle_first_contact(remote, node, now)
@@ -230,57 +244,40 @@ class Endpoint:
 
     def receive_burst(self, burst: Burst, node: Node, now: float) -> None:
         """`receive_batch` for a simulator."""
-        if self._input is None:
-            self._input = BurstBatch(self._max_payload_size)
-        self._input.load_burst(burst, self.resolve_source(burst.peer_id, burst.address))
-        self.receive_batch(self._input, node, now)
+        self.input_batch.load_burst(burst, self.resolve_source(burst.peer_id, burst.address))
+        self.receive_batch(node, now)
 
-    def poll(
-        self,
-        now: float,
-        input_time: float = math.inf,
-        can_send_data: bool = True,
-        output_delay: float = 0.0,
-    ) -> float:
-        """Run timers, queue what may be sent now and return the time of the next call.
+    def notify_empty_transfers(self) -> bool:
+        """Call `on_sent` of the transfers that had nothing to send. Return whether any existed."""
+        transfers, self._transfers.empty_transfers = self._transfers.empty_transfers, []
+        for transfer in transfers:
+            transfer.notify_sent()
+        return bool(transfers)
+
+    def poll(self, now: float) -> float:
+        """For a simulator: run timers, queue what may be sent and return the time of the next call.
 
         The result is `now` after an `on_sent` callback, so that the node is polled again.
-        Timeouts after `input_time`, when the socket was last read, wait for the next call.
-        Without `can_send_data`, only statuses are sent. `output_delay`, the age of the oldest
-        datagram that the owner has taken but not yet sent, extends probe timeouts.
         """
-        output, transfers = self._output, self._transfers
-        options = now, min(now, input_time), can_send_data, output_delay
-        has_called_back = False
+        output, has_called_back = self.output_batch, False
         while True:
-            next_time, output.burst_count, count, span_count, self.has_waiting_senders, is_due = (
-                tables.fill_batch(
-                    self._tables.arrays, (output.arrays, self._is_output_taken, *options)
-                )
+            next_time, output.burst_count, count, _, is_due = tables.fill_batch(
+                self.tables.arrays, (output.arrays, now, now, True, 0.0)
             )
-            self._is_output_taken = False
-            notifications = self._tables.list_notifications(count) if count else ()
-            self._tables.reserve_spans(span_count)
-            for kind, index, start, stop, _, _ in notifications:
+            for kind, index, start, stop, _, _ in self.tables.list_notifications(count):
                 self._handle_notification(kind, index, start, stop)
-            if not is_due and not transfers.empty_transfers:
+            if not self.notify_empty_transfers() and not is_due:
                 return now if has_called_back else next_time
             has_called_back = True
-            empty_transfers, transfers.empty_transfers = transfers.empty_transfers, []
-            for transfer in empty_transfers:
-                transfer.notify_sent()
-
-    def take_batch(self) -> BurstBatch:
-        """Remove and return the bursts to transmit. The result is valid until the next `poll`."""
-        if self._is_output_taken:
-            self._output.burst_count = 0
-        self._is_output_taken = True
-        return self._output
 
     def take_bursts(self) -> list[Burst]:
-        """`take_batch` for a simulator."""
-        batch = self.take_batch()
-        return batch.copy_bursts(self.destinations) if batch.burst_count else []
+        """Remove and return the bursts that `poll` queued."""
+        output = self.output_batch
+        if not output.burst_count:
+            return []
+        bursts = output.copy_bursts(self.destinations)
+        output.burst_count, self.tables.shared.is_output_taken = 0, True
+        return bursts
 
     def has_undelivered_messages(self) -> bool:
         return any(
@@ -290,8 +287,8 @@ class Endpoint:
 
     def collect_counters(self) -> TransportCounters:
         """Return the counters, with zero for those of the fault layer and the process."""
-        shared, paths = self._tables.shared, self._paths
-        min_rtts = self._tables.connections["interval_min_rtt"]
+        shared, paths = self.tables.shared, self._paths
+        min_rtts = self.tables.connections["interval_min_rtt"]
         max_rtt = float(min_rtts.max(initial=0.0, where=min_rtts < math.inf))
         min_rtts[:] = math.inf
         return TransportCounters(
@@ -308,7 +305,7 @@ class Endpoint:
             lost_datagrams_by_site=paths.read_counter("lost_count"),
             recovered_chunk_count=self._recovered_count,
             max_rtt_ms=max_rtt * 1e3,
-            rate_limited_s=float(self._tables.paths["send_scheduler"]["limited_duration"].max()),
+            rate_limited_s=float(self.tables.paths["send_scheduler"]["limited_duration"].max()),
         )
 
     def _find_connection(self, peer_id: PeerId) -> int:
@@ -319,28 +316,41 @@ class Endpoint:
         return index
 
     def _create_connection(self, peer_id: PeerId, address: Address) -> int:
-        connection, cluster = self._tables.add_connection(), self._config.cluster
+        connection, cluster = self.tables.add_connection(), self._config.cluster
         connection.path_mtu.payload_size = self._max_payload_size
         connection.max_peer_count = cluster.worker_count + cluster.get_server_count()
         # The loss rate starts at 5%, so that the first statuses are sent twice.
         connection.loss.packet_count, connection.loss.lost_count = 20, 1
         self._remotes.append(_Remote(peer_id, address))
         self.destinations.append((peer_id, address))
+        self.revision += 1
         return len(self._remotes) - 1
 
     def _close_connection(self, index: int) -> None:
         self._remotes[index].is_closed = True
         self._remotes[index].streams.clear()
-        tables.discard_transfers(self._tables.arrays, (index, NULL))
+        tables.discard_transfers(self.tables.arrays, (index, NULL))
+
+    def _count_peer(self, remote: _Remote, change: int) -> int:
+        """Call with -1 before `remote` changes, and with 1 after. Return the index of its path."""
+        self._peer_counts[remote.get_class()] += change
+        self._contact_counts[remote.get_class()] += change * remote.has_contact
+        if change > 0 or remote.is_closed:
+            self._update_peer_count()
+        return self._paths.count_peer(remote.get_site(), change)
 
     def _update_peer_count(self) -> None:
+        counts = self._peer_counts
+        # A worker behind a relay exchanges only control messages.
+        classes = ("relay", "other") if counts["relay"] else ("worker", "other")
         # Peers that have been silent so far count only where they could cause incast.
-        known_count = len(self._indices)
-        count = known_count if known_count > INCAST_PEER_COUNT else max(self._active_peer_count, 1)
+        count = sum(counts[name] for name in classes)
+        if count <= INCAST_PEER_COUNT:
+            count = max(sum(self._contact_counts[name] for name in classes), 1)
         if count != self.peer_count:
             self.peer_count, is_enabled = count, self._config.transport.congestion_control
             capacities = self._receive_capacity, self._ring_capacity
-            configure_pool(self._tables.shared.pool, *capacities, count, is_enabled)
+            configure_pool(self.tables.shared.pool, *capacities, count, is_enabled)
 
     def _handle_notification(self, kind: int, index: int, start: int, stop: int) -> None:
         transfers = self._transfers
@@ -352,7 +362,9 @@ class Endpoint:
             if not self._remotes[transfers.transfers[index].connection_index].is_closed:
                 transfers.move_to_stream(index, start, stop)
         elif kind == state.SYMBOLS_EXHAUSTED:
-            self._tables.grow_symbols()
+            self.tables.grow_symbols()
+        elif kind == state.SPANS_EXHAUSTED:
+            self.tables.reserve_spans(index)
         elif kind == state.PEER_UNRESPONSIVE:
             self._events.emit(PeerUnresponsive(self._remotes[index].get_name(), start / 1e3, stop))
         else:
@@ -362,14 +374,14 @@ class Endpoint:
         # A discovery datagram is not bound to this incarnation, so it may be a recording of an
         # earlier run. Only a live sender can answer a status.
         self._remotes[index].unverified_message = message
-        connection = self._tables.connections[index]
+        connection = self.tables.connections[index]
         connection.is_unverified = not connection.history.received_count
         state.request_acknowledgment(connection, ACK_IMMEDIATE)
 
     def _handle_first_contact(self, remote: _Remote, node: Node, now: float) -> None:
+        self._count_peer(remote, -1)
         remote.has_contact = True
-        self._active_peer_count += 1
-        self._update_peer_count()
+        self._count_peer(remote, 1)
         data, remote.unverified_message = remote.unverified_message, None
         if data is not None:
             self._deliver_record(remote, data, False, node, now)
@@ -388,6 +400,6 @@ class Endpoint:
         try:
             message = decode_message(data)
         except ProtocolError:
-            self._tables.shared.rejected_count += 1
+            self.tables.shared.rejected_count += 1
         else:
             node.handle_message(remote.peer_id, message, now)

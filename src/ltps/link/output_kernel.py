@@ -12,7 +12,13 @@ from ltps.link.scheduler import (
     select_priority,
     start_service,
 )
-from ltps.link.state import Link, request_flush
+from ltps.link.state import (
+    MIN_FREE_SPAN_COUNT,
+    SPANS_EXHAUSTED,
+    Link,
+    add_notification,
+    request_flush,
+)
 from ltps.link.status_sender import send_status_if_due
 from ltps.link.transmitter import (
     has_output_room,
@@ -29,21 +35,21 @@ _MAX_DATA_ROW_COUNT = 512
 def fill_batch(
     link: Link,
     batch: BatchArrays,
-    is_empty: bool,
     now: float,
     input_time: float,
     can_send: bool,
     output_delay: float,
-) -> tuple[float, int, int, int, bool, bool]:
-    """Append to `batch`, or with `is_empty` start at its first row.
+) -> tuple[float, int, int, bool, bool]:
+    """Append to `batch`, or start at its first row if the output was taken.
 
-    Return the time of the next call; the numbers of bursts, notifications and used spans; whether
+    Return the time of the next call; the numbers of bursts and notifications; whether
     senders wait for credit; and whether to call again after the notifications. Statuses wait for
     that call, so that they carry the messages that `on_sent` callbacks queue.
     """
     shared, connections = link.shared, link.connections
     shared.has_due_callback, shared.output_delay = False, output_delay
-    if is_empty:
+    if shared.is_output_taken:
+        shared.is_output_taken = False
         shared.output_burst_count = shared.output_row_count = 0
     for index in range(shared.connection_count):
         if connections[index].timer <= input_time:
@@ -82,12 +88,13 @@ def fill_batch(
                     recovery_time = get_recovery_timer(link, connection)
                     connection.timer = min(connection.status_due_time, recovery_time)
             next_time = min(next_time, connection.timer)
+    if shared.used_span_count + MIN_FREE_SPAN_COUNT > len(link.spans):
+        add_notification(link, SPANS_EXHAUSTED, shared.used_span_count, 0, 0)
     notification_count, shared.notification_count = shared.notification_count, 0
     return (
         max(next_time, now),
         shared.output_burst_count,
         notification_count,
-        shared.used_span_count,
         has_waiting_senders,
         shared.has_due_callback,
     )

@@ -30,7 +30,9 @@ MTU_REDUCED = 7
 """`start` is the new MTU."""
 # For these types, the index is a transfer's.
 TRANSFER_SENT, TRANSFER_RELEASED, CHUNKS_OVERSIZED = range(8, 11)
-SYMBOLS_EXHAUSTED = 11
+SYMBOLS_EXHAUSTED, SPANS_EXHAUSTED = range(11, 13)
+"""A table should grow. The index is the number of its used entries."""
+MIN_FREE_SPAN_COUNT = 512
 NOTIFICATION_SIZE = 6
 _LOSS_MEMORY_COUNT = 300
 
@@ -190,6 +192,7 @@ class SharedState(Record):
     has_due_callback: bool
     output_delay: float
     """How long datagrams currently wait in this process before they are sent."""
+    is_output_taken: bool
     output_burst_count: int
     output_row_count: int
     used_span_count: int = 1

@@ -1,21 +1,19 @@
 """Allocates and grows the arrays of a `Link`, and compiles the kernels for their types."""
 
-import hashlib
 from collections.abc import Callable
-from pathlib import Path
 from typing import Any
 
-import numba
 import numpy as np
 
 from ltps.link import input_kernel, output_kernel, transfer_kernels
 from ltps.link.burst import MAX_BATCH_SIZE, BurstBatch, get_row_size
-from ltps.link.compilation import JIT_OPTIONS, Record
+from ltps.link.compilation import compile_kernel
 from ltps.link.erasure_code import ZERO_ROW
 from ltps.link.frames import MAX_SEGMENT_COUNT
 from ltps.link.interfaces import ChunkBatch
 from ltps.link.scheduler import QUEUE_COUNT
 from ltps.link.state import (
+    MIN_FREE_SPAN_COUNT,
     NOTIFICATION_SIZE,
     Connection,
     Link,
@@ -25,14 +23,6 @@ from ltps.link.state import (
 )
 from ltps.link.state import Path as PathState
 from ltps.link.symbols import INITIAL_ROW_COUNT
-
-_MIN_FREE_SPAN_COUNT = 512
-
-
-def _resize_table(table: np.ndarray, record_type: type[Record], count: int) -> np.ndarray:
-    resized = record_type.create_array(count)
-    resized[: len(table)] = table
-    return resized
 
 
 class LinkTables:
@@ -47,7 +37,7 @@ class LinkTables:
         self.connections = Connection.create_array(8)
         self.paths = PathState.create_array(0)
         self._transfers = TransferState.create_array(256)
-        self._spans = Span.create_array(2 * _MIN_FREE_SPAN_COUNT)
+        self._spans = Span.create_array(2 * MIN_FREE_SPAN_COUNT)
         self._successors = np.zeros(len(self.connections) * QUEUE_COUNT, np.int64)
         self._notifications = np.empty((0, NOTIFICATION_SIZE), np.int64)
         self._update_arrays()
@@ -55,7 +45,7 @@ class LinkTables:
     def add_connection(self) -> Connection:
         index = int(self.shared.connection_count)
         if index == len(self.connections):
-            self.connections = _resize_table(self.connections, Connection, 2 * index)
+            self.connections = Connection.resize_array(self.connections, 2 * index)
             self._successors = np.pad(self._successors, (0, len(self._successors)))
             self._update_arrays()
         self.shared.connection_count = index + 1
@@ -64,18 +54,18 @@ class LinkTables:
         return connection
 
     def add_path(self) -> int:
-        self.paths = _resize_table(self.paths, PathState, len(self.paths) + 1)
+        self.paths = PathState.resize_array(self.paths, len(self.paths) + 1)
         self._update_arrays()
         return len(self.paths) - 1
 
     def reserve_transfer(self, index: int) -> None:
         if index == len(self._transfers):
-            self._transfers = _resize_table(self._transfers, TransferState, 2 * index)
+            self._transfers = TransferState.resize_array(self._transfers, 2 * index)
             self._update_arrays()
 
     def reserve_spans(self, used_count: int) -> None:
-        while used_count + _MIN_FREE_SPAN_COUNT > len(self._spans):
-            self._spans = _resize_table(self._spans, Span, 2 * len(self._spans))
+        while used_count + MIN_FREE_SPAN_COUNT > len(self._spans):
+            self._spans = Span.resize_array(self._spans, 2 * len(self._spans))
             self._update_arrays()
 
     def grow_symbols(self) -> None:
@@ -112,25 +102,17 @@ class LinkTables:
 
 
 def _compile_kernel(function: Callable[..., Any], *examples: Any) -> Callable[..., Any]:
-    """Compile `function(link, *examples)` into a function of `(LinkTables.arrays, examples)`.
+    """Compile `function(link, *examples)` into a function of `(LinkTables.arrays, examples)`."""
 
-    The result keeps the GIL, and does not check the types of its array arguments.
-    """
-    sources = b"".join(path.read_bytes() for path in sorted(Path(__file__).parent.glob("*.py")))
-    source_hash = int.from_bytes(hashlib.blake2b(sources, digest_size=7).digest())
-
-    # Numba's cache key covers a closure's variables, but not the other files that it calls into.
     def run_kernel(arrays: Any, arguments: Any) -> Any:
-        _ = source_hash
         return function(Link(arrays[0][0], *arrays[1:]), *arguments)
 
     run_kernel.__qualname__ = function.__name__
-    signature = numba.typeof(LinkTables(1).arrays), numba.typeof(examples)
-    return numba.njit(cache=True, **JIT_OPTIONS)(run_kernel).compile(signature)
+    return compile_kernel(LinkTables(1).arrays, examples)(run_kernel)
 
 
 _BATCH = BurstBatch(1).arrays
 receive_batch = _compile_kernel(input_kernel.receive_batch, _BATCH, 0, 0.0)
-fill_batch = _compile_kernel(output_kernel.fill_batch, _BATCH, True, 0.0, 0.0, True, 0.0)
+fill_batch = _compile_kernel(output_kernel.fill_batch, _BATCH, 0.0, 0.0, True, 0.0)
 add_transfer = _compile_kernel(transfer_kernels.add_transfer, 0, 0, 0, 0, True, True, (0, 0, 0, 0))
 discard_transfers = _compile_kernel(transfer_kernels.discard_transfers, 0, 0)

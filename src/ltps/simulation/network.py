@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from ltps.link.burst import (
@@ -56,16 +56,9 @@ class SimulatedNetwork:
         base_delay_s = LOCAL_DELAY_S if is_local else self._inter_site_delay_s
         max_size = math.inf if is_local else self.inter_site_mtu - IP_UDP_HEADER_SIZE
         sizes = [size + PACKET_OVERHEAD - IP_UDP_HEADER_SIZE for size in burst.get_payload_sizes()]
-        plan = self.faults.plan_deliveries(
+        groups = self.faults.plan_deliveries(
             source.owner, destination.owner, sizes, self._scheduler.now
         )
-        groups: list[tuple[float, Sequence[int]]] = [(0.0, range(len(sizes)))]
-        if plan is not None:
-            # A corrupt datagram fails authentication, which is the same as losing it.
-            groups = [
-                (delay_s, [index for index, _, is_corrupt in deliveries.tolist() if not is_corrupt])
-                for delay_s, deliveries in plan
-            ]
         for delay_s, indices in groups:
             if indices := [index for index in indices if sizes[index] <= max_size]:
                 self._scheduler.call_later(

@@ -1,66 +1,74 @@
 """Groups decrypted datagrams by source into bursts."""
 
-from collections.abc import Callable
+from typing import NamedTuple
 
-import numba
 import numpy as np
-from numba import njit, types
-from numpy.typing import NDArray
 
-from ltps.link.burst import MAX_BATCH_SIZE, BurstBatch, BurstHeader, Kind
-from ltps.link.interfaces import Address, PeerId
-from ltps.link.transport import cipher, socket_reader
+from ltps.link.burst import MAX_BATCH_SIZE, BatchArrays, BurstBatch, Kind
+from ltps.link.compilation import Record, Words, compile_kernel, jitable
+from ltps.link.transport import cipher, io_thread
 from ltps.link.transport import socket_abi as abi
-from ltps.link.transport.io_thread import (
-    EventCounter,
-    IoThread,
-    create_poll_entries,
-    wait_for_input,
-)
+from ltps.link.transport.io_thread import NO_DESCRIPTOR
+from ltps.link.transport.native import read_time
+from ltps.link.transport.routes import UNKNOWN_SOURCE, find_source
 from ltps.link.transport.socket_reader import (
     ADDRESS,
     ARRIVAL_NS,
     DESCRIPTOR,
+    RING_SIZE,
     SOURCE_HIGH,
     SOURCE_LOW,
     TRANSIT_US,
+    ReaderBuffers,
+    create_buffers,
+    read_batch,
 )
 from ltps.tensors.memory import get_pointer, memmove
 
 _CHUNK_KINDS = int(Kind.CHUNK), int(Kind.PROTECTED)
-_SLOT_COUNT = 2 * MAX_BATCH_SIZE
-
-_Bytes = NDArray[np.uint8]
-_Words = NDArray[np.int64]
-_BYTE_ROWS, _WORD_ROWS = types.uint8[:, ::1], types.int64[:, ::1]
-_HEADERS = numba.typeof(BurstHeader.create_array(1))
 
 
-@njit(
-    types.int64(
-        *(_BYTE_ROWS, _WORD_ROWS, _WORD_ROWS, _BYTE_ROWS),
-        *(_HEADERS, types.int64[::1], types.int32[::1], types.int64, types.int64),
-    ),
-    cache=True,
-)
-def _group_rows(
-    plaintexts: _Bytes,
-    entries: _Words,
-    sources: _Words,
-    payloads: _Bytes,
-    headers: np.ndarray,
-    packet_numbers: _Words,
-    lengths: NDArray[np.int32],
-    first_row: int,
-    row_count: int,
-) -> int:
-    """Copy `row_count` rows of the ring to one burst per source and kind. Return the burst count.
+class ReceiverState(Record):
+    """The descriptors of the counters are those of the reader's `IoThread`, if it has one."""
 
-    `sources` receives the start of each burst's newest entry.
-    """
-    slots = np.zeros(_SLOT_COUNT, np.int32)  # A hash table of burst indices plus 1.
-    burst_indices = np.zeros(row_count, np.int32)
-    burst_count = 0
+    socket_descriptor: int
+    wakeup_descriptor: int
+    filled_descriptor: int = NO_DESCRIPTOR
+    freed_descriptor: int = NO_DESCRIPTOR
+    first_row: int
+    row_count: int
+    """The rows of the ring that were read but not yet grouped."""
+
+
+class ReceiverArrays(NamedTuple):
+    state: np.ndarray
+    buffers: ReaderBuffers
+    batch: BatchArrays
+    sources: Words
+    """The start of the newest ring entry of each burst."""
+    slots: Words
+    """A hash table of burst indices plus 1."""
+    burst_indices: Words
+
+
+def create_receiver(
+    buffers: ReaderBuffers, batch: BatchArrays, socket_descriptor: int, wakeup_descriptor: int
+) -> ReceiverArrays:
+    state = ReceiverState.create_array(1)
+    state["socket_descriptor"], state["wakeup_descriptor"] = socket_descriptor, wakeup_descriptor
+    shapes = (MAX_BATCH_SIZE, ADDRESS + 1), 2 * MAX_BATCH_SIZE, MAX_BATCH_SIZE
+    return ReceiverArrays(state, buffers, batch, *(np.empty(shape, np.int64) for shape in shapes))
+
+
+@jitable
+def _group_rows(receiver: ReceiverArrays, first_row: int, row_count: int) -> int:
+    """Copy `row_count` rows of the ring to one burst per source and kind. Count the bursts."""
+    _, buffers, batch, sources, slots, burst_indices = receiver
+    plaintexts, entries = buffers[3:5]
+    headers, packet_numbers, lengths, data, row_size = batch
+    slot_count, burst_count = 2 * row_count, 0
+    for slot in range(slot_count):
+        slots[slot] = 0
     for is_chunk in (True, False):
         for offset in range(row_count):
             row = (first_row + offset) % len(entries)
@@ -68,14 +76,14 @@ def _group_rows(
             if (kind in _CHUNK_KINDS) != is_chunk:
                 continue
             low, high = entries[row, SOURCE_LOW], entries[row, SOURCE_HIGH]
-            slot = (low + kind) % _SLOT_COUNT
+            slot = (low + kind) % slot_count
             index = slots[slot] - 1
             while index >= 0 and not (
                 sources[index, SOURCE_LOW] == low
                 and sources[index, SOURCE_HIGH] == high
                 and headers[index].kind == kind
             ):
-                slot = (slot + 1) % _SLOT_COUNT
+                slot = (slot + 1) % slot_count
                 index = slots[slot] - 1
             if index < 0:
                 index = burst_count
@@ -99,91 +107,74 @@ def _group_rows(
         header.stop += 1
         packet_numbers[row], lengths[row], _ = cipher.unpack_descriptor(entries[source, DESCRIPTOR])
         memmove(
-            get_pointer(payloads) + row * payloads.shape[1],
+            get_pointer(data) + row * row_size,
             get_pointer(plaintexts) + source * plaintexts.shape[1],
             lengths[row],
         )
     return burst_count
 
 
-class DatagramReceiver:
-    def __init__(self, descriptor: int, key_context: _Words, max_payload_size: int) -> None:
-        self.wakeup = EventCounter()
-        """Adding to it ends the current or next wait."""
-        self._descriptor = descriptor
-        self._buffers = socket_reader.create_buffers(key_context, max_payload_size)
-        self._state, _, _, self._plaintexts, self._entries, *_ = self._buffers
-        self._poll_entries = create_poll_entries(self.wakeup.descriptor, descriptor)
-        self._thread: IoThread | None = None
-        self._first_row = self._row_count = 0
-        self._batch = BurstBatch(max_payload_size)
-        self._sources = np.empty((MAX_BATCH_SIZE, ADDRESS + 1), np.int64)
-        self._peer_ids = self._sources.view("V16")[:, 0]
-        self._indices_by_peer: dict[PeerId, int] = {}
+@jitable
+def receive_bursts(receiver: ReceiverArrays, pause_end: float, deadline: float) -> tuple[int, bool]:
+    """Let datagrams accumulate until `pause_end`, then wait for one until `deadline`.
 
-    def get_rejected_count(self) -> int:
-        return int(self._state[socket_reader.REJECTED_COUNT])
-
-    def start_thread(self) -> None:
-        """Read and decrypt in a background thread from now on."""
-        arguments = (self._buffers, self._descriptor, self._first_row, self._row_count)
-        self._thread = IoThread("ltps-receiver", socket_reader.run_reader, arguments)
-        self._poll_entries = create_poll_entries(
-            self.wakeup.descriptor, self._thread.filled_rows.descriptor
-        )
-
-    def close(self) -> None:
-        if self._thread is not None:
-            self._thread.stop(self._thread.freed_rows)
-
-    def receive_batch(
-        self, resolve_source: Callable[[PeerId, Address], int], timeout: float, pause: float
-    ) -> BurstBatch:
-        """Let datagrams accumulate for `pause` seconds, then wait for one for up to `timeout`.
-
-        The result is valid until the next call. Chunks precede frames in it, so that no message
-        overtakes the chunks sent before it.
-        """
-        if not self._row_count:
-            self._fill_ring(int(timeout * 1e9), int(pause * 1e9))
-        batch, row_count = self._batch, min(self._row_count, MAX_BATCH_SIZE)
-        batch.burst_count = 0
-        if not row_count:
-            return batch
-        batch.burst_count = _group_rows(
-            self._plaintexts,
-            self._entries,
-            self._sources,
-            batch.payloads,
-            *batch.arrays[:3],
-            self._first_row,
-            row_count,
-        )
-        self._first_row += row_count
-        self._row_count -= row_count
-        if self._thread is not None:
-            self._thread.freed_rows.add_count(row_count)
-        self._resolve_sources(resolve_source, batch.burst_count)
-        return batch
-
-    def _fill_ring(self, timeout_ns: int, pause_ns: int) -> None:
-        poll_entries = self._poll_entries
-        if pause_ns > 0 and wait_for_input(poll_entries[:1], pause_ns)[0]:
-            timeout_ns = 0
-        if self._thread is None:
-            self._first_row = 0
-            self._row_count = socket_reader.read_batch(
-                self._buffers, poll_entries, timeout_ns, 0, socket_reader.RING_SIZE
+    Return the number of bursts in the batch, and whether a wake-up or a signal ended the wait.
+    Chunks precede frames in the batch, so that no message overtakes the chunks sent before it.
+    """
+    state, pause = receiver.state[0], pause_end - read_time()
+    has_thread, wakeup = state.filled_descriptor != NO_DESCRIPTOR, state.wakeup_descriptor
+    is_woken, count = False, 0
+    if state.row_count:
+        count = io_thread.take_count(wakeup)
+    else:
+        if pause > 0 and io_thread.wait_for_count(wakeup, pause):
+            is_woken, deadline = True, 0.0
+        if has_thread:
+            timeout = deadline - read_time()
+            count, is_readable = io_thread.wait_for_input(wakeup, state.filled_descriptor, timeout)
+            state.row_count = io_thread.take_count(state.filled_descriptor) if is_readable else 0
+        else:
+            state.first_row = 0
+            state.row_count, count = read_batch(
+                receiver.buffers, state.socket_descriptor, wakeup, deadline, 0, RING_SIZE
             )
-        elif wait_for_input(poll_entries, timeout_ns)[1]:
-            self._row_count = self._thread.filled_rows.take_count()
+    row_count = min(state.row_count, MAX_BATCH_SIZE)
+    burst_count = _group_rows(receiver, state.first_row, row_count)
+    state.first_row += row_count
+    state.row_count -= row_count
+    if has_thread and row_count:
+        io_thread.add_count(state.freed_descriptor, row_count)
+    return burst_count, is_woken or count > 0 or (not row_count and read_time() < deadline)
 
-    def _resolve_sources(
-        self, resolve_source: Callable[[PeerId, Address], int], count: int
-    ) -> None:
-        indices, peer_ids = self._indices_by_peer, self._peer_ids[:count].tolist()
-        for position, peer_id in enumerate(peer_ids):
-            if peer_id not in indices:
-                address = abi.unpack_address(int(self._sources[position, ADDRESS]))
-                indices[peer_id] = resolve_source(peer_id, address)
-        self._batch.connection_indices[:count] = [indices[peer_id] for peer_id in peer_ids]
+
+@jitable
+def resolve_sources(receiver: ReceiverArrays, known_sources: Words, burst_count: int) -> bool:
+    """Set the connection of every burst. Return False if a source is not in `known_sources`."""
+    for index in range(burst_count):
+        low, high = receiver.sources[index, SOURCE_LOW], receiver.sources[index, SOURCE_HIGH]
+        header = receiver.batch.headers[index]
+        header.connection_index = find_source(known_sources, low, high)
+        if header.connection_index == UNKNOWN_SOURCE:
+            return False
+    return True
+
+
+@compile_kernel(
+    create_receiver(create_buffers(np.arange(1), 1), BurstBatch(1).arrays, 0, 0), 0, 0, nogil=True
+)
+def run_reader(receiver: ReceiverArrays, first_row: int, row_count: int) -> None:
+    """The kernel of an `IoThread`. The event loop still owns `row_count` rows at `first_row`."""
+    state = receiver.state[0]
+    next_row, free_count = first_row + row_count, RING_SIZE - row_count
+    while free_count < io_thread.STOP_COUNT:
+        if free_count < abi.MAX_GSO_SEGMENT_COUNT:
+            free_count += io_thread.wait_for_count(state.freed_descriptor, io_thread.TIMEOUT_S)
+            continue
+        deadline = read_time() + io_thread.TIMEOUT_S
+        count, _ = read_batch(
+            receiver.buffers, state.socket_descriptor, NO_DESCRIPTOR, deadline, next_row, free_count
+        )
+        if count:
+            io_thread.add_count(state.filled_descriptor, count)
+        next_row += count
+        free_count += io_thread.take_count(state.freed_descriptor) - count

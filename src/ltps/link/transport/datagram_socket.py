@@ -1,15 +1,25 @@
-"""A UDP socket that carries encrypted bursts."""
+"""A UDP socket, and the endpoint whose encrypted datagrams it carries."""
 
 import contextlib
+import math
+import os
 import socket
 import struct
 
+from ltps.config.schema import JobConfig
 from ltps.link.burst import PACKET_OVERHEAD
-from ltps.link.interfaces import Address, PeerId
+from ltps.link.endpoint import Endpoint
+from ltps.link.interfaces import Address, Node
+from ltps.link.transport import io_kernel, socket_reader
 from ltps.link.transport import socket_abi as abi
 from ltps.link.transport.cipher import create_key_context, verify_cipher
-from ltps.link.transport.datagram_receiver import DatagramReceiver
-from ltps.link.transport.datagram_sender import DatagramSender
+from ltps.link.transport.datagram_receiver import create_receiver, run_reader
+from ltps.link.transport.datagram_sender import create_ring, run_sender
+from ltps.link.transport.delay_queue import create_delay_queue, grow_delay_queue
+from ltps.link.transport.faults import FaultInjector
+from ltps.link.transport.io_thread import TIMEOUT_S, EventCounter, IoThread, wait_for_count
+from ltps.link.transport.routes import RouteTable
+from ltps.logs.base import EventSink
 
 DEFAULT_BUFFER_SIZE = 8 * 2**20
 _SEND_TIMEOUT_US = 10_000
@@ -20,10 +30,10 @@ _MEMORY_INFO = struct.Struct("9I")
 class DatagramSocket:
     def __init__(
         self,
+        config: JobConfig,
         secret: bytes,
-        peer_id: PeerId,
         bind_address: Address,
-        mtu: int,
+        events: EventSink,
         buffer_size: int = DEFAULT_BUFFER_SIZE,
     ) -> None:
         verify_cipher()
@@ -35,19 +45,61 @@ class DatagramSocket:
             self._socket.close()
             raise
         self.address: Address = self._socket.getsockname()
+        mtu = config.transport.mtu
         # The kernel charges each datagram its power-of-two allocation and a `struct sk_buff`.
         charged_size = 2 ** (mtu + 384).bit_length() + 256
         granted_size = self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
-        self.receive_capacity = granted_size // charged_size
+        peer_id, capacity = os.urandom(16), granted_size // charged_size
+        self.network = Endpoint(config, peer_id, events, capacity, self.get_overflow_count)
+        self.wakeup = EventCounter()
+        """Adding to it ends the current or next wait of `exchange_datagrams`. Thread-safe."""
         descriptor, payload_size = self._socket.fileno(), mtu - PACKET_OVERHEAD
         key_context = create_key_context(secret, peer_id)
         uses_gso = self._try_option(abi.SOL_UDP, abi.UDP_SEGMENT, 0)
-        self.sender = DatagramSender(descriptor, key_context, payload_size, uses_gso)
-        self.receiver = DatagramReceiver(descriptor, key_context, payload_size)
+        self._ring = create_ring(descriptor, key_context, payload_size, uses_gso)
+        self._receiver = create_receiver(
+            socket_reader.create_buffers(key_context, payload_size),
+            self.network.input_batch.arrays,
+            descriptor,
+            self.wakeup.descriptor,
+        )
+        self._table = RouteTable(key_context)
+        self._delayed = create_delay_queue(self._ring.rows.shape[1])
+        self._loop_state = io_kernel.LoopState.create_array(1)
+        self._threads: tuple[IoThread, IoThread] | None = None
 
-    def wake(self) -> None:
-        """End the current or next wait of `receiver`. Thread-safe."""
-        self.receiver.wakeup.add_count(1)
+    def exchange_datagrams(self, node: Node, faults: FaultInjector, timer: float) -> float:
+        """Send and receive until `node` should be polled. Return when the wait ended."""
+        network, table, input_time = self.network, self._table, math.inf
+        reason = io_kernel.CALLBACK_DUE
+        while reason != io_kernel.NODE_DUE:
+            if network.notify_empty_transfers():
+                timer = 0.0
+            table.update_routes(network, faults)
+            reason, count, now, network.busy_time = io_kernel.run_link(
+                network.tables.arrays,
+                self._loop_state,
+                self._receiver,
+                network.output_batch.arrays,
+                self._ring,
+                table.routes,
+                table.sources,
+                faults.arrays,
+                self._delayed,
+                timer,
+            )
+            input_time, timer = min(input_time, now), 0.0
+            if reason == io_kernel.SOURCES_UNKNOWN:
+                self._add_sources(count)
+                network.receive_batch(node, now)
+            elif count:
+                network.dispatch_notifications(count, node, now)
+            if reason == io_kernel.DELAY_QUEUE_FULL:
+                self._delayed = grow_delay_queue(self._delayed)
+        return input_time
+
+    def get_rejected_count(self) -> int:
+        return int(self._receiver.buffers[0][socket_reader.REJECTED_COUNT])
 
     def get_overflow_count(self) -> int:
         """Return the number of packets that the kernel dropped at the full receive buffer."""
@@ -58,15 +110,38 @@ class DatagramSocket:
 
     def start_threads(self) -> None:
         """Move encryption and system calls to one thread per direction."""
-        self.sender.start_thread()
-        self.receiver.start_thread()
+        ring, receiver, state = self._ring, self._receiver, self._receiver.state[0]
+        owned_rows = state.first_row, state.row_count
+        self._threads = (
+            IoThread("ltps-sender", ring.state[0], run_sender, ring),
+            IoThread("ltps-receiver", state, run_reader, receiver, *owned_rows),
+        )
+        self.network.set_ring_capacity(socket_reader.RING_SIZE)
+
+    def wait_until_sent(self) -> None:
+        state = self._ring.state[0]
+        while state.unsent_count:
+            state.unsent_count -= wait_for_count(state.freed_descriptor, TIMEOUT_S)
 
     def close(self) -> None:
-        self.sender.close()
-        with contextlib.suppress(OSError):  # Fails with ENOTCONN, but wakes the reader thread.
-            self._socket.shutdown(socket.SHUT_RD)
-        self.receiver.close()
+        if self._threads is not None:
+            sender, reader = self._threads
+            sender.stop_thread(sender.filled_rows)
+            with contextlib.suppress(OSError):  # Fails with ENOTCONN, but wakes the reader thread.
+                self._socket.shutdown(socket.SHUT_RD)
+            reader.stop_thread(reader.freed_rows)
         self._socket.close()
+
+    def _add_sources(self, burst_count: int) -> None:
+        """Set the connections of the input batch's bursts, and create the missing ones."""
+        batch, indices = self.network.input_batch, {}
+        batch.burst_count = burst_count
+        for position, source in enumerate(self._receiver.sources[:burst_count]):
+            peer_id = source[: socket_reader.DESCRIPTOR].tobytes()
+            address = abi.unpack_address(int(source[socket_reader.ADDRESS]))
+            indices[peer_id] = self.network.resolve_source(peer_id, address)
+            batch.connection_indices[position] = indices[peer_id]
+        self._table.add_sources(indices)
 
     def _configure_socket(self, buffer_size: int) -> None:
         for option in (socket.SO_RCVBUF, socket.SO_SNDBUF):  # Capped by net.core.{r,w}mem_max.

@@ -9,14 +9,14 @@ from pydantic import AfterValidator, Field, model_validator
 from ltps.config.loading import read_toml, validate_document
 from ltps.config.schema import ClusterSection, Section
 
-SELECTOR_PATTERN = re.compile(r"\*|site:.+|(coordinator|server|worker)(:(0|[1-9][0-9]*))?")
+SELECTOR_PATTERN = re.compile(r"\*|site:.+|(coordinator|server|relay|worker)(:(0|[1-9][0-9]*))?")
 
 
 def validate_selector(selector: str) -> str:
     if not SELECTOR_PATTERN.fullmatch(selector):
         raise ValueError(
-            'expected "*", "site:NAME", "ROLE" or "ROLE:INDEX", where ROLE is worker, server or '
-            "coordinator"
+            'expected "*", "site:NAME", "ROLE" or "ROLE:INDEX", where ROLE is worker, relay, '
+            "server or coordinator"
         )
     return selector
 

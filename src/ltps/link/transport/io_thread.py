@@ -4,6 +4,8 @@ A thread and the event loop share a ring of rows. They pass its ownership throug
 counters, whose system calls also order the memory accesses.
 """
 
+import functools
+import math
 import os
 import select
 import threading
@@ -13,12 +15,13 @@ from typing import Any
 
 import numpy as np
 from numba import njit
-from numpy.typing import NDArray
 
 from ltps.link.transport import native
 from ltps.tensors.memory import get_pointer
 
-TIMEOUT_NS = 250_000_000
+TIMEOUT_S = 0.25
+NO_DESCRIPTOR = -1
+"""`ppoll` ignores it."""
 STOP_COUNT = 2**40
 """Added to the counter that a thread reads, to end the thread."""
 
@@ -36,23 +39,22 @@ def take_count(descriptor: int) -> int:
     return count[0]
 
 
-@njit("i4[:, ::1](i8, i8)", cache=True)
-def create_poll_entries(counter_descriptor: int, input_descriptor: int) -> NDArray[np.int32]:
-    """Return two `struct pollfd`. The kernel ignores a negative descriptor."""
-    entries = np.full((2, 2), select.POLLIN, np.int32)
-    entries[0, 0], entries[1, 0] = counter_descriptor, input_descriptor
-    return entries
+@njit("Tuple((i8, b1))(i8, i8, f8)", cache=True, nogil=True)
+def wait_for_input(
+    counter_descriptor: int, input_descriptor: int, timeout: float
+) -> tuple[int, bool]:
+    """Return the count taken from the counter, and whether `input_descriptor` is readable."""
+    words = np.empty(4, np.int64)  # Two `struct pollfd` and a `struct timespec`.
+    words[0] = counter_descriptor & 0xFFFFFFFF | select.POLLIN << 32
+    words[1] = input_descriptor & 0xFFFFFFFF | select.POLLIN << 32
+    words[2], words[3] = divmod(math.ceil(max(timeout, 0.0) * 1e9), 1_000_000_000)
+    native.ppoll(get_pointer(words), 2, get_pointer(words[2:]), 0)
+    return take_count(counter_descriptor) if words[0] >> 48 else 0, words[1] >> 48 != 0
 
 
-@njit("Tuple((i8, b1))(i4[:, ::1], i8)", cache=True, nogil=True)
-def wait_for_input(poll_entries: NDArray[np.int32], timeout_ns: int) -> tuple[int, bool]:
-    """Return the count taken from the first entry, and whether a second one is readable."""
-    timespec = np.array(divmod(timeout_ns, 1_000_000_000))
-    native.ppoll(get_pointer(poll_entries), len(poll_entries), get_pointer(timespec), 0)
-    timespec[0] = 0  # This use keeps Numba from freeing `timespec` before the call.
-    if poll_entries[0, 1] >> 16:
-        native.eventfd_read(poll_entries[0, 0], get_pointer(timespec))
-    return timespec[0], len(poll_entries) > 1 and poll_entries[1, 1] >> 16 != 0
+@njit("i8(i8, f8)", cache=True, nogil=True)
+def wait_for_count(descriptor: int, timeout: float) -> int:
+    return wait_for_input(descriptor, NO_DESCRIPTOR, timeout)[0]
 
 
 class EventCounter:
@@ -70,18 +72,18 @@ class EventCounter:
 
 
 class IoThread:
-    """Runs `kernel(*arguments, filled_descriptor, freed_descriptor)`."""
+    """Stores the counters' descriptors in the record `state`, then runs `kernel(*arguments)`."""
 
-    def __init__(self, name: str, kernel: Callable[..., None], arguments: tuple[Any, ...]) -> None:
+    def __init__(self, name: str, state: Any, kernel: Callable[..., None], *arguments: Any) -> None:
         self.filled_rows = EventCounter()
         self.freed_rows = EventCounter()
-
-        def run_kernel() -> None:
-            kernel(*arguments, self.filled_rows.descriptor, self.freed_rows.descriptor)
-
-        self._thread = threading.Thread(target=run_kernel, name=name, daemon=True)
+        state.filled_descriptor = self.filled_rows.descriptor
+        state.freed_descriptor = self.freed_rows.descriptor
+        self._kernel = functools.partial(kernel, *arguments)
+        # The reference to `self` keeps the counters open while the thread runs.
+        self._thread = threading.Thread(target=lambda: self._kernel(), name=name, daemon=True)
         self._thread.start()
 
-    def stop(self, input_counter: EventCounter) -> None:
+    def stop_thread(self, input_counter: EventCounter) -> None:
         input_counter.add_count(STOP_COUNT)
         self._thread.join()

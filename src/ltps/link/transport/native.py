@@ -10,9 +10,8 @@ import nacl._sodium
 import nacl.bindings  # Calls sodium_init, which selects the hardware AES implementation.
 import numpy as np
 from numba import njit
-from numpy.typing import NDArray
 
-from ltps.tensors.memory import bind_symbol, get_pointer, libc
+from ltps.tensors.memory import bind_symbol, get_pointer, libc, memmove
 
 CLOCK_REALTIME = 0
 CLOCK_MONOTONIC = 1
@@ -31,7 +30,21 @@ aegis_decrypt = bind_symbol(_libsodium, "crypto_aead_aegis128l_decrypt", "p" * 9
 blake2b = bind_symbol(_libsodium, "crypto_generichash_blake2b", "p" * 6)
 
 
-@njit("i8(i8, i8[::1])", cache=True, nogil=True)
-def read_clock_ns(clock: int, timespec: NDArray[np.int64]) -> int:
+@njit("i8(i8)", cache=True, nogil=True)
+def read_clock_ns(clock: int) -> int:
+    timespec = np.empty(2, np.int64)
     clock_gettime(clock, get_pointer(timespec))
     return timespec[0] * 1_000_000_000 + timespec[1]
+
+
+@njit("f8()", cache=True, nogil=True)
+def read_time() -> float:
+    """Return `time.monotonic()`."""
+    return read_clock_ns(CLOCK_MONOTONIC) / 1e9
+
+
+@njit("i8()", cache=True, nogil=True)
+def read_errno() -> int:
+    value = np.empty(1, np.int32)  # A successful `malloc` of a small block leaves `errno` as it is.
+    memmove(get_pointer(value), errno_location(), value.itemsize)
+    return value[0]

@@ -16,9 +16,9 @@ _MAX_READ_COUNT = 1024
 """No system call starts after this many datagrams, authentic or not."""
 _DISCOVERY = int(Kind.DISCOVERY)
 _CLOCK_STEP_NS = 200_000
-_COALESCING_NS = 200_000
+_COALESCING_S = 0.0002
 """The pause between reads during a transfer, which saves a loop iteration per datagram."""
-_MAX_COALESCING_NS = 1_000_000
+_MAX_COALESCING_S = 0.001
 _MIN_DATA_SIZE = 1000
 
 # Columns of a ring entry. The first three are the datagram's header.
@@ -33,12 +33,14 @@ _Bytes = NDArray[np.uint8]
 _Words = NDArray[np.int64]
 
 
-_Buffers = tuple[_Words, _Words, _Words, _Bytes, _Words, _Words, _Words, _Words, _Words, _Bytes]
+ReaderBuffers = tuple[
+    _Words, _Words, _Words, _Bytes, _Words, _Words, _Words, _Words, _Words, _Bytes
+]
 _DECRYPTION_TYPES = "i8[::1], i8[::1], i8[:, ::1], u1[:, ::1], i8[:, ::1]"
 _BUFFER_TYPES = f"Tuple(({_DECRYPTION_TYPES}, {'i8[:, ::1], ' * 4}u1[:, ::1]))"
 
 
-def create_buffers(key_context: _Words, max_payload_size: int) -> _Buffers:
+def create_buffers(key_context: _Words, max_payload_size: int) -> ReaderBuffers:
     """Return the arrays that `read_batch` unpacks."""
     state = np.zeros(_STATE_SIZE, np.int64)
     _read_clocks(state)
@@ -123,9 +125,9 @@ def _parse_control_messages(control: _Words, size: int) -> tuple[int, int]:
 def _read_clocks(state: _Words) -> tuple[int, bool]:
     """Return the monotonic time, and whether the real-time clock stepped in the last second."""
     while True:
-        before_ns = native.read_clock_ns(native.CLOCK_MONOTONIC, state)
-        real_ns = native.read_clock_ns(native.CLOCK_REALTIME, state)
-        now_ns = native.read_clock_ns(native.CLOCK_MONOTONIC, state)
+        before_ns = native.read_clock_ns(native.CLOCK_MONOTONIC)
+        real_ns = native.read_clock_ns(native.CLOCK_REALTIME)
+        now_ns = native.read_clock_ns(native.CLOCK_MONOTONIC)
         if now_ns - before_ns < _CLOCK_STEP_NS // 4:  # Otherwise the thread was preempted.
             if abs(real_ns - now_ns - state[_CLOCK_OFFSET_NS]) > _CLOCK_STEP_NS:
                 state[_CLOCK_STEP_TIME_NS] = now_ns
@@ -133,26 +135,26 @@ def _read_clocks(state: _Words) -> tuple[int, bool]:
             return now_ns, now_ns - state[_CLOCK_STEP_TIME_NS] < 1_000_000_000
 
 
-@njit(f"i8({_BUFFER_TYPES}, i4[:, ::1], i8, i8, i8)", cache=True, nogil=True)
+@njit(f"UniTuple(i8, 2)({_BUFFER_TYPES}, i8, i8, f8, i8, i8)", cache=True, nogil=True)
 def read_batch(
-    buffers: _Buffers,
-    poll_entries: NDArray[np.int32],
-    timeout_ns: int,
+    buffers: ReaderBuffers,
+    descriptor: int,
+    wakeup_descriptor: int,
+    deadline: float,
     first_row: int,
     free_count: int,
-) -> int:
-    """Wait for the counter or the socket of `poll_entries`. Return the number of rows filled."""
+) -> tuple[int, int]:
+    """Wait for the socket or the wake-up counter. Return the rows filled and the wake-up count."""
     state, key_context, keys, plaintexts, entries, headers, names, controls, iovecs, _ = buffers
-    deadline_ns = native.read_clock_ns(native.CLOCK_MONOTONIC, state) + timeout_ns
-    event_count, is_readable = io_thread.wait_for_input(poll_entries, timeout_ns)
-    now_ns = native.read_clock_ns(native.CLOCK_MONOTONIC, state)
-    deadline_ns = min(deadline_ns, now_ns + _MAX_COALESCING_NS)
+    timeout = deadline - native.read_time()
+    event_count, is_readable = io_thread.wait_for_input(wakeup_descriptor, descriptor, timeout)
+    deadline = min(deadline, native.read_time() + _MAX_COALESCING_S)
     row_count = read_count = size = 0
     while is_readable and read_count < _MAX_READ_COUNT:
         max_count = min((free_count - row_count) // abi.MAX_GSO_SEGMENT_COUNT, len(headers))
         headers[:, abi.CONTROL_SIZE] = 8 * abi.CONTROL_WORD_COUNT
         message_count = native.recvmmsg(
-            poll_entries[1, 0], get_pointer(headers), max_count, abi.MSG_DONTWAIT, 0
+            descriptor, get_pointer(headers), max_count, abi.MSG_DONTWAIT, 0
         )
         if message_count <= 0:
             break
@@ -182,32 +184,8 @@ def read_batch(
                 )
         if message_count < max_count:
             # A transfer ends with a small status, so a large datagram announces more.
-            if event_count or size < _MIN_DATA_SIZE or now_ns + _COALESCING_NS > deadline_ns:
+            if event_count or size < _MIN_DATA_SIZE or now_ns / 1e9 + _COALESCING_S > deadline:
                 break
-            event_count = io_thread.wait_for_input(poll_entries[:1], _COALESCING_NS)[0]
+            event_count = io_thread.wait_for_count(wakeup_descriptor, _COALESCING_S)
     state[REJECTED_COUNT] += read_count - row_count
-    return row_count
-
-
-@njit(f"void({_BUFFER_TYPES}, i8, i8, i8, i8, i8)", cache=True, nogil=True)
-def run_reader(
-    buffers: _Buffers,
-    descriptor: int,
-    first_row: int,
-    row_count: int,
-    filled_descriptor: int,
-    freed_descriptor: int,
-) -> None:
-    """The kernel of an `IoThread`. The event loop still owns `row_count` rows at `first_row`."""
-    socket_entries = io_thread.create_poll_entries(-1, descriptor)
-    freed_entries = io_thread.create_poll_entries(freed_descriptor, -1)
-    next_row, free_count = first_row + row_count, RING_SIZE - row_count
-    while free_count < io_thread.STOP_COUNT:
-        if free_count < abi.MAX_GSO_SEGMENT_COUNT:
-            free_count += io_thread.wait_for_input(freed_entries, io_thread.TIMEOUT_NS)[0]
-            continue
-        count = read_batch(buffers, socket_entries, io_thread.TIMEOUT_NS, next_row, free_count)
-        if count:
-            io_thread.add_count(filled_descriptor, count)
-        next_row += count
-        free_count += io_thread.take_count(freed_descriptor) - count
+    return row_count, event_count

@@ -1,0 +1,135 @@
+"""Runs an endpoint on its socket until the node has work.
+
+Pacing, acknowledgments, credit and repairs therefore need neither the interpreter nor the GIL.
+"""
+
+from typing import Any
+
+import numpy as np
+
+from ltps.link.burst import BatchArrays, BurstBatch
+from ltps.link.compilation import Record, Words, compile_kernel, jitable
+from ltps.link.input_kernel import receive_batch
+from ltps.link.output_kernel import fill_batch
+from ltps.link.receive_history import UNDELAYED_PEER_COUNT
+from ltps.link.state import NOTIFICATION_SIZE, TRANSFER_RELEASED, Link
+from ltps.link.tables import LinkTables
+from ltps.link.transport import socket_reader
+from ltps.link.transport.cipher import create_key_context
+from ltps.link.transport.datagram_receiver import (
+    ReceiverArrays,
+    create_receiver,
+    receive_bursts,
+    resolve_sources,
+)
+from ltps.link.transport.datagram_sender import SendRing, create_ring, flush_rows, measure_backlog
+from ltps.link.transport.delay_queue import (
+    DelayQueue,
+    create_delay_queue,
+    get_release_time,
+    has_room_for_batch,
+)
+from ltps.link.transport.fault_kernel import FaultArrays
+from ltps.link.transport.faults import FaultInjector
+from ltps.link.transport.native import read_time
+from ltps.link.transport.output_stage import release_delayed, stage_batch
+from ltps.link.transport.routes import RouteTable
+
+# Why `run_link` returned.
+NODE_DUE, CALLBACK_DUE, SOURCES_UNKNOWN, DELAY_QUEUE_FULL = range(4)
+_MAX_UNSENT_COUNT = 768
+"""While the sender thread is this many datagrams behind, data stays in its priority queue."""
+_BACKLOG_CHECK_INTERVAL_S = 0.001
+_BATCH_INTERVAL_PER_PEER_S = 20e-6
+_MAX_BATCH_INTERVAL_S = 0.0005
+
+
+class LoopState(Record):
+    input_time: float
+    """When the socket was last read."""
+    ready_time: float
+    """When the work that ended the last wait became due."""
+    busy_time: float
+
+
+@jitable
+def _has_notification_for_node(link: Link) -> bool:
+    for index in range(link.shared.notification_count - 1, -1, -1):
+        if link.notifications[index * NOTIFICATION_SIZE] != TRANSFER_RELEASED:
+            return True
+    return False
+
+
+def _create_example_arguments() -> tuple[Any, ...]:
+    key_context, batch = create_key_context(b"", bytes(16)), BurstBatch(1).arrays
+    receiver = create_receiver(socket_reader.create_buffers(key_context, 1), batch, 0, 0)
+    table, ring = RouteTable(key_context), create_ring(0, key_context, 1, False)
+    return (
+        *(LinkTables(1).arrays, LoopState.create_array(1), receiver, batch, ring),
+        *(table.routes, table.sources, FaultInjector().arrays, create_delay_queue(1), 0.0),
+    )
+
+
+@compile_kernel(*_create_example_arguments(), nogil=True)
+def run_link(
+    tables: Any,
+    loop_state: np.ndarray,
+    receiver: ReceiverArrays,
+    output: BatchArrays,
+    ring: SendRing,
+    routes: np.ndarray,
+    sources: Words,
+    faults: FaultArrays,
+    delayed: DelayQueue,
+    timer: float,
+) -> tuple[int, int, float, float]:
+    """Send and receive until the node has input, a wake-up arrives or `timer` is reached.
+
+    Return the reason, the number of notifications (of input bursts for `SOURCES_UNKNOWN`), the
+    time and the busy time.
+    """
+    link, state = Link(tables[0][0], *tables[1:]), loop_state[0]
+    shared, reason, is_node_due = link.shared, NODE_DUE, False
+    while True:
+        now = read_time()
+        if not has_room_for_batch(delayed, faults):
+            reason = DELAY_QUEUE_FULL
+            break
+        unsent_count, output_delay = measure_backlog(ring, now)
+        can_send = unsent_count < _MAX_UNSENT_COUNT
+        link_timer, burst_count, shared.notification_count, has_waiting_senders, is_due = (
+            fill_batch(link, output, now, state.input_time, can_send, output_delay)
+        )
+        release_delayed(ring, delayed, now)
+        stage_batch(ring, routes, faults, delayed, output, burst_count, now)
+        flush_rows(ring)
+        shared.is_output_taken = True
+        if is_due:
+            reason = CALLBACK_DUE
+        if is_due or is_node_due or _has_notification_for_node(link):
+            break
+
+        link_timer = min(link_timer, get_release_time(delayed))
+        if not can_send:
+            link_timer = min(link_timer, now + _BACKLOG_CHECK_INTERVAL_S)
+        # With many peers, a minimum interval between reads makes their batches larger.
+        excess_count = max(shared.pool.peer_count - UNDELAYED_PEER_COUNT, 0)
+        interval = min(excess_count * _BATCH_INTERVAL_PER_PEER_S, _MAX_BATCH_INTERVAL_S)
+        deadline, wait_time = min(timer, link_timer), read_time()
+        pause_end = min(state.input_time + interval * (not has_waiting_senders), deadline)
+        burst_count, is_woken = receive_bursts(receiver, pause_end, deadline)
+        state.input_time = now = read_time()
+        state.busy_time += wait_time - (state.ready_time or wait_time)
+        for index in range(burst_count):
+            deadline = min(deadline, receiver.batch.headers[index].arrival_time)
+        state.ready_time = max(min(deadline, now), wait_time)
+        if not resolve_sources(receiver, sources, burst_count):
+            return SOURCES_UNKNOWN, burst_count, now, state.busy_time
+        shared.notification_count = receive_batch(link, receiver.batch, burst_count, now)
+        is_node_due = is_woken or now >= timer or _has_notification_for_node(link)
+        # The node may compute for a long time. A few peers should not wait for acknowledgments;
+        # with many, it is cheaper to send them together with the node's replies.
+        if is_node_due and (excess_count or not burst_count):
+            break
+    count, shared.notification_count = shared.notification_count, 0
+    return reason, count, now, state.busy_time
