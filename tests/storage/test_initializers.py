@@ -1,6 +1,5 @@
 import numpy as np
 import pytest
-import safetensors.torch
 import torch
 
 from ltps.tensors import initializers
@@ -19,11 +18,6 @@ from tests.storage.builders import MODEL, NORMAL, create_states, encode_state, g
 @pytest.fixture(autouse=True)
 def use_small_windows(monkeypatch):
     monkeypatch.setattr(initializers, "_WINDOW_VALUE_COUNT", 70)
-
-
-@pytest.fixture
-def state_dict():
-    return {parameter.name: torch.randn(parameter.shape) for parameter in MODEL.parameters}
 
 
 @pytest.mark.parametrize("shard_count", [1, 2, 7, 64])
@@ -61,44 +55,6 @@ def test_initial_values_take_precedence_over_initializers(shard_count):
     for shard, expected in enumerate(expected_states):
         state = create_initial_state(layout, shard, 99, encode_initial_rows(layout, shard, values))
         assert encode_state(state) == encode_state(expected)
-
-
-@pytest.mark.parametrize("dtype", [torch.float16, torch.bfloat16, torch.float32, torch.float64])
-def test_state_file_is_loaded_by_name_or_alias(tmp_path, state_dict, dtype):
-    saved = {name: tensor.to(dtype) for name, tensor in state_dict.items()}
-    expected = {name: tensor.float().numpy() for name, tensor in saved.items()}
-    saved["decoder.weight"] = saved.pop("encoder.weight")
-    saved["mask"] = torch.ones(3, dtype=torch.bool)
-    safetensors.torch.save_file(saved, tmp_path / "model")
-    states = create_states(3, initial_state=tmp_path / "model")
-    np.testing.assert_equal(gather_parameters(states), expected)
-
-
-@pytest.mark.parametrize(
-    ("key", "tensor", "message"),
-    [
-        ("module.bias", torch.ones(130), r"'bias' is missing \(found 'module.bias'\)"),
-        ("bias", torch.ones(131), r"'bias' has shape \(131,\), expected \(130,\)"),
-        ("bias", torch.ones(130, dtype=torch.int32), "'bias' has dtype I32"),
-        ("bias", torch.full((130,), torch.nan), "'bias' has non-finite"),
-    ],
-)
-def test_mismatching_state_file_is_refused_by_name(tmp_path, state_dict, key, tensor, message):
-    del state_dict["bias"]
-    safetensors.torch.save_file(state_dict | {key: tensor}, tmp_path / "model")
-    with pytest.raises(InitialStateError, match=message):
-        create_states(2, initial_state=tmp_path / "model")
-
-
-@pytest.mark.parametrize(
-    ("name", "message"),
-    [("absent", "No such file"), ("pickled", "not a safetensors file"), ("truncated", "size is")],
-)
-def test_unreadable_state_file_is_refused_with_the_cause(tmp_path, state_dict, name, message):
-    torch.save(state_dict, tmp_path / "pickled")
-    (tmp_path / "truncated").write_bytes(safetensors.torch.save(state_dict)[:-1])
-    with pytest.raises(InitialStateError, match=f"job.initial_state .*{name}: {message}"):
-        create_states(2, initial_state=tmp_path / name)
 
 
 def test_parameter_without_values_is_refused():

@@ -12,14 +12,20 @@ from ltps.checkpoint.parts import (
     decode_workers_part,
     encode_shard_part,
     encode_workers_part,
-    get_source_shards,
     load_shard_part,
 )
 from ltps.exchange.assignment import WorkerState
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import GroupSpec, ModelSpec, ParameterSpec
 from ltps.tensors.shard_state import ShardState
-from tests.storage.builders import MODEL, NORMAL, create_states, encode_state, train_states
+from tests.storage.builders import (
+    MODEL,
+    NORMAL,
+    create_states,
+    encode_state,
+    restore_states,
+    train_states,
+)
 
 LARGE_MODEL = ModelSpec((ParameterSpec("table", (30_000, 48), 1, True, NORMAL),), MODEL.groups)
 
@@ -33,18 +39,6 @@ def generate_models(draw):
     fields = draw(st.lists(dense | table, min_size=1, max_size=5))
     parameters = [ParameterSpec(f"p{i}", *field, NORMAL) for i, field in enumerate(fields)]
     return ModelSpec(tuple(parameters), MODEL.groups)
-
-
-def restore_states(sources, shard_count, piece_size=1000):
-    parts = [encode_state(source) for source in sources]
-    layout = Layout(sources[0].layout.model, shard_count)
-    states = [ShardState(layout, shard) for shard in range(shard_count)]
-    for state in states:
-        for index in get_source_shards(len(parts), shard_count, state.shard):
-            part = parts[index]
-            pieces = (part[start : start + piece_size] for start in range(0, len(part), piece_size))
-            load_shard_part([state], index, len(parts), pieces)
-    return states
 
 
 def assert_resumption_is_exact(model, old_count, new_count, piece_size):

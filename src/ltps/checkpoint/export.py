@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from ltps.checkpoint.file_system import Buffer, LocalFileSystem
@@ -21,13 +22,15 @@ from ltps.checkpoint.format import (
     Manifest,
     get_shard_part_name,
 )
+from ltps.checkpoint.mapped_checkpoint import MappedCheckpoint
 from ltps.checkpoint.parts import decode_buffers, decode_workers_part
 from ltps.checkpoint.store import CHECKPOINTS_DIRECTORY, StoreReader
+from ltps.checkpoint.tensor_stream import LazyTensor
 from ltps.exchange.assignment import WorkerState
 from ltps.tensors.layout import Layout, Values
-from ltps.tensors.model import ParameterSpec
+from ltps.tensors.model import ParameterSpec, SeededInitializer, get_sibling_name
 from ltps.tensors.safetensors_header import create_entry, encode_header, read_header
-from ltps.tensors.shard_state import get_parameter_rows
+from ltps.tensors.shard_state import PARAMETERS, get_parameter_rows
 
 _THREAD_COUNT = 4
 _WINDOW_SIZE = 16 << 20
@@ -57,6 +60,11 @@ class SavedCheckpoint:
         raise CheckpointError(
             f"the checkpoint at {checkpoint_id} has no intact replica of part {part} ({cause})"
         )
+
+    def find_shard_parts(self) -> list[Path]:
+        names = map(get_shard_part_name, range(self.manifest.shard_count))
+        with ThreadPoolExecutor(_THREAD_COUNT) as pool:
+            return list(pool.map(self.find_part, names))
 
     def read_worker_states(self) -> dict[int, WorkerState]:
         return decode_workers_part(self.find_part(WORKERS_PART).read_bytes())
@@ -114,11 +122,14 @@ def export_checkpoint(checkpoint: SavedCheckpoint, output_path: Path) -> None:
     layout = Layout(manifest.model, manifest.shard_count)
     states = checkpoint.read_worker_states()
     buffers = decode_buffers(states[min(states)].buffers) if states else {}
+    paths = checkpoint.find_shard_parts()
+    dynamic_tensors = _list_dynamic_tensors(MappedCheckpoint(layout, paths))
     entries = {
         name: create_entry("F32", parameter.shape)
         for parameter in manifest.model.parameters
         for name in (parameter.name, *parameter.aliases)
     }
+    entries |= {name: tensor.create_entry() for name, tensor in dynamic_tensors.items()}
     if duplicates := entries.keys() & buffers.keys():
         raise CheckpointError(f"{min(duplicates)!r} is both a parameter and a buffer")
     entries |= {name: entry for name, (entry, _) in buffers.items()}
@@ -136,11 +147,6 @@ def export_checkpoint(checkpoint: SavedCheckpoint, output_path: Path) -> None:
         ThreadPoolExecutor(_THREAD_COUNT) as pool,
     ):
 
-        def open_part(shard: int) -> _ShardPart:
-            part = _ShardPart(checkpoint.find_part(get_shard_part_name(shard)))
-            open_parts.callback(part.close)
-            return part
-
         def export_window(window: tuple[ParameterSpec, range]) -> None:
             parameter, rows = window
             segment, parameter_rows = get_parameter_rows(layout, parameter)
@@ -150,11 +156,37 @@ def export_checkpoint(checkpoint: SavedCheckpoint, output_path: Path) -> None:
             for name in (parameter.name, *parameter.aliases):
                 _write_range(output, header.get_offset(name) + start * _VALUE_SIZE, data)
 
-        parts = list(pool.map(open_part, range(manifest.shard_count)))
+        parts = [open_parts.enter_context(contextlib.closing(_ShardPart(path))) for path in paths]
         _write_range(output, 0, encoded_header)
         for name, (_, data) in buffers.items():
             _write_range(output, header.get_offset(name), data)
         list(pool.map(export_window, _iterate_windows(layout)))
+        for name, tensor in dynamic_tensors.items():
+            offset = header.get_offset(name)
+            for piece in tensor.iterate_pieces(2 * _WINDOW_SIZE):
+                _write_range(output, offset, piece)
+                offset += len(piece)
+
+
+def _list_dynamic_tensors(checkpoint: MappedCheckpoint) -> dict[str, LazyTensor]:
+    """Return the state_dict entries of the dynamic tables, with their rows in the order of ids."""
+    tensors: dict[str, LazyTensor] = {}
+    for parameter in checkpoint.layout.model.parameters:
+        if not (parameter.dynamic and parameter.initializer):
+            continue
+        rows = checkpoint.open_keyed_rows(str(checkpoint.layout.table_segments[parameter.name]))
+        order = rows.ids.argsort()
+        text = msgspec.json.encode(SeededInitializer(parameter.initializer, parameter.dynamic.seed))
+        attributes = {
+            "weight": LazyTensor(
+                np.empty(parameter.shape, np.float32), order, rows.columns[PARAMETERS]
+            ),
+            "ids": LazyTensor(rows.ids, order, rows.ids.__getitem__),
+            "initializer": LazyTensor.from_array(np.frombuffer(text, np.uint8)),
+        }
+        for name in (parameter.name, *parameter.aliases):
+            tensors |= {get_sibling_name(name, key): value for key, value in attributes.items()}
+    return tensors
 
 
 class _ShardPart:

@@ -21,7 +21,7 @@ from ltps.tensors.safetensors_header import (
     read_header,
 )
 
-_DTYPE_NAMES = {"float32": "F32", "int32": "I32", "int64": "I64"}
+_DTYPE_NAMES = {"float32": "F32", "int32": "I32", "int64": "I64", "uint8": "U8"}
 
 
 class LazyTensor(NamedTuple):

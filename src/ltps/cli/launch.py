@@ -139,7 +139,6 @@ def run_node(
     """Run and supervise this host's part of a cluster. Hosts may start in any order."""
     path_readers = {
         "script": worker_count,
-        "initial_state": worker_count or server_count,
         "evaluation_script": run_coordinator,
         **{key: run_coordinator for key in PATH_KEYS if key.startswith("etcd_")},
     }

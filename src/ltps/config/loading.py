@@ -21,6 +21,7 @@ _PATH_SECTIONS = {
     if field.annotation in (Path, Path | None)
 }
 PATH_KEYS = tuple(_PATH_SECTIONS)
+_DIRECTORY_KEYS = ("job.initial_state", "job.initial_checkpoint")
 
 
 class ConfigError(ValueError):
@@ -118,7 +119,8 @@ def load_config(
                 raise ConfigError(f"{job}: {key}: should be a path string, got {value!r}")
             base_directory = Path() if key in assignments else path.parent
             file_path = (base_directory / os.path.expanduser(value)).absolute()
-            if name in required_paths and not file_path.is_file():
+            is_valid = file_path.is_file() or (key in _DIRECTORY_KEYS and file_path.is_dir())
+            if name in required_paths and not is_valid:
                 problem = (
                     "expected a file, got a directory" if file_path.is_dir() else "no such file"
                 )

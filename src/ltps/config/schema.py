@@ -47,6 +47,7 @@ class JobSection(Section):
     arguments: list[str] = []
     step_count: int | None = Field(default=None, ge=1, lt=2**31)
     initial_state: Path | None = None
+    initial_checkpoint: Path | None = None
     evaluation_script: Path | None = None
     stop_time: str | None = None
     max_restart_count: int = Field(default=0, ge=0)
@@ -60,6 +61,20 @@ class JobSection(Section):
         if isinstance(value, str):
             parse_stop_time(value, datetime.datetime.now())
         return value
+
+    @model_validator(mode="after")
+    def _validate_warm_start(self) -> Self:
+        if self.initial_state and self.initial_checkpoint:
+            raise ValueError("set either initial_state or initial_checkpoint, not both")
+        return self
+
+    def has_warm_start(self) -> bool:
+        return bool(self.initial_state or self.initial_checkpoint)
+
+    def describe_warm_start(self) -> str:
+        if self.initial_checkpoint:
+            return f"job.initial_checkpoint {self.initial_checkpoint}"
+        return f"job.initial_state {self.initial_state}"
 
 
 class DataSection(Section):

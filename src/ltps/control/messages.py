@@ -88,6 +88,8 @@ def get_shared_settings(config: JobConfig) -> dict[str, Any]:
     return {
         "job.step_count": config.job.step_count,
         "job.seed": config.job.seed,
+        "use of job.initial_state": config.job.initial_state is not None,
+        "use of job.initial_checkpoint": config.job.initial_checkpoint is not None,
         "cluster.worker_count": config.cluster.worker_count,
         "cluster.shard_count": config.cluster.shard_count,
         "cluster.failure_timeout_s": config.cluster.failure_timeout_s,

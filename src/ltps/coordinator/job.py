@@ -10,6 +10,7 @@ from ltps.config.schema import DataScope
 from ltps.control import messages
 from ltps.control.peer_list import PeerList
 from ltps.control.reader_messages import ReaderStatus
+from ltps.control.warm_start_messages import WarmStartInspected
 from ltps.coordinator.checkpoints import CheckpointScheduler
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.errors import JobError, MetadataPendingError, RecoveryBlockedError
@@ -116,6 +117,8 @@ class JobController:
             case messages.PartLoaded() if message.generation == self._catalog.generation:
                 if self._failed_attempt_count < _MAX_PROGRESSING_ATTEMPT_COUNT:
                     self._progress_time = self._clock.now
+            case WarmStartInspected() if self._attempt:
+                self._attempt.warm_start.handle_offer(member, message)
             case messages.RestoreEnded() if self._attempt:
                 self._attempt.handle_restore_result(member, message)
             case messages.AssignmentApplied() if self._generation:

@@ -14,8 +14,10 @@ from ltps.checkpoint.replication import (
     StoreSink,
 )
 from ltps.checkpoint.store import CheckpointStore
+from ltps.checkpoint.warm_start.provider import WarmStartProvider
 from ltps.control import messages
 from ltps.control.session import SessionNode
+from ltps.control.warm_start_messages import InspectWarmStart, WarmStartInspected
 from ltps.link.interfaces import Message, NodeContext, Peer, PeerId, Role
 
 DownloadCallback = Callable[[Manifest | None, str | None], None]
@@ -43,7 +45,10 @@ class CoordinatorClient(SessionNode):
         super().__init__(context, "launcher", is_collector)
         self.blocked_workers: list[PeerId] = []
         """Set by the owner: the workers that are running, although their event loops are not."""
-        self._exchange = PartExchange(context.network, context.executor)
+        self._warm_start = WarmStartProvider(context.config)
+        self._exchange = PartExchange(
+            context.network, context.executor, self._warm_start.read_range
+        )
         self._downloads: deque[_CheckpointDownload] = deque()
         self._request_number = 0
 
@@ -90,6 +95,11 @@ class CoordinatorClient(SessionNode):
                 self._set_outcome(message.outcome)
                 if not self._is_collector:
                     self.release()
+            case InspectWarmStart(generation, model):
+                self._context.executor.submit(
+                    lambda: WarmStartInspected(generation, self._warm_start.inspect_source(model)),
+                    lambda reply, now: self._send_to_leader(reply.result()),
+                )
             case messages.CheckpointLocated() if message.number == self._request_number:
                 if self._persistent_messages.pop(messages.LocateCheckpoint, None) is None:
                     return
@@ -106,6 +116,8 @@ class CoordinatorClient(SessionNode):
         self._report_blocked_workers()
         clock = self._clock
         self._exchange.expire_downloads(clock.tick_interval_s, 3 * clock.failure_timeout_s)
+        if self.saved_step is not None:
+            self._warm_start.release_source()
         if not self._downloads:
             return
         failure_time = self._downloads[0].failure_time

@@ -25,6 +25,7 @@ from ltps.coordinator.replicas import (
     list_replicas,
     sort_replicas,
 )
+from ltps.coordinator.warm_start import WarmStartSelection
 from ltps.exchange.assignment import ExitCode
 from ltps.logs.control_events import GenerationStarted
 from ltps.tensors.model import ModelSpec, describe_model_difference
@@ -51,6 +52,7 @@ class RecoveryAttempt:
         self._model = self._check_processes()
         self._find_replicas()
         self._record = self._catalog.request_grant(self._servers)
+        self.warm_start = WarmStartSelection(cluster, self._record.generation)
 
     def handle_restore_result(self, member: Member, result: messages.RestoreEnded) -> None:
         if result.generation == self._record.generation and member in self._restoring:
@@ -77,7 +79,7 @@ class RecoveryAttempt:
     def describe_wait(self) -> str:
         if self._restoring:
             return f"{format_names(member.peer.name for member in self._restoring)} did not restore"
-        return (
+        return self.warm_start.describe_wait() or (
             f"no majority of the checkpoint stores recorded generation {self._record.generation}"
             + self._catalog.describe_store_errors()
         )
@@ -163,7 +165,8 @@ class RecoveryAttempt:
             return
         usable = [item for item in self._cluster.connectivity.usable_servers if item in replied]
         if usable and self._catalog.is_replicated(replied, None):
-            self._start_restore(usable)
+            if self._catalog.manifest or self.warm_start.advance_selection():
+                self._start_restore(usable)
         elif is_complete:
             raise RecoveryBlockedError(self.describe_wait())
 
@@ -200,7 +203,8 @@ class RecoveryAttempt:
                 model=self._model,
                 shards=shards,
                 source_shard_count=manifest.shard_count if manifest else None,
-                locations={part: locate_part(part, member) for part in parts},
+                locations={part: locate_part(part, member) for part in parts}
+                | self.warm_start.locate_patches(parts),
             )
             self._cluster.membership.send_message(member, request)
 

@@ -21,6 +21,7 @@ from ltps.link.interfaces import (
 from ltps.server.checkpointing import PartCreator, WorkerStateTable
 from ltps.server.restore import ShardRestore
 from ltps.server.store_service import StoreService
+from ltps.tensors.shard_state import ShardState
 
 _DOWNLOAD_TIMEOUT_COUNT = 5
 _GARBAGE_COLLECTION_THRESHOLD_BYTES = 64 << 20
@@ -43,7 +44,7 @@ class ServerNode(SessionNode):
         self._fencing_generation = 0
         """The newest generation that any coordinator has named. Older ones never run again."""
         self._early_messages: list[tuple[PeerId, DataPlaneMessage]] = []
-        self._parameter_bytes = 0
+        self._states: dict[int, ShardState] = {}
 
     def handle_message(self, source: PeerId, message: Message, now: float) -> None:
         if not isinstance(message, DataPlaneMessage):
@@ -68,6 +69,9 @@ class ServerNode(SessionNode):
             self._part_creator.create_workers_part(self._assignments.workers.values())
             if self.data_plane.failure and messages.StopRequested not in self._persistent_messages:
                 self.request_stop(ExitCode.FAILED, self.data_plane.failure, save=False)
+            for state in self._states.values():
+                if state.failure and messages.StopRequested not in self._persistent_messages:
+                    self.request_stop(ExitCode.FAILED, state.failure)
         return min(session_timer, data_timer)
 
     def _get_steps(self) -> tuple[int, int] | None:
@@ -157,8 +161,9 @@ class ServerNode(SessionNode):
         if self.data_plane:
             self.data_plane.close("rollback")
         self.data_plane = self._part_creator = self._restore = None
+        state_bytes, self._states = sum(state.get_size() for state in self._states.values()), {}
         # Callbacks form reference cycles, which would keep the old shards beside the restored ones.
-        if self._parameter_bytes > _GARBAGE_COLLECTION_THRESHOLD_BYTES:
+        if state_bytes > _GARBAGE_COLLECTION_THRESHOLD_BYTES:
             gc.collect()
 
     def _start_restore(self, request: messages.RestoreShards) -> None:
@@ -192,10 +197,7 @@ class ServerNode(SessionNode):
         restore.cancel()
         self._restore = None
         self._generation = assignment.generation
-        states = dict(sorted(restore.states.items()))
-        self._parameter_bytes = sum(
-            array.nbytes for state in states.values() for array in state.parameters
-        )
+        self._states = states = dict(sorted(restore.states.items()))
         self.data_plane = ServerExchange(
             self._context, self.identity, assignment, restore.layout, states
         )

@@ -1,4 +1,4 @@
-"""Builds a server's shard states from a checkpoint or from initial values."""
+"""Builds a server's shard states from a checkpoint, or from initial values and a warm start."""
 
 from collections import deque
 from collections.abc import Callable, Iterable
@@ -17,12 +17,15 @@ from ltps.checkpoint.parts import (
     load_shard_part,
 )
 from ltps.checkpoint.replication import STORAGE_ERRORS, Download, MemorySink, PartLocation
+from ltps.checkpoint.warm_start.plan import get_patch_name, merge_buffers
 from ltps.control.messages import PartLoaded, RestoreEnded, RestoreShards, StopRequested
 from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
 from ltps.link.interfaces import Message, NodeContext, T
 from ltps.logs.control_events import ShardRestored
+from ltps.logs.table_events import ModelNotice
 from ltps.server.store_service import StoreService
-from ltps.tensors.initializers import InitialStateError, create_initial_state
+from ltps.tensors.initializers import InitialStateError, check_initial_state, create_initial_state
+from ltps.tensors.keyed_store import TableMemoryError
 from ltps.tensors.layout import Layout
 from ltps.tensors.shard_state import ShardState
 
@@ -52,20 +55,23 @@ class ShardRestore:
         for shard in request.shards:
             for source in get_source_shards(source_count, self.layout.shard_count, shard):
                 self._targets.setdefault(source, []).append(shard)
-        self._sources: deque[int | None] = deque(self._targets)
-        """The source shards that remain; None stands for the workers' part."""
+        sources: deque[int | None] = deque(self._targets)  # None stands for the workers' part.
         # When every server reads every part, different starting points spread the load.
-        self._sources.rotate(-min(request.shards, default=0))
+        sources.rotate(-min(request.shards, default=0))
         if 0 in request.shards:
-            self._sources.append(None)
+            sources.appendleft(None)
+        self._parts: deque[tuple[int | None, PartLocation]] = deque()
+        for source_shard in sources:
+            part = WORKERS_PART if source_shard is None else get_shard_part_name(source_shard)
+            self._parts.append((source_shard, request.locations[part]))
+            if patch_location := request.locations.get(get_patch_name(part)):
+                self._parts.append((source_shard, patch_location))
 
     def load_next_part(self) -> None:
-        if not self._sources:
+        if not self._parts:
             self._run_in_background(self._log_checksums, lambda _: self._report_result(None))
             return
-        source = self._sources.popleft()
-        part = WORKERS_PART if source is None else get_shard_part_name(source)
-        location = self.request.locations[part]
+        source, location = self._parts.popleft()
 
         def finish_local_read(is_loaded: bool) -> None:
             if is_loaded:
@@ -89,7 +95,7 @@ class ShardRestore:
             return False
         try:
             pieces = store.read_part(location.checkpoint_id, location.part, location.info)
-            self._decode_part(source, pieces)
+            self._decode_part(source, location.part, pieces)
         except STORAGE_ERRORS:
             return False
         return True
@@ -102,7 +108,7 @@ class ShardRestore:
                 self._report_result(error)
             else:
                 self._run_in_background(
-                    lambda: self._decode_part(source, sink.take_pieces()),
+                    lambda: self._decode_part(source, location.part, sink.take_pieces()),
                     lambda _: self._finish_part(),
                 )
 
@@ -124,7 +130,7 @@ class ShardRestore:
                 return
             try:
                 result = future.result()
-            except (InitialStateError, CheckpointError) as error:
+            except (InitialStateError, CheckpointError, TableMemoryError) as error:
                 outcome = Outcome(ExitCode.INVALID_INPUT, str(error))
                 self._send_to_leader(StopRequested(outcome, should_save=False))
             else:
@@ -132,18 +138,26 @@ class ShardRestore:
 
         self._context.executor.submit(function, handle_result)
 
-    def _decode_part(self, source: int | None, pieces: Iterable[bytes]) -> None:
-        if source is None:
+    def _decode_part(self, source: int | None, part: str, pieces: Iterable[bytes]) -> None:
+        events = self._context.events
+        if part == get_patch_name(WORKERS_PART):
+            self.worker_states, message = merge_buffers(self.worker_states, b"".join(pieces))
+            events.emit(ModelNotice(message))
+        elif source is None:
             self.worker_states = decode_workers_part(b"".join(pieces))
+        elif part == get_patch_name(get_shard_part_name(source)):
+            load_shard_part([self.states[source]], source, self.layout.shard_count, pieces)
+            check_initial_state(self.states[source])
         elif self.request.source_shard_count is None:
-            job = self._context.config.job
+            seed = self._context.config.job.seed
+            is_warm_start = get_patch_name(part) in self.request.locations
             self.states[source] = create_initial_state(
-                self.layout, source, job.seed, b"".join(pieces), job.initial_state
+                self.layout, source, seed, b"".join(pieces), events, is_warm_start
             )
         else:
             for shard in self._targets[source]:
                 if shard not in self.states:
-                    self.states[shard] = ShardState(self.layout, shard)
+                    self.states[shard] = ShardState(self.layout, shard, events)
             states = [self.states[shard] for shard in self._targets[source]]
             load_shard_part(states, source, self.request.source_shard_count, pieces)
 

@@ -1,21 +1,23 @@
-"""A shard's initial parameters: from a state_dict file, from worker 0, or generated from a seed."""
+"""A shard's initial parameters: from worker 0, or generated from a seed."""
 
 import math
 from collections.abc import Iterator, Mapping
-from pathlib import Path
 
 import numba
 import numpy as np
 import safetensors.numpy
 
+from ltps.logs.base import EventSink
+from ltps.tensors.keyed_store import IDS
 from ltps.tensors.layout import Ids, Layout, Values
-from ltps.tensors.model import Initializer, ParameterSpec
+from ltps.tensors.model import Initializer, ParameterSpec, get_sibling_name
 from ltps.tensors.row_kernels import derive_key, generate_bits
-from ltps.tensors.shard_state import ShardState, get_local_rows, get_parameter_rows
-from ltps.tensors.state_file import InitialStateError, StateFile, take_rows
+from ltps.tensors.shard_state import PARAMETERS, ShardState, get_local_rows, get_parameter_rows
+from ltps.tensors.state_file import InitialStateError, take_rows
 
 __all__ = [
     "InitialStateError",
+    "check_initial_state",
     "create_initial_state",
     "encode_initial_rows",
     "generate_parameter",
@@ -32,44 +34,65 @@ def create_initial_state(
     shard: int,
     seed: int,
     initial_rows: bytes = b"",
-    initial_state: Path | None = None,
+    events: EventSink | None = None,
+    is_warm_start: bool = False,
 ) -> ShardState:
-    """Take each parameter from `initial_state`, else from `initial_rows`, else its initializer."""
-    state_file = StateFile(initial_state, layout.model) if initial_state else None
+    """Take each parameter from `initial_rows`, else from its initializer.
+
+    With `is_warm_start`, the caller loads the remaining values and calls `check_initial_state`.
+    """
     given_rows = safetensors.numpy.load(initial_rows) if initial_rows else {}
-    state = ShardState(layout, shard)
+    state = ShardState(layout, shard, events)
     for parameter in layout.model.parameters:
         segment, local_rows = get_local_rows(layout, shard, parameter)
+        if parameter.dynamic and parameter.name in given_rows:
+            ids = given_rows[get_sibling_name(parameter.name, IDS)]
+            rows = state.dynamic_tables[segment].rows.insert_ids(ids, -1)
+            state.reset_slots(segment, rows)
+            state.stores[str(segment)].columns[PARAMETERS][rows] = given_rows[parameter.name]
         destination = state.parameters[segment][local_rows.start : local_rows.stop]
         width = destination.shape[1]
         for window, rows in _iterate_windows(layout, shard, parameter):
-            if state_file:
-                values = state_file.read_rows(parameter, rows, width)
-            elif parameter.name in given_rows:
-                values = given_rows[parameter.name][window]
+            if parameter.name in given_rows:
+                destination[window] = given_rows[parameter.name][window]
             elif parameter.initializer:
                 values = generate_rows(parameter.initializer, seed, parameter.name, rows, width)
                 values[-1, math.prod(parameter.shape) - rows[-1] * width :] = 0
-            else:
+                destination[window] = values
+            elif not is_warm_start:
                 raise InitialStateError(
                     f"parameter {parameter.name!r} has no initial values: "
                     "give it an initializer or set job.initial_state"
                 )
-            if parameter.group_index is not None and not np.isfinite(values).all():
-                raise InitialStateError(
-                    f"parameter {parameter.name!r} has non-finite initial values"
-                )
-            destination[window] = values
+    if not is_warm_start:
+        check_initial_state(state)
     return state
+
+
+def check_initial_state(state: ShardState) -> None:
+    """Raise InitialStateError if a trained parameter is not finite."""
+    for parameter in state.layout.model.parameters:
+        segment, rows = get_local_rows(state.layout, state.shard, parameter)
+        store = state.stores[str(segment)]
+        stop = store.row_count if parameter.dynamic else rows.stop
+        values = store.columns[PARAMETERS][rows.start : stop]
+        extremes = [values.min(initial=0), values.max(initial=0)]
+        if parameter.group_index is not None and not np.isfinite(extremes).all():
+            raise InitialStateError(f"parameter {parameter.name!r} has non-finite initial values")
 
 
 def select_initial_rows(
     layout: Layout, shard: int, initial_values: Mapping[str, np.ndarray]
 ) -> dict[str, Values]:
     """Return the rows that `shard` holds of each parameter in `initial_values`."""
-    selected = {}
+    selected: dict[str, np.ndarray] = {}
     for parameter in layout.model.parameters:
         if (values := initial_values.get(parameter.name)) is None:
+            continue
+        if parameter.dynamic:
+            ids = initial_values[ids_name := get_sibling_name(parameter.name, IDS)]
+            is_local = layout.locate_rows(ids)[0] == shard
+            selected |= {ids_name: ids[is_local], parameter.name: values[is_local]}
             continue
         if values.size != math.prod(parameter.shape):
             raise InitialStateError(

@@ -34,6 +34,13 @@ class Initializer(msgspec.Struct, frozen=True):
     """A table row that starts as zero, like `padding_idx` of `nn.Embedding`."""
 
 
+class SeededInitializer(msgspec.Struct, frozen=True):
+    """A dynamic table's state_dict entry "initializer", as JSON: the source of its absent rows."""
+
+    initializer: Initializer
+    seed: int
+
+
 class DynamicOptions(msgspec.Struct, frozen=True):
     """The options of a table that is keyed by any int64; see `ltps.torch.DynamicEmbedding`."""
 

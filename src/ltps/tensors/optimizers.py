@@ -59,7 +59,7 @@ def validate_optimizers(model: ModelSpec) -> None:
     for parameter in model.parameters:
         if parameter.group_index is not None:
             group = model.groups[parameter.group_index]
-            if reason := _find_restriction(group, parameter.is_table):
+            if reason := find_restriction(group, parameter.is_table):
                 raise UnsupportedOptimizerError(
                     f"cannot apply {group.optimizer} to parameter {parameter.name!r}: {reason}"
                 )
@@ -132,7 +132,8 @@ def renormalize_rows(values: Values, rows: Ids, max_norm: float, norm_type: floa
     values[rows[is_over]] *= (max_norm / (norms[is_over] + 1e-7))[:, None]
 
 
-def _find_restriction(group: GroupSpec, is_table: bool) -> str | None:
+def find_restriction(group: GroupSpec, is_table: bool) -> str | None:
+    """Return why shards cannot apply `group` to a table or to a dense parameter, or None."""
     for name, value in group.options.items():
         if name not in _DEFAULTS[group.optimizer]:
             return f"option {name!r} is not supported"

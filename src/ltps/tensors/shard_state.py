@@ -65,7 +65,13 @@ class ShardState:
     @property
     def failure(self) -> str | None:
         """Why the job must stop: a dynamic table is full."""
-        return next(filter(None, (table.failure for table in self.dynamic_tables.values())), None)
+        for table in self.dynamic_tables.values():
+            if table.failure:
+                return table.failure
+        return None
+
+    def get_size(self) -> int:
+        return sum(store.row_count * store.get_row_size() for store in self.stores.values())
 
     def read_rows(self, segment: int, ids: Ids) -> Values:
         """Return a copy of the rows with global `ids`. Raises IndexError if one is out of range."""
@@ -223,7 +229,11 @@ def get_parameter_rows(layout: Layout, parameter: ParameterSpec) -> tuple[int, r
 def get_local_rows(layout: Layout, shard: int, parameter: ParameterSpec) -> tuple[int, range]:
     """Return the segment of `parameter` and its local rows on `shard`."""
     segment, rows = get_parameter_rows(layout, parameter)
-    bounds = np.array([rows.start, rows.stop])
+    return segment, get_local_range(layout, shard, rows)
+
+
+def get_local_range(layout: Layout, shard: int, global_rows: range) -> range:
+    bounds = np.array([global_rows.start, global_rows.stop])
     local_bounds = bounds // layout.shard_count
     local_bounds += layout.get_global_rows(shard, local_bounds) < bounds
-    return segment, range(*local_bounds.tolist())
+    return range(*local_bounds.tolist())

@@ -7,6 +7,7 @@ from typing import Any, Protocol
 from torch import Tensor
 
 from ltps.tensors.layout import Ids
+from ltps.tensors.model import get_plain_name
 from ltps.torch.remote_table import RemoteTable
 from ltps.worker.client import WorkerClient
 
@@ -143,8 +144,8 @@ class RowPrefetcher:
     def _merge_ids(self, mappings: list[Any]) -> dict[str, Ids]:
         tensors: dict[RemoteTable, list[Any]] = {}
         for mapping in mappings:
-            for name, ids in mapping.items():
-                if name not in self._tables:
+            for key, ids in mapping.items():
+                if (name := get_plain_name(key)) not in self._tables:
                     raise ValueError(
                         f"get_ids returned {name!r}, but the tables are {sorted(self._tables)}"
                     )

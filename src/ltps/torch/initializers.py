@@ -17,3 +17,10 @@ def uniform_initializer(low: float, high: float) -> Initializer:
 
 def constant_initializer(value: float) -> Initializer:
     return Initializer("constant", (float(value),))
+
+
+def check_initializer(name: str, value: object) -> None:
+    if not isinstance(value, Initializer):
+        raise TypeError(
+            f"{name} must come from normal_initializer, uniform_initializer or constant_initializer"
+        )

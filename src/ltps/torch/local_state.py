@@ -1,7 +1,6 @@
 """The state that a worker adds to a checkpoint: buffers and the script's `state`."""
 
 from collections.abc import MutableMapping
-from pathlib import Path
 from typing import Any, Protocol, runtime_checkable
 
 import safetensors.torch
@@ -9,7 +8,7 @@ import torch
 from torch import Tensor, nn
 
 from ltps.exchange.assignment import WorkerState
-from ltps.tensors.model import ModelSpec
+from ltps.tensors.model import ModelSpec, get_plain_name
 from ltps.torch.serialization import decode_value, encode_tensors, encode_value
 
 MAX_STATE_BYTES = 32 << 20
@@ -40,7 +39,9 @@ class LocalState:
         self._remote_names = {
             name for parameter in spec.parameters for name in (parameter.name, *parameter.aliases)
         }
-        if renamed := self._remote_names - model.state_dict(keep_vars=True).keys():
+        if renamed := self._remote_names - set(
+            map(get_plain_name, model.state_dict(keep_vars=True))
+        ):
             raise ValueError(f"parameters {sorted(renamed)} are missing from model.state_dict()")
 
     def capture_state(self, step: int, trainer_values: dict[str, Any]) -> WorkerState:
@@ -72,15 +73,13 @@ class LocalState:
     def restore_buffers(self, state: WorkerState) -> None:
         self._load_buffers(safetensors.torch.load(state.buffers), "the checkpoint")
 
-    def load_initial_buffers(self, path: Path) -> None:
-        with safetensors.safe_open(path, "pt") as file:
-            names = set(file.keys()) - self._remote_names
-            buffers = {name: file.get_tensor(name) for name in names}
-        self._load_buffers(buffers, f"job.initial_state ({path})")
-
     def _get_buffers(self) -> dict[str, Tensor]:
         entries = self._model.state_dict(keep_vars=True)
-        buffers = {name: value for name, value in entries.items() if name not in self._remote_names}
+        buffers = {
+            name: value
+            for name, value in entries.items()
+            if get_plain_name(name) not in self._remote_names
+        }
         for name, value in buffers.items():
             if not isinstance(value, Tensor) or value.layout != torch.strided:
                 raise TypeError(
@@ -89,7 +88,8 @@ class LocalState:
         return buffers
 
     def _load_buffers(self, buffers: dict[str, Tensor], origin: str) -> None:
-        names = self._get_buffers().keys()
+        keys = {get_plain_name(key): key for key in self._get_buffers()}
+        buffers, names = {get_plain_name(key): value for key, value in buffers.items()}, keys.keys()
         if names != buffers.keys():
             raise ValueError(
                 f"{origin} is of a different model: it lacks {sorted(names - buffers.keys())} "
@@ -97,7 +97,9 @@ class LocalState:
             )
         if buffers:
             try:
-                self._model.load_state_dict(buffers, strict=False)
+                self._model.load_state_dict(
+                    {keys[name]: buffers[name] for name in names}, strict=False
+                )
             except RuntimeError as error:
                 reason = " ".join(str(error).split())
                 raise ValueError(f"{origin} is of a different model: {reason}") from error

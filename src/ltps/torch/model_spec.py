@@ -8,8 +8,12 @@ import msgspec
 import torch
 from torch import Tensor, nn
 
-from ltps.tensors.model import Initializer, ModelSpec, ParameterSpec
-from ltps.tensors.optimizers import validate_optimizers
+from ltps.tensors.model import Initializer, ModelSpec, ParameterSpec, get_plain_name
+from ltps.tensors.optimizers import find_restriction, validate_optimizers
+from ltps.torch.dense_embeddings import find_torchrec_tables
+from ltps.torch.dynamic_embedding import DynamicModule
+from ltps.torch.initializers import check_initializer
+from ltps.torch.module_names import get_owner
 from ltps.torch.remote_table import get_norm_limit
 from ltps.torch.schedule import Schedule
 
@@ -26,7 +30,8 @@ def describe_model(
     model: nn.Module,
     schedule: Schedule,
     initializers: Mapping[str, Initializer],
-    has_initial_state: bool,
+    has_warm_start: bool,
+    seed: int = 0,
 ) -> ModelSpec:
     """Return the spec of the float32 parameters. Other state_dict entries stay on the workers."""
     for name, module in model.named_modules():
@@ -36,10 +41,12 @@ def describe_model(
             raise ValueError(f"buffer {name!r} is on device {buffer.device}; it must be on the CPU")
     names_by_parameter: dict[Tensor, list[str]] = defaultdict(list)
     for name, parameter in model.named_parameters(remove_duplicate=False):
-        names_by_parameter[parameter].append(name)
+        names_by_parameter[parameter].append(get_plain_name(name))
+    initializers = {get_plain_name(name): value for name, value in initializers.items()}
     if unknown := set(initializers).difference(*names_by_parameter.values()):
         raise ValueError(f"`initializers` names {sorted(unknown)}, which are not parameters")
     group_indices = _get_group_indices(schedule, names_by_parameter)
+    groups, torchrec_tables = schedule.get_group_specs(), find_torchrec_tables(model)
     specs = []
     for tensor, names in names_by_parameter.items():
         _check_parameter(names[0], tensor)
@@ -48,36 +55,58 @@ def describe_model(
                 raise ValueError(f"parameter {names[0]!r} has dtype {tensor.dtype}; use float32")
             continue
         initializer = next((initializers[name] for name in names if name in initializers), None)
-        if tensor.is_meta and initializer is None and not has_initial_state:
+        if tensor.is_meta and initializer is None:
+            initializer = torchrec_tables.get(tensor)
+        if tensor.is_meta and initializer is None and not has_warm_start:
             raise ValueError(
                 f"parameter {names[0]!r} is on the meta device, so it needs an entry in "
-                "`initializers`, or job.initial_state"
+                "`initializers`, or job.initial_state or job.initial_checkpoint"
             )
-        specs.append(_describe_parameter(model, names, group_indices.get(tensor), initializer))
-    spec = ModelSpec(tuple(specs), schedule.get_group_specs())
+        group_index = group_indices.get(tensor)
+        # TorchRec has no `sparse` option. The optimizers of tables give the same result either way.
+        is_sparse = tensor in torchrec_tables and (
+            group_index is None or not find_restriction(groups[group_index], is_table=True)
+        )
+        specs.append(_describe_parameter(model, names, group_index, initializer, is_sparse, seed))
+    spec = ModelSpec(tuple(specs), groups)
     validate_optimizers(spec)
     return spec
 
 
 def _describe_parameter(
-    model: nn.Module, names: list[str], group_index: int | None, initializer: Initializer | None
+    model: nn.Module,
+    names: list[str],
+    group_index: int | None,
+    initializer: Initializer | None,
+    is_sparse: bool,
+    seed: int,
 ) -> ParameterSpec:
-    owners = [model.get_submodule(name.rpartition(".")[0]) for name in names]
+    owners = [get_owner(model, name) for name in names]
     lookups = [
         owner
         for name, owner in zip(names, owners, strict=True)
-        if isinstance(owner, _Lookup) and name.rpartition(".")[2] == "weight"
+        if isinstance(owner, _Lookup | DynamicModule) and name.rpartition(".")[2] == "weight"
     ]
     if initializer is not None:
-        if not isinstance(initializer, Initializer):
-            raise TypeError(
-                f"initializers[{names[0]!r}] must come from normal_initializer, "
-                "uniform_initializer or constant_initializer"
-            )
+        check_initializer(f"initializers[{names[0]!r}]", initializer)
         if lookups:
             initializer = msgspec.structs.replace(initializer, padding_row=lookups[0].padding_idx)
+    if module := next((item for item in lookups if isinstance(item, DynamicModule)), None):
+        if any(owner is not module for owner in owners):
+            raise ValueError(f"{names[0]!r}: to share a dynamic table, share its module")
+        return ParameterSpec(
+            name=names[0],
+            shape=(0, module.embedding_dim),
+            group_index=group_index,
+            is_table=True,
+            initializer=initializer or module.initializer,
+            aliases=tuple(names[1:]),
+            dynamic=msgspec.structs.replace(
+                module.options, seed=seed if module.seed is None else module.seed
+            ),
+        )
     # A weight tied to any other kind of module has a dense gradient in PyTorch too.
-    is_table = sum(lookup.sparse for lookup in lookups) == len(owners)
+    is_table = sum(is_sparse or lookup.sparse for lookup in lookups) == len(owners)
     norm_limits = {get_norm_limit(vars(lookup)) for lookup in lookups}
     if any(norm_limits) and (len(norm_limits) > 1 or not is_table):
         raise ValueError(
@@ -95,6 +124,7 @@ def _describe_parameter(
         initializer=initializer,
         aliases=tuple(names[1:]),
         norm_limit=norm_limit,
+        is_meta=model.get_parameter(names[0]).is_meta,
     )
 
 

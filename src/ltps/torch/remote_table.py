@@ -15,9 +15,11 @@ from torch import Tensor, nn
 from torch.autograd.function import once_differentiable
 from torch.nn import functional
 
+from ltps.tensors.id_probe import ABSENT
+from ltps.tensors.keyed_store import MAX_ROW_COUNT
 from ltps.tensors.layout import Ids, Values
 from ltps.tensors.optimizers import renormalize_rows
-from ltps.torch.row_cache import ABSENT, RowCache, get_unique_ids
+from ltps.torch.row_cache import RowCache, get_unique_ids
 
 _METADATA_PROPERTIES = (
     *("device", "dtype", "grad_fn", "is_cpu", "is_cuda", "is_leaf", "is_meta", "is_sparse"),
@@ -101,9 +103,15 @@ class RemoteTable:
         weight: nn.Parameter,
         pull_rows: Callable[[str, Ids], Values],
         norm_limit: tuple[float, float] | None = None,
+        is_dynamic: bool = False,
     ) -> None:
         self.name = name
-        self.shape = (weight.shape[0], weight.shape[1])
+        self.is_dynamic = is_dynamic
+        self.on_lookup: Callable[[RemoteTable, Ids, bool], None] | None = None
+        """Receives the ids of each lookup, and whether it had to pull unannounced rows."""
+        self.shape = (0 if is_dynamic else weight.shape[0], weight.shape[1])
+        self._gradient_shape = (MAX_ROW_COUNT, self.shape[1]) if is_dynamic else self.shape
+        """A dynamic table's `weight.grad` is indexed by position in the cache, not by id."""
         self._weight = weight
         self._norm_limit = norm_limit
         self._pull_rows = pull_rows
@@ -127,12 +135,16 @@ class RemoteTable:
 
     def announce_ids(self, ids: Ids) -> None:
         """Make the next lookup pull `ids` (sorted, unique), so that later lookups pull nothing."""
+        if self._announced_ids is not None:
+            ids = get_unique_ids(np.concatenate([self._announced_ids, ids]))
         self._announced_ids = ids
 
     def get_valid_ids(self, tensors: Sequence[Any]) -> Ids:
         """Return the sorted unique ids in `tensors` that are in range."""
         arrays = [np.asarray(tensor, np.int64).ravel() for tensor in tensors]
         ids = get_unique_ids(np.concatenate(arrays or [np.empty(0, np.int64)]))
+        if self.is_dynamic:
+            return ids
         start, stop = np.searchsorted(ids, (0, self.shape[0]))
         return ids[start:stop]
 
@@ -142,17 +154,23 @@ class RemoteTable:
             return self._cache.get_gradient() if self._has_cached_gradient else None
         self._merge_cached_gradient()
         gradient = self._sparse_gradient.coalesce()
-        return gradient.indices()[0].numpy(), gradient.values().numpy()
+        indices, values = gradient.indices()[0].numpy(), gradient.values().numpy()
+        if not self.is_dynamic:
+            return indices, values
+        ids = self._cache.get_ids(indices)
+        order = ids.argsort()
+        return ids[order], values[order]
 
     def get_sparse_gradient(self) -> Tensor | None:
         self._merge_cached_gradient()
         return self._sparse_gradient
 
     def set_sparse_gradient(self, gradient: Tensor | None) -> None:
+        shape = self._gradient_shape
         if gradient is not None and not (
-            gradient.is_sparse and gradient.sparse_dim() == 1 and gradient.shape == self.shape
+            gradient.is_sparse and gradient.sparse_dim() == 1 and gradient.shape == shape
         ):
-            raise ValueError(f"{self.name}.grad must be a row-sparse tensor of shape {self.shape}")
+            raise ValueError(f"{self.name}.grad must be a row-sparse tensor of shape {shape}")
         self._cache.clear_gradient()
         self._has_cached_gradient = False
         self._sparse_gradient = gradient
@@ -223,10 +241,14 @@ class RemoteTable:
             announced = announced[self._cache.find_positions(announced) == ABSENT]
             if len(announced):
                 self._cache.append_rows(announced)
-        return self._cache.load_rows(ids.reshape(-1).long().numpy())
+        flat_ids, row_count = ids.reshape(-1).long().numpy(), len(self._cache)
+        positions = self._cache.load_rows(flat_ids)
+        if self.on_lookup:
+            self.on_lookup(self, flat_ids, len(self._cache) > row_count)
+        return positions
 
     def _pull_checked_rows(self, ids: Ids) -> Values:
-        for row_id in (ids[0], ids[-1]):
+        for row_id in () if self.is_dynamic else (ids[0], ids[-1]):
             if not 0 <= row_id < self.shape[0]:
                 raise IndexError(
                     f"id {row_id} is out of range for {self.name!r}, which has {self.shape[0]} rows"
@@ -240,7 +262,8 @@ class RemoteTable:
     def _find_padding(self, padding_idx: int | None) -> int:
         if padding_idx is None:
             return ABSENT
-        return int(self._cache.find_positions(np.array([padding_idx % self.shape[0]]))[0])
+        padding_id = padding_idx if self.is_dynamic else padding_idx % self.shape[0]
+        return int(self._cache.find_positions(np.array([padding_id]))[0])
 
     def _track_gradient(
         self, output: Tensor, positions: Ids, offsets: Ids, weights: Values, padding: int
@@ -267,10 +290,11 @@ class RemoteTable:
         if not self._has_cached_gradient:
             return
         ids, values = self._cache.get_gradient()
+        indices = self._cache.find_positions(ids) if self.is_dynamic else ids
         gradient = torch.sparse_coo_tensor(
-            torch.tensor(ids[None]),
+            torch.tensor(indices[None]),
             torch.tensor(values),
-            self.shape,
+            self._gradient_shape,
             check_invariants=False,
             is_coalesced=True,
         )

@@ -11,6 +11,8 @@ from ltps.exchange.worker_gradient import Gradient
 from ltps.tensors.layout import Ids, Layout, Values
 from ltps.tensors.model import ModelSpec
 from ltps.torch.dense_parameters import DenseParameters
+from ltps.torch.id_prediction import IdPredictor
+from ltps.torch.module_names import get_owner
 from ltps.torch.remote_table import RemoteTable
 
 _NORM_SAMPLE_ROW_COUNT = 256
@@ -32,22 +34,36 @@ class ModelReplica:
                 zeros = nn.Parameter(torch.zeros(()).expand(parameter.shape))
                 torch.utils.swap_tensors(parameter, zeros.requires_grad_(parameter.requires_grad))
             if parameter_spec.is_table:
-                table = RemoteTable(name, parameter, pull_rows, parameter_spec.norm_limit)
+                is_dynamic = parameter_spec.dynamic is not None
+                table = RemoteTable(
+                    name, parameter, pull_rows, parameter_spec.norm_limit, is_dynamic
+                )
                 self.tables[name] = table
                 for alias in (name, *parameter_spec.aliases):
-                    owner = model.get_submodule(alias.rpartition(".")[0])
+                    owner = get_owner(model, alias)
                     owner.register_forward_pre_hook(table.refuse_nested_ids)
                     # A lookup performs network I/O, so torch.compile must not trace it.
                     owner.forward = torch.compiler.disable(owner.forward)
             else:
                 self._dense_parameters[name] = parameter
+        self._predictor = IdPredictor(self.tables.values())
         self.clear_gradients()
+
+    def request_predicted_rows(
+        self, batch: object, prefetch_rows: Callable[[str, Ids], None]
+    ) -> None:
+        """Request at once, for all tables, the rows that `batch` is predicted to look up."""
+        for table, ids in self._predictor.predict_ids(batch).items():
+            if len(ids):
+                prefetch_rows(table.name, ids)
+                table.announce_ids(ids)
 
     def bind_snapshot(self, layout: Layout, snapshot: Values) -> None:
         self._dense = DenseParameters(self._dense_parameters, layout, snapshot)
 
     def reset_step(self) -> None:
         torch.clear_autocast_cache()
+        self._predictor.release_batch()
         self.clear_gradients()
         for table in self.tables.values():
             table.reset_rows()

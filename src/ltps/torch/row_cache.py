@@ -10,9 +10,8 @@ import numba
 import numpy as np
 from numpy.typing import NDArray
 
+from ltps.tensors.id_probe import ABSENT, find_slot
 from ltps.tensors.layout import Ids, Values
-
-ABSENT = -1
 
 
 def get_unique_ids(ids: Ids) -> Ids:
@@ -34,6 +33,9 @@ class RowCache:
         self.values: Values = np.zeros((1, width), np.float32)
         """Row values by position. The last row is never assigned to an id."""
 
+    def __len__(self) -> int:
+        return self._row_count
+
     def clear(self) -> None:
         self._row_count = 0
         self._slots.fill(ABSENT)
@@ -45,6 +47,9 @@ class RowCache:
     def find_positions(self, ids: Ids) -> Ids:
         """Return the position of each id, or ABSENT."""
         return _find_positions(self._slots, self._ids, ids)
+
+    def get_ids(self, positions: Ids) -> Ids:
+        return self._ids[: self._row_count][positions]
 
     def load_rows(self, ids: Ids) -> Ids:
         """Pull the rows among `ids` that are absent, and return the position of each id."""
@@ -95,27 +100,17 @@ class RowCache:
         _insert_positions(self._slots, self._ids, 0, self._row_count)
 
 
-@numba.njit(inline="always")
-def _find_slot(slots: Ids, ids: Ids, row_id: int) -> int:
-    """Return the slot that holds the position of `row_id`, or the empty slot where it belongs."""
-    mask = len(slots) - 1
-    slot = (row_id * 0x61C8864680B583EB >> 32) & mask
-    while slots[slot] != ABSENT and ids[slots[slot]] != row_id:
-        slot = (slot + 1) & mask
-    return slot
-
-
 @numba.njit("void(i8[::1], i8[::1], i8, i8)", cache=True, nogil=True)
 def _insert_positions(slots: Ids, ids: Ids, start: int, stop: int) -> None:
     for position in range(start, stop):
-        slots[_find_slot(slots, ids, ids[position])] = position
+        slots[find_slot(slots, ids, ids[position])] = position
 
 
 @numba.njit("i8[::1](i8[::1], i8[::1], i8[:])", cache=True, nogil=True)
 def _find_positions(slots: Ids, ids: Ids, queries: Ids) -> Ids:
     positions = np.empty(len(queries), np.int64)
     for index in range(len(queries)):
-        positions[index] = slots[_find_slot(slots, ids, queries[index])]
+        positions[index] = slots[find_slot(slots, ids, queries[index])]
     return positions
 
 

@@ -1,5 +1,6 @@
 """The training loop of a worker process."""
 
+import functools
 import itertools
 import math
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
@@ -12,12 +13,14 @@ from torch.optim.lr_scheduler import LRScheduler
 
 from ltps.config.schema import DataScope, JobConfig
 from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
+from ltps.logs.table_events import ModelNotice
 from ltps.logs.training_events import BatchesSkipped, MetricsLogged, StepCountEstimated
 from ltps.tensors.layout import Ids, Values
 from ltps.tensors.model import Initializer
-from ltps.tensors.state_file import StateFile
 from ltps.torch.batches import BatchSource, FunctionSource, GetIds, RowPrefetcher
+from ltps.torch.dense_embeddings import describe_large_embeddings
 from ltps.torch.divergence import MAX_BAD_STEP_COUNT, MAX_FINAL_BAD_STEP_COUNT, DivergenceMonitor
+from ltps.torch.initial_values import collect_initial_values
 from ltps.torch.loader_source import LoaderSource
 from ltps.torch.local_state import LocalState, UserState
 from ltps.torch.model_spec import describe_model
@@ -83,8 +86,10 @@ class Trainer:
             [optimizers] if isinstance(optimizers, Optimizer) else list(optimizers),
             [schedulers] if isinstance(schedulers, LRScheduler) else list(schedulers),
         )
-        initial_state = self.config.job.initial_state
-        self._spec = describe_model(model, self._schedule, initializers or {}, bool(initial_state))
+        job = self.config.job
+        self._spec = describe_model(
+            model, self._schedule, initializers or {}, job.has_warm_start(), job.seed
+        )
         self._local_state = LocalState(model, self._spec, {} if state is None else state)
 
         identity = self._client.wait_for_identity()
@@ -95,17 +100,12 @@ class Trainer:
         self.generation = 0
         self.step_index = 0
 
-        self._initial_values = {
-            parameter.name: model.get_parameter(parameter.name).detach().contiguous().numpy()
-            for parameter in self._spec.parameters
-            if parameter.initializer is None and initial_state is None
-        }
-        if initial_state is not None and self.worker_index == 0:
-            try:
-                StateFile(initial_state, self._spec)
-                self._local_state.load_initial_buffers(initial_state)
-            except ValueError as error:
-                self._stop_job(ExitCode.INVALID_INPUT, str(error))
+        try:
+            self._initial_values = collect_initial_values(model, self._spec, job)
+        except ValueError as error:
+            self._stop_job(ExitCode.INVALID_INPUT, str(error))
+        for message in describe_large_embeddings(model, self._spec) if not identity.index else ():
+            self._client.events.emit(ModelNotice(message, is_warning=True))
         self._schedule.disable_local_updates()
         self._replica = ModelReplica(model, self._spec, self._pull_rows)
         tables = {
@@ -170,6 +170,8 @@ class Trainer:
                 self._open_step(start, batches)
             elif batch := batches.take_batch(self.step_index):
                 self.partition_index = batch.partition
+                prefetch_rows = functools.partial(self._client.prefetch_rows, self.step_index)
+                self._replica.request_predicted_rows(batch.value, prefetch_rows)
                 yield batch.value
             elif self._is_last_loop:
                 self._start, self._is_step_open = None, False

@@ -1,0 +1,139 @@
+"""`job.initial_checkpoint`: another job's parameters, optimizer state and buffers."""
+
+import functools
+import math
+from pathlib import Path
+
+import numpy as np
+
+from ltps.checkpoint.export import find_newest_checkpoint
+from ltps.checkpoint.mapped_checkpoint import ColumnReaders, KeyedRows, MappedCheckpoint
+from ltps.checkpoint.parts import decode_buffers
+from ltps.checkpoint.warm_start.plan import WarmStartPlan, check_shape, format_keys
+from ltps.tensors.keyed_store import LAST_STEPS, MIN_STEP
+from ltps.tensors.layout import Ids, Layout
+from ltps.tensors.model import ParameterSpec
+from ltps.tensors.shard_state import (
+    CANDIDATES_SUFFIX,
+    PARAMETERS,
+    SLOT_NAMES,
+    UPDATE_COUNTS,
+    get_parameter_rows,
+)
+from ltps.tensors.state_file import InitialStateError, take_rows
+
+_ADAM_KINDS = {"adam", "adamw"}
+"""Their state is interchangeable."""
+
+
+class CheckpointSource:
+    def __init__(self, directory: Path) -> None:
+        self._checkpoint = find_newest_checkpoint([directory])
+        self._manifest = manifest = self._checkpoint.manifest
+        self.fingerprint = manifest.history_id
+        self.version = manifest.checkpoint_id
+        stored_parts = (
+            store.list_parts().get(self.version, ()) for store in self._checkpoint.stores
+        )
+        self.defect: str | None = None
+        """Why this host cannot serve the checkpoint, although another one may."""
+        if missing := set(manifest.parts).difference(*stored_parts):
+            self.defect = (
+                f"the checkpoint at {self.version} lacks the parts {format_keys(missing)}; use the "
+                "output directory of a host that ran a coordinator"
+            )
+
+    def create_plan(self, layout: Layout, description: str) -> WarmStartPlan:
+        """Verify all parts and match their parameters to those of `layout`, by name."""
+        manifest = self._manifest
+        suffix = "" if manifest.is_final else " of an unfinished job"
+        plan = WarmStartPlan(layout, f"{description} (step {self.version.step}{suffix})", False)
+        saved_layout = Layout(manifest.model, manifest.shard_count)
+        mapped = MappedCheckpoint(saved_layout, self._checkpoint.find_shard_parts())
+        unused = {saved.name: saved for saved in manifest.model.parameters}
+        by_key = {key: saved for saved in unused.values() for key in (saved.name, *saved.aliases)}
+        for parameter in layout.model.parameters:
+            matches = [by_key[key] for key in (parameter.name, *parameter.aliases) if key in by_key]
+            if matches:
+                self._add_parameter(plan, mapped, parameter, matches[-1])
+                unused.pop(matches[-1].name, None)
+            elif _has_initial_values(parameter):
+                plan.summary.differences.append(f"{parameter.name!r} is new")
+            else:
+                raise InitialStateError(
+                    f"parameter {parameter.name!r} is new and on the meta device, so it needs an "
+                    "entry in `initializers`"
+                )
+        if len(unused) == len(manifest.model.parameters):
+            raise InitialStateError(
+                f"has none of the model's parameters, but [{format_keys(unused)}]"
+            )
+        plan.summary.differences += [f"{name!r} was removed" for name in unused]
+        if states := self._checkpoint.read_worker_states():
+            plan.summary.buffers = decode_buffers(states[min(states)].buffers)
+        return plan
+
+    def _add_parameter(
+        self,
+        plan: WarmStartPlan,
+        mapped: MappedCheckpoint,
+        parameter: ParameterSpec,
+        saved: ParameterSpec,
+    ) -> None:
+        storages = saved.describe_storage(), parameter.describe_storage()
+        if bool(saved.dynamic) != bool(parameter.dynamic):
+            raise InitialStateError(
+                f"{parameter.name!r} changed from {storages[0]} to {storages[1]}, which gives its "
+                "ids another meaning; rename it to start it anew"
+            )
+        check_shape(parameter, saved.shape, _has_initial_values(parameter))
+        optimizers = (
+            self._manifest.model.describe_optimizer(saved),
+            plan.layout.model.describe_optimizer(parameter),
+        )
+        changes = [
+            f"from {old} to {new}"
+            for old, new in (storages, optimizers)
+            if old != new and {old, new} != _ADAM_KINDS
+        ]
+        if changes:
+            plan.summary.differences.append(
+                f"{parameter.name!r} changed {' and '.join(changes)}: it keeps its values, and its "
+                "optimizer state starts anew"
+            )
+        elif parameter.is_table:
+            plan.add_update_count(parameter.name, mapped.read_update_count(saved.name))
+        omitted = {*SLOT_NAMES, UPDATE_COUNTS} if changes else set()
+        segment, _ = get_parameter_rows(plan.layout, parameter)
+        saved_segment, saved_rows = get_parameter_rows(mapped.layout, saved)
+        if parameter.dynamic:
+            for suffix in ("", CANDIDATES_SUFFIX):
+                ids, columns = mapped.open_keyed_rows(f"{saved_segment}{suffix}")
+                columns = self._rebase_steps(_omit_columns(columns, omitted))
+                plan.add_keyed_rows(f"{segment}{suffix}", KeyedRows(ids, columns))
+            return
+        columns = _omit_columns(mapped.open_parameter(saved), omitted)
+        if saved.is_table != parameter.is_table:  # Their row widths differ.
+            values = columns[PARAMETERS](np.arange(len(saved_rows))).ravel()[
+                : math.prod(saved.shape)
+            ]
+            width = plan.layout.segments[segment].row_width
+            columns[PARAMETERS] = functools.partial(take_rows, values, width=width)
+        plan.add_parameter(parameter, saved.shape, columns)
+
+    def _rebase_steps(self, columns: ColumnReaders) -> ColumnReaders:
+        """The checkpoint's step becomes step 0, so that expiry continues across jobs."""
+
+        def read_last_steps(rows: Ids) -> np.ndarray:
+            steps = columns[LAST_STEPS](rows).astype(np.int64) - self.version.step
+            return steps.clip(MIN_STEP).astype(np.int32)
+
+        return columns | {LAST_STEPS: read_last_steps}
+
+
+def _has_initial_values(parameter: ParameterSpec) -> bool:
+    return bool(parameter.initializer) or not parameter.is_meta
+
+
+def _omit_columns(columns: ColumnReaders, omitted: set[str]) -> ColumnReaders:
+    return {name: read_rows for name, read_rows in columns.items() if name not in omitted}

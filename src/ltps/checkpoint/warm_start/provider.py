@@ -1,0 +1,59 @@
+"""A launcher's side of a warm start. Its file I/O runs on the launcher's executor."""
+
+from ltps.checkpoint.format import CheckpointError, CheckpointId, CorruptDataError
+from ltps.checkpoint.replication import RANGE_SIZE, STORAGE_ERRORS, PartRangeRequest
+from ltps.checkpoint.tensor_stream import PieceReader
+from ltps.checkpoint.warm_start.checkpoint_source import CheckpointSource
+from ltps.checkpoint.warm_start.offer import WarmStartOffer
+from ltps.checkpoint.warm_start.plan import WarmStartPlan
+from ltps.checkpoint.warm_start.state_source import StateSource
+from ltps.config.schema import JobConfig
+from ltps.tensors.layout import Layout
+from ltps.tensors.model import ModelSpec
+from ltps.tensors.state_file import InitialStateError
+
+
+class WarmStartProvider:
+    def __init__(self, config: JobConfig) -> None:
+        self._config = config
+        self._plan: WarmStartPlan | None = None
+        self._open_patches: dict[tuple[CheckpointId, str, int], tuple[int, PieceReader]] = {}
+        """By the next offset of each download."""
+
+    def inspect_source(self, model: ModelSpec | None) -> WarmStartOffer:
+        """Describe this host's source. With `model`, also verify it and prepare its patches."""
+        job = self._config.job
+        path, description = job.initial_checkpoint or job.initial_state, job.describe_warm_start()
+        try:
+            if not (path and path.exists()):
+                return WarmStartOffer(has_path=False, error=f"{description}: no host has this path")
+            source = CheckpointSource(path) if job.initial_checkpoint else StateSource(path)
+            if model:
+                layout = Layout(model, self._config.cluster.shard_count)
+                self._plan, self._open_patches = source.create_plan(layout, description), {}
+        except (InitialStateError, *STORAGE_ERRORS) as error:
+            # Most hosts' copies of an output directory hold only some of its stores, or none.
+            is_partial_copy = job.initial_checkpoint and not isinstance(error, CorruptDataError)
+            is_fatal = bool(model) or not is_partial_copy
+            return WarmStartOffer(error=f"{description}: {error}", is_fatal=is_fatal)
+        defect = source.defect and f"{description}: {source.defect}"
+        return WarmStartOffer(
+            True, source.fingerprint, source.version, defect, is_ready=bool(model)
+        )
+
+    def release_source(self) -> None:
+        """Unmap the source, which a job with a saved checkpoint never reads again."""
+        self._plan, self._open_patches = None, {}
+
+    def read_range(self, request: PartRangeRequest) -> tuple[int, bytes]:
+        """A RangeReader for the patches, which are generated as they are read in order."""
+        key, offset = (request.checkpoint_id, request.part), request.offset
+        patch = self._open_patches.pop((*key, offset), None)
+        if self._plan and offset == 0:
+            patch = self._plan.open_patch(request.part)
+        if patch is None:
+            raise CheckpointError(f"{request.part} is not open at offset {offset}")
+        size, reader = patch
+        if offset + RANGE_SIZE < size:
+            self._open_patches[*key, offset + RANGE_SIZE] = patch
+        return size, reader.read_bytes(min(RANGE_SIZE, size - offset))

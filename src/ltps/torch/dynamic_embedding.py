@@ -1,0 +1,193 @@
+"""Embedding modules whose ids are any int64; see docs/nightly.md."""
+
+from typing import Any, Literal
+
+import msgspec
+import numpy as np
+import torch
+from torch import Tensor, nn
+from torch.nn import functional
+
+from ltps.tensors.model import DynamicOptions, Initializer, ParameterSpec, SeededInitializer
+from ltps.torch.initializers import check_initializer, normal_initializer
+from ltps.torch.local_table import LocalTable
+from ltps.torch.remote_table import RemoteWeight
+
+_DEFAULT_INITIALIZER = normal_initializer(std=0.01)
+"""Smaller than `nn.Embedding`'s, because a model also serves the ids that it never trained."""
+
+
+class DynamicModule(nn.Module):
+    """The table of a DynamicEmbedding or a DynamicEmbeddingBag.
+
+    A *use* of an id is an optimizer step in which it has a gradient.
+
+    Args:
+        embedding_dim: The width of a row.
+        padding_idx: An id whose row is zero and is never stored.
+        initializer: The distribution of rows that are not stored; `initializers` overrides it.
+        seed: Determines those rows, with their ids. Default: `job.seed`, or 0 without a Trainer.
+        admission_use_count: The use at which an id gets a row. Earlier gradients are dropped.
+        expiry_step_count: Remove a row, or an id's use count, after this many steps without a use.
+        max_row_count: The row limit, of which each shard gets an equal share.
+        overflow: At the limit, stop with an "error", or "evict" the least recently used rows.
+    """
+
+    sparse = True
+
+    def __init__(
+        self,
+        embedding_dim: int,
+        *,
+        padding_idx: int | None = None,
+        initializer: Initializer = _DEFAULT_INITIALIZER,
+        seed: int | None = None,
+        admission_use_count: int = 1,
+        expiry_step_count: int | None = None,
+        max_row_count: int | None = None,
+        overflow: Literal["error", "evict"] = "error",
+    ) -> None:
+        super().__init__()
+        counts = {
+            "embedding_dim": embedding_dim,
+            "admission_use_count": admission_use_count,
+            "expiry_step_count": 1 if expiry_step_count is None else expiry_step_count,
+            "max_row_count": 1 if max_row_count is None else max_row_count,
+        }
+        for name, count in counts.items():
+            if not (isinstance(count, int) and count >= 1):
+                raise ValueError(f"{name} must be an int of at least 1, got {count!r}")
+        if overflow not in ("error", "evict"):
+            raise ValueError(f"overflow must be 'error' or 'evict', got {overflow!r}")
+        if overflow == "evict" and max_row_count is None:
+            raise ValueError("overflow='evict' requires max_row_count")
+        check_initializer("initializer", initializer)
+        self.embedding_dim = embedding_dim
+        self.padding_idx = padding_idx
+        self.seed = seed
+        self.options = DynamicOptions(
+            seed or 0, admission_use_count, expiry_step_count, max_row_count, overflow
+        )
+        self.weight = nn.Parameter(torch.empty(0, embedding_dim, device="cpu"))
+        """The rows' storage, for optimizers. `state_dict()` has the rows with their ids."""
+        initializer = msgspec.structs.replace(initializer, padding_row=padding_idx)
+        spec = ParameterSpec(
+            type(self).__name__, (0, embedding_dim), None, True, initializer, dynamic=self.options
+        )
+        self._local = LocalTable(self.weight, spec)
+
+    @property
+    def initializer(self) -> Initializer:
+        return self._local.generator.initializer
+
+    def extra_repr(self) -> str:
+        return f"{self.embedding_dim}, {self.options}"
+
+    @torch.compiler.disable
+    def _resolve_ids(self, ids: Tensor) -> tuple[Tensor, Tensor, int | None]:
+        """Return the `input`, `weight` and `padding_idx` of a lookup function."""
+        if isinstance(self.weight, RemoteWeight):
+            return ids, self.weight, self.padding_idx
+        if self.weight is not self._local.weight:
+            raise RuntimeError("a dynamic table's weight cannot be replaced; share the module")
+        if ids.dtype not in (torch.int32, torch.int64):
+            raise TypeError(f"ids must be int32 or int64, got {ids.dtype}")
+        unique_ids, positions = torch.unique(ids, return_inverse=True)
+        id_array, padding = unique_ids.long().cpu().numpy(), None
+        if self.padding_idx is not None and self.padding_idx in id_array:
+            padding = int(id_array.searchsorted(self.padding_idx))
+        return positions, self._local.look_up_ids(id_array), padding
+
+    def _save_to_state_dict(self, destination: Any, prefix: str, keep_vars: bool) -> None:
+        if not isinstance(self.weight, RemoteWeight):
+            with torch.inference_mode(False):
+                destination[f"{prefix}ids"] = torch.from_numpy(self._local.sort_rows())
+            text = bytearray(msgspec.json.encode(self._local.generator))
+            destination[f"{prefix}initializer"] = torch.frombuffer(text, dtype=torch.uint8)
+        super()._save_to_state_dict(destination, prefix, keep_vars)
+
+    def _load_from_state_dict(
+        self,
+        state_dict: dict[str, Tensor],
+        prefix: str,
+        local_metadata: dict[str, Any],
+        strict: bool,
+        missing_keys: list[str],
+        unexpected_keys: list[str],
+        error_msgs: list[str],
+    ) -> None:
+        entries = dict(state_dict)
+        ids, weight, generator = (
+            entries.pop(prefix + name, None) for name in ("ids", "weight", "initializer")
+        )
+        # The base class loads what a subclass adds, and reports the weight as missing.
+        super()._load_from_state_dict(
+            entries, prefix, local_metadata, True, missing_keys, unexpected_keys, error_msgs
+        )
+        if ids is None and weight is None:
+            missing_keys.append(f"{prefix}ids")
+            return
+        missing_keys.remove(f"{prefix}weight")
+        try:
+            if ids is None or weight is None:
+                raise ValueError("a dynamic table needs both ids and weight")
+            self._load_rows(ids, weight, local_metadata.get("assign_to_params_buffers", False))
+            if generator is not None:
+                text = generator.cpu().numpy().tobytes()
+                self._local.generator = msgspec.json.decode(text, type=SeededInitializer)
+                self.seed = self._local.generator.seed
+        except (ValueError, msgspec.DecodeError) as error:
+            error_msgs.append(f"cannot load {prefix}weight: {error}")
+
+    def _load_rows(self, ids: Tensor, weight: Tensor, is_assignment: bool) -> None:
+        if isinstance(self.weight, RemoteWeight):
+            raise ValueError("the table is on the shards; load it before the Trainer")
+        if ids.dtype != torch.int64 or weight.shape != (*ids.shape, self.embedding_dim):
+            raise ValueError(
+                f"expected int64 ids of shape (N,) and weight of shape (N, {self.embedding_dim}), "
+                f"got {ids.dtype} {tuple(ids.shape)} and {tuple(weight.shape)}"
+            )
+        id_array = ids.cpu().numpy()
+        if ids.dim() != 1 or not np.diff(np.sort(id_array)).all():
+            raise ValueError("ids must be a vector without duplicates")
+        values = weight.detach() if is_assignment else weight.detach().to(self.weight, copy=True)
+        self._local.replace_rows(id_array, values)
+
+
+class DynamicEmbedding(DynamicModule):
+    """Like `nn.Embedding(sparse=True)`, for any int64 id. DynamicModule lists the arguments."""
+
+    def forward(self, input: Tensor) -> Tensor:
+        return functional.embedding(*self._resolve_ids(input))
+
+
+class DynamicEmbeddingBag(DynamicModule):
+    """Like `nn.EmbeddingBag(sparse=True)`, for any int64 id. DynamicModule lists the `options`."""
+
+    def __init__(
+        self,
+        embedding_dim: int,
+        mode: Literal["sum", "mean"] = "mean",
+        *,
+        include_last_offset: bool = False,
+        **options: Any,
+    ) -> None:
+        if mode not in ("sum", "mean"):
+            raise ValueError(f"mode must be 'sum' or 'mean', got {mode!r}")
+        super().__init__(embedding_dim, **options)
+        self.mode = mode
+        self.include_last_offset = include_last_offset
+
+    def forward(
+        self, input: Tensor, offsets: Tensor | None = None, per_sample_weights: Tensor | None = None
+    ) -> Tensor:
+        positions, weight, padding_idx = self._resolve_ids(input)
+        return functional.embedding_bag(
+            positions,
+            weight,
+            offsets,
+            mode=self.mode,
+            per_sample_weights=per_sample_weights,
+            include_last_offset=self.include_last_offset,
+            padding_idx=padding_idx,
+        )
