@@ -47,6 +47,8 @@ class SyntheticJob:
     """The loss rate at a step: one number, or one per worker and shard."""
     burst_length: int = 1
     is_skipped: Callable[[int, int], bool] = lambda worker, step: False
+    is_absent: Callable[[int, int], bool] = lambda worker, step: False
+    """Unlike a skipped step, an absence is not logged."""
     overflowing_server: int | None = None
     """All loss to this server is socket overflow."""
     counter_interval: int = 10
@@ -107,7 +109,10 @@ class SyntheticJob:
             yield node, LogClosed()
 
     def _generate_step(self, step: int) -> Iterator[tuple[str, Event]]:
-        is_active = [not self.is_skipped(index, step) for index in range(self.worker_count)]
+        is_active = [
+            not self.is_skipped(index, step) and not self.is_absent(index, step)
+            for index in range(self.worker_count)
+        ]
         sent = np.outer(is_active, np.full(self.shard_count, self.chunk_count))
         burst_counts = self._generator.binomial(sent // self.burst_length, self.get_loss(step))
         lost = burst_counts * self.burst_length
@@ -115,7 +120,8 @@ class SyntheticJob:
         for index, account in enumerate(self._accounts):
             node = f"worker:{index}"
             if not is_active[index]:
-                yield node, StepsSkipped(1, step, 1)
+                if not self.is_absent(index, step):
+                    yield node, StepsSkipped(1, step, 1)
                 continue
             site_workers.setdefault(self.get_site(node), []).append(index)
             account.computed += int(sent[index].sum())
@@ -154,6 +160,7 @@ class SyntheticJob:
                 duplicate_chunk_count=0,
                 refused_chunk_count=0,
                 hyperparameter_checksum=None,
+                divisor=self.worker_count,
             )
             yield f"server:{shard}", event
             overflow_count = lost_count * (shard == self.overflowing_server)

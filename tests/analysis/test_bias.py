@@ -85,6 +85,30 @@ def create_inter_site_loss(loss: float) -> np.ndarray:
     return loss * (np.arange(12)[:, None] // 4 != np.arange(6) // 2)
 
 
+def test_bad_link_is_named_among_uniformly_lossy_inter_site_links():
+    loss = create_inter_site_loss(0.07)
+    loss[SITE_C_WORKERS, 2] = 0.15
+    subjects = find_subjects(SyntheticJob(get_loss=lambda step: loss))
+    assert subjects == [("site:c -> server:2", "network_loss")]
+
+
+@pytest.mark.parametrize("skips_steps", [False, True])
+def test_late_chunks_of_a_slow_worker_are_not_network_loss(skips_steps):
+    job = SyntheticJob(
+        get_loss=lambda step: create_loss_matrix(0.0, 0.6, workers=5),
+        is_skipped=lambda worker, step: skips_steps and worker == 5 and step % 3 == 0,
+    )
+    records = list(job.generate_records())
+    for record in records:
+        if (record["event"], record["node"]) == ("worker_step", "worker:5"):
+            record["interval_ms"] = 150
+    summary = summarize_records(records)
+    findings = find_bias(summary, summary.delivery)
+    assert [(finding.subject, finding.cause) for finding in findings] == [
+        ("worker:5", "slow_worker")
+    ]
+
+
 UNBIASED_JOBS = {
     "lossless": {"get_loss": lambda step: 0.0},
     "uniform": {"get_loss": lambda step: 0.10},
@@ -92,6 +116,7 @@ UNBIASED_JOBS = {
     "correlated": {"get_loss": lambda step: 0.10, "burst_length": 50},
     "shared_bursts": {"get_loss": lambda step: 0.2 if step % 100 < 30 else 0.02},
     "ordinary_inter_site_loss": {"get_loss": lambda step: create_inter_site_loss(0.03)},
+    "uniform_inter_site_loss": {"get_loss": lambda step: create_inter_site_loss(0.1)},
     "short_burst_on_one_link": {
         "get_loss": lambda step: create_loss_matrix(0.02, 0.2 if 90 < step < 99 else 0.02, shards=2)
     },

@@ -48,7 +48,9 @@ def test_report_json_has_the_documented_fields(tmp_path):
     assert report["degraded_links"] == []
     fractions = [shard["missing_fraction"] for shard in report["shards"]]
     assert fractions == pytest.approx([0.02, 0.02, 0.05, 0.02, 0.02, 0.02], abs=0.003)
-    assert report["verdict"]["level"] == "warning"
+    assert report["verdict"]["level"] == "failed"
+    assert "promise 3 (Deadline) was violated" in report["verdict"]["problems"][0]
+    assert run_ltps("report", tmp_path).stdout.startswith("failed: Finished 200 steps")
 
 
 def test_status_lists_the_nodes(tmp_path):
@@ -83,7 +85,7 @@ def test_verify_exit_codes(tmp_path):
 def test_verify_checks_all_checkpoints_of_a_rotated_log(tmp_path):
     records = list(SyntheticJob(worker_count=1, shard_count=2, step_count=6000).generate_records())
     for start in range(0, len(records), 1000):
-        write_logs(tmp_path, records[start : start + 1000], max_bytes=80_000)
+        write_logs(tmp_path, records[start : start + 1000], max_bytes=120_000)
     result = json.loads(run_ltps("verify", tmp_path, "--json").stdout)
     assert "rotated away" in result["gaps"][0]
     assert result["promises"][3]["checked_event_count"] == 300

@@ -3,61 +3,12 @@
 import subprocess
 import sys
 
-import msgspec
 import pytest
 
-from ltps.analysis.verification import VerificationResult, verify_records
-from ltps.logs.base import Event
-from ltps.logs.control_events import GenerationStarted, JobStarted, ShardRestored
+from ltps.analysis.verification import verify_records
+from ltps.logs.control_events import GenerationStarted, ShardRestored
 from ltps.logs.link_events import PeerUnresponsive, ProcessStalled
-from tests.analysis.synthetic_job import SyntheticJob
-
-
-class EditableLog:
-    def __init__(self, **options) -> None:
-        job = SyntheticJob(**{"step_count": 45, "loss_limit": 0.125} | options)
-        self.records = list(job.generate_records())
-
-    def find_record(self, event: str, **fields) -> dict:
-        return next(r for r in self.records if r.items() >= (fields | {"event": event}).items())
-
-    def find_closed_step(self, step: int = 30) -> dict:
-        return self.find_record("step_closed", node="server:2", step=step)
-
-    def find_worker_step(self, step: int = 30) -> dict:
-        return self.find_record("worker_step", node="worker:3", step=step)
-
-    def insert_event(self, successor: dict, event: Event) -> None:
-        """Insert `event` into the log of `successor`, just before it."""
-        position = self.records.index(successor)
-        self.records.insert(position, successor | msgspec.to_builtins(event))
-        self._shift_sequences(successor["node"], position + 1, 1)
-
-    def omit_event(self, record: dict) -> None:
-        """Remove `record` without a gap, as if it had never been emitted."""
-        position = self.records.index(record)
-        del self.records[position]
-        self._shift_sequences(record["node"], position, -1)
-
-    def _shift_sequences(self, node: str, position: int, offset: int) -> None:
-        for record in self.records[position:]:
-            record["sequence"] += offset * (record["node"] == node)
-
-    def add_process(self, node: str, *events: Event | dict) -> None:
-        header = {"node": node, "site": "a", "incarnation": f"new{node}", "time": 0, "monotonic": 0}
-        for sequence, event in enumerate(events):
-            self.records.append(msgspec.to_builtins(event) | header | {"sequence": sequence})
-
-    def add_rerun(self, generation: int, first_step: int, **sync) -> None:
-        config = self.find_record("job_started")["config"]
-        self.add_process(
-            "coordinator:0",
-            JobStarted(config | {"sync": config["sync"] | sync}),
-            GenerationStarted(generation, first_step, 1, "rerun", list(range(6))),
-        )
-
-    def verify_promises(self) -> VerificationResult:
-        return verify_records(self.records)
+from tests.analysis.editable_log import EditableLog
 
 
 def repeat_message(log: EditableLog) -> None:
@@ -152,8 +103,9 @@ def test_correct_log_passes_in_any_order_with_duplicates_and_clock_steps():
     records = sorted(log.records, key=lambda record: record["incarnation"])
     result = verify_records(records + records)
     assert result.is_passed
-    assert [promise.status for promise in result.promises] == ["passed"] * 5
-    (note,) = [note for promise in result.promises for note in promise.notes]
+    promises = [promise for promise in result.promises if promise.number != 6]
+    assert [promise.status for promise in promises] == ["passed"] * 6
+    (note,) = [note for promise in promises for note in promise.notes]
     assert "the order of the two events is not checkable" in note
     assert result.gaps == []
 
@@ -261,11 +213,11 @@ def test_failed_assumption_explains_only_a_nearby_deadline_miss(cause):
     assert ["step 35" in violation for violation in promise.violations] == [True]
 
 
-@pytest.mark.parametrize(("loss", "is_passed"), [(0.1, False), (0.2, True)])
-def test_deadline_miss_is_a_violation_up_to_ten_percent_loss(loss, is_passed):
+@pytest.mark.parametrize(("loss", "exit_code"), [(0.1, 1), (0.2, 3)])
+def test_deadline_miss_is_a_violation_up_to_ten_percent_loss(loss, exit_code):
     log = EditableLog(get_loss=lambda step: loss, loss_limit=1.0)
     log.find_closed_step()["interval_ms"] = 300
-    assert log.verify_promises().is_passed == is_passed
+    assert log.verify_promises().exit_code == exit_code
 
 
 @pytest.mark.parametrize(
@@ -298,7 +250,7 @@ def test_one_slow_worker_explains_a_miss_only_from_an_epochs_last_step_on(flush_
     log.find_closed_step()["interval_ms"] = 300
     assert log.verify_promises().promises[2].status == "violated"
     log.find_worker_step()["interval_ms"] = 300
-    assert (log.verify_promises().promises[2].status == "passed") == is_excused
+    assert log.verify_promises().exit_code == (3 if is_excused else 1)
 
 
 @pytest.mark.parametrize(("wait_ms", "is_excused"), [(0, True), (290, False)])
@@ -307,7 +259,66 @@ def test_skipped_step_explains_a_miss_only_if_the_worker_was_slow(wait_ms, is_ex
     log.find_worker_step().update(interval_ms=300, wait_ms=wait_ms)
     log.find_closed_step()["interval_ms"] = 300
     assert log.find_record("steps_skipped", node="worker:3")["first_step"] == 29
-    assert (log.verify_promises().promises[2].status == "passed") == is_excused
+    assert log.verify_promises().exit_code == (3 if is_excused else 1)
+
+
+@pytest.mark.parametrize(
+    ("stall", "exit_code"),
+    [
+        (ProcessStalled(650), 3),
+        (ProcessStalled(0, busy_ms=650), 1),
+        (ProcessStalled(100, busy_ms=550), 1),
+    ],
+)
+def test_blocked_server_is_a_violation_although_it_looks_unreachable_and_lossy(stall, exit_code):
+    log = EditableLog()
+    log.find_closed_step()["interval_ms"] = 750
+    log.insert_event(log.find_closed_step(), stall)
+    for cause in ("outage", "loss above 10%", "slow path"):
+        FAILED_ASSUMPTIONS[cause](log, 30)
+    assert log.verify_promises().exit_code == exit_code
+
+
+@pytest.mark.parametrize("cause", ["paused server", "slow, starting or absent workers"])
+def test_short_delay_does_not_explain_a_long_miss(cause):
+    log = EditableLog()
+    log.find_closed_step()["interval_ms"] = 900
+    FAILED_ASSUMPTIONS[cause](log, 30)
+    assert log.verify_promises().exit_code == 1
+
+
+@pytest.mark.parametrize(("script_ms", "exit_code"), [(280, 3), (80, 1)])
+def test_only_time_in_the_script_makes_a_worker_slow(script_ms, exit_code):
+    log = EditableLog()
+    log.find_closed_step()["interval_ms"] = 300
+    log.find_worker_step().update(interval_ms=300, script_ms=script_ms)
+    assert log.verify_promises().exit_code == exit_code
+
+
+def test_first_steps_must_meet_the_deadline():
+    log = EditableLog()
+    for record in log.records:
+        if record["event"] == "worker_step" and record["step"] == 0:
+            record.update(interval_ms=None, script_ms=80)
+    log.find_closed_step(1)["interval_ms"] = 300
+    assert log.verify_promises().exit_code == 1
+
+
+@pytest.mark.parametrize("node", ["worker:3", "server:4"])
+@pytest.mark.parametrize(("step", "exit_code"), [(11, 3), (30, 1)])
+def test_killed_node_explains_no_later_miss(node, step, exit_code):
+    log = EditableLog()
+    log.records = [r for r in log.records if r["node"] != node or r["monotonic"] < 1.15]
+    log.find_closed_step(step)["interval_ms"] = 3000
+    assert log.verify_promises().exit_code == exit_code
+
+
+def test_miss_whose_evidence_was_rotated_away_is_not_checkable():
+    log = EditableLog()
+    log.records = [r for r in log.records if r["node"] != "server:4" or r["monotonic"] > 3]
+    log.find_closed_step(15)["interval_ms"] = 300
+    result = log.verify_promises()
+    assert (result.exit_code, result.promises[2].status) == (2, "not checkable")
 
 
 def test_rerun_that_repeats_a_generation_must_resume_from_the_saved_step():
@@ -321,5 +332,5 @@ def test_checker_imports_no_code_that_it_checks():
     code = "import sys, ltps.analysis.verification; print(*sys.modules)"
     modules = subprocess.check_output([sys.executable, "-c", code], text=True).split()
     packages = {name.split(".")[1] for name in modules if name.startswith("ltps.")}
-    checked = {"protocol", "server", "worker", "coordinator", "checkpoint", "transport", "tensors"}
+    checked = {"exchange", "link", "server", "worker", "coordinator", "checkpoint", "tensors"}
     assert "analysis" in packages and not packages & checked

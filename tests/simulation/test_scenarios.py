@@ -162,5 +162,5 @@ def test_verifier_attributes_a_miss_to_a_straggler_in_a_last_step(monkeypatch, s
     workload = WorkloadOptions(straggler_probability=1e-9, **options)
     result = run_scenario(Scenario(0, create_config(settings), workload))
     assert_finished(result)
-    assert result.verification.is_passed
+    assert result.verification.exit_code == 3
     assert "slow, starting or absent workers" in result.verification.promises[2].notes[0]

@@ -165,7 +165,9 @@ class Job:
         return json.loads(run_ltps("report", self.output_directory, "--json").stdout)
 
     def verify_logs(self) -> None:
-        run_ltps("verify", self.output_directory)
+        """Exit code 3 needs a failed assumption, such as an injected fault, for each miss."""
+        result = run_ltps("verify", self.output_directory, expected_exit_code=None)
+        assert result.returncode in (0, 3), result.stdout + result.stderr
 
 
 class JobRunner:

@@ -8,7 +8,7 @@ Uniform loss and uniform bursts raise the reference too, so they produce no outl
 import functools
 import statistics
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass
 from typing import Literal
 
@@ -27,6 +27,9 @@ MIN_PERSISTENCE = 0.75
 MIN_WINDOW_BUCKET_COUNT = 8
 MIN_OVERFLOW_SHARE = 0.01
 """Of a link's excess loss. The kernel counts up to 64 coalesced datagrams as one overflow."""
+MIN_SLOW_EXCESS_FRACTION = 0.25
+MIN_SLOW_EXCESS_MS = 20.0
+"""A worker is slow if its script time exceeds the median worker's by both."""
 
 BiasCause = Literal["network_loss", "socket_overflow", "slow_worker"]
 
@@ -44,7 +47,7 @@ class BiasFinding(msgspec.Struct):
     def format_message(self) -> str:
         share, peer_share = f"{self.applied_share:.1%}", f"{self.peer_share:.1%}"
         if self.cause == "slow_worker":
-            effect = f"computed only {share} of its steps"
+            effect = f"computed only {share} of its steps in time"
         else:
             verb = "received" if self.subject.startswith("server:") else "delivered"
             effect = f"{verb} only {share} of its gradient chunks"
@@ -72,19 +75,23 @@ class _Outlier:
 
 
 def detect_bias(
-    series: DeliverySeries, worker_sites: Mapping[str, str], step_count: int
+    series: DeliverySeries, node_sites: Mapping[str, str], senders: Collection[str], step_count: int
 ) -> list[BiasFinding]:
-    """Return the findings, worst first. Each names the narrowest subject that explains the loss."""
+    """Return the findings, worst first. Each names the narrowest subject that explains the loss.
+
+    `senders` are the relays, and the workers that have no relay.
+    """
     slow_workers = _find_outliers(series.worker_steps)
     slow_names = {worker.name for worker in slow_workers}
-    lossy_workers = [w for w in _find_outliers(series.worker_chunks) if w.name not in slow_names]
-    links = _find_outliers(series.links)
+    lossy_workers = _find_outliers(series.worker_chunks, senders)
+    link_names = series.links.get_names()
+    links = _find_link_outliers(series.links, link_names, node_sites)
     groups: dict[tuple[str, BiasCause], list[_Outlier]] = defaultdict(list)
 
-    site_sizes = Counter(worker_sites.values())
+    site_sizes = Counter(site for name, site in node_sites.items() if name.startswith("worker:"))
     for worker in slow_workers:
-        site = worker_sites[worker.name]
-        slow_count = sum(worker_sites[name] == site for name in slow_names)
+        site = node_sites[worker.name]
+        slow_count = sum(node_sites[name] == site for name in slow_names)
         is_site_wide = slow_count == site_sizes[site] > 1
         groups[f"site:{site}" if is_site_wide else worker.name, "slow_worker"].append(worker)
 
@@ -98,16 +105,36 @@ def detect_bias(
     lossy_workers = [
         worker
         for worker in lossy_workers
-        if worker.excess_count > overflow_counts[f"site:{worker_sites[worker.name]}"]
+        if worker.excess_count > overflow_counts[f"site:{node_sites[worker.name]}"]
     ]
 
+    @functools.cache
+    def compute_usual_script_ms(steps: range) -> float:
+        times = [series.script_times.get_ratio(name, steps) for name in node_sites]
+        return statistics.median_low([time for time in times if time] or [0])
+
+    def is_slow(name: str, steps: range) -> bool:
+        usual_ms = compute_usual_script_ms(steps)
+        excess_ms = series.script_times.get_ratio(name, steps) - usual_ms
+        return excess_ms > max(MIN_SLOW_EXCESS_MS, MIN_SLOW_EXCESS_FRACTION * usual_ms)
+
     # A lossy link raises the loss of its site's workers, and a lossy worker that of its links.
-    for site, site_size in site_sizes.items():
-        site_workers = [name for name in worker_sites if worker_sites[name] == site]
+    for site in sorted({node_sites[worker.name] for worker in lossy_workers}):
+        site_workers = [name for name in senders if node_sites[name] == site]
         workers = _select_individual_outliers(series.worker_chunks, lossy_workers, site_workers)
+        # The chunks of a late message count as lost too.
+        late_workers = [
+            worker
+            for worker in lossy_workers
+            if node_sites[worker.name] == site
+            and (worker.name in slow_names or is_slow(worker.name, worker.steps))
+        ]
+        workers += [worker for worker in late_workers if worker not in workers]
         for worker in workers:
-            groups[worker.name, "network_loss"].append(worker)
-        if explained := sum(worker.excess_fraction for worker in workers) / site_size:
+            if worker.name not in slow_names:
+                cause: BiasCause = "slow_worker" if worker in late_workers else "network_loss"
+                groups[worker.name, cause].append(worker)
+        if explained := sum(worker.excess_fraction for worker in workers) / len(site_workers):
             links = [
                 link
                 for link in links
@@ -115,7 +142,7 @@ def detect_bias(
                 or link.excess_fraction >= explained + max(MIN_EXCESS, explained / 2)
             ]
 
-    endpoint_sizes = Counter(end for name in series.links.get_totals() for end in parse_link(name))
+    endpoint_sizes = Counter(end for name in link_names for end in parse_link(name))
     outlier_counts = Counter(end for link in links for end in parse_link(link.name))
     for link in links:
         source, destination = parse_link(link.name)
@@ -172,9 +199,22 @@ def _merge_outliers(
     )
 
 
-def _find_outliers(series: StepSeries) -> list[_Outlier]:
-    names, array = series.to_array()
-    if len(names) < 2:
+def _find_link_outliers(
+    series: StepSeries, names: list[str], node_sites: Mapping[str, str]
+) -> list[_Outlier]:
+    """If every site sends to other sites, loss that all those links share favors no site."""
+    outliers = _find_outliers(series)
+    ends = {name: parse_link(name) for name in names}
+    inter_site = {n for n in names if ends[n][0] != f"site:{node_sites.get(ends[n][1])}"}
+    if not outliers or {ends[n][0] for n in inter_site} != {ends[n][0] for n in names}:
+        return outliers
+    local_outliers = [outlier for outlier in outliers if outlier.name not in inter_site]
+    return local_outliers + _find_outliers(series, inter_site)
+
+
+def _find_outliers(series: StepSeries, selection: Collection[str] | None = None) -> list[_Outlier]:
+    names, array = series.to_array(selection)
+    if len(names) < 2 or not array[..., 0].any():
         return []
     failed, total = array[..., 0], array[..., 1]
     is_flagged = np.zeros(failed.shape, bool)

@@ -17,22 +17,28 @@ def parse_link(name: str) -> tuple[str, str]:
     return source, destination
 
 
+def _create_history_series() -> StepSeries:
+    return StepSeries(_MIN_BUCKET_WIDTH, 128)
+
+
 class DeliverySeries(msgspec.Struct):
-    """Every row holds (failed count, total count)."""
+    """Rows hold (failed count, total count), except in `script_times`."""
 
     links: StepSeries
     """Gradient chunks lost on first transmission, by source site and destination server."""
     sockets: StepSeries
     """Datagrams dropped by a full receive buffer, by node, spread over the counters' steps."""
     worker_chunks: StepSeries
-    """Gradient chunks that were retransmitted or missing from their receipt, by worker."""
+    """Gradient chunks that were retransmitted or missing from their receipt, by worker or relay."""
     worker_steps: StepSeries
     """Skipped steps, by worker."""
+    script_times: StepSeries = msgspec.field(default_factory=_create_history_series)
+    """(milliseconds in the script, step count) by worker."""
 
 
 def create_delivery_history() -> DeliverySeries:
-    return DeliverySeries(*(StepSeries(_MIN_BUCKET_WIDTH, 128) for _ in range(4)))
+    return DeliverySeries(*(_create_history_series() for _ in range(5)))
 
 
 def create_recent_delivery() -> DeliverySeries:
-    return DeliverySeries(*(StepSeries(_MIN_BUCKET_WIDTH, 12, is_sliding=True) for _ in range(4)))
+    return DeliverySeries(*(StepSeries(_MIN_BUCKET_WIDTH, 12, is_sliding=True) for _ in range(5)))

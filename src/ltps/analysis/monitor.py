@@ -11,7 +11,6 @@ from typing import TYPE_CHECKING
 import msgspec
 from rich.console import Console
 from rich.live import Live
-from rich.text import Text
 
 from ltps.analysis import terminal
 from ltps.analysis.bias import BiasFinding
@@ -20,6 +19,7 @@ from ltps.analysis.prometheus import MetricsServer
 from ltps.analysis.report import build_report
 from ltps.analysis.status import STATUS_FILE_NAME, JobStatus, build_status, find_current_bias
 from ltps.analysis.summary_file import read_saved_summary, replace_file, save_summary
+from ltps.analysis.text import escape_control_characters
 from ltps.config.schema import JobConfig
 from ltps.logs.event_log import EventFollower
 
@@ -123,7 +123,7 @@ class JobMonitor:
             for record in records:
                 self._summary.observe(record)
                 if self._on_traceback and (text := record.get("traceback")):
-                    self._on_traceback(record["node"], text)
+                    self._on_traceback(record["node"], escape_control_characters(text, "\n\t"))
 
     @contextmanager
     def _warn_on_error(self, action: str) -> Iterator[None]:
@@ -135,7 +135,7 @@ class JobMonitor:
                 self._print_warnings([f"cannot {action}: {error}"])
 
     def _print_line(self, line: str) -> None:
-        self._console.print(Text(line), soft_wrap=True)
+        self._console.print(terminal.render_text(line), soft_wrap=True)
 
     def _print_warnings(self, messages: list[str]) -> None:
         for message in terminal.truncate_items(messages):

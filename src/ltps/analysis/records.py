@@ -52,3 +52,16 @@ def require_logs(output_directory: Path) -> None:
         raise ConfigError(
             f"{output_directory} contains no event logs; use the coordinator's output directory"
         )
+
+
+def parse_node_index(node: str) -> int:
+    """Return N of "ROLE:N", or 0 for a process that has no index yet."""
+    suffix = node.partition(":")[2]
+    return int(suffix) if suffix.isdecimal() else 0
+
+
+def get_script_ms(event: exchange_events.WorkerStep) -> float | None:
+    """Return the script's time in a step; if it was not logged, all time but the waits."""
+    if event.script_ms is not None or event.interval_ms is None:
+        return event.script_ms
+    return event.interval_ms - event.wait_ms

@@ -1,29 +1,29 @@
 """The figures and the verdict of a whole job, as `ltps report --json` prints them."""
 
-from typing import Literal
-
 import msgspec
 
 from ltps.analysis.bias import BiasFinding
+from ltps.analysis.data_coverage import BatchCounts, sum_by_site
 from ltps.analysis.degraded_links import (
-    MAX_SEPARATE_LINK_COUNT,
     DegradedLink,
-    describe_degraded_links,
 )
+from ltps.analysis.incidents import Incident
 from ltps.analysis.series import Quantiles, divide_or_zero
 from ltps.analysis.status import (
     JobState,
     LinkStatus,
+    compute_breakdown,
+    count_batches,
+    count_recomputed_steps,
     find_bias,
-    get_active_degraded_links,
     get_job_state,
+    list_incidents,
     rank_links,
 )
-from ltps.analysis.summary import Incident, JobSummary
+from ltps.analysis.step_breakdown import StepBreakdown
+from ltps.analysis.summary import JobSummary
+from ltps.analysis.verdict import Verdict, build_verdict
 from ltps.analysis.verification import VerificationResult
-
-MAX_HEALTHY_DISCARDED_FRACTION = 0.01
-MAX_HEALTHY_SKIPPED_FRACTION = 0.05
 
 
 class ShardReport(msgspec.Struct):
@@ -45,14 +45,6 @@ class RoleUsage(msgspec.Struct):
     cpu_s: float = 0.0
     """The sum over the role's processes."""
     max_rss_bytes: int = 0
-
-
-class Verdict(msgspec.Struct):
-    level: Literal["good", "warning", "failed"]
-    headline: str
-    problems: list[str]
-    notes: list[str]
-    """Loss bursts, which the loss limit handles without bias."""
 
 
 class JobReport(msgspec.Struct):
@@ -90,6 +82,16 @@ class JobReport(msgspec.Struct):
     evaluations: list[Evaluation]
     incidents: list[Incident]
     usage: dict[str, RoleUsage]
+    start_time: float | None
+    duration_s: float
+    """From the first to the last event of all runs."""
+    recomputed_step_count: int
+    lost_time_s: float
+    """The cost of all incidents."""
+    step_breakdown: StepBreakdown | None
+    partition_batches: list[BatchCounts]
+    site_batches: list[BatchCounts]
+    model_path: str | None = None
 
 
 def build_report(
@@ -114,8 +116,11 @@ def build_report(
         role_usage.cpu_s += counters.cpu_s
         role_usage.max_rss_bytes = max(role_usage.max_rss_bytes, counters.max_rss_bytes)
 
+    incidents, partitions = list_incidents(summary, is_alive), count_batches(summary)
+    start_time = min((p.start_time for p in summary.processes.values()), default=None)
+    end_time = max((p.header.time for p in summary.processes.values()), default=0.0)
     return JobReport(
-        verdict=_build_verdict(summary, state, findings, verification),
+        verdict=build_verdict(summary, state, findings, verification),
         state=state,
         exit_code=summary.ended.exit_code if summary.ended else None,
         step_count=summary.get_step(),
@@ -159,74 +164,13 @@ def build_report(
         dense_staleness_counts=dict(sorted(summary.dense_staleness_counts.items())),
         row_staleness_counts=dict(sorted(summary.row_staleness_counts.items())),
         evaluations=[Evaluation(*item) for item in sorted(summary.evaluations.items())],
-        incidents=sorted(summary.incidents, key=lambda incident: incident.time),
+        incidents=incidents,
         usage=usage,
+        start_time=start_time,
+        duration_s=end_time - (start_time or 0.0),
+        recomputed_step_count=count_recomputed_steps(summary),
+        lost_time_s=sum(incident.lost_time_s or 0 for incident in incidents),
+        step_breakdown=compute_breakdown(summary, summary.step_samples.select_job_samples()),
+        partition_batches=partitions,
+        site_batches=sum_by_site(partitions),
     )
-
-
-def _build_verdict(
-    summary: JobSummary,
-    state: JobState,
-    findings: list[BiasFinding],
-    verification: VerificationResult | None,
-) -> Verdict:
-    links, active_links = summary.degraded_links.values(), get_active_degraded_links(summary)
-    if len(active_links) > MAX_SEPARATE_LINK_COUNT:  # The job ended, or is, in a burst.
-        active_links = []
-    faulty_links = [link for link in links if link.is_persistent or link in active_links]
-    notes = describe_degraded_links(link for link in links if link not in faulty_links)
-    problems = [finding.format_message() for finding in findings]
-    problems += describe_degraded_links(faulty_links) + _list_training_problems(summary)
-    if state != "failed":
-        processes = [p for p in summary.processes.values() if not p.is_from_earlier_run]
-        problems += [p.script_failure for p in processes if p.script_failure][-1:]
-    step = summary.get_step()
-    saved = "nothing is" if summary.saved_step is None else f"step {summary.saved_step} is"
-    # A script's failure has a traceback as its reason; the last line names the exception.
-    reason = summary.ended.reason.strip().rpartition("\n")[2] if summary.ended else ""
-    headline = {
-        "starting": "Starting",
-        "running": f"Running at step {step}; {saved} saved",
-        "finished": f"Finished {step} steps; {saved} saved",
-        "stopped": f"Stopped early at step {step} ({reason}); {saved} saved",
-        "failed": f"Failed at step {step} ({reason}); {saved} saved",
-        "interrupted": f"Interrupted at step {step} without a logged outcome; {saved} saved",
-    }[state]
-    if verification and verification.violations:
-        violated = [
-            f"promise {promise.number} ({promise.title}) was violated: {promise.violations[0]}"
-            for promise in verification.promises
-            if promise.violations
-        ]
-        return Verdict("failed", headline, violated + problems, notes)
-    if verification and not verification.is_passed:
-        problems.append("the logs are insufficient to verify the promises")
-    if state in ("failed", "interrupted"):
-        return Verdict("failed", headline, problems, notes)
-    return Verdict(
-        "warning" if problems or state == "stopped" else "good", headline, problems, notes
-    )
-
-
-def _list_training_problems(summary: JobSummary) -> list[str]:
-    problems = []
-    if miss_count := summary.deadline_misses.count:
-        problems.append(f"{miss_count} of {summary.closed_steps.count} steps missed the deadline")
-    discarded = summary.count_discarded_blocks()
-    if "non_finite" in discarded:
-        problems.append(f"{discarded['non_finite']} gradient blocks were refused as non-finite")
-    lost_count = discarded.get("expired", 0) + discarded.get("uncompensated", 0)
-    lost_fraction = divide_or_zero(lost_count, summary.computed_block_count)
-    if lost_fraction > MAX_HEALTHY_DISCARDED_FRACTION:
-        problems.append(f"{lost_fraction:.1%} of the gradient was lost and never compensated")
-    batch_count = sum(summary.dense_staleness_counts.values()) + summary.skipped_batch_count
-    skipped_fraction = divide_or_zero(summary.skipped_batch_count, batch_count)
-    if skipped_fraction > MAX_HEALTHY_SKIPPED_FRACTION:
-        problems.append(f"lagging workers skipped {skipped_fraction:.1%} of their steps")
-    if summary.evaluations:
-        values = summary.evaluations[max(summary.evaluations)]
-        if names := [name for name, value in values.items() if value is None]:
-            problems.append(f"the last evaluation has non-finite values: {', '.join(names)}")
-    if summary.malformed_event_count:
-        problems.append(f"{summary.malformed_event_count} malformed log records were ignored")
-    return problems

@@ -1,7 +1,8 @@
 """Serializable accumulators of small size. Their results do not depend on insertion order."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
+from itertools import chain
 from operator import add
 
 import msgspec
@@ -73,7 +74,22 @@ class StepSeries(msgspec.Struct):
     """Combine values by maximum instead of by sum."""
     buckets: dict[int, dict[str, list[float]]] = {}
 
-    def add(self, step: int, name: str, values: Sequence[float]) -> None:
+    def add_pair(self, step: int, name: str, first: float, second: float) -> None:
+        bucket = self.buckets.get(step // self.bucket_width)
+        if bucket is None:
+            self._insert_row(step, name, (first, second))
+        elif row := bucket.get(name):
+            row[0] += first
+            row[1] += second
+        else:
+            bucket[name] = [first, second]
+
+    def add_maximum(self, step: int, name: str, value: float) -> None:
+        row = self.buckets.get(step // self.bucket_width, {}).get(name)
+        if row is None or value > row[0]:
+            self._insert_row(step, name, (value,))
+
+    def _insert_row(self, step: int, name: str, values: Sequence[float]) -> None:
         self._combine_row(step // self.bucket_width, name, values)
         while len(self.buckets) > self.max_bucket_count:
             if self.is_sliding:
@@ -98,16 +114,18 @@ class StepSeries(msgspec.Struct):
     def get_first_steps(self) -> list[int]:
         return [index * self.bucket_width for index in sorted(self.buckets)]
 
-    def to_array(self) -> tuple[list[str], NDArray[np.float64]]:
-        """Return the row names and an array indexed by row, bucket and vector element."""
-        rows = {name: row for bucket in self.buckets.values() for name, row in bucket.items()}
-        names = sorted(rows, key=lambda name: (len(name), name))
-        width = len(rows[names[0]]) if names else 0
-        array = np.zeros((len(names), len(self.buckets), width))
-        zeros = [0.0] * width
-        for position, index in enumerate(sorted(self.buckets)):
-            array[:, position] = [self.buckets[index].get(name, zeros) for name in names]
-        return names, array
+    def get_names(self) -> list[str]:
+        return sorted(set().union(*self.buckets.values()), key=lambda name: (len(name), name))
+
+    def to_array(
+        self, selection: Collection[str] | None = None
+    ) -> tuple[list[str], NDArray[np.float64]]:
+        """Return the selected rows' names and an array indexed by row, bucket and element."""
+        names = [name for name in self.get_names() if selection is None or name in selection]
+        zeros = [0.0] * (1 if self.keeps_maximum else 2)
+        rows = [self.buckets[i].get(name, zeros) for i in sorted(self.buckets) for name in names]
+        array = np.fromiter(chain.from_iterable(rows), np.float64)
+        return names, array.reshape(len(self.buckets), len(names), len(zeros)).swapaxes(0, 1)
 
     def get_totals(self) -> dict[str, list[float]]:
         names, array = self.to_array()
@@ -126,3 +144,7 @@ class StepSeries(msgspec.Struct):
         """Return the row's first element divided by its second, both summed over `steps`."""
         values = self.select_values(name, steps)
         return divide_or_zero(sum(value[0] for value in values), sum(value[1] for value in values))
+
+
+def create_timeline() -> StepSeries:
+    return StepSeries(1, 400)

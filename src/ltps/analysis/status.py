@@ -7,9 +7,14 @@ from typing import Literal
 import msgspec
 
 from ltps.analysis.bias import BiasFinding, detect_bias
+from ltps.analysis.data_coverage import BatchCounts
 from ltps.analysis.degraded_links import DegradedLink, describe_degraded_links
 from ltps.analysis.delivery import DeliverySeries, parse_link
+from ltps.analysis.incidents import Incident, assign_costs
+from ltps.analysis.killed_hosts import find_killed_hosts
+from ltps.analysis.records import parse_node_index
 from ltps.analysis.series import divide_or_zero
+from ltps.analysis.step_breakdown import StepBreakdown, StepSample, build_breakdown
 from ltps.analysis.summary import JobSummary
 from ltps.analysis.summary_file import load_summary
 from ltps.exchange.assignment import ExitCode
@@ -19,6 +24,7 @@ MAX_STATUS_AGE_S = 3.0
 """An older status file is ignored, and the status is derived from the logs."""
 MAX_LOG_SILENCE_S = 15.0
 WORST_LINK_COUNT = 5
+RECENT_INCIDENT_COUNT = 5
 
 JobState = Literal["starting", "running", "finished", "stopped", "failed", "interrupted"]
 
@@ -62,6 +68,14 @@ class JobStatus(msgspec.Struct):
     nodes: list[NodeStatus]
     time: float
     metrics_url: str | None = None
+    wait_reason: str | None = None
+    """Why training waits for readers, if it does."""
+    step_breakdown: StepBreakdown | None = None
+    """Of the last 60 steps."""
+    recent_incidents: list[Incident] = []
+    """The latest ones that cost time."""
+    lost_time_s: float = 0.0
+    recomputed_step_count: int = 0
 
     @property
     def is_active(self) -> bool:
@@ -88,9 +102,41 @@ def get_job_state(summary: JobSummary, is_alive: bool) -> JobState:
 
 
 def find_bias(summary: JobSummary, series: DeliverySeries) -> list[BiasFinding]:
-    headers = [process.header for process in summary.processes.values()]
-    worker_sites = {h.node: h.site for h in headers if h.node.startswith("worker:")}
-    return detect_bias(series, worker_sites, summary.get_step())
+    processes = summary.processes.values()
+    node_sites = {process.header.node: process.header.site for process in processes}
+    senders = {name for name in node_sites if name.startswith(("worker:", "relay:"))}
+    return detect_bias(series, node_sites, senders - summary.relayed_workers, summary.get_step())
+
+
+def count_batches(summary: JobSummary) -> list[BatchCounts]:
+    """Return the trained and skipped batches of each partition."""
+    lost_counts = {}
+    for process in sorted(summary.processes.values(), key=lambda p: (p.generation, p.step)):
+        node = process.header.node
+        # Logs without `readers_changed` events show an absence only as a lost worker.
+        if node.startswith("worker:") and node in summary.lost_nodes and not summary.data.readers:
+            step_count = 0 if process.is_flushed else summary.get_step() - process.step - 1
+            lost_counts[parse_node_index(node)] = step_count
+    stop_steps = {key: span.stop_step for key, span in summary.step_history.generations.items()}
+    return summary.data.count_batches(summary.get_setting("data", "scope"), stop_steps, lost_counts)
+
+
+def count_recomputed_steps(summary: JobSummary) -> int:
+    """Return the number of executed steps that rollbacks undid."""
+    span = summary.step_history.generations.get(summary.generation)
+    stop_step = span.stop_step if span else summary.get_step()
+    return max(0, summary.closed_steps.count - (stop_step - (summary.initial_step or 0)))
+
+
+def compute_breakdown(summary: JobSummary, samples: list[StepSample]) -> StepBreakdown | None:
+    return build_breakdown(samples, {key: shard.server for key, shard in summary.shards.items()})
+
+
+def list_incidents(summary: JobSummary, is_alive: bool) -> list[Incident]:
+    """Return the incidents with their costs, by time."""
+    incidents = summary.incidents + find_killed_hosts(summary, is_alive)
+    usual_ms = summary.step_times["shard"].get_quantiles().p50 if incidents else None
+    return assign_costs(incidents, summary.step_history, (usual_ms or 0) / 1000)
 
 
 def find_current_bias(summary: JobSummary) -> list[BiasFinding]:
@@ -118,10 +164,9 @@ def _list_nodes(summary: JobSummary, is_active: bool) -> list[NodeStatus]:
     nodes: dict[tuple[str, int], NodeStatus] = {}
     for process in sorted(summary.processes.values(), key=lambda process: process.start_time):
         header, started = process.header, process.started
-        role, _, suffix = header.node.partition(":")
+        role, index = header.node.partition(":")[0], parse_node_index(header.node)
         if started is None or process.is_from_earlier_run:
             continue
-        index = int(suffix) if suffix.isdecimal() else 0
         nodes[role, index] = node = NodeStatus(
             role, index, header.site, started.pid, started.data_directory, started.host, "running"
         )
@@ -146,11 +191,15 @@ def build_status(summary: JobSummary, findings: list[BiasFinding], is_alive: boo
     totals = summary.recent_step_times.get_totals().get("shard")
     step_time_ms = totals[0] / totals[1] if totals else None
     projected_finish_time = None
+    wait_reason = summary.describe_wait() if state == "running" else None
     if state == "running" and target_step_count and step_time_ms:
         projected_finish_time = now + max(0, target_step_count - step) * step_time_ms / 1000
     links = rank_links(summary.recent_delivery)
     evaluation_step = max(summary.evaluations, default=None)
     warnings = describe_degraded_links(get_active_degraded_links(summary))
+    if wait_reason:
+        warnings.insert(0, wait_reason)
+    incidents = [incident for incident in list_incidents(summary, is_alive) if incident.lost_time_s]
     return JobStatus(
         state=state,
         reason=summary.ended.reason if summary.ended else None,
@@ -177,6 +226,11 @@ def build_status(summary: JobSummary, findings: list[BiasFinding], is_alive: boo
         evaluation_metrics={} if evaluation_step is None else summary.evaluations[evaluation_step],
         nodes=_list_nodes(summary, state in ("starting", "running")),
         time=now,
+        wait_reason=wait_reason,
+        step_breakdown=compute_breakdown(summary, summary.step_samples.select_recent_samples()),
+        recent_incidents=incidents[-RECENT_INCIDENT_COUNT:],
+        lost_time_s=sum(incident.lost_time_s or 0 for incident in incidents),
+        recomputed_step_count=count_recomputed_steps(summary),
     )
 
 

@@ -10,6 +10,7 @@ from typing import Any
 import msgspec
 from msgspec import field
 
+from ltps.analysis.data_coverage import DataAccount, PartitionCounts, describe_unread_partitions
 from ltps.analysis.degraded_links import DegradedLink
 from ltps.analysis.delivery import (
     DeliverySeries,
@@ -17,21 +18,23 @@ from ltps.analysis.delivery import (
     create_recent_delivery,
     format_link,
 )
-from ltps.analysis.records import Header, parse_record
+from ltps.analysis.incidents import Incident, StepHistory, describe_incident
+from ltps.analysis.metric_summary import MetricSummary
+from ltps.analysis.records import Header, get_script_ms, parse_node_index, parse_record
 from ltps.analysis.restore_discards import RestoreDiscards
-from ltps.analysis.series import DurationHistogram, StepSeries, StepSet
+from ltps.analysis.series import DurationHistogram, StepSeries, StepSet, create_timeline
+from ltps.analysis.step_breakdown import StepSamples
 from ltps.logs import control_events, exchange_events
 from ltps.logs.exchange_events import GradientAccount
 from ltps.logs.link_events import ProcessStalled, TransportCounters
 from ltps.logs.training_events import (
     BatchesSkipped,
     MetricsLogged,
+    ReadersChanged,
     ScriptFailed,
     StepCountEstimated,
 )
 
-MAX_METRIC_NAME_COUNT = 256
-MAX_EVALUATION_COUNT = 1000
 MAX_INCIDENT_COUNT = 1000
 
 
@@ -44,6 +47,8 @@ class ProcessSummary(msgspec.Struct):
     is_from_earlier_run: bool = False
     generation: int = -1
     step: int = 0
+    is_flushed: bool = False
+    """Whether a worker's `step` may have been its last."""
     estimated_step_count: int = 0
     script_failure: str | None = None
     stalled_ms: float = 0.0
@@ -59,6 +64,8 @@ class ShardSummary(msgspec.Struct):
     version: tuple[int, int] = (-1, 0)
     server: str = ""
     closed_step_count: int = 0
+    empty_step_count: int = 0
+    """Steps that summed no gradient."""
     expected_chunk_count: int = 0
     missing_chunk_count: int = 0
     """Before retransmission."""
@@ -66,29 +73,23 @@ class ShardSummary(msgspec.Struct):
     delayed_steps: StepSet = field(default_factory=StepSet)
 
 
-class Incident(msgspec.Struct):
-    """A failure, a recovery or a resumed run."""
-
-    time: float
-    description: str
-
-
-def _create_timeline() -> StepSeries:
-    return StepSeries(1, 400)
-
-
-class JobSummary(msgspec.Struct):
+class JobSummary(MetricSummary, msgspec.Struct):
     config: dict[str, Any] = {}
     ended: control_events.JobEnded | None = None
+    outcomes: list[tuple[float, int]] = []
+    """The time and the exit code of each run's end."""
     generation: int = -1
     generation_count: int = 0
     first_step: int = 0
+    initial_step: int | None = None
+    """The first step of the oldest logged generation."""
     saved_step: int | None = None
     saved_time: float | None = None
     checkpoint_count: int = 0
     restore_steps: list[int] = []
     processes: dict[str, ProcessSummary] = {}
     lost_nodes: set[str] = set()
+    relayed_workers: set[str] = set()
     incidents: list[Incident] = []
     incident_count: int = 0
     shards: dict[int, ShardSummary] = {}
@@ -102,14 +103,14 @@ class JobSummary(msgspec.Struct):
     step_times: dict[str, DurationHistogram] = field(
         default_factory=lambda: {kind: DurationHistogram() for kind in ("shard", "worker", "all")}
     )
-    step_time_sums: StepSeries = field(default_factory=_create_timeline)
+    step_time_sums: StepSeries = field(default_factory=create_timeline)
     step_time_maxima: StepSeries = field(
         default_factory=lambda: StepSeries(1, 400, keeps_maximum=True)
     )
     recent_step_times: StepSeries = field(
         default_factory=lambda: StepSeries(5, 12, is_sliding=True)
     )
-    shard_timeline: StepSeries = field(default_factory=_create_timeline)
+    shard_timeline: StepSeries = field(default_factory=create_timeline)
     """(missing, expected) chunk counts by shard."""
     dense_staleness_counts: dict[int, int] = {}
     row_staleness_counts: dict[int, int] = {}
@@ -126,12 +127,9 @@ class JobSummary(msgspec.Struct):
     skipped_batch_count: int = 0
     malformed_event_count: int = 0
 
-    training_metric_names: set[str] = set()
-    training_timeline: StepSeries = field(default_factory=_create_timeline)
-    """(sum, count) by metric name."""
-    latest_training_metrics: dict[str, tuple[int, float, int]] = {}
-    """(step, sum over workers, worker count) by metric name."""
-    evaluations: dict[int, dict[str, float | None]] = {}
+    data: DataAccount = field(default_factory=DataAccount)
+    step_history: StepHistory = field(default_factory=StepHistory)
+    step_samples: StepSamples = field(default_factory=StepSamples)
 
     def get_setting(self, section: str, key: str) -> Any:
         return self.config.get(section, {}).get(key)
@@ -147,6 +145,13 @@ class JobSummary(msgspec.Struct):
         """Return the counts by reason."""
         restore_count = self.restore_discards.count_blocks()
         return self.discarded_block_counts | ({"restore": restore_count} if restore_count else {})
+
+    def describe_wait(self) -> str | None:
+        """Say why training waits for readers, if it does."""
+        readers = self.data.readers.get(self.generation)
+        if readers is None or not readers.is_waiting:
+            return None
+        return f"training waits: {describe_unread_partitions(readers)}"
 
     def get_positions(self) -> dict[str, int]:
         """Return the sequence number of the last observed event of each incarnation."""
@@ -179,7 +184,7 @@ class JobSummary(msgspec.Struct):
             case exchange_events.StepClosed():
                 self._add_closed_step(process, event)
             case MetricsLogged():
-                self._add_metrics(event)
+                self.add_metrics(event)
             case exchange_events.GradientForwarded() | exchange_events.AccountClosed():
                 self._add_account(process, event.generation, event.shard, event.account)
             case exchange_events.StepDelayed():
@@ -193,7 +198,9 @@ class JobSummary(msgspec.Struct):
                 self.restore_discards.add_event(event)
             case exchange_events.StepsSkipped():
                 self._add_skipped_steps(header.node, event)
+                self._get_partition(process).lag_count += event.step_count
             case BatchesSkipped():
+                self._get_partition(process).restart_count += event.step_count
                 self.skipped_batch_count += event.step_count
             case exchange_events.LinkEvent():
                 self._add_link_event(process, event)
@@ -216,6 +223,7 @@ class JobSummary(msgspec.Struct):
                 self.config, self.ended = event.config, None
             case control_events.JobEnded():
                 self.ended = event
+                self.outcomes.append((header.time, event.exit_code))
                 if event.saved_step is not None:
                     self.saved_step = max(self.saved_step or 0, event.saved_step)
             case control_events.CheckpointSaved():
@@ -226,17 +234,16 @@ class JobSummary(msgspec.Struct):
                 self._add_generation(header, event)
             case control_events.NodeLost():
                 self.lost_nodes.add(event.name)
-                self._add_incident(header, f"{event.name} was lost: {event.reason}")
             case control_events.NodeJoined() if event.name in self.lost_nodes:
                 self.lost_nodes.remove(event.name)
                 self._add_incident(header, f"{event.name} rejoined")
-            case control_events.RecoveryBlocked():
-                self._add_incident(header, f"cannot start training yet: {event.reason}")
-            case control_events.CheckpointDelayed():
-                self._add_incident(header, f"checkpoint {event.step} is delayed: {event.reason}")
-            case control_events.StoreFailed():
-                server = event.server or header.node
-                self._add_incident(header, f"the store of {server} failed: {event.reason}")
+            case ReadersChanged():
+                was_waiting = self.describe_wait()
+                self.data.add_readers(event)
+                if not was_waiting and (reason := self.describe_wait()):
+                    self._add_incident(header, reason)
+        if description := describe_incident(event, header.node):
+            self._add_incident(header, description)
 
     def _add_generation(self, header: Header, event: control_events.GenerationStarted) -> None:
         self._advance_generation(event.generation)
@@ -245,6 +252,9 @@ class JobSummary(msgspec.Struct):
             self.first_step = event.first_step
         if event.restored_generation is not None:
             self.saved_step = max(self.saved_step or 0, event.first_step)
+        if self.initial_step is None:
+            self.initial_step = 0 if self.generation_count else event.first_step
+        self.initial_step = min(self.initial_step, event.first_step)
         self.generation_count += 1
         if event.restored_generation is not None or self.generation_count > 1:
             self.restore_steps.append(event.first_step)
@@ -252,6 +262,7 @@ class JobSummary(msgspec.Struct):
                 header,
                 f"generation {event.generation} resumed from step {event.first_step}: "
                 f"{event.reason}",
+                event.generation,
             )
 
     def _advance_generation(self, generation: int) -> None:
@@ -261,19 +272,29 @@ class JobSummary(msgspec.Struct):
             self.recent_step_times.buckets.clear()
             self.latest_training_metrics.clear()
 
-    def _add_incident(self, header: Header, description: str) -> None:
+    def _add_incident(
+        self, header: Header, description: str, generation: int | None = None
+    ) -> None:
         self.incident_count += 1
-        self.incidents.append(Incident(header.time, description))
+        self.incidents.append(Incident(header.time, description, generation))
         del self.incidents[:-MAX_INCIDENT_COUNT]
 
     def _get_shard(self, index: int) -> ShardSummary:
         return self.shards.get(index) or self.shards.setdefault(index, ShardSummary())
+
+    def _get_partition(self, worker: ProcessSummary) -> PartitionCounts:
+        return self.data.get_partition(parse_node_index(worker.header.node))
 
     def _add_closed_step(self, process: ProcessSummary, event: exchange_events.StepClosed) -> None:
         self._advance_generation(event.generation)
         if process.generation != event.generation:
             process.counters_step = event.step
         process.generation, process.step = event.generation, event.step
+        self.step_samples.add_closed_step(event)
+        if event.hop == "relay":  # Its input is shared memory, which is no link.
+            for first, last in (item for group in event.messages for item in group.senders):
+                self.relayed_workers.update(f"worker:{i}" for i in range(first, last + 1))
+            return
         self.duplicate_chunk_count += event.duplicate_chunk_count
         self.refused_chunk_count += event.refused_chunk_count
         expected_count = missing_count = 0
@@ -284,22 +305,24 @@ class JobSummary(msgspec.Struct):
             if degraded_link := self.degraded_links.get(link):
                 degraded_link.update_duration(event.generation, process.header.monotonic)
             for series in self._get_delivery_series(process):
-                series.links.add(event.step, link, (site.lost, site.expected - site.absent))
+                series.links.add_pair(event.step, link, site.lost, site.expected - site.absent)
         if event.hop != "shard":
             return
         shard = self._get_shard(event.shard)
         if (version := (event.generation, event.step + 1)) > shard.version:
             shard.version, shard.server = version, process.header.node
         shard.closed_step_count += 1
+        shard.empty_step_count += not event.summed_chunk_count
+        self.step_history.add_step(event, process.header.time)
         shard.expected_chunk_count += expected_count
         shard.missing_chunk_count += missing_count
         shard.end_to_end_missing_sum += event.end_to_end_missing_fraction
-        self.shard_timeline.add(event.step, str(event.shard), (missing_count, expected_count))
+        self.shard_timeline.add_pair(event.step, str(event.shard), missing_count, expected_count)
         self.closed_steps.add(event.generation, event.step)
         if event.interval_ms is not None:
             self._add_step_time("shard", event.generation, event.step, event.interval_ms)
             if event.generation == self.generation:
-                self.recent_step_times.add(event.step, "shard", (event.interval_ms, 1))
+                self.recent_step_times.add_pair(event.step, "shard", event.interval_ms, 1)
 
     def _get_delivery_series(self, process: ProcessSummary) -> tuple[DeliverySeries, ...]:
         if process.generation == self.generation:
@@ -308,18 +331,26 @@ class JobSummary(msgspec.Struct):
 
     def _add_worker_step(self, process: ProcessSummary, event: exchange_events.WorkerStep) -> None:
         self._advance_generation(event.generation)
+        node, script_ms = process.header.node, get_script_ms(event)
+        if process.generation != event.generation:
+            self._get_partition(process).site = process.header.site
         process.generation, process.step = event.generation, event.step
+        process.is_flushed = event.is_flush
+        self.data.get_partition(event.partition).trained_count += 1
         self._add_account(process, event.generation, None, event.account)
         for series in self._get_delivery_series(process):
-            series.worker_steps.add(event.step, process.header.node, (0, 1))
+            series.worker_steps.add_pair(event.step, node, 0, 1)
+            if script_ms is not None and event.interval_ms is not None:
+                series.script_times.add_pair(event.step, node, round(script_ms), 1)
         _increment_count(self.dense_staleness_counts, max(0, event.step - event.dense_version))
         if event.row_version is not None:
             _increment_count(self.row_staleness_counts, max(0, event.step - event.row_version))
         stalled_ms, process.stalled_ms = process.stalled_ms, 0.0
-        if event.interval_ms is None:
+        if event.interval_ms is None or script_ms is None:
             return
+        self.step_samples.add_worker_step(event, event.interval_ms, script_ms)
         deadline_ms = self.get_setting("sync", "step_deadline_ms")
-        if deadline_ms and max(event.interval_ms - event.wait_ms, stalled_ms) > deadline_ms:
+        if deadline_ms and max(script_ms, stalled_ms) > deadline_ms:
             self.unhealthy_worker_step_count += 1
         else:
             self._add_step_time("worker", event.generation, event.step, event.interval_ms)
@@ -327,8 +358,8 @@ class JobSummary(msgspec.Struct):
     def _add_step_time(self, kind: str, generation: int, step: int, interval_ms: float) -> None:
         for key in (kind, "all"):
             self.step_times[key].add(interval_ms)
-        self.step_time_sums.add(step, kind, (interval_ms, 1))
-        self.step_time_maxima.add(step, kind, (interval_ms,))
+        self.step_time_sums.add_pair(step, kind, interval_ms, 1)
+        self.step_time_maxima.add_maximum(step, kind, interval_ms)
         deadline_ms = self.get_setting("sync", "step_deadline_ms")
         if deadline_ms and interval_ms > deadline_ms:
             self.deadline_misses.add(generation, step)
@@ -346,21 +377,21 @@ class JobSummary(msgspec.Struct):
         self.sent_chunk_count += sent_count
         self.retransmitted_chunk_count += retransmitted_count
         self.computed_block_count += account.computed - previous.computed
-        if shard is None:
+        if key == -1:
             sealed_count = account.sealed_chunk_count - previous.sealed_chunk_count
             repaired_count = account.repaired_chunk_count - previous.repaired_chunk_count
             lost_count = sealed_count - accepted_count + repaired_count
             for series in self._get_delivery_series(process):
-                series.worker_chunks.add(
-                    process.step, process.header.node, (lost_count, sealed_count)
+                series.worker_chunks.add_pair(
+                    process.step, process.header.node, lost_count, sealed_count
                 )
 
     def _add_skipped_steps(self, worker: str, event: exchange_events.StepsSkipped) -> None:
         self.skipped_batch_count += event.step_count
         for step in range(event.first_step, event.first_step + event.step_count):
-            self.delivery.worker_steps.add(step, worker, (1, 1))
+            self.delivery.worker_steps.add_pair(step, worker, 1, 1)
             if event.generation == self.generation:
-                self.recent_delivery.worker_steps.add(step, worker, (1, 1))
+                self.recent_delivery.worker_steps.add_pair(step, worker, 1, 1)
 
     def _add_counters(self, process: ProcessSummary, event: TransportCounters) -> None:
         overflow_count, received_count = event.socket_overflow_count, event.received_datagram_count
@@ -374,7 +405,7 @@ class JobSummary(msgspec.Struct):
             counts = (overflow_count / len(steps), (overflow_count + received_count) / len(steps))
             for series in self._get_delivery_series(process):
                 for step in steps:
-                    series.sockets.add(step, process.header.node, counts)
+                    series.sockets.add_pair(step, process.header.node, *counts)
 
     def _add_link_event(self, process: ProcessSummary, event: exchange_events.LinkEvent) -> None:
         link = self.degraded_links.setdefault(
@@ -382,25 +413,6 @@ class JobSummary(msgspec.Struct):
             DegradedLink(event.source, event.destination, event.step),
         )
         link.add_event(event, process.generation, process.header.monotonic)
-
-    def _add_metrics(self, event: MetricsLogged) -> None:
-        if event.source == "evaluation":
-            self.evaluations.setdefault(event.step, {}).update(event.values)
-            if len(self.evaluations) > MAX_EVALUATION_COUNT:
-                for step in sorted(self.evaluations)[1:-1:2]:
-                    del self.evaluations[step]
-            return
-        for name, value in event.values.items():
-            if len(self.training_metric_names) < MAX_METRIC_NAME_COUNT:
-                self.training_metric_names.add(name)
-            if value is None or name not in self.training_metric_names:
-                continue
-            self.training_timeline.add(event.step, name, (value, 1))
-            step, total, count = self.latest_training_metrics.get(name, (-1, 0.0, 0))
-            if event.step > step:
-                self.latest_training_metrics[name] = (event.step, value, 1)
-            elif event.step == step:
-                self.latest_training_metrics[name] = (step, total + value, count + 1)
 
 
 def _increment_count(counts: dict[Any, int], key: object, amount: int = 1) -> None:

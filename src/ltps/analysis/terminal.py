@@ -1,6 +1,6 @@
 """Terminal rendering of the status and the final summary.
 
-Logged text is always wrapped in `Text`, so that Rich does not parse it as markup.
+Logged text passes through `render_text`, so that neither Rich nor the terminal interprets it.
 """
 
 from collections import Counter
@@ -14,11 +14,56 @@ from rich.table import Table
 from rich.text import Text
 
 from ltps.analysis.delivery import format_link
-from ltps.analysis.report import Evaluation, JobReport
+from ltps.analysis.incidents import Incident
+from ltps.analysis.report import JobReport
 from ltps.analysis.status import JobStatus
+from ltps.analysis.step_breakdown import StepBreakdown
+from ltps.analysis.text import escape_control_characters
 
 MAX_LISTED_ITEM_COUNT = 12
 _LEVEL_STYLES = {"good": "bold green", "warning": "bold yellow", "failed": "bold red"}
+PART_LABELS = {
+    "computation": "computation",
+    "push": "push",
+    "slow_workers": "slow workers",
+    "relay": "relay hop",
+    "aggregator": "aggregator hop",
+    "shard": "shard hop",
+    "transfer": "update and transfer",
+}
+
+
+def render_text(text: str, style: str = "") -> Text:
+    return Text(escape_control_characters(text, "\n"), style)
+
+
+def format_cost(lost_time_s: float, recomputed_step_count: int) -> str:
+    duration = f"{lost_time_s:.1f} s" if lost_time_s < 60 else format_duration(lost_time_s)
+    return f"{duration} lost, {recomputed_step_count} steps recomputed"
+
+
+def describe_last_nodes(breakdown: StepBreakdown) -> list[str]:
+    return [
+        f"{last.receiver}s waited last for {last.node} in {last.step_fraction:.0%} of the steps"
+        for last in breakdown.last_nodes
+    ]
+
+
+def _format_breakdown(breakdown: StepBreakdown | None) -> str:
+    if breakdown is None:
+        return ""
+    parts = [f"{PART_LABELS[name]} {ms:.0f} ms" for name, ms in breakdown.parts_ms.items()]
+    return "\n".join([", ".join(parts), *describe_last_nodes(breakdown)])
+
+
+def _format_incident(incident: Incident) -> str:
+    cost = format_cost(incident.lost_time_s or 0, incident.recomputed_step_count)
+    return f"{datetime.fromtimestamp(incident.time):%H:%M:%S} {incident.description} ({cost})"
+
+
+def describe_evaluated_step(step: int | None, saved_step: int | None) -> str:
+    is_other_step = saved_step is not None and step != saved_step
+    return f"step {step}" + (f", not the saved step {saved_step}" if is_other_step else "")
 
 
 def format_duration(duration_s: float) -> str:
@@ -36,7 +81,8 @@ def format_value(value: float | None) -> str:
 def format_metrics(values: Mapping[str, float | None], max_count: int = 4) -> str:
     """Format at most `max_count` metrics, omitting slices unless there is nothing else."""
     names = [name for name in values if "/" not in name] or list(values)
-    return ", ".join(f"{name} {format_value(values[name])}" for name in names[:max_count])
+    items = [f"{name} {format_value(values[name])}" for name in names[:max_count]]
+    return escape_control_characters(", ".join(items))
 
 
 def truncate_items(items: list[str]) -> list[str]:
@@ -73,12 +119,14 @@ def _render_fields(fields: Iterable[tuple[str, RenderableType]]) -> Table:
     grid.add_column(overflow="fold")
     for label, value in fields:
         if value:
-            grid.add_row(Text(label), Text(value) if isinstance(value, str) else value)
+            grid.add_row(
+                render_text(label), render_text(value) if isinstance(value, str) else value
+            )
     return grid
 
 
 def render_warning(message: str) -> Text:
-    return Text(f"warning: {message}", style="yellow")
+    return render_text(f"warning: {message}", "yellow")
 
 
 def render_status(status: JobStatus) -> RenderableType:
@@ -86,6 +134,10 @@ def render_status(status: JobStatus) -> RenderableType:
     if status.checkpoint_age_s is not None:
         checkpoint += f", saved {format_duration(status.checkpoint_age_s)} ago"
     evaluation = format_metrics(status.evaluation_metrics)
+    evaluated_step = describe_evaluated_step(status.evaluation_step, status.saved_step)
+    incidents = [_format_incident(incident) for incident in status.recent_incidents]
+    if len(incidents) > 1:
+        incidents.append(f"in all: {format_cost(status.lost_time_s, status.recomputed_step_count)}")
     node_counts = Counter(node.role for node in status.nodes)
     running_counts = Counter(node.role for node in status.nodes if node.state == "running")
     nodes = [f"{running_counts[role]}/{count} {role}s" for role, count in node_counts.items()]
@@ -102,25 +154,28 @@ def render_status(status: JobStatus) -> RenderableType:
         ("Progress", render_progress(status)),
         ("Projected finish", format_time(finish_time) if finish_time else ""),
         ("Checkpoint", checkpoint),
-        ("Held-out", evaluation and f"{evaluation} (step {status.evaluation_step})"),
+        ("Held-out", evaluation and f"{evaluation} ({evaluated_step})"),
+        ("Step time", _format_breakdown(status.step_breakdown)),
         ("Deadline misses", str(status.deadline_miss_count)),
         ("Delayed steps", str(status.delayed_step_count)),
         ("Running nodes", ", ".join(nodes) if status.is_active else ""),
         ("Lost nodes", ", ".join(truncate_items(lost_nodes))),
+        ("Incidents", "\n".join(incidents)),
         ("Worst links", "\n".join(links) or "no loss in the last 60 steps"),
     ]
     return Group(_render_fields(fields), *map(render_warning, truncate_items(status.warnings)))
 
 
-def _describe_evaluations(evaluations: list[Evaluation]) -> list[tuple[str, RenderableType]]:
+def _describe_evaluations(report: JobReport) -> list[tuple[str, RenderableType]]:
     """Return one field per metric: its last value, its first value and the range of its slices."""
-    first, last = evaluations[0], evaluations[-1]
+    first, last = report.evaluations[0], report.evaluations[-1]
+    last_step = describe_evaluated_step(last.step, report.saved_step)
     fields: list[tuple[str, RenderableType]] = []
     metrics = list(dict.fromkeys(name.partition("/")[0] for name in last.values))
     for metric in metrics[:MAX_LISTED_ITEM_COUNT]:
         lines = []
         if metric in last.values:
-            lines.append(f"{format_value(last.values[metric])} at step {last.step}")
+            lines.append(f"{format_value(last.values[metric])} at {last_step}")
             if first is not last and metric in first.values:
                 lines[0] += f" ({format_value(first.values[metric])} at step {first.step})"
         slices = sorted(
@@ -136,14 +191,17 @@ def _describe_evaluations(evaluations: list[Evaluation]) -> list[tuple[str, Rend
 
 
 def render_summary(report: JobReport) -> RenderableType:
-    fields = _describe_evaluations(report.evaluations) if report.evaluations else []
+    fields = _describe_evaluations(report) if report.evaluations else []
     times = report.step_time_ms
     if times.max is not None:
         text = f"p50 {times.p50:.1f} ms, p99 {times.p99:.1f} ms, max {times.max:.1f} ms"
         deadline = "not configured"
         if report.step_deadline_ms:
             deadline = f"{report.step_deadline_ms:g} ms, {report.deadline_miss_count} misses"
-        fields += [("Step time", text), ("Deadline", deadline)]
+        fields += [
+            ("Step time", f"{text}\n{_format_breakdown(report.step_breakdown)}".strip()),
+            ("Deadline", deadline),
+        ]
     if report.shards:
         shards = [Text(f"shard {s.index}: {s.missing_fraction:.1%}") for s in report.shards]
         gradients = (
@@ -153,6 +211,9 @@ def render_summary(report: JobReport) -> RenderableType:
         )
         fields += [("Missing fraction", Columns(shards, padding=(0, 3))), ("Gradients", gradients)]
     fields.append(("Loss bursts", "\n".join(report.verdict.notes)))
+    fields.append(("Effect of loss", report.verdict.loss_effect or ""))
+    if report.lost_time_s or report.recomputed_step_count:
+        fields.append(("Incidents", format_cost(report.lost_time_s, report.recomputed_step_count)))
     fields.append(("Saved step", "none" if report.saved_step is None else str(report.saved_step)))
-    headline = Text(report.verdict.headline, style=_LEVEL_STYLES[report.verdict.level])
+    headline = render_text(report.verdict.headline, _LEVEL_STYLES[report.verdict.level])
     return Group(headline, _render_fields(fields))

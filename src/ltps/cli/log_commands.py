@@ -1,10 +1,13 @@
 """What the commands that read an output directory share."""
 
+import json
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
 import typer
+
+from ltps.analysis.text import escape_control_characters
 
 OutputDirectoryArgument = Annotated[
     Path, typer.Argument(metavar="DIR", help="The job's output directory.")
@@ -13,4 +16,9 @@ JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 
 
 def print_json(value: object) -> None:
-    typer.echo(msgspec.json.format(msgspec.json.encode(value)))
+    """Print ASCII only: terminals also interpret control characters that JSON leaves unescaped."""
+    typer.echo(json.dumps(json.loads(msgspec.json.encode(value)), indent=2))
+
+
+def print_line(text: str) -> None:
+    typer.echo(escape_control_characters(text))

@@ -9,8 +9,9 @@ from ltps.analysis.report import build_report
 from ltps.analysis.status import has_live_process
 from ltps.analysis.summary_file import load_summary
 from ltps.analysis.verification import verify_records
-from ltps.cli.log_commands import JsonOption, OutputDirectoryArgument, print_json
+from ltps.cli.log_commands import JsonOption, OutputDirectoryArgument, print_json, print_line
 from ltps.config.loading import ConfigError
+from ltps.launcher.directories import MODEL_FILE_NAME
 from ltps.logs.event_log import read_events
 
 
@@ -20,20 +21,25 @@ def write_report(
     output_file: Annotated[
         Path | None, typer.Option(help="The HTML file.", show_default="DIR/report.html")
     ] = None,
-    verify: Annotated[bool, typer.Option(help="Include `ltps verify` in the HTML page.")] = True,
+    verify: Annotated[bool, typer.Option(help="Include `ltps verify` in the verdict.")] = True,
 ) -> None:
     """Write a self-contained HTML report with a verdict, or print its figures as JSON."""
     summary = load_summary(output_directory)
+    verification = verify_records(read_events(output_directory)) if verify else None
+    report = build_report(summary, has_live_process(summary), verification)
+    model_path = output_directory.resolve() / MODEL_FILE_NAME
+    # Only a finished job exports a model; any other file is from an earlier run.
+    if report.state == "finished" and model_path.exists():
+        report.model_path = str(model_path)
     if as_json:
-        print_json(build_report(summary, has_live_process(summary)))
+        print_json(report)
         return
     try:
         from ltps.analysis.html_report import render_html
     except ModuleNotFoundError as error:
         raise ConfigError(f"the HTML report needs {error.name}: install ltps[report]") from None
     output_file = output_file or output_directory / "report.html"
-    verification = verify_records(read_events(output_directory)) if verify else None
-    report = build_report(summary, has_live_process(summary), verification)
     page = render_html(output_directory.resolve().name, summary, report, verification)
     output_file.write_text(page, encoding="utf-8")
-    typer.echo(f"{report.verdict.level}: {report.verdict.headline}\nwrote {output_file}")
+    print_line(f"{report.verdict.level}: {report.verdict.headline}")
+    print_line(f"wrote {output_file}")

@@ -3,18 +3,18 @@
 import typer
 
 from ltps.analysis.records import require_logs
-from ltps.analysis.verification import VerificationResult, verify_records
-from ltps.cli.log_commands import JsonOption, OutputDirectoryArgument, print_json
-from ltps.exchange.assignment import ExitCode
+from ltps.analysis.verification import VerificationExitCode, VerificationResult, verify_records
+from ltps.cli.log_commands import JsonOption, OutputDirectoryArgument, print_json, print_line
 from ltps.logs.event_log import read_events
 
 _STATUS_COLORS = {"passed": "green", "violated": "red"}
 
 
 def verify_logs(output_directory: OutputDirectoryArgument, as_json: JsonOption = False) -> None:
-    """Check a job's logs against the five promises.
+    """Check a job's logs against the promises.
 
-    Exits with 1 on a violation, and with 2 if the logs are insufficient for a result.
+    Exits with 1 on a violation, with 2 if the logs are insufficient for a result, and with 3 if
+    steps missed the deadline while its assumptions did not hold.
     """
     require_logs(output_directory)
     result = verify_records(read_events(output_directory))
@@ -22,8 +22,7 @@ def verify_logs(output_directory: OutputDirectoryArgument, as_json: JsonOption =
         print_json(result)
     else:
         _print_result(result)
-    if not result.is_passed:
-        raise typer.Exit(ExitCode.FAILED if result.violations else ExitCode.INVALID_INPUT)
+    raise typer.Exit(int(result.exit_code))
 
 
 def _print_result(result: VerificationResult) -> None:
@@ -36,8 +35,10 @@ def _print_result(result: VerificationResult) -> None:
         if omitted_count := promise.violation_count - len(promise.violations):
             lines.append(f"and {omitted_count} more violations")
         for line in lines + promise.notes:
-            typer.echo(f"   {line}")
+            print_line(f"   {line}")
     for gap in result.gaps:
-        typer.echo(f"Not checkable: {gap}")
-    if not result.is_passed and not result.violations:
+        print_line(f"Not checkable: {gap}")
+    if result.exit_code == VerificationExitCode.DEADLINE_MISSED:
+        typer.echo("error: steps missed the deadline while its assumptions did not hold", err=True)
+    elif result.exit_code == VerificationExitCode.INSUFFICIENT_LOGS:
         typer.echo("error: the logs are insufficient to verify the promises", err=True)

@@ -2,9 +2,12 @@
 
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from itertools import combinations
 
-from ltps.analysis.verification.check import PromiseCheck, describe_step
-from ltps.analysis.verification.history import History, ProcessLog, format_names
+from ltps.analysis.text import format_names
+from ltps.analysis.verification.check import PromiseCheck, describe_step, get_account_key
+from ltps.analysis.verification.history import History, ProcessLog
+from ltps.analysis.verification.masks import create_mask, list_indices
 from ltps.logs.base import Event
 from ltps.logs.exchange_events import (
     AccountClosed,
@@ -15,6 +18,9 @@ from ltps.logs.exchange_events import (
     StepClosed,
     WorkerStep,
 )
+
+_SETTLED_DISCARD_REASONS = ("expired", "non_finite", "uncompensated")
+"""With any other reason, a message ended without a receipt or a step without a close."""
 
 
 @dataclass
@@ -27,12 +33,37 @@ class _Receiver:
     """By sender role."""
     accepted_counts: Counter[tuple[str, str]] = field(default_factory=Counter)
     """By sender role and site."""
+    spans: dict[str, list[list[int]]] = field(default_factory=lambda: defaultdict(list))
+    """By role: [first step, last step, senders], for the steps before `accepted_senders`."""
+
+    def archive_steps(self, stop_step: float) -> None:
+        for step, role in sorted(key for key in self.accepted_senders if key[0] < stop_step):
+            spans, mask = self.spans[role], self.accepted_senders.pop((step, role))
+            if spans and spans[-1][1:] == [step - 1, mask]:
+                spans[-1][1] = step
+            else:
+                spans.append([step, step, mask])
+
+    def find_shared_message(self, other: "_Receiver") -> str | None:
+        """Describe a message that both receivers accepted. All steps must be archived."""
+        for role, mask in self.all_senders.items():
+            if not mask & other.all_senders[role]:
+                continue
+            ours, theirs = sorted(self.spans[role]), sorted(other.spans[role])
+            while ours and theirs:
+                step, shared = max(ours[-1][0], theirs[-1][0]), ours[-1][2] & theirs[-1][2]
+                if shared and step <= min(ours[-1][1], theirs[-1][1]):
+                    return f"the message of {role}:{shared.bit_length() - 1} for step {step}"
+                (ours if ours[-1][0] == step else theirs).pop()
+        return None
 
 
 @dataclass
 class _Sender:
     account: GradientAccount = field(default_factory=GradientAccount)
     is_closed: bool = False
+    earlier_accepted_count: int = 0
+    """Of the closed accounts of earlier aggregators of the same shard in this process."""
     has_abandoned_messages: bool = False
     """The sender stopped before all receipts arrived, so it undercounts the accepted chunks."""
 
@@ -61,9 +92,9 @@ class AtMostOnceCheck(PromiseCheck):
         elif isinstance(event, GradientForwarded | AccountClosed):
             sender = self._check_account(log, event.generation, event.shard, event.account)
             sender.is_closed = isinstance(event, AccountClosed)
-        elif isinstance(event, GradientDiscarded) and event.reason in ("rollback", "shutdown"):
+        elif isinstance(event, GradientDiscarded) and event.reason not in _SETTLED_DISCARD_REASONS:
             if event.is_in_account:
-                shard = None if log.node.startswith("worker") else event.shard
+                shard = get_account_key(log, event.shard)
                 self._senders[event.generation][log, shard].has_abandoned_messages = True
             else:
                 self._interrupted_generations.add(event.generation)
@@ -71,7 +102,10 @@ class AtMostOnceCheck(PromiseCheck):
     def _check_account(
         self, log: ProcessLog, generation: int, shard: int | None, account: GradientAccount
     ) -> _Sender:
-        sender = self._senders[generation][log, shard]
+        sender = self._senders[generation][log, get_account_key(log, shard)]
+        if sender.is_closed:
+            sender.earlier_accepted_count += sender.account.accepted_chunk_count
+            sender.is_closed = False
         sender.account = account
         settled_count = account.applied + account.rescaled + account.discarded
         if settled_count > account.computed:
@@ -89,8 +123,7 @@ class AtMostOnceCheck(PromiseCheck):
         for group in groups:
             if problem := self._add_group(receiver, group, event.step):
                 self.add_violation(f"{describe_step(log, event)}: {problem}")
-        for key in [key for key in receiver.accepted_senders if key[0] < event.step - bound]:
-            del receiver.accepted_senders[key]
+        receiver.archive_steps(event.step - bound)
 
         accepted_count = sum(group.accepted_chunk_count for group in groups)
         if event.summed_chunk_count != accepted_count:
@@ -111,8 +144,8 @@ class AtMostOnceCheck(PromiseCheck):
         """Record the group's senders, and describe what is wrong with it, if anything."""
         role, problem = group.sender_role, None
         accepted = receiver.accepted_senders.get((group.step, role), 0)
-        for first, last in group.senders:
-            mask = (2 << last) - (1 << first)
+        for senders in group.senders:
+            mask = create_mask([senders])
             if repeated := accepted & mask:
                 sender = f"{role}:{repeated.bit_length() - 1}"
                 problem = f"accepted the message of {sender} for step {group.step} a second time"
@@ -140,15 +173,21 @@ class AtMostOnceCheck(PromiseCheck):
             )
 
     def _check_routes(self, generation: int) -> None:
-        """Receivers deduplicate independently, so a worker must reach a shard through only one."""
-        routed_workers: Counter[int] = Counter()
-        for (log, shard), receiver in self._receivers[generation].items():
-            if repeated := routed_workers[shard] & receiver.all_senders["worker"]:
-                self.add_violation(
-                    f"generation {generation}: {log.node} and another receiver both accepted "
-                    f"gradients of worker:{repeated.bit_length() - 1} for shard {shard}"
+        """Receivers deduplicate independently, so only one may accept each message."""
+        receivers = self._receivers[generation]
+        for receiver in receivers.values():
+            receiver.archive_steps(float("inf"))
+        for (log, shard), (other_log, other_shard) in combinations(receivers, 2):
+            # A relay, whose shard is -1, receives for all shards.
+            if (shard == other_shard or -1 in (shard, other_shard)) and (
+                message := receivers[log, shard].find_shared_message(
+                    receivers[other_log, other_shard]
                 )
-            routed_workers[shard] |= receiver.all_senders["worker"]
+            ):
+                self.add_violation(
+                    f"generation {generation}, shard {max(shard, other_shard)}: {other_log.node} "
+                    f"and another receiver ({log.node}) both accepted {message}"
+                )
 
     def _compare_receipts(self, generation: int) -> bool:
         """A sender carries forward what it counts as not accepted, so both sides must agree.
@@ -156,29 +195,38 @@ class AtMostOnceCheck(PromiseCheck):
         Return whether the logs allowed every comparison.
         """
         receivers, senders = self._receivers[generation], self._senders[generation]
-        if self.history.get_servers(generation) != {log.node for log, _ in receivers} or any(
+        if self.history.get_servers(generation) - {log.node for log, _ in receivers} or any(
             log.missing_event_count or not log.has_end_of(generation) for log, _ in receivers
         ):
             return False
+        # A killed server or relay may have sent receipts without logging any step.
+        if any(
+            not log.generations and not log.header.is_end_of_log
+            for log in self.history.list_logs("server:") + self.history.list_logs("relay:")
+        ):
+            return False
         receiver_counts: Counter[tuple[str, str]] = Counter()
-        worker_mask = 0
+        sender_nodes = set()
         for receiver in receivers.values():
             receiver_counts += receiver.accepted_counts
-            worker_mask |= receiver.all_senders["worker"]
-        workers = {f"worker:{i}" for i in range(worker_mask.bit_length()) if worker_mask >> i & 1}
-        if workers - {log.node for log, _ in senders}:
+            for role, mask in receiver.all_senders.items():
+                sender_nodes |= {f"{role}:{index}" for index in list_indices(mask)}
+        if sender_nodes - {log.node for log, _ in senders}:
             return False
 
         sender_counts: Counter[tuple[str, str]] = Counter()
         # A killed worker may have pushed steps without logging any of them.
         inexact_keys = {
-            ("worker", log.header.site)
-            for log in self.history.list_logs("worker")
+            (role, log.header.site)
+            for role in ("worker", "relay")
+            for log in self.history.list_logs(role)
             if not log.has_end_of(generation)
         }
         for (log, _), sender in senders.items():
             key = (log.node.partition(":")[0], log.header.site)
-            sender_counts[key] += sender.account.accepted_chunk_count
+            sender_counts[key] += (
+                sender.earlier_accepted_count + sender.account.accepted_chunk_count
+            )
             if sender.has_abandoned_messages or not sender.is_closed or log.missing_event_count:
                 inexact_keys.add(key)
         for key in sorted(sender_counts | receiver_counts):

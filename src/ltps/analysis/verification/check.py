@@ -13,7 +13,8 @@ MAX_LISTED_VIOLATION_COUNT = 20
 FRACTION_TOLERANCE = 1e-4
 """Logged fractions are rounded."""
 
-PromiseStatus = Literal["passed", "violated", "not configured", "not checkable"]
+PromiseStatus = Literal["passed", "violated", "missed", "not configured", "not checkable"]
+"""With "missed", steps missed the deadline while its assumptions did not hold."""
 
 
 class PromiseResult(msgspec.Struct):
@@ -68,8 +69,11 @@ class PromiseCheck(ABC):
 
 
 def describe_step(log: ProcessLog, event: StepClosed) -> str:
-    prefix = "aggregator of " if event.hop == "aggregator" else ""
-    return (
-        f"{prefix}shard {event.shard} on {log.node}, "
-        f"generation {event.generation}, step {event.step}"
-    )
+    prefix = "" if event.hop == "shard" else f"{event.hop} of "
+    subject = log.node if event.shard < 0 else f"{prefix}shard {event.shard} on {log.node}"
+    return f"{subject}, generation {event.generation}, step {event.step}"
+
+
+def get_account_key(log: ProcessLog, shard: int | None) -> int | None:
+    """A server has one account per aggregated shard, and any other sender a single one."""
+    return shard if log.node.startswith("server") else None

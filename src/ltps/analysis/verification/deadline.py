@@ -3,16 +3,19 @@
 from collections import Counter, defaultdict
 
 from ltps.analysis.restore_discards import RestoreDiscards
-from ltps.analysis.verification.assumptions import AssumptionEvidence
+from ltps.analysis.text import format_names
+from ltps.analysis.verification.assumptions import DeadlineMiss
 from ltps.analysis.verification.check import (
     FRACTION_TOLERANCE,
     PromiseCheck,
     PromiseStatus,
     describe_step,
+    get_account_key,
 )
-from ltps.analysis.verification.history import History, ProcessLog, format_names
+from ltps.analysis.verification.evidence import EvidenceCollector
+from ltps.analysis.verification.history import History, ProcessLog
 from ltps.logs.base import Event
-from ltps.logs.control_events import GenerationStarted
+from ltps.logs.control_events import GenerationStarted, ShardActivated
 from ltps.logs.exchange_events import (
     AccountClosed,
     GradientAccount,
@@ -33,14 +36,15 @@ class DeadlineCheck(PromiseCheck):
 
     def __init__(self, history: History) -> None:
         super().__init__(history)
-        self._evidence = AssumptionEvidence(history)
+        self._evidence = EvidenceCollector(history)
+        self._miss_status: PromiseStatus | None = None
         self._restore_discards = RestoreDiscards()
         self._has_deadline = False
         self._misses: dict[tuple[int, int], tuple[float, float, str]] = {}
         """The longest step time, the deadline and the node, by generation and step."""
         self._unhealthy_miss_counts: Counter[str] = Counter()
-        self._last_steps: dict[tuple[ProcessLog, int, int], tuple[int, int]] = {}
-        """The last closed step and the log's missing event count, by log, generation and shard."""
+        self._last_steps: dict[tuple[ProcessLog, int, str, int], tuple[int, int]] = {}
+        """The last closed step and the missing event count, by log, generation, hop and shard."""
         self._logged_discard_counts: Counter[tuple[ProcessLog, int, int | None]] = Counter()
 
     def check_event(self, log: ProcessLog, event: Event) -> None:
@@ -55,15 +59,15 @@ class DeadlineCheck(PromiseCheck):
         self._evidence.add_other_event(log, event)
         if isinstance(event, GradientForwarded | AccountClosed):
             self._check_account(log, event.generation, event.shard, event.account)
-            if isinstance(event, AccountClosed) and event.account.pending:
-                self.add_violation(
-                    f"{log.node}, generation {event.generation}: {event.account.pending} blocks "
-                    "were neither applied nor logged as discarded"
-                )
+            if isinstance(event, AccountClosed):
+                self._close_account(log, event)
+        elif isinstance(event, ShardActivated):
+            position = (event.step - 1, log.missing_event_count)
+            self._last_steps[log, event.generation, "shard", event.shard] = position
         elif isinstance(event, GradientCarried | GenerationStarted):
             self._restore_discards.add_event(event)
         elif isinstance(event, GradientDiscarded) and event.is_in_account:
-            shard = None if log.node.startswith("worker") else event.shard
+            shard = get_account_key(log, event.shard)
             self._logged_discard_counts[log, event.generation, shard] += event.block_count
             compensation = self.history.get_settings(event.generation).sync.compensation
             if event.reason == "uncompensated" and compensation == "none":
@@ -71,6 +75,16 @@ class DeadlineCheck(PromiseCheck):
                     f"{log.node}, generation {event.generation}, step {event.origin_step}: "
                     f'{event.block_count} blocks were lost with sync.compensation = "none"'
                 )
+
+    def _close_account(self, log: ProcessLog, event: AccountClosed) -> None:
+        del self._logged_discard_counts[log, event.generation, get_account_key(log, event.shard)]
+        if event.shard is not None:
+            self._last_steps.pop((log, event.generation, "aggregator", event.shard), None)
+        if event.account.pending:
+            self.add_violation(
+                f"{log.node}, generation {event.generation}: {event.account.pending} blocks "
+                "were neither applied nor logged as discarded"
+            )
 
     def _check_step_time(self, log: ProcessLog, event: WorkerStep | StepClosed) -> None:
         self.checked_event_count += 1
@@ -101,8 +115,11 @@ class DeadlineCheck(PromiseCheck):
                 f"{describe_step(log, event)}: logged a missing fraction of "
                 f"{event.missing_fraction:.2%}, but its counts give {fraction:.2%}"
             )
-        key = (log, event.generation, event.shard)
+        key = (log, event.generation, event.hop, event.shard)
         started = self.history.generations.get(event.generation)
+        is_rerouted = event.generation in self.history.rerouted_generations
+        if event.hop != "shard" and (is_rerouted or event.hop != "aggregator"):
+            started = None  # A relay or a rerouted aggregator can start at any step.
         initial = ((started.first_step if started else event.step) - 1, 0)
         last_step, missing_event_count = self._last_steps.get(key, initial)
         self._last_steps[key] = (event.step, log.missing_event_count)
@@ -121,6 +138,7 @@ class DeadlineCheck(PromiseCheck):
                 f"{log.node}, generation {generation}: computed {account.computed} blocks, "
                 f"but accounts for {total}"
             )
+        shard = get_account_key(log, shard)
         logged_count = self._logged_discard_counts[log, generation, shard]
         if account.discarded != logged_count and not log.missing_event_count:
             self._logged_discard_counts[log, generation, shard] = account.discarded
@@ -134,14 +152,17 @@ class DeadlineCheck(PromiseCheck):
         examples = defaultdict(list)
         for (generation, step), (interval_ms, deadline_ms, node) in sorted(self._misses.items()):
             miss = f"generation {generation}, step {step} took {interval_ms:.0f} ms on {node}"
-            cause = self._evidence.find_cause(generation, step, interval_ms - deadline_ms)
-            if cause is None:
-                self.add_violation(
-                    f"{miss} (step_deadline_ms = {deadline_ms:g}), and the logs show no loss "
-                    "above 10%, slow path, paused server or slow workers"
-                )
+            evidence, excess_ms = self._evidence.generations[generation], interval_ms - deadline_ms
+            result, cause = DeadlineMiss(
+                self.history, evidence, (generation, step), excess_ms
+            ).find_cause()
+            if result == "violation":
+                self.add_violation(f"{miss} (step_deadline_ms = {deadline_ms:g}): {cause}")
                 continue
             kind, _, details = cause.partition(": ")
+            if result == "not checkable":
+                kind, details, self._miss_status = "unknown", cause, result
+            self._miss_status = self._miss_status or "missed"
             miss_counts[kind] += 1
             if miss_counts[kind] <= MAX_LISTED_MISS_COUNT:
                 examples[kind].append(f"  {miss}: {details}")
@@ -161,4 +182,4 @@ class DeadlineCheck(PromiseCheck):
     def get_status(self) -> PromiseStatus:
         if self.checked_event_count and not self._has_deadline:
             return "not configured"
-        return super().get_status()
+        return self._miss_status or super().get_status()

@@ -5,8 +5,9 @@ from dataclasses import dataclass, field
 import msgspec
 
 from ltps.analysis.records import Header
+from ltps.analysis.text import format_names
 from ltps.logs.base import Event
-from ltps.logs.control_events import GenerationStarted, JobStarted, ProcessStarted
+from ltps.logs.control_events import GenerationStarted, JobStarted, PlacementChanged, ProcessStarted
 from ltps.logs.exchange_events import StepClosed, WorkerStep
 
 
@@ -22,9 +23,14 @@ class ClusterSettings(msgspec.Struct):
     shard_count: int
 
 
+class DataSettings(msgspec.Struct, frozen=True):
+    scope: str = "global"
+
+
 class Settings(msgspec.Struct):
     sync: SyncSettings
     cluster: ClusterSettings
+    data: DataSettings = DataSettings()
 
 
 @dataclass(eq=False)
@@ -56,6 +62,9 @@ class History:
     def __init__(self) -> None:
         self.logs: dict[str, ProcessLog] = {}
         self.generations: dict[int, GenerationStarted] = {}
+        self.rerouted_generations: set[int] = set()
+        """Those in which shards or aggregators moved without a rollback."""
+        self._shard_servers: dict[int, set[int]] = {}
         self._coordinator_settings: dict[ProcessLog, Settings] = {}
         self._generation_settings: dict[int, Settings] = {}
 
@@ -79,7 +88,11 @@ class History:
             log.host = event.host
         elif isinstance(event, JobStarted):
             self._coordinator_settings[log] = msgspec.convert(event.config, Settings)
+        elif isinstance(event, PlacementChanged):
+            self.rerouted_generations.add(event.generation)
+            self._shard_servers.setdefault(event.generation, set()).update(event.shard_servers)
         elif isinstance(event, GenerationStarted):
+            self._shard_servers.setdefault(event.generation, set()).update(event.shard_servers)
             self.generations.setdefault(event.generation, event)
             if settings := self._coordinator_settings.get(log):
                 self._generation_settings.setdefault(event.generation, settings)
@@ -98,8 +111,8 @@ class History:
         return self.generations[generation].first_step if generation in self.generations else 0
 
     def get_servers(self, generation: int) -> set[str]:
-        started = self.generations.get(generation)
-        return {f"server:{index}" for index in started.shard_servers} if started else set()
+        """Return the servers that hosted a shard at any time in `generation`."""
+        return {f"server:{index}" for index in self._shard_servers.get(generation, ())}
 
     def get_settings(self, generation: int) -> Settings:
         """Return the settings of the run that started `generation`; a rerun may change them."""
@@ -132,9 +145,3 @@ class History:
         if numbers := [str(n) for n in self._generation_settings if n not in self.generations]:
             gaps.append(f"no coordinator's log has the start of generation {format_names(numbers)}")
         return gaps
-
-
-def format_names(names: list[str], max_count: int = 4) -> str:
-    unique_names = sorted(set(names), key=lambda name: (len(name), name))
-    suffix = f" and {len(unique_names) - max_count} more" if len(unique_names) > max_count else ""
-    return ", ".join(unique_names[:max_count]) + suffix

@@ -5,7 +5,13 @@ from collections import Counter
 from ltps.analysis.verification.check import FRACTION_TOLERANCE, PromiseCheck, describe_step
 from ltps.analysis.verification.history import History, ProcessLog
 from ltps.logs.base import Event
-from ltps.logs.exchange_events import GradientDiscarded, GradientForwarded, StepClosed, StepDelayed
+from ltps.logs.exchange_events import (
+    AccountClosed,
+    GradientDiscarded,
+    GradientForwarded,
+    StepClosed,
+    StepDelayed,
+)
 
 DISCARD_WINDOW_STEP_COUNT = 64
 
@@ -17,7 +23,8 @@ class LossLimitCheck(PromiseCheck):
     def __init__(self, history: History) -> None:
         super().__init__(history)
         self._delayed_versions: dict[tuple[ProcessLog, int], tuple[int, int]] = {}
-        # Both are indexed by an aggregator's log, generation and shard.
+        # These are indexed by an aggregator's log, generation and shard.
+        self._step_counts: Counter[tuple[ProcessLog, int, int | None]] = Counter()
         self._expired_counts: Counter[tuple[ProcessLog, int, int | None]] = Counter()
         self._computed_counts: Counter[tuple[ProcessLog, int, int | None]] = Counter()
         # Both are indexed by generation, shard, site and window.
@@ -34,18 +41,24 @@ class LossLimitCheck(PromiseCheck):
                 )
         elif isinstance(event, GradientDiscarded) and event.reason == "expired":
             self._expired_counts[log, event.generation, event.shard] += event.block_count
-        elif isinstance(event, GradientForwarded):
+        elif isinstance(event, GradientForwarded) and log.node.startswith("server"):
             self._close_discard_window(log, event)
-        elif isinstance(event, StepClosed):
+        elif isinstance(event, AccountClosed):
+            for counts in (self._expired_counts, self._computed_counts, self._step_counts):
+                del counts[log, event.generation, event.shard]
+        elif isinstance(event, StepClosed) and event.hop != "relay":
+            # A relay's absent workers count against the limit of the next hop.
             self.checked_event_count += 1
             for problem in self._find_problems(log, event):
                 self.add_violation(f"{describe_step(log, event)}: {problem}")
 
     def _close_discard_window(self, log: ProcessLog, event: GradientForwarded) -> None:
         window, offset = divmod(event.step, DISCARD_WINDOW_STEP_COUNT)
-        if offset < DISCARD_WINDOW_STEP_COUNT - 1:
-            return
         key = (log, event.generation, event.shard)
+        self._step_counts[key] += 1
+        # An aggregator that started late in a window is checked at the end of the next one.
+        if offset < DISCARD_WINDOW_STEP_COUNT - 1 or self._step_counts[key] < offset / 2:
+            return
         computed_count = event.account.computed - self._computed_counts[key]
         self._computed_counts[key] = event.account.computed
         fraction = self._expired_counts.pop(key, 0) / max(1, computed_count)

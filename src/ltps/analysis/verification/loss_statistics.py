@@ -60,3 +60,11 @@ class DispersionEstimator:
         while (rank := rank + self._statistic_counts[median]) < lossy_pair_count / 2:
             median += 1
         return median / _CHI_SQUARED_MEDIAN if median > _MAX_INDEPENDENT_MEDIAN else 1.0
+
+
+def describe_excess_loss(lost_count: float, sent_count: float, path: str) -> tuple[float, str]:
+    """Return the log-likelihood ratio and the cause, or (0, "") for insignificant loss."""
+    ratio = compute_log_likelihood_ratio(lost_count, sent_count)
+    if ratio <= MIN_LOG_LIKELIHOOD_RATIO:
+        return 0.0, ""
+    return ratio, f"loss above 10%: {lost_count / sent_count:.0%} {path}"

@@ -1,5 +1,6 @@
 """Runs all checks over a stream of log records."""
 
+import enum
 from collections import Counter
 from collections.abc import Iterable, Mapping
 from typing import Any
@@ -13,9 +14,11 @@ from ltps.analysis.verification.checkpoints import CheckpointCheck
 from ltps.analysis.verification.deadline import DeadlineCheck
 from ltps.analysis.verification.history import History
 from ltps.analysis.verification.loss_limit import LossLimitCheck
+from ltps.analysis.verification.same_data import SameDataCheck
 from ltps.analysis.verification.versions import VersionCheck
 from ltps.logs.control_events import CheckpointSaved
 from ltps.logs.exchange_events import GradientDiscarded, GradientForwarded, StepClosed, WorkerStep
+from ltps.logs.training_events import ReadersChanged
 
 _EVENTS_WITH_SETTINGS = (
     WorkerStep,
@@ -23,12 +26,23 @@ _EVENTS_WITH_SETTINGS = (
     GradientDiscarded,
     GradientForwarded,
     CheckpointSaved,
+    ReadersChanged,
 )
+_SAME_MODEL_NOTE = "it compares paired runs, which one job's logs cannot show"
+
+
+class VerificationExitCode(enum.IntEnum):
+    PASSED = 0
+    VIOLATED = 1
+    INSUFFICIENT_LOGS = 2
+    DEADLINE_MISSED = 3
+    """No violation, but steps missed the deadline while its assumptions did not hold."""
 
 
 class VerificationResult(msgspec.Struct):
     is_passed: bool
-    """False if a promise is violated, and also if the logs are insufficient for a result."""
+    """Whether `exit_code` is 0."""
+    exit_code: VerificationExitCode
     promises: list[PromiseResult]
     gaps: list[str]
     """The parts of the history that the logs do not cover."""
@@ -50,6 +64,7 @@ class Verifier:
             DeadlineCheck(history),
             CheckpointCheck(history),
             LossLimitCheck(history),
+            SameDataCheck(history),
         ]
         self._unchecked_counts: Counter[str] = Counter()
 
@@ -80,12 +95,18 @@ class Verifier:
         for reason, count in self._unchecked_counts.items():
             gaps.append(f"{count} events were not checked: {reason}")
         # A job that has run steps need not have reached its first checkpoint.
-        is_passed = not self._unchecked_counts and all(
-            promise.status in ("passed", "not configured")
-            or (promise.status == "not checkable" and promise.number == CheckpointCheck.number)
-            for promise in promises
-        )
-        return VerificationResult(is_passed, promises, gaps)
+        unchecked = {p.number for p in promises if p.status == "not checkable"}
+        statuses = {promise.status for promise in promises}
+        exit_code = VerificationExitCode.PASSED
+        if "violated" in statuses:
+            exit_code = VerificationExitCode.VIOLATED
+        elif self._unchecked_counts or unchecked - {CheckpointCheck.number}:
+            exit_code = VerificationExitCode.INSUFFICIENT_LOGS
+        elif "missed" in statuses:
+            exit_code = VerificationExitCode.DEADLINE_MISSED
+        same_model = PromiseResult(6, "Same model", "not checkable", 0, 0, [], [_SAME_MODEL_NOTE])
+        promises.insert(same_model.number - 1, same_model)
+        return VerificationResult(not exit_code, exit_code, promises, gaps)
 
 
 def verify_records(records: Iterable[Mapping[str, Any]]) -> VerificationResult:

@@ -1,0 +1,130 @@
+"""How many of each partition's and each site's batches were trained and skipped."""
+
+from collections import Counter
+
+import msgspec
+
+from ltps.analysis.series import divide_or_zero
+from ltps.analysis.text import format_names
+from ltps.logs.training_events import ReadersChanged
+
+MAX_HEALTHY_SKIPPED_FRACTION = 0.05
+"""Of all batches, and of a site's or a partition's beyond those of the most complete one."""
+
+
+class PartitionCounts(msgspec.Struct, array_like=True):
+    site: str = ""
+    trained_count: int = 0
+    lag_count: int = 0
+    """Batches that its worker skipped because it lagged."""
+    restart_count: int = 0
+    """Batches that its worker skipped after restarts."""
+    unread_count: int = 0
+    """Steps for which the coordinator found no reader. They overlap with `restart_count`."""
+    rotated_count: int = 0
+    """Steps of its worker's absence in which the other workers read it in rotation."""
+
+
+class BatchCounts(msgspec.Struct):
+    site: str
+    partition: int | None
+    """None for the total of the site."""
+    trained_count: int = 0
+    skipped_count: int = 0
+
+    @property
+    def skipped_fraction(self) -> float:
+        return divide_or_zero(self.skipped_count, self.trained_count + self.skipped_count)
+
+
+class DataAccount(msgspec.Struct):
+    partitions: dict[int, PartitionCounts] = {}
+    readers: dict[int, ReadersChanged] = {}
+    """The latest event of each generation."""
+
+    def get_partition(self, index: int) -> PartitionCounts:
+        return self.partitions.get(index) or self.partitions.setdefault(index, PartitionCounts())
+
+    def add_readers(self, event: ReadersChanged) -> None:
+        self._count_absence(event.generation, event.step)
+        self.readers[event.generation] = event
+
+    def _count_absence(self, generation: int, stop_step: int) -> None:
+        if (event := self.readers.get(generation)) is None:
+            return
+        for site, indices in event.absent.items():
+            unread = set(event.unread.get(site, ()))
+            for index in indices:
+                partition = self.get_partition(index)
+                partition.site = site
+                if index in unread:
+                    partition.unread_count += max(0, stop_step - event.step)
+                else:
+                    partition.rotated_count += max(0, stop_step - event.step)
+
+    def count_batches(
+        self, scope: str, stop_steps: dict[int, int], lost_counts: dict[int, int]
+    ) -> list[BatchCounts]:
+        """Return the counts by partition, given each generation's end in `stop_steps`.
+
+        `lost_counts` has the steps since the last push of each worker that is still lost.
+        """
+        account = msgspec.convert(msgspec.to_builtins(self), DataAccount)
+        for generation, stop_step in stop_steps.items():
+            account._count_absence(generation, stop_step)
+        # A rotation spreads the skipped batches evenly over its scope.
+        scopes = {i: p.site if scope == "site" else "" for i, p in account.partitions.items()}
+        scope_sizes = Counter(scopes.values())
+        rotated_counts: Counter[str] = Counter()
+        for index, partition in account.partitions.items():
+            rotated_counts[scopes[index]] += partition.rotated_count
+        counts = []
+        for index, partition in sorted(account.partitions.items()):
+            absent_count = max(partition.restart_count, lost_counts.get(index, 0))
+            skipped_count = max(partition.unread_count, absent_count - partition.rotated_count)
+            skipped_count += partition.lag_count
+            skipped_count += round(rotated_counts[scopes[index]] / scope_sizes[scopes[index]])
+            counts.append(
+                BatchCounts(partition.site, index, partition.trained_count, skipped_count)
+            )
+        return counts
+
+
+def sum_by_site(partitions: list[BatchCounts]) -> list[BatchCounts]:
+    sites = {name: BatchCounts(name, None) for name in sorted({p.site for p in partitions})}
+    for partition in partitions:
+        sites[partition.site].trained_count += partition.trained_count
+        sites[partition.site].skipped_count += partition.skipped_count
+    return list(sites.values())
+
+
+def describe_unread_partitions(event: ReadersChanged) -> str:
+    sites = [site for site, partitions in event.unread.items() if partitions]
+    count = sum(map(len, event.unread.values()))
+    return f"{count} partitions in site {format_names(sites)} have no reader"
+
+
+def describe_uneven_data(partitions: list[BatchCounts]) -> list[str]:
+    sites = _select_outliers(sum_by_site(partitions))
+    problems = [
+        f"the data was uneven: site {site.site} skipped {site.skipped_fraction:.1%} of its batches"
+        for site in sites
+    ]
+    site_names = {site.site for site in sites}
+    if outliers := [p for p in _select_outliers(partitions) if p.site not in site_names]:
+        problems.append(
+            f"the data was uneven: up to {max(p.skipped_fraction for p in outliers):.1%} of the "
+            f"batches of partition {format_names(str(p.partition) for p in outliers)} were skipped"
+        )
+    skipped_count = sum(partition.skipped_count for partition in partitions)
+    total = BatchCounts("", None, sum(p.trained_count for p in partitions), skipped_count)
+    if total.skipped_fraction > MAX_HEALTHY_SKIPPED_FRACTION:
+        problems.append(
+            f"lagging or absent workers skipped {total.skipped_fraction:.1%} of all batches"
+        )
+    return problems
+
+
+def _select_outliers(counts: list[BatchCounts]) -> list[BatchCounts]:
+    lowest = min((count.skipped_fraction for count in counts), default=0.0)
+    return [c for c in counts if c.skipped_fraction > lowest + MAX_HEALTHY_SKIPPED_FRACTION]

@@ -1,0 +1,129 @@
+"""Failures, recoveries and placement changes, and what each of them cost."""
+
+import bisect
+import math
+
+import msgspec
+
+from ltps.logs import control_events
+from ltps.logs.exchange_events import StepClosed
+
+LONG_STEP_FACTOR = 1.5
+MAX_LONG_STEP_COUNT = 1000
+CLOCK_TOLERANCE_S = 0.5
+
+
+class Incident(msgspec.Struct):
+    time: float
+    description: str
+    generation: int | None = None
+    """The generation that it started, if it is a restore."""
+    lost_time_s: float | None = None
+    """Waiting and recomputing. Set in reports; None if an earlier incident's figure includes it."""
+    recomputed_step_count: int = 0
+
+
+class GenerationSpan(msgspec.Struct):
+    """The steps that the shards applied in one generation, and the Unix times of the closes."""
+
+    first_step: int
+    stop_step: int
+    first_time: float
+    last_time: float
+
+
+class StepHistory(msgspec.Struct):
+    generations: dict[int, GenerationSpan] = {}
+    long_steps: dict[tuple[int, int], tuple[float, float]] = {}
+    """The duration in seconds and the end time of the longest steps, by generation and step."""
+    baseline_ms: float = math.inf
+    """Follows the shortest recent steps."""
+
+    def add_step(self, event: StepClosed, time: float) -> None:
+        span = self.generations.get(event.generation)
+        if span is None:
+            span = self.generations[event.generation] = GenerationSpan(event.step, 0, time, time)
+        if event.step >= span.stop_step:
+            span.stop_step, span.last_time = event.step + 1, time
+            if event.interval_ms:
+                self.baseline_ms = min(self.baseline_ms * 1.002, event.interval_ms)
+        elif event.step < span.first_step:
+            span.first_step, span.first_time = event.step, time
+        if event.interval_ms and event.interval_ms > LONG_STEP_FACTOR * self.baseline_ms:
+            key, step = (event.generation, event.step), (event.interval_ms / 1000, time)
+            self.long_steps[key] = max(self.long_steps.get(key, step), step)
+            if len(self.long_steps) > MAX_LONG_STEP_COUNT:
+                ranked = sorted(self.long_steps.items(), key=lambda item: item[1])
+                self.long_steps = dict(ranked[MAX_LONG_STEP_COUNT // 4 :])
+
+    def find_delays(self, usual_s: float) -> list[list[float]]:
+        """Return the start time, end time and lost seconds of each run of long steps."""
+        runs: list[list[float]] = []
+        for start, end in sorted(
+            (end - duration_s, end)
+            for duration_s, end in self.long_steps.values()
+            if duration_s > LONG_STEP_FACTOR * usual_s
+        ):
+            if runs and start <= runs[-1][1] + usual_s / 2:
+                # One delay can appear in consecutive steps on different shards.
+                runs[-1][2] += max(0.0, end - max(start, runs[-1][1]) - usual_s)
+                runs[-1][1] = max(runs[-1][1], end)
+            else:
+                runs.append([start, end, end - start - usual_s])
+        return runs
+
+
+def assign_costs(incidents: list[Incident], history: StepHistory, usual_s: float) -> list[Incident]:
+    """Return copies of `incidents` with their costs, by time. `usual_s` is the usual step time."""
+    incidents = sorted(map(msgspec.structs.replace, incidents), key=lambda item: item.time)
+    if not history.generations:
+        return incidents
+    times = [incident.time for incident in incidents]
+
+    def select_incidents(start: float, end: float) -> list[Incident]:
+        first = bisect.bisect_left(times, start - CLOCK_TOLERANCE_S)
+        return incidents[first : bisect.bisect_right(times, end + CLOCK_TOLERANCE_S)]
+
+    for incident in incidents:
+        incident.lost_time_s = 0.0
+    for start, end, lost_s in history.find_delays(usual_s):
+        causes = [i for i in select_incidents(start, end) if i.lost_time_s is not None]
+        for incident in causes:
+            total_s = round((incident.lost_time_s or 0) + lost_s, 2)
+            incident.lost_time_s = total_s if incident is causes[0] else None
+    numbers = sorted(history.generations)
+    for restore in incidents:
+        if restore.generation is None or restore.generation not in numbers[1:]:
+            continue
+        previous = history.generations[numbers[numbers.index(restore.generation) - 1]]
+        span = history.generations[restore.generation]
+        for incident in select_incidents(previous.last_time, span.first_time):
+            incident.lost_time_s = incident.lost_time_s or None
+        restore.recomputed_step_count = max(0, previous.stop_step - span.first_step)
+        downtime_s = max(0.0, span.first_time - previous.last_time - usual_s)
+        restore.lost_time_s = round(downtime_s + restore.recomputed_step_count * usual_s, 2)
+    return incidents
+
+
+def describe_incident(event: object, node: str) -> str | None:
+    """Describe an event that `node` logged, if it is an incident whatever the job's state."""
+    match event:
+        case control_events.NodeLost():
+            return f"{event.name} was lost: {event.reason}"
+        case control_events.RecoveryBlocked():
+            return f"cannot start training yet: {event.reason}"
+        case control_events.CheckpointDelayed():
+            return f"checkpoint {event.step} is delayed: {event.reason}"
+        case control_events.StoreFailed():
+            return f"the store of {event.server or node} failed: {event.reason}"
+        case control_events.SlowServerDetected():
+            return f"{event.name} is slow ({event.cause}): {event.reason}"
+        case control_events.PlacementChanged():
+            return f"placement {event.epoch} took effect without a rollback: {event.reason}"
+        case control_events.HandoverCancelled():
+            return f"the handover of shard {event.shard} was cancelled: {event.reason}"
+        case control_events.DrainStarted():
+            return f"draining {event.name}"
+        case control_events.ServerDrained():
+            return f"{event.name} is drained"
+    return None

@@ -1,0 +1,155 @@
+"""Where a step's time goes, from durations that each process measured on its own clock.
+
+Every receiver logs how long before its close the first message ended. The first workers to push
+reach all hops at about the same time, so the longest such time of each hop places that hop's last
+close on one time axis, without comparing clocks.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Mapping
+
+import msgspec
+
+from ltps.logs.exchange_events import StepClosed, WorkerStep
+
+MAX_SAMPLE_COUNT = 200
+RECENT_STEP_COUNT = 60
+MIN_LAST_NODE_FRACTION = 0.2
+_HOPS = ("relay", "aggregator", "shard")
+
+
+class StepSample(msgspec.Struct, array_like=True):
+    """Sums and maxima over the nodes in one step, in milliseconds."""
+
+    worker_count: int = 0
+    interval_sum: float = 0.0
+    script_sum: float = 0.0
+    wait_sum: float = 0.0
+    max_script: float = 0.0
+    spreads: dict[str, tuple[float, int]] = {}
+    """By hop that only workers send to: the sum and count of the first-to-median message times."""
+    max_lag: float | None = None
+    """The longest time from the median worker's message to the last worker's."""
+    closes: dict[str, tuple[float, str]] = {}
+    """By hop: the longest time from a first message to a close, and that receiver's last sender."""
+    last_shards: dict[int, int] = {}
+    """The number of workers that waited last for each shard's parameters."""
+
+
+class LastNode(msgspec.Struct):
+    receiver: str
+    """A hop, or "worker"."""
+    node: str
+    step_fraction: float
+
+
+class StepBreakdown(msgspec.Struct):
+    step_time_ms: float
+    parts_ms: dict[str, float]
+    """Means that add up to `step_time_ms`."""
+    last_nodes: list[LastNode]
+    """The node that each kind of receiver most often waited for last."""
+
+
+class StepSamples(msgspec.Struct):
+    """Every `stride`-th step of the job, and the most recent steps, by generation and step."""
+
+    samples: dict[tuple[int, int], StepSample] = {}
+    stride: int = 1
+    newest: tuple[int, int] = (-1, 0)
+
+    def add_worker_step(self, event: WorkerStep, interval_ms: float, script_ms: float) -> None:
+        if sample := self._get_sample((event.generation, event.step)):
+            sample.worker_count += 1
+            sample.interval_sum += interval_ms
+            sample.script_sum += script_ms
+            sample.wait_sum += event.wait_ms
+            sample.max_script = max(sample.max_script, script_ms)
+            if (shard := getattr(event, "last_shard", None)) is not None:
+                sample.last_shards[shard] = sample.last_shards.get(shard, 0) + 1
+
+    def add_closed_step(self, event: StepClosed) -> None:
+        if not event.last_sender:
+            return
+        # The exchange of a step lies in the workers' intervals of the next one.
+        if sample := self._get_sample((event.generation, event.step + 1)):
+            first_ms, median_ms = event.first_message_ms or 0.0, event.median_message_ms or 0.0
+            close = (first_ms, event.last_sender)
+            sample.closes[event.hop] = max(sample.closes.get(event.hop, close), close)
+            if all(group.sender_role == "worker" for group in event.messages):
+                total_ms, count = sample.spreads.get(event.hop, (0.0, 0))
+                sample.spreads[event.hop] = (total_ms + first_ms - median_ms, count + 1)
+                sample.max_lag = max(sample.max_lag or 0, median_ms - (event.last_message_ms or 0))
+
+    def _get_sample(self, key: tuple[int, int]) -> StepSample | None:
+        if sample := self.samples.get(key):
+            return sample
+        self.newest = max(self.newest, key)
+        if self._is_sampled(key) or self._is_recent(key):
+            self.samples[key] = StepSample()
+            if sum(map(self._is_sampled, self.samples)) > MAX_SAMPLE_COUNT:
+                self.stride *= 2
+            for old in [k for k in self.samples if not (self._is_sampled(k) or self._is_recent(k))]:
+                del self.samples[old]
+        return self.samples.get(key)
+
+    def _is_sampled(self, key: tuple[int, int]) -> bool:
+        """A hash selects the steps, so that periodic work such as validation is not aliased."""
+        return (hash(key) >> 16) % self.stride == 0
+
+    def _is_recent(self, key: tuple[int, int]) -> bool:
+        return key > (self.newest[0], self.newest[1] - RECENT_STEP_COUNT)
+
+    def select_job_samples(self) -> list[StepSample]:
+        return [sample for key, sample in sorted(self.samples.items()) if self._is_sampled(key)]
+
+    def select_recent_samples(self) -> list[StepSample]:
+        return [sample for key, sample in sorted(self.samples.items()) if self._is_recent(key)]
+
+
+def build_breakdown(
+    samples: Iterable[StepSample], shard_servers: Mapping[int, str]
+) -> StepBreakdown | None:
+    samples = [sample for sample in samples if sample.worker_count]
+    if not samples:
+        return None
+    parts = dict.fromkeys(("computation", "push", "slow_workers", *_HOPS, "transfer"), 0.0)
+    last_counts: dict[str, Counter[str]] = {name: Counter() for name in (*_HOPS, "worker")}
+    for sample in samples:
+        for name, duration_ms in _split_step(sample).items():
+            parts[name] += duration_ms / len(samples)
+        for hop, (_, sender) in sample.closes.items():
+            last_counts[hop][sender] += 1
+        for shard, count in sample.last_shards.items():
+            last_counts["worker"][shard_servers.get(shard, f"shard {shard}")] += count
+    last_nodes = [
+        LastNode(receiver, node, count / counts.total())
+        for receiver, counts in last_counts.items()
+        for node, count in counts.most_common(1)
+        if count >= MIN_LAST_NODE_FRACTION * counts.total()
+    ]
+    parts = {name: round(ms, 2) for name, ms in parts.items() if last_counts.get(name, True)}
+    return StepBreakdown(round(sum(parts.values()), 2), parts, last_nodes)
+
+
+def _split_step(sample: StepSample) -> dict[str, float]:
+    """Return the parts of one step. Each ends at a time since the start of the computation."""
+    interval_ms = sample.interval_sum / sample.worker_count
+    script_ms = sample.script_sum / sample.worker_count
+    push_ms = interval_ms - sample.wait_sum / sample.worker_count
+    lag_ms = sample.max_lag or 0.0
+    if not sample.closes:
+        lag_ms = sample.max_script - script_ms
+    ends = {"computation": script_ms, "push": push_ms, "slow_workers": push_ms + lag_ms}
+    spread_ms = max((total / count for total, count in sample.spreads.values()), default=0.0)
+    for hop in _HOPS:
+        if hop in sample.closes:
+            ends[hop] = push_ms - spread_ms + sample.closes[hop][0]
+    # A whole slow host or site shows in no single receiver's spread.
+    slowest_ms = min(push_ms + sample.max_script - script_ms, max(ends.values()))
+    ends["slow_workers"] = max(ends["slow_workers"], slowest_ms)
+    parts, start_ms = {}, 0.0
+    for name, end_ms in (ends | {"transfer": interval_ms}).items():
+        parts[name] = min(max(end_ms, start_ms), interval_ms) - start_ms
+        start_ms += parts[name]
+    return parts

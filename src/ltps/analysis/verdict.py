@@ -1,0 +1,144 @@
+"""Whether a job's training can be trusted."""
+
+from typing import Literal
+
+import msgspec
+
+from ltps.analysis.bias import BiasFinding
+from ltps.analysis.data_coverage import describe_uneven_data
+from ltps.analysis.degraded_links import MAX_SEPARATE_LINK_COUNT, describe_degraded_links
+from ltps.analysis.series import divide_or_zero
+from ltps.analysis.status import (
+    JobState,
+    count_batches,
+    count_recomputed_steps,
+    get_active_degraded_links,
+)
+from ltps.analysis.summary import JobSummary
+from ltps.analysis.verification import VerificationExitCode, VerificationResult
+
+MAX_HEALTHY_DISCARDED_FRACTION = 0.01
+MAX_HARMLESS_DISCARDED_FRACTION = 0.0005
+"""Of the whole gradient. One site's share of one shard is about 0.5% of it in a large job."""
+MAX_HEALTHY_RECOMPUTED_FRACTION = 0.5
+
+
+class Verdict(msgspec.Struct):
+    level: Literal["good", "warning", "failed"]
+    headline: str
+    problems: list[str]
+    notes: list[str]
+    """Loss bursts, which the loss limit handles without bias."""
+    loss_effect: str | None = None
+    """Whether the loss that `problems` name harmed the model."""
+
+
+def build_verdict(
+    summary: JobSummary,
+    state: JobState,
+    findings: list[BiasFinding],
+    verification: VerificationResult | None,
+) -> Verdict:
+    links, active_links = summary.degraded_links.values(), get_active_degraded_links(summary)
+    if len(active_links) > MAX_SEPARATE_LINK_COUNT:  # The job ended, or is, in a burst.
+        active_links = []
+    faulty_links = [link for link in links if link.is_persistent or link in active_links]
+    notes = describe_degraded_links(link for link in links if link not in faulty_links)
+    problems = [finding.format_message() for finding in findings]
+    problems += describe_degraded_links(faulty_links) + _list_training_problems(summary)
+    if state != "failed":
+        processes = [p for p in summary.processes.values() if not p.is_from_earlier_run]
+        problems += [p.script_failure for p in processes if p.script_failure][-1:]
+    step = summary.get_step()
+    saved = "nothing is" if summary.saved_step is None else f"step {summary.saved_step} is"
+    # A script's failure has a traceback as its reason; the last line names the exception.
+    reason = summary.ended.reason.strip().rpartition("\n")[2] if summary.ended else ""
+    headline = {
+        "starting": "Starting",
+        "running": f"Running at step {step}; {saved} saved",
+        "finished": f"Finished {step} steps; {saved} saved",
+        "stopped": f"Stopped early at step {step} ({reason}); {saved} saved",
+        "failed": f"Failed at step {step} ({reason}); {saved} saved",
+        "interrupted": f"Interrupted at step {step} without a logged outcome; {saved} saved",
+    }[state]
+    failures = [
+        f"promise {promise.number} ({promise.title}) was violated: {promise.violations[0]}"
+        for promise in (verification.promises if verification else ())
+        if promise.violations
+    ]
+    if state == "finished" and (problem := _find_missing_training(summary)):
+        problems.insert(0, problem)
+    if state == "running" and (wait_reason := summary.describe_wait()):
+        problems.insert(0, wait_reason)
+    if verification and verification.exit_code == VerificationExitCode.INSUFFICIENT_LOGS:
+        problems.append("the logs are insufficient to verify the promises")
+    verdict = Verdict("good", headline, failures + problems, notes)
+    if failures or state in ("failed", "interrupted"):
+        verdict.level = "failed"
+    elif problems or state == "stopped":
+        verdict.level = "warning"
+    if faulty_links or any(finding.cause != "slow_worker" for finding in findings):
+        verdict.loss_effect = None if failures else _describe_harm(summary)
+    return verdict
+
+
+def _compute_lost_fraction(summary: JobSummary) -> float:
+    counts = summary.discarded_block_counts
+    lost_count = sum(counts.get(key, 0) for key in ("expired", "uncompensated", "lost_server"))
+    return divide_or_zero(lost_count, summary.computed_block_count)
+
+
+def _list_training_problems(summary: JobSummary) -> list[str]:
+    problems = []
+    if miss_count := summary.deadline_misses.count:
+        problems.append(f"{miss_count} of {summary.closed_steps.count} steps missed the deadline")
+    discarded = summary.count_discarded_blocks()
+    if "non_finite" in discarded:
+        problems.append(f"{discarded['non_finite']} gradient blocks were refused as non-finite")
+    lost_fraction = _compute_lost_fraction(summary)
+    if lost_fraction > MAX_HEALTHY_DISCARDED_FRACTION:
+        problems.append(f"{lost_fraction:.1%} of the gradient was lost and never compensated")
+    problems += describe_uneven_data(count_batches(summary))
+    recomputed_count, executed_count = count_recomputed_steps(summary), summary.closed_steps.count
+    if recomputed_count > MAX_HEALTHY_RECOMPUTED_FRACTION * executed_count:
+        problems.append(f"rollbacks undid {recomputed_count} of {executed_count} executed steps")
+    if summary.evaluations:
+        values = summary.evaluations[max(summary.evaluations)]
+        if names := [name for name, value in values.items() if value is None]:
+            problems.append(f"the last evaluation has non-finite values: {', '.join(names)}")
+    if summary.malformed_event_count:
+        problems.append(f"{summary.malformed_event_count} malformed log records were ignored")
+    return problems
+
+
+def _find_missing_training(summary: JobSummary) -> str | None:
+    """Describe why a finished job, or its last run, trained nothing, if so."""
+    if all(s.empty_step_count == s.closed_step_count for s in summary.shards.values()):
+        return "the job trained nothing: no step applied a gradient"
+    last_time = max(
+        (span.last_time for span in summary.step_history.generations.values()), default=0
+    )
+    for end_time, exit_code in sorted(summary.outcomes)[-2:-1]:
+        if exit_code == 0 and last_time < end_time:
+            return "the last run trained nothing: an earlier run had finished the job"
+    return None
+
+
+def _describe_harm(summary: JobSummary) -> str:
+    """Say what the loss on the named links did to the model."""
+    lost_fraction = _compute_lost_fraction(summary)
+    accounts = [a for process in summary.processes.values() for _, a in process.accounts.values()]
+    if lost_fraction > MAX_HARMLESS_DISCARDED_FRACTION:
+        return (
+            f"The loss may have harmed the model: {lost_fraction:.2%} of the gradient was never "
+            "applied. Compare the held-out slices"
+        )
+    if any(account.rescaled for account in accounts):
+        return (
+            "The lost chunks were compensated by rescaling, which keeps each sender's weight but "
+            "adds noise to rare rows. Compare the held-out slices"
+        )
+    return (
+        "The loss did not bias the model: the lost chunks were sent again, and "
+        f"{1 - lost_fraction:.2%} of the gradient was applied within the staleness bound"
+    )

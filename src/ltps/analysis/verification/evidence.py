@@ -1,0 +1,206 @@
+"""Collects what the logs show about each step's delays, for the deadline check.
+
+Evidence is indexed by generation and step, never by wall-clock time.
+"""
+
+import math
+import statistics
+from collections import defaultdict, deque
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from ltps.analysis.records import get_script_ms
+from ltps.analysis.verification.history import History, ProcessLog
+from ltps.analysis.verification.loss_statistics import (
+    PROMISED_LOSS_FRACTION,
+    DispersionEstimator,
+    describe_excess_loss,
+)
+from ltps.logs.base import Event
+from ltps.logs.exchange_events import AccountClosed, StepClosed, StepDelayed, WorkerStep
+from ltps.logs.link_events import PeerUnresponsive, ProcessStalled, TransportCounters
+
+LINK_WINDOW_DECAY = 0.98
+MAX_RTT_DEADLINE_FRACTION = 0.125
+"""A step that repairs loss on two hops needs about eight round trips."""
+MAX_RATE_LIMITED_FRACTION = 0.8
+MAX_SCRIPT_DEADLINE_FRACTION = 0.9
+
+
+class Delay(NamedTuple):
+    node: str
+    script_ms: float = 0.0
+    """The time by which a slow script exceeded its share of the deadline."""
+    paused_ms: float = 0.0
+    busy_ms: float = 0.0
+    """The time for which ltps blocked its own event loop."""
+
+
+@dataclass(slots=True)
+class StepEvidence:
+    lost_count: int = 0
+    sent_count: int = 0
+    delays: tuple[Delay, ...] = ()
+    awaited_nodes: frozenset[str] = frozenset()
+    """The absent senders that `step_delayed` events name."""
+    is_flush: bool = False
+    path_fault: str | None = None
+    excess_loss: tuple[float, str] = (0.0, "")
+    """The highest log-likelihood ratio of any link, and its description."""
+    unresponsive_peers: tuple[PeerUnresponsive, ...] = ()
+
+
+@dataclass
+class Participation:
+    """One process's part in one generation."""
+
+    spans: list[list[int]] = field(default_factory=list)
+    """Inclusive step ranges; a gap in the log starts a new one."""
+    missing_event_count: int = -1
+    has_closed_account: bool = False
+    script_times_ms: deque[float] = field(default_factory=lambda: deque(maxlen=9))
+    link_counts: dict[tuple[int, str], tuple[float, float]] = field(default_factory=dict)
+    counters_step: int = 0
+
+
+class GenerationEvidence:
+    def __init__(self) -> None:
+        self.steps: dict[int, StepEvidence] = defaultdict(StepEvidence)
+        self.participations: dict[ProcessLog, Participation] = defaultdict(Participation)
+        self.dispersion = DispersionEstimator()
+
+
+class EvidenceCollector:
+    def __init__(self, history: History) -> None:
+        self._history = history
+        self.generations: dict[int, GenerationEvidence] = defaultdict(GenerationEvidence)
+        self._counters: dict[ProcessLog, tuple[float, TransportCounters]] = {}
+        self._recent_stalls: dict[ProcessLog, deque[Delay]] = defaultdict(lambda: deque(maxlen=4))
+        """Those since the log's last step, in case its next step is its first in a generation."""
+
+    def _add_step(self, log: ProcessLog, generation: int, step: int) -> Participation:
+        participation = self.generations[generation].participations[log]
+        stalls = self._recent_stalls.pop(log, ())
+        if not participation.spans:
+            self.generations[generation].steps[step].delays += tuple(stalls)
+        if participation.missing_event_count != log.missing_event_count:
+            participation.missing_event_count = log.missing_event_count
+            participation.spans.append([step, step])
+            participation.counters_step = step
+        elif step > participation.spans[-1][1]:
+            participation.spans[-1][1] = step
+        return participation
+
+    def add_worker_step(self, log: ProcessLog, event: WorkerStep, deadline_ms: float) -> bool:
+        """Return whether the worker was healthy: neither its script nor a pause took too long."""
+        generation = self.generations[event.generation]
+        participation, first_step = generation.participations[log], event.step
+        if participation.missing_event_count == log.missing_event_count:
+            first_step = participation.spans[-1][1] + 1
+        paused_ms = sum(delay.paused_ms for delay in self._recent_stalls.get(log, ()))
+        self._add_step(log, event.generation, event.step)
+        if event.is_flush:
+            generation.steps[event.step].is_flush = True
+        script_ms = get_script_ms(event)
+        if script_ms is None:  # A first step in a log without script times: the worker is starting.
+            excess_ms = script_ms = math.inf
+        else:
+            participation.script_times_ms.append(script_ms)
+            usual_ms = statistics.median_low(participation.script_times_ms)
+            limit_ms = min(MAX_SCRIPT_DEADLINE_FRACTION * deadline_ms, (usual_ms + deadline_ms) / 2)
+            excess_ms = script_ms - min(usual_ms, deadline_ms / 2) if script_ms > limit_ms else 0.0
+        if excess_ms:
+            generation.steps[first_step].delays += (Delay(log.node, excess_ms),)
+        if excess_ms or paused_ms:
+            # The worker was as late for each of the steps that it skipped.
+            for step in range(first_step + 1, event.step + 1):
+                generation.steps[step].delays += (Delay(log.node, max(excess_ms, paused_ms)),)
+        return max(script_ms, paused_ms) <= deadline_ms
+
+    def add_closed_step(self, log: ProcessLog, event: StepClosed) -> None:
+        link_counts = self._add_step(log, event.generation, event.step).link_counts
+        generation = self.generations[event.generation]
+        evidence = generation.steps[event.step]
+        for site in event.sites:
+            sent_count = site.expected - site.absent
+            evidence.lost_count += site.lost
+            evidence.sent_count += sent_count
+            lost, sent = link_counts.get((event.shard, site.site), (0, 0))
+            window = (lost * LINK_WINDOW_DECAY + site.lost, sent * LINK_WINDOW_DECAY + sent_count)
+            link_counts[event.shard, site.site] = window
+            generation.dispersion.add_step((log, event.shard, site.site), site.lost, sent_count)
+            if site.lost > PROMISED_LOSS_FRACTION * sent_count:
+                for lost, sent in (window, (site.lost, sent_count)):
+                    loss = describe_excess_loss(lost, sent, f"from site:{site.site} to {log.node}")
+                    evidence.excess_loss = max(evidence.excess_loss, loss)
+
+    def add_other_event(self, log: ProcessLog, event: Event) -> None:
+        if isinstance(event, TransportCounters):
+            self._add_counters(log, event)
+        elif isinstance(event, StepDelayed):
+            evidence = self.generations[event.generation].steps[event.step]
+            evidence.awaited_nodes = evidence.awaited_nodes.union(event.absent_senders)
+        elif isinstance(event, ProcessStalled):
+            delay = Delay(log.node, paused_ms=event.duration_ms, busy_ms=event.busy_ms)
+            self._recent_stalls[log].append(delay)
+            self._get_open_step(log).delays += (delay,)
+        elif isinstance(event, PeerUnresponsive):
+            self._get_open_step(log).unresponsive_peers += (event,)
+        elif isinstance(event, AccountClosed) and log.node.startswith("worker"):
+            participations = self.generations[event.generation].participations
+            if log in participations:
+                participations[log].has_closed_account = True
+
+    def _get_open_step(self, log: ProcessLog) -> StepEvidence:
+        """Return the evidence of the log's next step; a throwaway before its first step."""
+        if log.version is None:
+            return StepEvidence()
+        return self.generations[log.version[0]].steps[log.version[1] + 1]
+
+    def _add_counters(self, log: ProcessLog, counters: TransportCounters) -> None:
+        previous = self._counters.get(log)
+        self._counters[log] = (log.header.monotonic, counters)
+        if previous is None or log.version is None:
+            return
+        generation, last_step = log.version
+        if (participation := self.generations[generation].participations.get(log)) is None:
+            return
+        first_step, participation.counters_step = participation.counters_step, last_step
+        deadline_ms = self._history.get_settings(generation).sync.step_deadline_ms or math.inf
+        fault = _find_path_fault(log, *previous, counters, deadline_ms)
+        loss = _find_excess_loss(log, previous[1], counters)
+        if fault or loss[0]:
+            for step in range(first_step, last_step + 1):
+                evidence = self.generations[generation].steps[step]
+                evidence.path_fault = evidence.path_fault or fault
+                evidence.excess_loss = max(evidence.excess_loss, loss)
+
+
+def _find_excess_loss(
+    log: ProcessLog, previous: TransportCounters, counters: TransportCounters
+) -> tuple[float, str]:
+    """Compare two consecutive counter events. Unlike `step_closed`, they cover the pull side."""
+    loss = (0.0, "")
+    for site, total_lost in counters.lost_datagrams_by_site.items():
+        lost = total_lost - previous.lost_datagrams_by_site.get(site, 0)
+        sent = lost + counters.acknowledged_datagrams_by_site.get(site, 0)
+        sent -= previous.acknowledged_datagrams_by_site.get(site, 0)
+        loss = max(loss, describe_excess_loss(lost, sent, f"from {log.node} to site:{site}"))
+    return loss
+
+
+def _find_path_fault(
+    log: ProcessLog,
+    previous_time: float,
+    previous: TransportCounters,
+    counters: TransportCounters,
+    deadline_ms: float,
+) -> str | None:
+    if counters.max_rtt_ms > MAX_RTT_DEADLINE_FRACTION * deadline_ms:
+        return f"slow path: {log.node} measured a round trip of {counters.max_rtt_ms:.0f} ms"
+    limited_s = counters.rate_limited_s - previous.rate_limited_s
+    if limited_s > max(
+        MAX_RATE_LIMITED_FRACTION * (log.header.monotonic - previous_time), deadline_ms / 1000
+    ):
+        return f"insufficient bandwidth: {log.node} waited {limited_s:.1f} s for a full link"
+    return None
