@@ -79,6 +79,8 @@ def test_shorter_partitions_are_not_uneven_data():
 @pytest.mark.parametrize(("is_rotated", "level"), [(True, "good"), (False, "warning")])
 def test_absent_worker_makes_the_data_uneven_unless_others_read_its_partition(is_rotated, level):
     log = create_absence(range(20, 45), range(3, 4), worker_count=48)
+    for step in range(20, 45 if is_rotated else 0):
+        log.find_record("worker_step", node=f"worker:{4 + step % 12}", step=step)["partition"] = 3
     event = ReadersChanged(1, 20, {"a": [3]}, {} if is_rotated else {"a": [3]}, False)
     log.insert_event(log.find_record("job_ended"), event)
     assert log.verify_promises().is_passed

@@ -61,6 +61,7 @@ class DeadlineMiss:
         """A pause can be logged in parts on either side of a step, so pairs of steps are summed."""
         for step, evidence in self._window.items():
             following = self._window[step + 1].delays if step + 1 in self._window else ()
+            next_script_ms = {delay.node: delay.script_ms for delay in following if delay.script_ms}
             paused_ms: dict[str, float] = defaultdict(float)
             busy_ms: dict[str, float] = defaultdict(float)
             for delay in evidence.delays + following:
@@ -68,6 +69,9 @@ class DeadlineMiss:
             for node, script_ms, _, duration_ms in evidence.delays:
                 busy_ms[node] += duration_ms
                 self._busy_ms[node] = max(self._busy_ms[node], busy_ms[node])
+                if node in self._awaited_nodes:
+                    # A lagging worker finishes its old step before it starts the awaited one.
+                    script_ms += next_script_ms.get(node, 0.0)
                 self._external_ms[node] = max(self._external_ms[node], script_ms, paused_ms[node])
 
     def find_cause(self) -> Diagnosis:

@@ -24,6 +24,9 @@ LINK_WINDOW_DECAY = 0.98
 MAX_RTT_DEADLINE_FRACTION = 0.125
 """A step that repairs loss on two hops needs about eight round trips."""
 MAX_RATE_LIMITED_FRACTION = 0.8
+"""Of the elapsed time."""
+MAX_RATE_LIMITED_DEADLINE_FRACTION = 0.75
+"""Of the deadline, in a mean step."""
 MAX_SCRIPT_DEADLINE_FRACTION = 0.9
 
 
@@ -61,6 +64,8 @@ class Participation:
     script_times_ms: deque[float] = field(default_factory=lambda: deque(maxlen=9))
     link_counts: dict[tuple[int, str], tuple[float, float]] = field(default_factory=dict)
     counters_step: int = 0
+    recent_step_count: int = 0
+    """The steps that the process took part in since `counters_step`."""
 
 
 class GenerationEvidence:
@@ -89,6 +94,7 @@ class EvidenceCollector:
             participation.counters_step = step
         elif step > participation.spans[-1][1]:
             participation.spans[-1][1] = step
+            participation.recent_step_count += 1
         return participation
 
     def add_worker_step(self, log: ProcessLog, event: WorkerStep, deadline_ms: float) -> bool:
@@ -167,7 +173,8 @@ class EvidenceCollector:
             return
         first_step, participation.counters_step = participation.counters_step, last_step
         deadline_ms = self._history.get_settings(generation).sync.step_deadline_ms or math.inf
-        fault = _find_path_fault(log, *previous, counters, deadline_ms)
+        step_count, participation.recent_step_count = participation.recent_step_count, 0
+        fault = _find_path_fault(log, *previous, counters, deadline_ms, step_count)
         loss = _find_excess_loss(log, previous[1], counters)
         if fault or loss[0]:
             for step in range(first_step, last_step + 1):
@@ -195,12 +202,15 @@ def _find_path_fault(
     previous: TransportCounters,
     counters: TransportCounters,
     deadline_ms: float,
+    step_count: int,
 ) -> str | None:
     if counters.max_rtt_ms > MAX_RTT_DEADLINE_FRACTION * deadline_ms:
         return f"slow path: {log.node} measured a round trip of {counters.max_rtt_ms:.0f} ms"
     limited_s = counters.rate_limited_s - previous.rate_limited_s
-    if limited_s > max(
-        MAX_RATE_LIMITED_FRACTION * (log.header.monotonic - previous_time), deadline_ms / 1000
-    ):
+    max_limited_s = min(
+        MAX_RATE_LIMITED_FRACTION * (log.header.monotonic - previous_time),
+        MAX_RATE_LIMITED_DEADLINE_FRACTION * step_count * deadline_ms / 1000,
+    )
+    if limited_s > max(max_limited_s, deadline_ms / 1000):
         return f"insufficient bandwidth: {log.node} waited {limited_s:.1f} s for a full link"
     return None
