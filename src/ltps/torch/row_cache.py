@@ -1,7 +1,7 @@
 """The rows of one table that the current step uses, and their summed gradients.
 
-Rows have consecutive *positions*, found through an open-addressing hash table. Each row is pulled
-once per step, so all lookups of a step read the same values. Buffers are reused across steps.
+Rows have consecutive *positions*, found through an IdIndex. Each row is pulled once per step, so
+all lookups of a step read the same values. Buffers are reused across steps.
 """
 
 from collections.abc import Callable
@@ -10,7 +10,8 @@ import numba
 import numpy as np
 from numpy.typing import NDArray
 
-from ltps.tensors.id_probe import ABSENT, find_slot
+from ltps.tensors.id_index import IdIndex
+from ltps.tensors.id_probe import ABSENT
 from ltps.tensors.layout import Ids, Values
 
 
@@ -25,20 +26,17 @@ def get_unique_ids(ids: Ids) -> Ids:
 class RowCache:
     def __init__(self, width: int, pull_rows: Callable[[Ids], Values]) -> None:
         self._pull_rows = pull_rows
-        self._row_count = 0
-        self._ids: Ids = np.empty(1, np.int64)
-        self._slots: Ids = np.full(2, ABSENT, np.int64)
+        self._index = IdIndex()
         self._has_gradient: NDArray[np.bool_] = np.zeros(1, np.bool_)
         self._gradient: Values = np.zeros((1, width), np.float32)
         self.values: Values = np.zeros((1, width), np.float32)
         """Row values by position. The last row is never assigned to an id."""
 
     def __len__(self) -> int:
-        return self._row_count
+        return self._index.count
 
     def clear(self) -> None:
-        self._row_count = 0
-        self._slots.fill(ABSENT)
+        self._index = IdIndex(self._index.count + self._index.count // 4)
         self.clear_gradient()
 
     def clear_gradient(self) -> None:
@@ -46,10 +44,10 @@ class RowCache:
 
     def find_positions(self, ids: Ids) -> Ids:
         """Return the position of each id, or ABSENT."""
-        return _find_positions(self._slots, self._ids, ids)
+        return self._index.find_positions(ids)
 
     def get_ids(self, positions: Ids) -> Ids:
-        return self._ids[: self._row_count][positions]
+        return self._index.ids[positions]
 
     def load_rows(self, ids: Ids) -> Ids:
         """Pull the rows among `ids` that are absent, and return the position of each id."""
@@ -62,13 +60,11 @@ class RowCache:
     def append_rows(self, ids: Ids) -> None:
         """Pull `ids`, which are sorted, unique and absent."""
         values = self._pull_rows(ids)
-        start, stop = self._row_count, self._row_count + len(ids)
-        if stop >= len(self._ids):
+        start, stop = len(self), len(self) + len(ids)
+        if stop >= len(self.values):
             self._grow_buffers(1 << stop.bit_length())
-        self._ids[start:stop] = ids
         self.values[start:stop] = values
-        _insert_positions(self._slots, self._ids, start, stop)
-        self._row_count = stop
+        self._index.insert_keys(ids)
 
     def add_gradient(
         self, positions: Ids, offsets: Ids, weights: Values, padding: int, gradient: Values
@@ -83,7 +79,7 @@ class RowCache:
 
     def get_gradient(self) -> tuple[Ids, Values]:
         """Return the sorted ids that have a gradient, and its rows. Both may be views."""
-        ids = self._ids[: self._row_count]
+        ids = self._index.ids
         positions = np.flatnonzero(self._has_gradient)
         if len(positions) == len(ids) and (ids[1:] > ids[:-1]).all():
             return ids, self._gradient[: len(ids)]
@@ -91,27 +87,10 @@ class RowCache:
         return ids[positions], self._gradient.take(positions, axis=0)
 
     def _grow_buffers(self, capacity: int) -> None:
-        extension = (0, capacity - len(self._ids))
-        self._ids = np.pad(self._ids, extension)
+        extension = (0, capacity - len(self.values))
         self._has_gradient = np.pad(self._has_gradient, extension)
         self._gradient = np.pad(self._gradient, (extension, (0, 0)))
         self.values = np.pad(self.values, (extension, (0, 0)))
-        self._slots = np.full(4 * capacity, ABSENT, np.int64)
-        _insert_positions(self._slots, self._ids, 0, self._row_count)
-
-
-@numba.njit("void(i8[::1], i8[::1], i8, i8)", cache=True, nogil=True)
-def _insert_positions(slots: Ids, ids: Ids, start: int, stop: int) -> None:
-    for position in range(start, stop):
-        slots[find_slot(slots, ids, ids[position])] = position
-
-
-@numba.njit("i8[::1](i8[::1], i8[::1], i8[:])", cache=True, nogil=True)
-def _find_positions(slots: Ids, ids: Ids, queries: Ids) -> Ids:
-    positions = np.empty(len(queries), np.int64)
-    for index in range(len(queries)):
-        positions[index] = slots[find_slot(slots, ids, queries[index])]
-    return positions
 
 
 @numba.njit(

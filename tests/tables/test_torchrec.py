@@ -1,0 +1,40 @@
+import pytest
+import torch
+import torchrec
+from torch.testing import assert_close
+
+from ltps.checkpoint.export import find_newest_checkpoint
+from ltps.torch import uniform_initializer
+from ltps.torch.dense_embeddings import describe_large_embeddings
+from ltps.torch.model_spec import describe_model
+from ltps.torch.schedule import Schedule
+from tests.tables.scripts import torchrec_model
+from tests.tables.test_nights import load_export
+from tests.training.settings import EXACT_MODE
+
+
+def test_collections_become_tables_and_train_as_in_pytorch(jobs):
+    job = jobs.run_job(jobs.write_job(torchrec_model.PATH, {**EXACT_MODE, "job.step_count": 6}))
+    optimizer = torchrec_model.build_optimizer(expected := torchrec_model.Model())
+    for step in range(6):
+        optimizer.zero_grad()
+        for partition in range(2):
+            (expected(torchrec_model.load_batch(partition, step)) / 2).backward()
+        optimizer.step()
+    assert_close(load_export(job), dict(expected.state_dict()))
+    parameters = find_newest_checkpoint([job.output_directory]).manifest.model.parameters
+    assert [parameter.is_table for parameter in parameters] == [True, True, True, False]
+    [notice] = job.read_events("model_notice")
+    assert "'cities.weight' (40,000 x 16) is exchanged whole: 0.3 MB" in notice["message"]
+    assert notice["message"] in job.read_output()
+
+
+@pytest.mark.parametrize("optimizer_class", [torch.optim.Adam, torch.optim.SparseAdam])
+def test_collection_stays_dense_if_its_optimizer_updates_every_row(optimizer_class):
+    config = torchrec.EmbeddingBagConfig(10**6, 8, "users")
+    model = torchrec.EmbeddingBagCollection([config], device=torch.device("meta"))
+    spec = describe_model(model, Schedule([optimizer_class(model.parameters())], []), {}, False)
+    [parameter], warnings = spec.parameters, describe_large_embeddings(model, spec)
+    assert parameter.initializer == uniform_initializer(-0.001, 0.001)
+    assert parameter.is_table == (optimizer_class is torch.optim.SparseAdam)
+    assert ["use SparseAdam" in text for text in warnings] == [True] * (not parameter.is_table)
