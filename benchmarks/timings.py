@@ -15,12 +15,16 @@ from ltps.logs.event_log import read_events
 from ltps.workloads import train
 
 _DENSE_SCRIPT = Path(__file__).with_name("dense_model.py")
+_TABLES_SCRIPT = Path(__file__).with_name("many_tables.py")
 _RANKER_SCRIPT = Path(train.__file__)
 MODELS = {
     "tiny": (_DENSE_SCRIPT, ["8", "1"], 500),
     **{f"dense-{count}m": (_DENSE_SCRIPT, ["1000", str(count)], 20) for count in (8, 12, 16, 25)},
     "ranker": (_RANKER_SCRIPT, ["reference"], 60),
     "ranker-on-demand": (_RANKER_SCRIPT, ["reference", "--no-prefetch"], 60),
+    "ranker-dynamic": (_RANKER_SCRIPT, ["reference", "--dynamic-table"], 60),
+    "28-tables": (_TABLES_SCRIPT, ["--get-ids"], 100),
+    "28-tables-on-demand": (_TABLES_SCRIPT, [], 100),
 }
 """The script, its arguments and the step count."""
 COLUMNS = (

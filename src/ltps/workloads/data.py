@@ -26,6 +26,8 @@ _LABEL_NOISE_STD = 0.5
 _SITE_PREFERENCE_WEIGHT = 0.5
 _RANK_MULTIPLIER = 2_654_435_761
 """A prime, so that multiplication modulo segment_count is a permutation."""
+_RAW_ID_MULTIPLIER = 0x61C8864680B583EB
+"""Odd, so that multiplication is a permutation of int64."""
 _TEACHER_STREAM, _TRAINING_STREAM, _HELD_OUT_STREAM = range(3)
 
 
@@ -97,6 +99,9 @@ class RouteDataset:
         site_offset = site_index * segment_count // self._site_count
         return (ranks + site_offset) * _RANK_MULTIPLIER % segment_count
 
+    def get_table_ids(self, segment_ids: NDArray[np.int64]) -> NDArray[np.int64]:
+        return segment_ids * _RAW_ID_MULTIPLIER if self.options.dynamic_table else segment_ids
+
     def build_batch(
         self, generator: np.random.Generator, site_index: int, segment_ids: NDArray[np.int64]
     ) -> Batch:
@@ -120,7 +125,7 @@ class RouteDataset:
         )
         utility += _LABEL_NOISE_STD * generator.standard_normal(utility.shape, np.float32)
         return Batch(
-            torch.from_numpy(segment_ids),
+            torch.from_numpy(self.get_table_ids(segment_ids)),
             torch.from_numpy(cell_ids),
             torch.from_numpy(hours),
             torch.from_numpy(features),

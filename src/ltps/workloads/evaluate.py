@@ -45,7 +45,7 @@ def generate_held_out_batches(
         ids = dataset.sample_segment_ids(generator, site_index, id_count // 2, rare_rank)
         yield "rare", dataset.build_batch(generator, site_index, ids)
         ids = dataset.sample_segment_ids(generator, site_index, shard_id_count, _SHARD_MIN_RANK)
-        shards, _ = layout.locate_rows(ids)
+        shards, _ = layout.locate_rows(dataset.get_table_ids(ids))
         for shard in range(shard_count):
             shard_ids = ids[shards == shard]
             if len(shard_ids := shard_ids[len(shard_ids) % ids_per_list :]):

@@ -5,6 +5,7 @@ import itertools
 import torch
 from torch import nn
 
+from ltps.torch import DynamicEmbeddingBag
 from ltps.workloads.data import CELL_COUNT, FEATURE_COUNT, HOUR_COUNT, Batch
 from ltps.workloads.options import RankerOptions
 
@@ -47,12 +48,14 @@ class RouteRanker(nn.Module):
 
     def __init__(self, options: RankerOptions) -> None:
         super().__init__()
-        self.segments = nn.EmbeddingBag.from_pretrained(
-            torch.empty(options.segment_count, TABLE_WIDTH, device="meta"),
-            freeze=False,
-            mode="sum",
-            sparse=True,
-        )
+        self.segments: nn.Module
+        if options.dynamic_table:
+            self.segments = DynamicEmbeddingBag(TABLE_WIDTH, "sum")
+        else:
+            weight = torch.empty(options.segment_count, TABLE_WIDTH, device="meta")
+            self.segments = nn.EmbeddingBag.from_pretrained(
+                weight, freeze=False, mode="sum", sparse=True
+            )
         self.tower = Tower(options.hidden_sizes)
 
     def forward(self, batch: Batch) -> torch.Tensor:

@@ -20,6 +20,8 @@ class RankerOptions:
     """Sleep until the computation of each step has taken this long."""
     prefetch: bool = True
     """Pass `get_ids` to the Trainer. Without it, lookups pull their rows on demand."""
+    dynamic_table: bool = False
+    """Spread the segment ids over all of int64, and store them in a DynamicEmbeddingBag."""
 
 
 PRESETS = {
@@ -39,5 +41,6 @@ def parse_options(arguments: Sequence[str]) -> RankerOptions:
         parser.add_argument(name, type=float)
     parser.add_argument("--hidden-sizes", type=lambda text: tuple(map(int, text.split(","))))
     parser.add_argument("--prefetch", action=argparse.BooleanOptionalAction)
+    parser.add_argument("--dynamic-table", action="store_true")
     overrides = vars(parser.parse_args(arguments))
     return dataclasses.replace(PRESETS[overrides.pop("preset")], **overrides)
