@@ -17,7 +17,7 @@ def simulate_job(settings: dict, compute_s: float, **options) -> SimulationResul
     return run_scenario(Scenario(config=config, workload=workload, **options))
 
 
-@pytest.mark.parametrize(("burst_length", "compute_s"), [(20, 0.5), (20, 10)])
+@pytest.mark.parametrize(("burst_length", "compute_s"), [(20, 0.5), (20, 10), (40, 1)])
 def test_runs_of_lost_datagrams_evict_nobody(burst_length, compute_s):
     settings = {
         "cluster.worker_count": 6,

@@ -1,6 +1,6 @@
 """The messages of the control plane. docs/recovery.md describes the exchanges."""
 
-from typing import Any, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 import msgspec
 
@@ -10,6 +10,10 @@ from ltps.config.schema import DataScope, JobConfig
 from ltps.exchange.assignment import Outcome, WorkerState
 from ltps.link.interfaces import Message, Peer, PeerId, Role
 from ltps.tensors.model import ModelSpec
+
+SlowCause = Literal["cpu", "link", "disk"]
+Exclusion = Literal["drain", SlowCause]
+"""Why a server gets no work."""
 
 
 class Slot(NamedTuple):
@@ -21,7 +25,7 @@ class Slot(NamedTuple):
 
 
 class Placement(msgspec.Struct, frozen=True):
-    """The constant part of an Assignment."""
+    """The part of an Assignment that does not depend on the live workers."""
 
     generation: int
     first_step: int
@@ -29,10 +33,18 @@ class Placement(msgspec.Struct, frozen=True):
     shard_servers: list[Peer]
     partition_sites: list[str]
     spare_servers: list[Peer]
+    """All other servers, with or without aggregators."""
+    routes: dict[str, list[int]]
+    """As in Assignment, but of server indexes."""
+    epoch: int = 0
 
     @property
     def servers(self) -> list[Peer]:
         return list(dict.fromkeys(self.shard_servers + self.spare_servers))
+
+    def get_working_indexes(self) -> set[int]:
+        """Return the indexes of the servers that have a shard or an aggregator."""
+        return {peer.index for peer in self.shard_servers}.union(*self.routes.values())
 
 
 class PeerDelta(msgspec.Struct, frozen=True):
@@ -81,6 +93,22 @@ class ServerStatus(msgspec.Struct, frozen=True):
     workers: list[Peer]
     initial_workers: list[PeerId]
     fenced: list[PeerId]
+    handover_targets: list[PeerId]
+    """Of this server's frozen shards."""
+    exclusion: Exclusion | None
+
+
+class LoadReport(msgspec.Struct, array_like=True):
+    """Sums over the samples since the previous heartbeat."""
+
+    sample_count: int = 0
+    duration_s: float = 0
+    busy_s: float = 0
+    disk_busy_count: int = 0
+    client_backlog: float = 0
+    """The fraction of a server's clients in its site to which data was waiting."""
+    server_backlog_counts: dict[int, int] = msgspec.field(default_factory=dict)
+    """By index of a server in a worker's site: the samples in which data for it was waiting."""
 
 
 def get_shared_settings(config: JobConfig) -> dict[str, Any]:
@@ -116,6 +144,10 @@ class Heartbeat(Message, frozen=True):
     has_reached_all_servers: bool
     is_script_waiting: bool = False
     """Whether a worker's script is blocked in a call that waits for other processes."""
+    epoch: int = 0
+    is_idle: bool = False
+    """Whether a server has no work, and has delivered everything that it accepted."""
+    load: LoadReport | None = None
 
 
 class HeartbeatReply(Message, frozen=True):

@@ -44,11 +44,13 @@ class AssignmentDecoder:
 
     def apply_change(self, change: AssignmentChanged) -> Assignment:
         self.workers = apply_delta(self.workers, change.workers)
-        if change.placement and change.placement != self.placement:
+        if change.placement:
+            if self.placement is None or self.placement.generation != change.placement.generation:
+                self.initial_workers = list(self.workers) if change.is_initial else []
             self.placement = change.placement
-            self.initial_workers = list(self.workers) if change.is_initial else []
         if self.placement is None:
             raise ValueError("the first AssignmentChanged message has no placement")
+        servers = {peer.index: peer for peer in self.placement.servers}
         return Assignment(
             generation=self.placement.generation,
             first_step=self.placement.first_step,
@@ -58,4 +60,9 @@ class AssignmentDecoder:
             initial_workers=frozenset(self.initial_workers),
             partition_sites=self.placement.partition_sites,
             spare_servers=self.placement.spare_servers,
+            epoch=self.placement.epoch,
+            routes={
+                site: [servers[index] for index in indexes]
+                for site, indexes in self.placement.routes.items()
+            },
         )

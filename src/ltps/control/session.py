@@ -5,7 +5,9 @@ from collections import deque
 
 from ltps.control import messages
 from ltps.control.clock import HEARTBEATS_PER_TIMEOUT, ActiveClock
-from ltps.control.peer_list import PeerList, apply_delta
+from ltps.control.load_sampler import LoadSampler
+from ltps.control.peer_list import AssignmentDecoder, PeerList, apply_delta
+from ltps.control.probing import get_probe_count
 from ltps.control.reachability import ReachabilityMonitor
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.link.interfaces import ChunkBatch, Message, NodeContext, Peer, PeerId, Role
@@ -15,6 +17,8 @@ EXPORTING_EXIT_CODES = (ExitCode.FINISHED, ExitCode.STOP_TIME)
 """The outcomes after which a coordinator's host writes the final model."""
 _DISCOVERY_THRESHOLD = 3
 """After this many unanswered heartbeats, a node looks for another leader."""
+_DISCOVERY_BUDGET = 96
+"""Heartbeats per tick that the processes of a small job share while they look for a leader."""
 
 
 class SessionNode:
@@ -40,6 +44,8 @@ class SessionNode:
         self._is_collector = is_collector
         self._clock = ActiveClock(context.config.cluster)
         self._reachability = ReachabilityMonitor(context.network, self._clock)
+        self._load = LoadSampler(context, is_server=role == "server")
+        self._assignments = AssignmentDecoder()
         self._peers: PeerList = {}
         self._fenced: deque[PeerId] = deque(maxlen=MAX_FENCED_COUNT)
         self._generation = 0
@@ -77,6 +83,10 @@ class SessionNode:
         self._clock.advance(now)
         if now >= self._next_tick:
             self._next_tick = now + self._clock.tick_interval_s
+            if self._generation:
+                self._load.add_sample(
+                    now, self._peers, self._assignments.workers, self._is_disk_busy()
+                )
             self._send_heartbeat()
             self._reachability.send_probes()
             self._check_leader_timeout()
@@ -94,6 +104,12 @@ class SessionNode:
 
     def _get_steps(self) -> tuple[int, int] | None:
         return None
+
+    def _is_idle(self) -> bool:
+        return False
+
+    def _is_disk_busy(self) -> bool:
+        return False
 
     def _is_script_waiting(self) -> bool:
         return False
@@ -161,11 +177,20 @@ class SessionNode:
             unreachable_servers=self._reachability.get_unreachable_servers(),
             has_reached_all_servers=self._reachability.has_reached_all_servers(),
             is_script_waiting=self._is_script_waiting(),
+            epoch=self._assignments.placement.epoch if self._assignments.placement else 0,
+            is_idle=self._is_idle(),
+            load=self._load.take_report(),
         )
         if self._leader and self._sequence - self._reply.sequence <= _DISCOVERY_THRESHOLD:
             self._network.send_unreliable(self._leader, heartbeat)
         else:
-            for address in self._context.coordinator_addresses:
+            cluster = self._context.config.cluster
+            copy_count = get_probe_count(
+                self._sequence - self._reply.sequence - _DISCOVERY_THRESHOLD,
+                _DISCOVERY_BUDGET,
+                cluster.worker_count + cluster.get_server_count(),
+            )
+            for address in self._context.coordinator_addresses * copy_count:
                 self._network.send_unreliable(address, heartbeat)
 
     def _handle_reply(self, source: PeerId, reply: messages.HeartbeatReply) -> None:

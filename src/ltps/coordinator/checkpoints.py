@@ -27,6 +27,8 @@ class _PendingCheckpoint:
     replicas: ReplicaSet
     start_time: float
     warning_time: float
+    owners: list[Member]
+    """The servers that create the parts."""
     recipients: set[Member] = field(default_factory=set)
     manifest: Manifest | None = None
 
@@ -35,6 +37,10 @@ class CheckpointScheduler:
     def __init__(self, cluster: Cluster, generation: RunningGeneration, last_start: float) -> None:
         self.last_start = last_start
         """When the newest saved checkpoint was announced; the interval counts from here."""
+        self.is_paused = False
+        """Set during handovers: the server that gets an announcement takes the snapshot."""
+        self.is_due = False
+        """Whether a checkpoint is about to be announced."""
         self._cluster = cluster
         self._catalog = cluster.catalog
         self._clock = cluster.clock
@@ -92,6 +98,9 @@ class CheckpointScheduler:
     def advance_checkpoint(self, is_urgent: bool, is_stopping: bool, requested_step: int) -> bool:
         """Advance the pending checkpoint, and return whether it has just been saved."""
         self._sample_step()
+        self.is_due = False
+        if self._pending and self._is_abandoned(self._pending):
+            self._pending = None
         if self._pending:
             self._advance_pending(self._pending)
         self._catalog.replicate_state(self._cluster.servers)
@@ -101,13 +110,22 @@ class CheckpointScheduler:
             return True
         if self._catalog.is_committed:
             self._repair_replicas()
-            if self._generation.servers and self._cluster.model:
+            if self._generation.servers and self._cluster.model and not self.is_paused:
                 is_requested = requested_step > (saved.checkpoint_id.step if saved else 0)
                 self._schedule_checkpoint(
                     is_urgent=is_urgent or is_stopping or is_requested,
                     may_be_immediate=is_stopping or requested_step == self._highest_step,
                 )
         return False
+
+    def needs_server(self, member: Member) -> bool:
+        """Return whether the loss of `member` could leave a part with too few replicas."""
+        pending, saved = self._pending, self._saved_replicas
+        if not self._catalog.is_committed or (pending and member in pending.owners):
+            return True
+        if pending and pending.manifest and pending.replicas.find_incomplete_parts():
+            return True
+        return bool(saved and saved.find_incomplete_parts())
 
     def is_copying(self) -> bool:
         """Return whether the pending checkpoint can be saved without any further step."""
@@ -124,6 +142,15 @@ class CheckpointScheduler:
             return f"{format_names(missing)} did not reach {replicas.checkpoint_id}"
         parts = format_names(replicas.find_incomplete_parts())
         return f"{parts} lacks a second replica ({replicas.last_error or 'still copying'})"
+
+    def _is_abandoned(self, pending: _PendingCheckpoint) -> bool:
+        """Return whether a server that has handed its shards over cannot provide their parts."""
+        placement = self._generation.placement
+        return pending.manifest is None and any(
+            (not member.is_responsive or member.exclusion == "disk")
+            and member.peer not in placement.shard_servers
+            for member in pending.owners
+        )
 
     def _sample_step(self) -> None:
         saved = self._catalog.saved  # It may be newer than the latest heartbeats.
@@ -168,14 +195,16 @@ class CheckpointScheduler:
         if may_be_immediate and self._needs_immediate_checkpoint():
             self._announce_checkpoint(self._highest_step, is_final=False, is_immediate=True)
             return
+        interval_s = self._cluster.rollbacks.get_checkpoint_interval()
+        is_due = is_urgent or self._clock.now - self.last_start >= interval_s
         if len(self._step_samples) < 2:
+            self.is_due = is_due and pending is None
             return
         step = self._choose_step()
         if config.job.step_count is not None and step >= config.job.step_count:
             return
         if pending is None:
-            interval_s = self._cluster.rollbacks.get_checkpoint_interval()
-            if is_urgent or self._clock.now - self.last_start >= interval_s:
+            if is_due:
                 self._announce_checkpoint(step, is_final=False)
         elif self._clock.has_elapsed(pending.start_time) and not pending.replicas.parts:
             # Steps have become much slower than they were at the announcement.
@@ -188,7 +217,9 @@ class CheckpointScheduler:
         announcement = messages.CheckpointAnnounced(checkpoint_id, is_final, is_immediate)
         if self._pending is None or self._pending.announcement != announcement:
             replicas = ReplicaSet(self._cluster.membership, self._clock, checkpoint_id, {})
-            self._pending = _PendingCheckpoint(announcement, replicas, now, now)
+            self._pending = _PendingCheckpoint(
+                announcement, replicas, now, now, self._generation.shard_servers
+            )
             self._cluster.events.emit(CheckpointStarted(checkpoint_id.generation, step))
             self._advance_pending(self._pending)
 
@@ -226,7 +257,7 @@ class CheckpointScheduler:
     def _send_announcement(self, pending: _PendingCheckpoint) -> None:
         generation = self._generation
         workers = [] if pending.announcement.is_final else generation.get_worker_members()
-        for member in workers + generation.servers:
+        for member in workers + generation.get_server_members():
             if member.generation == generation.number and member not in pending.recipients:
                 pending.recipients.add(member)
                 self._cluster.membership.send_message(member, pending.announcement)

@@ -5,6 +5,7 @@ from ltps.coordinator.catalog import Catalog
 from ltps.coordinator.leadership import Leadership
 from ltps.coordinator.membership import Member, Membership
 from ltps.coordinator.placement import Connectivity
+from ltps.coordinator.replicas import REPLICA_COUNT
 from ltps.coordinator.rollbacks import RollbackHistory
 from ltps.link.interfaces import NodeContext
 from ltps.tensors.model import ModelSpec
@@ -39,6 +40,10 @@ class Cluster:
     def update_state(self) -> None:
         """Derive the shared state from the members' latest messages."""
         self.servers = self.membership.get_members("server")
+        excluded = [member for member in self.servers if member.exclusion in ("drain", "disk")]
+        has_enough_stores = len(self.servers) - len(excluded) >= REPLICA_COUNT
+        for member in self.servers:
+            member.keeps_replicas = not (has_enough_stores and member in excluded)
         self.catalog.merge_reports(self.servers)
         connected_servers = self.membership.get_connected_servers()
         self.membership.set_majority_contact(self.catalog.has_majority(connected_servers))

@@ -1,6 +1,5 @@
 """A running generation: its workers, and the failures that end it."""
 
-import itertools
 from collections import Counter
 
 from ltps.control import messages
@@ -9,14 +8,12 @@ from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.errors import JobError, format_names
 from ltps.coordinator.hung_scripts import HungScriptDetector
 from ltps.coordinator.membership import Member
-from ltps.coordinator.placement import select_servers
 from ltps.coordinator.readers import ReaderTracker
 from ltps.exchange.assignment import ExitCode
 from ltps.link.interfaces import Peer, PeerId
 from ltps.logs.control_events import NodeLost
 
-_REBALANCE_TIMEOUT_COUNT = 4
-"""Exceeds the time that it takes to detect a partition around a server that has just joined."""
+_NO_CONTACT = "no contact with the coordinator within the failure timeout"
 
 
 class RunningGeneration:
@@ -26,12 +23,16 @@ class RunningGeneration:
         self.placement = placement
         self.number = placement.generation
         self.servers: list[Member] = []
-        """The servers with shards or aggregators; empty while any of them is not registered."""
+        """The servers that are not idle; empty while any server is not registered."""
         self.shard_servers: list[Member] = []
         self.is_adopted = True
+        self.is_placement_known = False
+        """False while a server that has not registered may hold a later epoch."""
         self._cluster = cluster
         self._membership = cluster.membership
         self._server_peers = placement.servers
+        self._idle_servers: set[Peer] = set()
+        self._joining_servers: set[Peer] = set()
         self._workers: DeltaEncoder | None = None
         self._initial_workers: set[PeerId] = set()
         self._change_number = 0
@@ -47,12 +48,66 @@ class RunningGeneration:
         return self._workers.peers if self._workers else {}
 
     def send_first_assignment(self, servers: list[Member], workers: list[Member]) -> None:
-        self.is_adopted = False
+        self.is_adopted, self.is_placement_known = False, True
         self.readers.start_generation()
         self.servers = list(dict.fromkeys(servers))
         self._workers = DeltaEncoder({member.peer.peer_id: member.peer for member in workers})
         self._initial_workers = set(self.workers)
         self._send_changes(self.servers, self._workers)
+
+    def set_placement(self, placement: messages.Placement) -> None:
+        self.placement, self._server_peers = placement, placement.servers
+        working = placement.get_working_indexes()
+        self._idle_servers = {
+            peer
+            for peer in self._idle_servers.intersection(self._server_peers)
+            if peer.index not in working
+        }
+        self._change_number += 1
+
+    def admit_servers(self, servers: list[Peer]) -> list[Peer]:
+        """Prepare and return the usable servers that are not in `servers`. They start idle."""
+        indexes, model = {peer.index for peer in servers}, self._cluster.model
+        if model is None or self._workers is None:
+            return []
+        admitted = []
+        for member in self._cluster.connectivity.usable_servers:
+            if member.peer.index in indexes or not member.is_responsive:
+                continue
+            if member.generation == self.number:
+                self._membership.evict_process(member.peer.peer_id, "removed from the placement")
+                continue
+            request = messages.RestoreShards(self.number, 0, model, [], None, {})
+            self._membership.send_message(member, request)
+            admitted.append(member.peer)
+        self._joining_servers.update(admitted)
+        self._idle_servers.update(admitted)
+        return admitted
+
+    def evict_lost_spares(self) -> list[Peer]:
+        """Fence the servers without a shard that are lost or partitioned, and return them."""
+        connectivity = self._cluster.connectivity
+        partitioned = [member.peer for member in self._find_partitioned_servers()]
+        lost = [
+            peer
+            for peer in self.placement.spare_servers
+            if self._is_server_lost(peer) or peer in partitioned
+        ]
+        for peer in lost:
+            reason = connectivity.describe_failed_paths() if peer in partitioned else _NO_CONTACT
+            self._evict_peer(peer, reason)
+        return lost
+
+    def is_assignment_applied(self) -> bool:
+        numbers = (self._applied_numbers.get(member) for member in self.servers)
+        return bool(self.servers) and all(number == self._change_number for number in numbers)
+
+    def get_server_members(self) -> list[Member]:
+        members = self._membership.members
+        return [members[peer.peer_id] for peer in self._server_peers if peer.peer_id in members]
+
+    def get_active_members(self) -> list[Member]:
+        return [item for item in self.get_server_members() if item.peer not in self._idle_servers]
 
     def handle_acknowledgment(self, member: Member, applied: messages.AssignmentApplied) -> None:
         if applied.generation == self.number:
@@ -65,7 +120,9 @@ class RunningGeneration:
     def has_reports_after(self, time: float) -> bool:
         """Return whether `get_step_range` covers every step that had closed at `time`."""
         servers = self.shard_servers
-        return bool(servers) and all(member.report_time > time for member in servers)
+        return bool(servers) and all(
+            member.report_time > time and self._has_current_report(member) for member in servers
+        )
 
     def get_worker_members(self) -> list[Member]:
         members = self._membership.members
@@ -81,13 +138,13 @@ class RunningGeneration:
         """Return the reason why this generation must be replaced, if there is one."""
         if self._cluster.catalog.generation > self.number:
             return f"a store has granted generation {self._cluster.catalog.generation}"
-        connectivity = self._cluster.connectivity
-        lost = [peer for peer in self._server_peers if self._is_server_lost(peer)]
-        if lost:
+        if not self.is_placement_known and (failure := self._adopt_placement()):
+            return failure
+        owners = self.placement.shard_servers
+        if lost := [peer for peer in owners if self._is_server_lost(peer)]:
             return f"lost {format_names(peer.name for peer in lost)}"
-        usable = set(connectivity.usable_servers)
-        if any(member.is_responsive and member not in usable for member in self.servers):
-            return connectivity.describe_failed_paths()
+        if any(member.peer in owners for member in self._find_partitioned_servers()):
+            return self._cluster.connectivity.describe_failed_paths()
         return None
 
     def find_inefficiency(self) -> str | None:
@@ -95,27 +152,11 @@ class RunningGeneration:
         for member in self.servers + self.get_worker_members():
             if member.is_responsive and member.chunk_size < self.placement.chunk_size:
                 return f"a path of {member.peer.name} limits chunks to {member.chunk_size} bytes"
-        cluster = self._cluster
-        stable = [
-            member
-            for member in cluster.connectivity.usable_servers
-            if member.generation == self.number
-            or cluster.clock.has_elapsed(member.responsive_since, _REBALANCE_TIMEOUT_COUNT)
-        ]
-        if not self.servers or len(stable) <= len(self.servers):
-            return None
-        selected = list(itertools.chain(*select_servers(stable, cluster.config)))
-        if _count_sites_and_servers(selected) <= _count_sites_and_servers(self.servers):
-            return None
-        names = (member.peer.name for member in selected if member.generation != self.number)
-        return f"moving shards and aggregators to {format_names(names)}"
+        return None
 
     def update_members(self) -> None:
         """Evict and admit workers. Servers learn of a change before any worker does."""
-        members = [self._membership.members.get(peer.peer_id) for peer in self._server_peers]
-        servers = [member for member in members if member and member.generation == self.number]
-        self.servers = servers if len(servers) == len(members) else []
-        self.shard_servers = self.servers[: len(members) - len(self.placement.spare_servers)]
+        self._update_servers()
         if not self.servers:
             return
         for member in self._membership.members.values():
@@ -130,14 +171,14 @@ class RunningGeneration:
             self._change_number += 1
         self._workers = encoder
         self._send_changes(self.servers, encoder)
-        is_applied = all(self._applied_numbers.get(item) == self._change_number for item in servers)
+        is_applied = self.is_assignment_applied()
         self.readers.update_readers(
             {peer.index: self._membership.members.get(key) for key, peer in workers.items()},
             self.shard_servers if is_applied else [],
             self.get_step_range(),
         )
         if is_applied:
-            self._send_changes(self.get_worker_members(), encoder)
+            self._send_changes(self.get_worker_members() + self.get_server_members(), encoder)
         self._evict_hung_workers()
         self._check_partitions()
 
@@ -185,12 +226,54 @@ class RunningGeneration:
             f"the slowest workers are {format_names(key for key in steps if steps[key] == lowest)}"
         )
 
+    def _adopt_placement(self) -> str | None:
+        """Follow the highest epoch of any server. Return a reason if an owner is uncertain."""
+        statuses = [
+            (status.placement, status.handover_targets)
+            for member in self._membership.members.values()
+            if (status := member.registration.server_status)
+            and status.placement
+            and status.placement.generation == self.number
+        ]
+        placements = (placement for placement, _ in statuses)
+        self.set_placement(max(placements, key=lambda item: item.epoch, default=self.placement))
+        targets = {peer_id for _, peer_ids in statuses for peer_id in peer_ids}
+        missing = [
+            peer for peer in self._server_peers if peer.peer_id not in self._membership.members
+        ]
+        if not all(map(self._is_server_lost, missing)):
+            return None
+        if names := format_names(peer.name for peer in missing if peer.peer_id in targets):
+            return f"lost {names}, to which an earlier coordinator may have moved a shard"
+        self.is_placement_known = True
+        return None
+
+    def _update_servers(self) -> None:
+        working = self.placement.get_working_indexes()
+        for member in self.get_active_members():
+            is_idle = member.heartbeat is not None and member.heartbeat.is_idle
+            if is_idle and member.peer.index not in working and self._has_current_report(member):
+                self._idle_servers.add(member.peer)
+        members, owners = self.get_active_members(), set(self.placement.shard_servers)
+        running_count = sum(member.generation == self.number for member in members)
+        is_complete = running_count == len(self._server_peers) - len(self._idle_servers)
+        self.servers = members if is_complete and self.is_placement_known else []
+        self.shard_servers = [member for member in self.servers if member.peer in owners]
+
+    def _has_current_report(self, member: Member) -> bool:
+        heartbeat, version = member.heartbeat, (self.number, self.placement.epoch)
+        return heartbeat is not None and (heartbeat.generation, heartbeat.epoch) == version
+
+    def _find_partitioned_servers(self) -> list[Member]:
+        usable = set(self._cluster.connectivity.usable_servers)
+        return [member for member in self.servers if member.is_responsive and member not in usable]
+
     def _is_server_lost(self, peer: Peer) -> bool:
         member = self._membership.members.get(peer.peer_id)
         if member is None and any(item.peer.index == peer.index for item in self._cluster.servers):
             return True
         return self._membership.is_lost(peer.peer_id) or bool(
-            member and member.generation != self.number
+            member and member.generation != self.number and peer not in self._joining_servers
         )
 
     def _adopt_workers(self) -> DeltaEncoder:
@@ -208,17 +291,17 @@ class RunningGeneration:
             self._cluster.connectivity,
         )
         if self._membership.is_lost(peer.peer_id):
-            self._evict_worker(peer, "no contact with the coordinator within the failure timeout")
+            self._evict_peer(peer, "no contact with the coordinator within the failure timeout")
         elif (
             member
             and connectivity.is_settled
             and (server := connectivity.find_unreachable_server(member, self.servers))
             and server in connectivity.usable_servers
         ):
-            self._evict_worker(peer, f"{peer.name} cannot reach {server.peer.name}")
+            self._evict_peer(peer, f"{peer.name} cannot reach {server.peer.name}")
         return peer.peer_id not in self._membership.eviction_reasons
 
-    def _evict_worker(self, peer: Peer, reason: str) -> None:
+    def _evict_peer(self, peer: Peer, reason: str) -> None:
         membership = self._membership
         if (
             peer.peer_id not in membership.members
@@ -238,27 +321,29 @@ class RunningGeneration:
         counts = Counter(peer.index for peer in workers.values())
         for peer in list(workers.values()):
             if counts[peer.index] > 1 and peer.peer_id not in self._membership.members:
-                self._evict_worker(workers.pop(peer.peer_id), "the process was restarted")
+                self._evict_peer(workers.pop(peer.peer_id), "the process was restarted")
 
     def _send_changes(self, members: list[Member], workers: DeltaEncoder) -> None:
         for member in members:
-            if member.known_workers is workers.peers and member.generation == self.number:
+            has_placement, peer = member.known_placement is self.placement, member.peer
+            if member.known_workers is workers.peers and has_placement:
                 continue
-            is_server = member.peer.role == "server"
+            is_initial_server = peer.role == "server" and peer not in self._joining_servers
             change = messages.AssignmentChanged(
                 number=self._change_number,
-                placement=None if member.generation == self.number else self.placement,
-                is_initial=is_server or member.peer.peer_id in self._initial_workers,
+                placement=None if has_placement else self.placement,
+                is_initial=is_initial_server or peer.peer_id in self._initial_workers,
                 workers=workers.get_delta(member.known_workers),
             )
-            member.known_workers, member.generation = workers.peers, self.number
+            member.known_workers, member.known_placement = workers.peers, self.placement
+            member.generation = self.number
             self._membership.send_message(member, change)
 
     def _evict_hung_workers(self) -> None:
         steps = self.placement.first_step, self.get_step_range()[0]
         reasons = self._hung_scripts.find_hung_workers(self.get_worker_members(), *steps)
         for member, reason in reasons.items():
-            self._evict_worker(member.peer, reason)
+            self._evict_peer(member.peer, reason)
 
     def _check_partitions(self) -> None:
         now, limit_s = self._cluster.clock.now, self._cluster.config.data.max_partition_absence_s

@@ -9,17 +9,21 @@ from ltps.checkpoint.replication import PartLocation
 from ltps.config.schema import DataScope
 from ltps.control import messages
 from ltps.control.peer_list import PeerList
+from ltps.control.placement_messages import DrainRequested, HandoverReport
 from ltps.control.reader_messages import ReaderStatus
 from ltps.control.warm_start_messages import WarmStartInspected
 from ltps.coordinator.checkpoints import CheckpointScheduler
 from ltps.coordinator.cluster import Cluster
+from ltps.coordinator.drains import DrainTracker
 from ltps.coordinator.errors import JobError, MetadataPendingError, RecoveryBlockedError
 from ltps.coordinator.generation import RunningGeneration
 from ltps.coordinator.leadership import Leadership
 from ltps.coordinator.membership import Member
+from ltps.coordinator.placement_changes import PlacementController
 from ltps.coordinator.recovery import RecoveryAttempt
 from ltps.coordinator.replicas import list_replicas, sort_replicas
 from ltps.coordinator.shutdown import Shutdown
+from ltps.coordinator.slow_servers import SlowServerDetector
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.link.interfaces import Message, PeerId
 from ltps.logs.control_events import JobEnded, JobStarted, RecoveryBlocked, StoreFailed
@@ -47,6 +51,9 @@ class JobController:
         self._attempt: RecoveryAttempt | None = None
         self._generation: RunningGeneration | None = None
         self._checkpoints: CheckpointScheduler | None = None
+        self._placement: PlacementController | None = None
+        self._drains = DrainTracker(cluster)
+        self._slow_servers = SlowServerDetector(cluster)
         self._previous_workers: PeerList = {}
         self._recovery_reason: str | None = None
         self._blocker: Outcome | None = None
@@ -125,6 +132,10 @@ class JobController:
                 self._generation.handle_acknowledgment(member, message)
             case ReaderStatus() if self._generation:
                 self._generation.readers.handle_status(member, message)
+            case HandoverReport() if self._placement:
+                self._placement.handle_report(message)
+            case DrainRequested():
+                self._drains.handle_request(member, message)
             case messages.WorkerFinished():
                 member.finish = message
             case messages.CheckpointRequested():
@@ -195,8 +206,21 @@ class JobController:
             self._handle_blocker(Outcome(ExitCode.STALLED, self._generation.describe_stall()))
         else:
             self._blocker = self._logged_blocker = None
-        if self._generation and self._checkpoints:
-            self._run_generation(self._generation, self._checkpoints)
+        generation, checkpoints, placement = self._generation, self._checkpoints, self._placement
+        if not (generation and checkpoints and placement):
+            return
+        is_ending = bool(self._stop) or generation.get_final_step() is not None
+        if self._stop:
+            self._drains.cancel_drains()
+        if not failure:
+            placement.update_placement(is_ending)
+        checkpoints.is_paused = placement.has_handovers
+        self._run_generation(generation, checkpoints)
+        if not (failure or is_ending) and generation.is_assignment_applied():
+            if not checkpoints.is_due:
+                placement.start_handovers()
+            self._slow_servers.exclude_slow_servers(generation.placement, self.step or 0)
+            self._drains.advance_drains(generation, checkpoints)
 
     def _adopt_generation(self) -> None:
         for member in self.cluster.servers:
@@ -220,6 +244,7 @@ class JobController:
         last_start = self._clock.now if self._checkpoint_time is None else self._checkpoint_time
         self._generation, self._attempt = generation, None
         self._checkpoints = CheckpointScheduler(self.cluster, generation, last_start)
+        self._placement = PlacementController(self.cluster, generation, self.term)
         self._failed_attempt_count = 0
 
     def _run_generation(
@@ -240,7 +265,8 @@ class JobController:
         if self._catalog.generation != generation.number:
             return
         inefficiency = generation.find_inefficiency()
-        self._catalog.update_voters(self.cluster.servers, self.cluster.servers)
+        servers = self.cluster.servers
+        self._catalog.update_voters(servers, [item for item in servers if item.keeps_replicas])
         is_saved = checkpoints.advance_checkpoint(
             bool(inefficiency), bool(self._stop), self._requested_step
         )
@@ -264,7 +290,7 @@ class JobController:
                 if self._generation and self._checkpoints:
                     self._previous_workers = self._generation.workers
                     self._checkpoint_time = self._checkpoints.last_start
-                self._generation = self._checkpoints = None
+                self._generation = self._checkpoints = self._placement = None
         except RecoveryBlockedError as error:
             if self._leadership.error or not isinstance(error, MetadataPendingError):
                 self._handle_blocker(error.outcome)

@@ -16,6 +16,7 @@ from ltps.checkpoint.replication import (
 from ltps.checkpoint.store import CheckpointStore
 from ltps.checkpoint.warm_start.provider import WarmStartProvider
 from ltps.control import messages
+from ltps.control.placement_messages import DrainEnded, DrainRequested
 from ltps.control.session import SessionNode
 from ltps.control.warm_start_messages import InspectWarmStart, WarmStartInspected
 from ltps.link.interfaces import Message, NodeContext, Peer, PeerId, Role
@@ -43,6 +44,7 @@ class CoordinatorClient(SessionNode):
 
     def __init__(self, context: NodeContext, is_collector: bool = False) -> None:
         super().__init__(context, "launcher", is_collector)
+        self.drain_result: DrainEnded | None = None
         self.blocked_workers: list[PeerId] = []
         """Set by the owner: the workers that are running, although their event loops are not."""
         self._warm_start = WarmStartProvider(context.config)
@@ -68,6 +70,11 @@ class CoordinatorClient(SessionNode):
     def request_checkpoint(self) -> None:
         """Ask for a checkpoint that is newer than `saved_step`."""
         self._send_persistent(messages.CheckpointRequested((self.saved_step or 0) + 1))
+
+    def request_drain(self, node: str) -> None:
+        """Move all work off a server ("server:3") or a host (its id or IP address)."""
+        self.drain_result = None
+        self._send_persistent(DrainRequested(node))
 
     def report_process_exit(
         self, role: Role, local_index: int, peer_id: PeerId | None, reason: str
@@ -100,6 +107,9 @@ class CoordinatorClient(SessionNode):
                     lambda: WarmStartInspected(generation, self._warm_start.inspect_source(model)),
                     lambda reply, now: self._send_to_leader(reply.result()),
                 )
+            case DrainEnded():
+                self._persistent_messages.pop(DrainRequested, None)
+                self.drain_result = message
             case messages.CheckpointLocated() if message.number == self._request_number:
                 if self._persistent_messages.pop(messages.LocateCheckpoint, None) is None:
                     return

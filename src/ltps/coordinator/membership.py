@@ -5,12 +5,14 @@ applies to a process that has exited or been replaced, and to a worker that left
 """
 
 import math
+from collections import deque
 from dataclasses import dataclass, field
 
 from ltps.checkpoint.format import CheckpointId
 from ltps.control import messages
 from ltps.control.clock import HEARTBEATS_PER_TIMEOUT, ActiveClock
 from ltps.control.peer_list import DeltaEncoder, PeerList
+from ltps.control.placement_messages import ExcludeServer
 from ltps.control.probing import get_probe_count
 from ltps.control.session import MAX_FENCED_COUNT
 from ltps.coordinator.indexes import IndexTable
@@ -45,12 +47,17 @@ class Member:
     report_time: float = -math.inf
     """`heartbeat` was sent after this time."""
     is_script_waiting: bool = False
+    load_reports: deque[messages.LoadReport] = field(default_factory=lambda: deque(maxlen=256))
     generation: int = 0
     """The generation whose placement the member has."""
+    known_placement: messages.Placement | None = None
     known_peers: PeerList | None = None
     known_workers: PeerList | None = None
     declaration: messages.ModelDeclared | None = None
     finish: messages.WorkerFinished | None = None
+    exclusion: messages.Exclusion | None = None
+    keeps_replicas: bool = True
+    """False for a server that is leaving or has a slow disk, if enough others remain."""
     stores: list[messages.StoreReport] = field(default_factory=list)
     corrupt_replicas: set[tuple[CheckpointId, str, str]] = field(default_factory=set)
 
@@ -173,6 +180,8 @@ class Membership:
             member.responsive_since = now
         member.heartbeat, member.last_heard = heartbeat, now
         member.chunk_size = heartbeat.chunk_size
+        if heartbeat.load:
+            member.load_reports.append(heartbeat.load)
         member.is_script_waiting = heartbeat.is_script_waiting
         if heartbeat.term == term:
             member.report_time = heartbeat.leader_time
@@ -215,6 +224,10 @@ class Membership:
                 self._context.events.emit(NodeLost(member.peer.name, reason))
             self._fenced_slots[member.slot] = peer_id
             self._remove_member(member)
+
+    def exclude_server(self, member: Member, exclusion: messages.Exclusion) -> None:
+        member.exclusion = exclusion
+        self.send_message(member, ExcludeServer(exclusion))
 
     def refuse_waiting(self, outcome: Outcome) -> None:
         """End the processes that have no index, such as spare workers."""
@@ -318,7 +331,7 @@ class Membership:
         peer = Peer(source, self._network.get_address(source), slot.role, index, registration.site)
         member = Member(peer, registration, now, now, now, now, registration.chunk_size)
         if status := registration.server_status:
-            member.stores = status.stores
+            member.stores, member.exclusion = status.stores, status.exclusion
             member.generation = status.placement.generation if status.placement else 0
             self.server_change_time = now
         self.members[source] = self._by_role[slot.role][index] = member

@@ -82,7 +82,7 @@ class Connectivity:
 
 
 def select_servers(servers: list[Member], config: JobConfig) -> tuple[list[Member], list[Member]]:
-    """Return the servers for shards, spread over hosts and sites, and those for aggregators."""
+    """Return the servers for shards, spread over hosts and sites, and all others."""
     host_counts: Counter[tuple[str, str]] = Counter()
     site_counts: Counter[tuple[str, int]] = Counter()
     ranks = {}
@@ -93,14 +93,10 @@ def select_servers(servers: list[Member], config: JobConfig) -> tuple[list[Membe
         site_counts[site, host_rank] += 1
         ranks[member] = (host_rank, site_counts[site, host_rank])
     ordered, shard_count = sorted(servers, key=ranks.__getitem__), config.cluster.shard_count
-    # A site has one shard or one aggregator for each shard; further servers would have no work.
-    used_counts = Counter(member.peer.site for member in ordered[:shard_count])
-    spare_servers = []
-    for member in ordered[shard_count:]:
-        used_counts[member.peer.site] += 1
-        if config.sync.aggregation and used_counts[member.peer.site] <= shard_count:
-            spare_servers.append(member)
-    return ordered[:shard_count], spare_servers
+    hosts = [member for member in ordered if not member.exclusion][:shard_count] or ordered[
+        :shard_count
+    ]
+    return hosts, [member for member in ordered if member not in hosts]
 
 
 def place_shards(

@@ -26,7 +26,7 @@ from ltps.coordinator.replicas import (
     sort_replicas,
 )
 from ltps.coordinator.warm_start import WarmStartSelection
-from ltps.exchange.assignment import ExitCode
+from ltps.exchange.assignment import ExitCode, compute_routes
 from ltps.logs.control_events import GenerationStarted
 from ltps.tensors.model import ModelSpec, describe_model_difference
 
@@ -224,7 +224,12 @@ class RecoveryAttempt:
             shard_servers=[member.peer for member in self._shard_servers],
             partition_sites=self._cluster.membership.indexes.get_partition_sites(),
             spare_servers=[member.peer for member in self._spare_servers],
+            routes={},
         )
+        if self._cluster.config.sync.aggregation:
+            spare_servers = [member.peer for member in self._spare_servers if not member.exclusion]
+            for site, peers in compute_routes(placement.shard_servers, spare_servers).items():
+                placement.routes[site] = [peer.index for peer in peers]
         self._cluster.events.emit(
             GenerationStarted(
                 generation=placement.generation,

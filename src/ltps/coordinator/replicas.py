@@ -82,6 +82,7 @@ class ReplicaSet:
             store_id: member
             for store_id, member in self._verified.get(part, {}).items()
             if member.is_responsive
+            and member.keeps_replicas
             and (self.checkpoint_id, part, store_id) not in member.corrupt_replicas
         }
 
@@ -109,9 +110,10 @@ class ReplicaSet:
         if not parts:
             return
         listed = list_replicas(self._membership.get_members("server"), self.checkpoint_id)
+        keepers = [member for member in servers if member.keeps_replicas]
         candidates = {
             store_id: member
-            for store_id, member in get_active_stores(servers).items()
+            for store_id, member in get_active_stores(keepers).items()
             if store_id not in self._failure_times
             or self._clock.has_elapsed(self._failure_times[store_id])
         }

@@ -2,6 +2,8 @@
 
 from collections.abc import Callable, Iterable
 
+import msgspec
+
 from ltps.checkpoint.file_system import Buffer
 from ltps.checkpoint.format import WORKERS_PART, CheckpointId, get_shard_part_name
 from ltps.checkpoint.parts import encode_shard_part, encode_workers_part
@@ -15,6 +17,7 @@ from ltps.tensors.shard_state import ShardState
 
 _MAX_STATE_DELAY_STEPS = 40
 """A Trainer withholds its state for up to 20 steps while it suspects divergence."""
+_EncodedTable = tuple[dict[int, WorkerState], dict[int, list[WorkerState]], list[int]]
 
 
 class WorkerStateTable:
@@ -28,12 +31,23 @@ class WorkerStateTable:
         """No checkpoint that is still to be written has a lower step."""
 
     def add_state(self, submission: messages.WorkerStateSubmitted) -> None:
-        states = [*self._states.get(submission.index, []), submission.state]
+        previous = self._states.get(submission.index, [])
+        states = [
+            *(item for item in previous if item.step != submission.state.step),
+            submission.state,
+        ]
         states.sort(key=lambda state: state.step)
         later_count = sum(state.step > self.oldest_needed_step for state in states)
         self._states[submission.index] = states[-max(later_count + 1, 3) :]
         if submission.is_final:
             self._finished.add(submission.index)
+
+    def encode_table(self) -> bytes:
+        return msgspec.msgpack.encode((self._restored, self._states, sorted(self._finished)))
+
+    def load_table(self, data: bytes) -> None:
+        self._restored, self._states, finished = msgspec.msgpack.decode(data, type=_EncodedTable)
+        self._finished = set(finished)
 
     def get_restored_states(
         self, request: messages.WorkerStatesRequest, version: int
@@ -75,6 +89,11 @@ class PartCreator:
         self._parts: dict[tuple[CheckpointId, str], messages.PartCreated | None] = {}
         """A repeated announcement reuses these, so a part never changes under its checksum."""
         self._state_wait_start: float | None = None
+        self._awaited_shards: set[int] = set()
+
+    def is_awaiting_shard(self, shard: int) -> bool:
+        """Return whether the announced checkpoint still needs `shard` on this server."""
+        return shard in self._awaited_shards or (shard == 0 and self._state_wait_start is not None)
 
     def handle_announcement(self, announcement: messages.CheckpointAnnounced) -> None:
         checkpoint_id = announcement.checkpoint_id
@@ -83,15 +102,18 @@ class PartCreator:
         self._parts = {key: value for key, value in self._parts.items() if key[0].step >= step}
 
         def create_shard_part(shard: int, state: ShardState) -> None:
-            if self._announcement is not announcement:
+            if self._announcement is not announcement or shard not in self._awaited_shards:
                 return
+            self._awaited_shards.remove(shard)
             snapshot = state.take_snapshot()
             part = get_shard_part_name(shard)
             self._create_part(checkpoint_id, part, lambda: encode_shard_part(snapshot))
             if shard == 0:
                 self._state_wait_start = self._clock.now
 
+        self._awaited_shards = set(self._data_plane.get_steps())
         if not self._data_plane.request_snapshot(checkpoint_id.step, create_shard_part):
+            self._awaited_shards.clear()
             self._report_miss(checkpoint_id)
         elif announcement.is_final:
             self._data_plane.advance_to(checkpoint_id.step)

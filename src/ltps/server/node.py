@@ -5,8 +5,7 @@ import math
 from collections.abc import Sequence
 
 from ltps.checkpoint.store import CheckpointStore
-from ltps.control import messages
-from ltps.control.peer_list import AssignmentDecoder
+from ltps.control import messages, placement_messages
 from ltps.control.session import SessionNode
 from ltps.exchange.assignment import Assignment, ExitCode, Outcome
 from ltps.exchange.server_exchange import ServerExchange
@@ -19,6 +18,7 @@ from ltps.link.interfaces import (
     PeerId,
 )
 from ltps.server.checkpointing import PartCreator, WorkerStateTable
+from ltps.server.handover import HandoverService, ShardHost
 from ltps.server.restore import ShardRestore
 from ltps.server.store_service import StoreService
 from ltps.tensors.shard_state import ShardState
@@ -38,7 +38,10 @@ class ServerNode(SessionNode):
         super().__init__(context, "server")
         self.data_plane: ServerExchange | None = None
         self._stores = StoreService(context, [store, *extra_stores], self._send_to_leader)
-        self._assignments = AssignmentDecoder()
+        self._handovers: HandoverService | None = None
+        self._exclusion: messages.Exclusion | None = None
+        self._work_time = 0.0
+        """When the data plane was last seen with work."""
         self._restore: ShardRestore | None = None
         self._part_creator: PartCreator | None = None
         self._fencing_generation = 0
@@ -80,6 +83,18 @@ class ServerNode(SessionNode):
         steps = self.data_plane.get_steps().values()
         return (min(steps), max(steps)) if steps else None
 
+    def _is_idle(self) -> bool:
+        if self.data_plane is None or not self.data_plane.is_idle:
+            self._work_time = self._clock.now
+            return False
+        # Messages to a coordinator that has failed are never delivered.
+        return (
+            self._clock.has_elapsed(self._work_time) or not self._network.has_undelivered_messages()
+        )
+
+    def _is_disk_busy(self) -> bool:
+        return self._stores.is_busy
+
     def _select_probed_servers(self) -> list[Peer]:
         if self.data_plane:
             return self.data_plane.assignment.shard_servers
@@ -88,15 +103,18 @@ class ServerNode(SessionNode):
     def _handle_tick(self) -> None:
         timeout_s = _DOWNLOAD_TIMEOUT_COUNT * self._clock.failure_timeout_s
         self._stores.exchange.expire_downloads(self._clock.tick_interval_s, timeout_s)
+        if self._handovers:
+            self._handovers.advance_copies()
 
     def _set_outcome(self, outcome: Outcome) -> None:
         super()._set_outcome(outcome)
         if self.data_plane:
             self.data_plane.close("shutdown")
-        self.data_plane = self._part_creator = None
+        self.data_plane = self._part_creator = self._handovers = None
 
     def _begin_registration(self) -> None:
         session_number = self._session_number
+        handover_targets = self._handovers.cancel_unfrozen_handovers() if self._handovers else []
 
         def send_status(reports: list[messages.StoreReport]) -> None:
             status = messages.ServerStatus(
@@ -105,6 +123,8 @@ class ServerNode(SessionNode):
                 workers=list(self._assignments.workers.values()),
                 initial_workers=self._assignments.initial_workers,
                 fenced=list(self._fenced),
+                handover_targets=handover_targets,
+                exclusion=self._exclusion,
             )
             if session_number == self._session_number:
                 self._send_registration(status)
@@ -124,18 +144,29 @@ class ServerNode(SessionNode):
                     self._part_creator.handle_announcement(message)
             case messages.CopyPart():
                 self._stores.copy_part(message)
+            case placement_messages.StartHandover() if self._handovers:
+                self._handovers.start_handover(message.handover)
+            case placement_messages.CancelHandover() if self._handovers:
+                self._handovers.cancel_handover(message.handover)
+            case placement_messages.ExcludeServer():
+                self._exclusion = message.exclusion
             case messages.EndJob(may_exit=True):
                 self._send_persistent(messages.EndAcknowledged())
                 self._set_outcome(message.outcome)
 
     def _handle_peer_message(self, source: PeerId, message: Message) -> None:
-        if not isinstance(message, messages.WorkerStatesRequest | messages.WorkerStateSubmitted):
+        if isinstance(
+            message, placement_messages.HandoverData | placement_messages.HandoverDataAcknowledged
+        ):
+            if self._handovers:
+                self._handovers.handle_message(message)
+        elif not isinstance(message, messages.WorkerStatesRequest | messages.WorkerStateSubmitted):
             self._stores.exchange.handle_message(source, message)
         elif self.data_plane and self._part_creator and message.generation == self._generation:
             table = self._part_creator.worker_states
             if isinstance(message, messages.WorkerStateSubmitted):
                 table.add_state(message)
-            elif source in self._assignments.workers:
+            elif source in self._assignments.workers and 0 in self.data_plane.states:
                 self._network.add_peer(self._assignments.workers[source])
                 states = table.get_restored_states(message, self.data_plane.get_steps()[0])
                 reply = messages.WorkerStatesReply(self._generation, states)
@@ -160,7 +191,7 @@ class ServerNode(SessionNode):
             self._restore.cancel()
         if self.data_plane:
             self.data_plane.close("rollback")
-        self.data_plane = self._part_creator = self._restore = None
+        self.data_plane = self._part_creator = self._handovers = self._restore = None
         state_bytes, self._states = sum(state.get_size() for state in self._states.values()), {}
         # Callbacks form reference cycles, which would keep the old shards beside the restored ones.
         if state_bytes > _GARBAGE_COLLECTION_THRESHOLD_BYTES:
@@ -181,14 +212,14 @@ class ServerNode(SessionNode):
         if self._restore and self._restore.request.generation == assignment.generation:
             self._fence_peers(change.workers.removed)
             self._start_data_plane(assignment, self._restore)
-            self._update_probed_servers()
-        elif self.data_plane and assignment.generation == self._generation:
-            self.data_plane.update_workers(assignment.workers)
+        elif self._handovers and assignment.generation == self._generation:
+            self._handovers.apply_assignment(assignment, self._reply.term)
             self._fenced.extend(
                 peer_id for peer_id in previous_workers if peer_id not in self._assignments.workers
             )
         else:
             return
+        self._update_probed_servers()
         self._send_to_leader(messages.AssignmentApplied(assignment.generation, change.number))
 
     def _start_data_plane(self, assignment: Assignment, restore: ShardRestore) -> None:
@@ -211,4 +242,14 @@ class ServerNode(SessionNode):
             WorkerStateTable(worker_states or restore.worker_states),
             self._clock,
             self._send_to_leader,
+        )
+        self._handovers = HandoverService(
+            ShardHost(
+                self._context,
+                self._clock,
+                restore.layout,
+                self.data_plane,
+                self._part_creator,
+                self._send_to_leader,
+            )
         )

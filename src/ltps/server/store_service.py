@@ -23,10 +23,26 @@ from ltps.checkpoint.replication import (
 from ltps.checkpoint.store import CheckpointStore, StaleGenerationError
 from ltps.control import messages
 from ltps.exchange.assignment import ExitCode, Outcome
-from ltps.link.interfaces import Message, NodeContext
+from ltps.link.interfaces import Executor, Message, NodeContext, T
 from ltps.logs.control_events import PartStored, StoreFailed
 
 _MAX_REPORTED_MANIFEST_COUNT = 4
+
+
+class _CountingExecutor:
+    def __init__(self, executor: Executor) -> None:
+        self.pending_count = 0
+        self._executor = executor
+
+    def submit(
+        self, function: Callable[[], T], on_done: Callable[[Future[T], float], None]
+    ) -> None:
+        def finish_task(future: Future[T], now: float) -> None:
+            self.pending_count -= 1
+            on_done(future, now)
+
+        self.pending_count += 1
+        self._executor.submit(function, finish_task)
 
 
 class StoreService:
@@ -38,10 +54,10 @@ class StoreService:
         stores: Sequence[CheckpointStore],
         send_to_leader: Callable[[Message], None],
     ) -> None:
+        self._executor = _CountingExecutor(context.executor)
         self.exchange = PartExchange(
-            context.network, context.executor, self._read_range, self._report_corrupt_replica
+            context.network, self._executor, self._read_range, self._report_corrupt_replica
         )
-        self._executor = context.executor
         self._events = context.events
         self._primary = stores[0]
         self._stores = {store.store_id: store for store in stores}
@@ -49,6 +65,10 @@ class StoreService:
         self._unwritten_parts: dict[str, tuple[CheckpointId, bytearray]] = {}
         """Parts that the local disk refused. Other servers copy them from memory."""
         self._copies: dict[tuple[CheckpointId, str, str], Download] = {}
+
+    @property
+    def is_busy(self) -> bool:
+        return self._executor.pending_count > 0
 
     def find_store(self, store_id: str | None) -> CheckpointStore | None:
         return None if store_id is None else self._stores.get(store_id)

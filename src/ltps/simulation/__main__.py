@@ -1,5 +1,6 @@
 """`python -m ltps.simulation`: runs a range of seeds and prints those that violate a promise."""
 
+import functools
 import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
@@ -8,15 +9,18 @@ from typing import Annotated
 import typer
 
 from ltps.simulation.generator import generate_scenario
+from ltps.simulation.handover_generator import generate_handover_scenario
 from ltps.simulation.runner import Simulation
 
 PRINTED_VIOLATION_COUNT = 4
 
 
-def run_seed(seed: int, has_trace: bool = False) -> tuple[list[str], Counter[str]]:
+def run_seed(
+    seed: int, has_trace: bool = False, has_handovers: bool = False
+) -> tuple[list[str], Counter[str]]:
     """Return the violations of one seed, and its counters."""
     start_time = time.process_time()
-    scenario = generate_scenario(seed)
+    scenario = (generate_handover_scenario if has_handovers else generate_scenario)(seed)
     if has_trace:
         print(scenario)
     result = Simulation(scenario, False, print if has_trace else None).run()
@@ -32,13 +36,15 @@ def run_seeds(
     seed_count: Annotated[int, typer.Option(min=1, help="Number of consecutive seeds.")] = 1,
     process_count: Annotated[int, typer.Option(min=1, help="Seeds that run in parallel.")] = 1,
     trace: Annotated[bool, typer.Option(help="Print each scenario, fault and event.")] = False,
+    handovers: Annotated[bool, typer.Option(help="Aim the faults at shard handovers.")] = False,
 ) -> None:
     """Run simulated jobs under random faults. Exits with 1 if any seed violates a promise."""
     seeds = range(first_seed, first_seed + seed_count)
     totals: Counter[str] = Counter()
     failure_count = 0
     with ProcessPoolExecutor(process_count) as pool:
-        results = (pool.map if process_count > 1 else map)(run_seed, seeds, [trace] * seed_count)
+        run = functools.partial(run_seed, has_trace=trace, has_handovers=handovers)
+        results = (pool.map if process_count > 1 else map)(run, seeds)
         for seed, (violations, counts) in zip(seeds, results, strict=True):
             totals += counts
             if violations:

@@ -45,6 +45,11 @@ class CheckpointOracle:
     def record_state(self, generation: int, version: int, state: ShardState) -> None:
         self._digests[version][generation, state.shard] = _compute_state_digest(state)
 
+    def check_moved_state(self, generation: int, version: int, state: ShardState) -> None:
+        self._counts["moved_shards"] += 1
+        if _compute_state_digest(state) != self._digests[version].get((generation, state.shard)):
+            self._report_violation(f"a handover changed shard {state.shard} at step {version}")
+
     def check_restored_state(self, generation: int, version: int, state: ShardState) -> None:
         started = self._generations.get(generation)
         if not started or started.restored_generation is None or version not in self._digests:

@@ -85,6 +85,7 @@ class FaultSchedule:
             "clock_step": self._inject_clock_step,
             "full_disk": self._inject_full_disk,
             "metadata_outage": self._inject_metadata_outage,
+            "drain": self._inject_drain,
             "terminate": self._inject_termination,
         }.get(fault.kind, self._inject_crash)(fault)
         next(phases)
@@ -172,6 +173,14 @@ class FaultSchedule:
         self._cluster.metadata.outage_count += 1
         yield
         self._cluster.metadata.outage_count -= 1
+
+    def _inject_drain(self, fault: Fault) -> Iterator[None]:
+        """The first running launcher acts as `ltps drain`."""
+        for slot in self._cluster.select_slots("launcher"):
+            if slot.process and isinstance(client := slot.process.node, CoordinatorClient):
+                client.request_drain(fault.target)
+                break
+        yield
 
     def _inject_termination(self, fault: Fault) -> Iterator[None]:
         """SIGTERM goes to the launchers, or without launchers to the leading coordinator."""

@@ -11,7 +11,7 @@ from ltps.exchange.assignment import ExitCode, WorkerState
 from ltps.exchange.encodings import select_encodings
 from ltps.link.interfaces import Peer, PeerId
 from ltps.logs.base import Event
-from ltps.logs.control_events import CheckpointSaved, GenerationStarted
+from ltps.logs.control_events import CheckpointSaved, GenerationStarted, ShardActivated
 from ltps.logs.exchange_events import GradientDiscarded, StepClosed
 from ltps.server.node import ServerNode
 from ltps.simulation.batch_oracle import Batch, BatchOracle
@@ -38,6 +38,9 @@ class _Generation:
     versions: dict[int, int] = field(default_factory=dict)
     closed_steps: dict[int, StepClosed] = field(default_factory=dict)
     servers: dict[int, PeerId] = field(default_factory=dict)
+    frozen_versions: dict[tuple[int, PeerId], int] = field(default_factory=dict)
+    """By shard and previous owner, which may still hold it, but never change it."""
+    moved_shards: set[int] = field(default_factory=set)
 
 
 class Oracle:
@@ -95,6 +98,11 @@ class Oracle:
                 generation = self._get_generation(event.generation)
                 generation.closed_steps[event.shard] = event
                 generation.batches.check_closed_step(event.shard, event.step)
+            case ShardActivated(shard=shard):
+                generation = self._get_generation(event.generation)
+                generation.frozen_versions[shard, generation.servers[shard]] = event.step
+                generation.servers[shard] = process.peer_id
+                generation.moved_shards.add(shard)
             case GradientDiscarded():
                 self._get_generation(event.generation).counters.record_discard(event)
             case GenerationStarted():
@@ -110,7 +118,12 @@ class Oracle:
         generation = self._get_generation(number)
         for shard, version in plane.get_steps().items():
             if generation.servers.setdefault(shard, process.peer_id) != process.peer_id:
-                self._report_violation(f"shard {shard} of generation {number} has two servers")
+                if generation.frozen_versions.get((shard, process.peer_id)) != version:
+                    self._report_violation(f"shard {shard} of generation {number} has two servers")
+                continue
+            if shard in generation.moved_shards:
+                generation.moved_shards.remove(shard)
+                self.checkpoints.check_moved_state(number, version, plane.states[shard])
             if (previous_version := generation.versions.get(shard)) == version:
                 continue
             generation.versions[shard], state = version, plane.states[shard]

@@ -205,6 +205,8 @@ class Simulation:
             has_servers = any(s.role == "server" for s in self.cluster.select_slots(fault.target))
             if fault.kind.endswith("partition") or fault.kind in ("pause", "loss_burst"):
                 outage_s += fault.duration_s
+            elif fault.kind == "drain" or fault.trigger_event == "server_drained":
+                continue
             elif has_servers and fault.kind not in STEP_NEUTRAL_FAULT_KINDS:
                 return True
         failure_timeout_s = self.scenario.config.cluster.failure_timeout_s

@@ -28,6 +28,7 @@ FaultKind = Literal[
     "metadata_loss",
     "terminate",
     "requeue",
+    "drain",
 ]
 
 DATA_LOSS_KINDS: list[FaultKind] = ["old_disk", "empty_disk", "corrupt_disk", "truncated_disk"]

@@ -1,5 +1,6 @@
 """The control plane of a worker process."""
 
+from collections import deque
 from collections.abc import Callable
 
 import numpy as np
@@ -9,7 +10,6 @@ from ltps.checkpoint.parts import encode_workers_part
 from ltps.checkpoint.replication import RANGE_SIZE, PartExchange, PartRangeRequest, slice_range
 from ltps.config.schema import DataScope
 from ltps.control import messages
-from ltps.control.peer_list import AssignmentDecoder
 from ltps.control.reader_messages import PartitionsAssigned, ReaderStatus
 from ltps.control.session import SessionNode
 from ltps.exchange.assignment import Assignment, ExitCode, Outcome, WorkerState
@@ -76,7 +76,8 @@ class WorkerControl(SessionNode):
         self._is_loading = False
         self._announcement_time = 0.0
         self._is_immediate = False
-        self._assignments = AssignmentDecoder()
+        self._sent_states: deque[tuple[WorkerState, bool]] = deque(maxlen=3)
+        """Sent again when shard 0 moves, since its old server may have received them too late."""
         self._next_assignment: Assignment | None = None
         """Becomes `assignment` when its restored states arrive."""
         self._announced_step: int | None = None
@@ -194,9 +195,8 @@ class WorkerControl(SessionNode):
         if (placement := self._assignments.placement) is None:
             return super()._select_probed_servers()
         local_servers = [peer for peer in placement.servers if peer.site == self._context.site]
-        if local_servers and self._context.config.sync.aggregation:
-            return [placement.shard_servers[0], *local_servers]
-        return placement.shard_servers
+        is_direct = self._context.site not in placement.routes
+        return placement.shard_servers[: None if is_direct else 1] + local_servers
 
     def _handle_tick(self) -> None:
         if self.saved_step is not None:
@@ -226,17 +226,22 @@ class WorkerControl(SessionNode):
             self.assignment, self._next_assignment = self._next_assignment, None
             self.checkpoint_step, self.step = self._announced_step, None
             self._generation = message.generation
+            self._sent_states.clear()
             self._has_finished = self._is_loading = self._is_immediate = False
             self._create_rotation()
 
     def _change_assignment(self, assignment: Assignment) -> None:
         if assignment.generation == self._generation:
-            if assignment != self.assignment:
-                self.assignment = assignment
+            previous, self.assignment = self.assignment, assignment
+            if previous and previous.shard_servers[0] != assignment.shard_servers[0]:
+                self._network.add_peer(assignment.shard_servers[0])
+                for _ in range(len(self._sent_states)):
+                    self._send_state(*self._sent_states.popleft())
         elif assignment.generation > self._generation and self.identity:
             previous, self._next_assignment = self._next_assignment, assignment
             if previous is None or previous.generation != assignment.generation:
-                self._announced_step = None
+                self._announced_step = previous = None
+            if previous is None or previous.epoch != assignment.epoch:
                 server = assignment.shard_servers[0]
                 request = messages.WorkerStatesRequest(
                     assignment.generation,

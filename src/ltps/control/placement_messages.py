@@ -1,0 +1,74 @@
+"""The messages that move work between servers. docs/recovery.md describes the exchanges."""
+
+from typing import Literal
+
+import msgspec
+
+from ltps.control.messages import Exclusion
+from ltps.link.interfaces import Message, Peer
+
+
+class Handover(msgspec.Struct, frozen=True, array_like=True):
+    """One attempt to move a shard. Only the leader of `term` commits it."""
+
+    term: int
+    generation: int
+    number: int
+    shard: int
+    source: Peer
+    target: Peer
+
+
+class StartHandover(Message, frozen=True):
+    """Goes to the target, and to the source once the target has accepted."""
+
+    handover: Handover
+
+
+class CancelHandover(Message, frozen=True):
+    handover: Handover
+
+
+class HandoverReport(Message, frozen=True):
+    handover: Handover
+    phase: Literal["accepted", "staged", "failed"]
+    error: str = ""
+
+
+class FrozenState(msgspec.Struct, frozen=True, array_like=True):
+    """What belongs to a shard besides its parameters and optimizer state."""
+
+    step: int
+    exchange_state: bytes
+    worker_states: bytes | None
+    """Of shard 0."""
+
+
+class HandoverData(Message, frozen=True):
+    """A piece of one round: the whole shard first, then the rows that changed meanwhile."""
+
+    handover: Handover
+    data: bytes
+    is_round_end: bool
+    frozen_state: FrozenState | None
+    """Ends the last round."""
+
+
+class HandoverDataAcknowledged(Message, frozen=True):
+    handover: Handover
+
+
+class ExcludeServer(Message, frozen=True):
+    """The server reports `exclusion` to later leaders."""
+
+    exclusion: Exclusion
+
+
+class DrainRequested(Message, frozen=True):
+    node: str
+    """A server's name, a host id or an IP address."""
+
+
+class DrainEnded(Message, frozen=True):
+    servers: list[str]
+    error: str | None

@@ -1,0 +1,73 @@
+"""Answers drain requests once their servers can stop without a rollback or a lost replica."""
+
+from ltps.control.placement_messages import DrainEnded, DrainRequested
+from ltps.coordinator.checkpoints import CheckpointScheduler
+from ltps.coordinator.cluster import Cluster
+from ltps.coordinator.errors import format_names
+from ltps.coordinator.generation import RunningGeneration
+from ltps.coordinator.membership import Member
+from ltps.logs.control_events import DrainStarted, ServerDrained
+
+
+class DrainTracker:
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self._membership = cluster.membership
+        self._requests: dict[Member, str] = {}
+        """The node that each client asked to drain."""
+        self._drained: set[Member] = set()
+
+    def handle_request(self, client: Member, request: DrainRequested) -> None:
+        self._requests[client] = request.node
+
+    def cancel_drains(self) -> None:
+        """Use all servers for the last checkpoint: a preemption signals every host at once."""
+        self._requests = {}
+        for member in self._cluster.servers:
+            if member.exclusion == "drain" and member not in self._drained:
+                member.exclusion = None
+
+    def advance_drains(
+        self, generation: RunningGeneration, checkpoints: CheckpointScheduler
+    ) -> None:
+        if self._membership.is_incomplete():
+            return
+        keepers = [member for member in self._cluster.servers if member.keeps_replicas]
+        for member in self._cluster.servers:
+            if (
+                member.exclusion == "drain"
+                and member not in self._drained
+                and member not in generation.servers
+                and not checkpoints.needs_server(member)
+                and self._cluster.catalog.has_majority(keepers)
+            ):
+                self._drained.add(member)
+                self._cluster.events.emit(ServerDrained(member.peer.name))
+        for client, node in list(self._requests.items()):
+            if result := self._advance_request(node):
+                del self._requests[client]
+                self._membership.send_message(client, result)
+
+    def _advance_request(self, node: str) -> DrainEnded | None:
+        matches = [item for item in self._membership.members.values() if _matches_node(item, node)]
+        servers = [member for member in self._cluster.servers if member in matches]
+        names = [member.peer.name for member in servers]
+        if not matches:
+            running = format_names(member.peer.name for member in self._cluster.servers)
+            return DrainEnded([], f"{node!r} is no server or host of this job, which has {running}")
+        if all(member in self._drained for member in servers):
+            return DrainEnded(names, None)
+        if all(item in servers or item.exclusion == "drain" for item in self._cluster.servers):
+            return DrainEnded(names, f"no other server can take the work of {format_names(names)}")
+        for member in servers:
+            if member.exclusion != "drain":
+                self._membership.exclude_server(member, "drain")
+                self._cluster.events.emit(DrainStarted(member.peer.name))
+        return None
+
+
+def _matches_node(member: Member, node: str) -> bool:
+    peer = member.peer
+    return node in (member.slot.host_id, peer.address[0]) or (
+        peer.role == "server" and node == peer.name
+    )

@@ -1,0 +1,158 @@
+"""Finds a server that is persistently slower than comparable ones, and the cause.
+
+Each cause is measured as the fraction of time for which a resource holds up work. Only traffic
+within a site is measured, so a slow site link blames no server, and only differences between
+servers count, so neither does an overloaded cluster.
+"""
+
+import statistics
+from collections import Counter, defaultdict, deque
+
+from ltps.control.messages import LoadReport, Placement, Slot, SlowCause
+from ltps.coordinator.cluster import Cluster
+from ltps.coordinator.membership import Member
+from ltps.logs.control_events import SlowServerDetected
+
+_WINDOW_TIMEOUT_COUNT = 1 / 3
+"""A window also lasts for at least one step."""
+_WINDOW_COUNT = 12
+_MIN_SLOW_WINDOW_COUNT = 10
+_MIN_RATIO = 2.5
+_MIN_FRACTIONS: dict[SlowCause, float] = {"cpu": 0.15, "link": 0.2, "disk": 0.5}
+"""In order of precedence: a lack of CPU time also delays transfers and writes."""
+_MAX_SLOW_SERVER_FRACTION = 0.25
+_DESCRIPTIONS = {
+    "cpu": "its event loop was busy or waiting for a CPU",
+    "link": "its transfers within its site were waiting",
+    "disk": "its checkpoint store was busy",
+}
+
+
+class SlowServerDetector:
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self._clock = cluster.clock
+        self._reports: dict[Member, list[LoadReport]] = {}
+        """Of the last window."""
+        self._window_start = (cluster.clock.now, -1)
+        """A time and a step."""
+        self._history: dict[tuple[Member, SlowCause], deque[bool]] = {}
+        self._detections: dict[Slot, list[SlowCause]] = defaultdict(list)
+
+    def exclude_slow_servers(self, placement: Placement, step: int) -> None:
+        start_time, start_step = self._window_start
+        if step == start_step or not self._clock.has_elapsed(start_time, _WINDOW_TIMEOUT_COUNT):
+            return
+        self._window_start = (self._clock.now, step)
+        members = self._cluster.membership.members.values()
+        self._reports = {item: list(item.load_reports) for item in members if item.load_reports}
+        for member in self._reports:
+            member.load_reports.clear()
+        self._close_window(placement)
+
+    def _close_window(self, placement: Placement) -> None:
+        for member in self._cluster.servers:
+            # A restart gives a slow server its work back once.
+            if not member.exclusion and len(causes := self._detections[member.slot]) > 1:
+                self._cluster.membership.exclude_server(member, causes[-1])
+        sender_counts = _count_senders(placement)
+        servers = [
+            member
+            for member in self._cluster.servers
+            if member in self._reports and sender_counts[member.peer.index] and not member.exclusion
+        ]
+        previous, self._history = self._history, {}
+        for cause, fractions in self._compute_fractions(servers).items():
+            for member in servers:
+                reference = _find_exceeded_reference(
+                    member, cause, fractions, placement, sender_counts
+                )
+                history = previous.get((member, cause), deque(maxlen=_WINDOW_COUNT))
+                history.append(reference is not None)
+                self._history[member, cause] = history
+                if reference is not None and sum(history) >= _MIN_SLOW_WINDOW_COUNT:
+                    self._exclude_server(member, cause, fractions[member], reference)
+        # A server that is too slow to report in every window keeps its history.
+        self._history = {
+            key: value for key, value in previous.items() if key[0].is_responsive
+        } | self._history
+
+    def _compute_fractions(self, servers: list[Member]) -> dict[SlowCause, dict[Member, float]]:
+        sample_counts: Counter[str] = Counter()
+        backlog_counts: Counter[int] = Counter()
+        for member, reports in self._reports.items():
+            for report in reports if member.peer.role != "server" else ():
+                sample_counts[member.peer.site] += report.sample_count
+                if report.server_backlog_counts:
+                    backlog_counts.update(report.server_backlog_counts)
+        fractions: dict[SlowCause, dict[Member, float]] = {cause: {} for cause in _MIN_FRACTIONS}
+        for member in servers:
+            reports, peer = self._reports[member], member.peer
+            count = sum(report.sample_count for report in reports)
+            duration_s = sum(report.duration_s for report in reports)
+            fractions["cpu"][member] = sum(report.busy_s for report in reports) / duration_s
+            fractions["link"][member] = max(
+                sum(report.client_backlog for report in reports) / count,
+                backlog_counts[peer.index] / max(sample_counts[peer.site], 1),
+            )
+            fractions["disk"][member] = sum(report.disk_busy_count for report in reports) / count
+        return fractions
+
+    def _exclude_server(
+        self, member: Member, cause: SlowCause, fraction: float, reference: float
+    ) -> None:
+        servers = self._cluster.servers
+        slow_count = sum(item.exclusion in _MIN_FRACTIONS for item in servers)
+        is_cpu_suspect = 2 * sum(self._history[member, "cpu"]) > _WINDOW_COUNT
+        if member.exclusion or slow_count >= max(1, _MAX_SLOW_SERVER_FRACTION * len(servers)):
+            return
+        reason = (
+            f"{_DESCRIPTIONS[cause]} {fraction:.0%} of the time, "
+            f"against {reference:.0%} on comparable servers"
+        )
+        cause = "cpu" if is_cpu_suspect else cause
+        self._cluster.events.emit(SlowServerDetected(member.peer.name, cause, reason))
+        self._detections[member.slot].append(cause)
+        self._cluster.membership.exclude_server(member, cause)
+
+
+def _count_senders(placement: Placement) -> Counter[int]:
+    """Return, by server index, the number of gradient messages that it receives in a step."""
+    owners = [peer.index for peer in placement.shard_servers]
+    counts: Counter[int] = Counter()
+    for site, worker_count in Counter(placement.partition_sites).items():
+        for owner, index in zip(owners, placement.routes.get(site, owners), strict=True):
+            counts[index] += worker_count
+            counts[owner] += index != owner
+    return counts
+
+
+def _find_exceeded_reference(
+    member: Member,
+    cause: SlowCause,
+    fractions: dict[Member, float],
+    placement: Placement,
+    sender_counts: Counter[int],
+) -> float | None:
+    """Return the fraction of comparable servers, if that of `member` is far above it."""
+    if fractions[member] < _MIN_FRACTIONS[cause]:
+        return None
+    shard_counts, index = Counter(peer.index for peer in placement.shard_servers), member.peer.index
+    scaled = {
+        other: fraction
+        * max(
+            1,
+            sender_counts[index] / sender_counts[other.peer.index],
+            shard_counts[index] / max(shard_counts[other.peer.index], 1),
+        )
+        for other, fraction in fractions.items()
+        # An aggregator runs no optimizer, so it is no measure for a shard.
+        if other is not member and (shard_counts[other.peer.index] or not shard_counts[index])
+    }
+    if not scaled:
+        return None
+    reference = statistics.median(scaled.values())
+    local = [value for other, value in scaled.items() if other.peer.site == member.peer.site]
+    if cause == "link" and local:
+        reference = max(reference, statistics.median(local))
+    return reference if fractions[member] > _MIN_RATIO * reference else None

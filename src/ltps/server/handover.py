@@ -1,0 +1,240 @@
+"""Moves a live shard: a copy in the background, rounds of changed rows, and a last one frozen."""
+
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future
+from dataclasses import dataclass
+
+from ltps.checkpoint.format import CheckpointError
+from ltps.checkpoint.parts import encode_shard_part, load_shard_part
+from ltps.checkpoint.replication import RANGE_SIZE, WINDOW_RANGE_COUNT, MemorySink
+from ltps.control import placement_messages as messages
+from ltps.control.clock import ActiveClock
+from ltps.exchange.assignment import Assignment
+from ltps.exchange.server_exchange import ServerExchange
+from ltps.link.interfaces import Message, NodeContext, PeerId, Priority
+from ltps.logs.control_events import ShardActivated, ShardFrozen, ShardReleased, ShardStaged
+from ltps.server.checkpointing import PartCreator
+from ltps.tensors.layout import Layout
+from ltps.tensors.shard_state import ShardSnapshot, ShardState
+
+_MAX_ROUND_COUNT = 8
+_MIN_SHRINK_FACTOR = 0.7
+"""Another round is worthwhile only if it is smaller than the previous one by this factor."""
+_COPY_TIMEOUT_COUNT = 5
+
+
+@dataclass(frozen=True)
+class ShardHost:
+    """The parts of a server that a handover uses."""
+
+    context: NodeContext
+    clock: ActiveClock
+    layout: Layout
+    exchange: ServerExchange
+    part_creator: PartCreator
+    send_to_leader: Callable[[Message], None]
+
+
+class OutgoingHandover:
+    def __init__(self, host: ShardHost, handover: messages.Handover) -> None:
+        self.freeze_time: float | None = None
+        self._host = host
+        self._handover = handover
+        self._activity_time = host.clock.now
+        self._unacknowledged_count = self._round_count = self._round_size = 0
+        self._pieces: Iterator[messages.HandoverData] = iter(())
+        self._has_requested_freeze = self._has_failed = False
+        state = host.exchange.states[handover.shard]
+        self._changes = state.track_changes()
+        host.context.network.add_peer(handover.target)
+        self._start_round(state.take_snapshot(), None)
+
+    def handle_acknowledgment(self) -> None:
+        self._unacknowledged_count -= 1
+        self._activity_time = self._host.clock.now
+        self._send_pieces()
+        self.advance_copy()
+
+    def advance_copy(self) -> None:
+        host, shard = self._host, self._handover.shard
+        if self._has_failed:
+            return
+        if self._unacknowledged_count:
+            timeout_count = _COPY_TIMEOUT_COUNT if self.freeze_time is None else 1
+            if host.clock.has_elapsed(self._activity_time, timeout_count):
+                self._report_failure(f"{self._handover.target.name} acknowledges no data")
+        elif not self._has_requested_freeze and not host.part_creator.is_awaiting_shard(shard):
+            is_shrinking = (
+                RANGE_SIZE < self._changes.get_size() < _MIN_SHRINK_FACTOR * self._round_size
+            )
+            if is_shrinking and self._round_count < _MAX_ROUND_COUNT:
+                self._start_round(self._changes.take_snapshot(), None)
+            else:
+                self._has_requested_freeze = True
+                host.exchange.freeze_shard(shard, self._send_last_round)
+
+    def resume_shard(self) -> None:
+        if self._has_requested_freeze:
+            self._host.exchange.resume_shard(self._handover.shard)
+
+    def _send_last_round(self, exchange_state: bytes) -> None:
+        host, shard = self._host, self._handover.shard
+        self.freeze_time = host.clock.now
+        step, size = (
+            host.exchange.get_steps()[shard],
+            self._changes.get_size() + len(exchange_state),
+        )
+        host.context.events.emit(ShardFrozen(self._handover.generation, shard, step, size))
+        worker_states = host.part_creator.worker_states.encode_table() if shard == 0 else None
+        self._start_round(
+            self._changes.take_snapshot(), messages.FrozenState(step, exchange_state, worker_states)
+        )
+
+    def _start_round(self, snapshot: ShardSnapshot, frozen: messages.FrozenState | None) -> None:
+        self._round_count, self._round_size = self._round_count + 1, 0
+        self._activity_time = self._host.clock.now
+        self._pieces = _split_round(self._handover, snapshot, frozen)
+        self._send_pieces()
+
+    def _send_pieces(self) -> None:
+        """Encode on the event loop: the executor may be waiting for the very disk that is slow."""
+        priority = Priority.BULK if self.freeze_time is None else Priority.PARAMETERS
+        try:
+            while self._unacknowledged_count < WINDOW_RANGE_COUNT and (
+                piece := next(self._pieces, None)
+            ):
+                self._unacknowledged_count += 1
+                self._round_size += len(piece.data)
+                self._host.context.network.send_message(
+                    self._handover.target.peer_id, piece, priority
+                )
+        except CheckpointError as error:
+            self._report_failure(str(error))
+
+    def _report_failure(self, error: str) -> None:
+        """A frozen shard stays frozen: the leader may already have committed the handover."""
+        self._has_failed = True
+        self._host.send_to_leader(messages.HandoverReport(self._handover, "failed", error))
+
+
+class IncomingHandover:
+    def __init__(self, host: ShardHost, handover: messages.Handover) -> None:
+        self.frozen_state: messages.FrozenState | None = None
+        """Set once the shard is staged."""
+        self._host = host
+        self._handover = handover
+        self._sink = MemorySink()
+        self._state: ShardState | None = None
+        host.send_to_leader(messages.HandoverReport(handover, "accepted"))
+
+    def handle_data(self, piece: messages.HandoverData) -> None:
+        host, handover = self._host, self._handover
+
+        def finish_round(future: Future[ShardState], now: float) -> None:
+            future.result()
+            self._acknowledge_piece()
+
+        self._sink.append(piece.data)
+        if piece.frozen_state:
+            self.frozen_state = piece.frozen_state
+            host.exchange.stage_shard(
+                handover.shard, self._load_round(), piece.frozen_state.exchange_state
+            )
+            host.context.events.emit(ShardStaged(handover.generation, handover.shard))
+            host.send_to_leader(messages.HandoverReport(handover, "staged"))
+            self._acknowledge_piece()
+        elif piece.is_round_end:
+            host.context.executor.submit(self._load_round, finish_round)
+        else:
+            self._acknowledge_piece()
+
+    def _load_round(self) -> ShardState:
+        host, shard = self._host, self._handover.shard
+        self._state = self._state or ShardState(host.layout, shard, host.context.events)
+        load_shard_part([self._state], shard, host.layout.shard_count, self._sink.take_pieces())
+        return self._state
+
+    def _acknowledge_piece(self) -> None:
+        acknowledgment = messages.HandoverDataAcknowledged(self._handover)
+        self._host.context.network.send_message(self._handover.source.peer_id, acknowledgment)
+
+
+class HandoverService:
+    """A server's handovers during one generation."""
+
+    def __init__(self, host: ShardHost) -> None:
+        self._host = host
+        self._peer_id = host.context.network.peer_id
+        self._outgoing: dict[messages.Handover, OutgoingHandover] = {}
+        self._incoming: dict[messages.Handover, IncomingHandover] = {}
+
+    def start_handover(self, handover: messages.Handover) -> None:
+        if handover.target.peer_id == self._peer_id:
+            self._incoming[handover] = IncomingHandover(self._host, handover)
+        else:
+            self._outgoing[handover] = OutgoingHandover(self._host, handover)
+
+    def cancel_handover(self, handover: messages.Handover) -> None:
+        if outgoing := self._outgoing.pop(handover, None):
+            outgoing.resume_shard()
+        elif (incoming := self._incoming.pop(handover, None)) and incoming.frozen_state:
+            self._host.exchange.unstage_shard(handover.shard)
+
+    def handle_message(
+        self, message: messages.HandoverData | messages.HandoverDataAcknowledged
+    ) -> None:
+        if isinstance(message, messages.HandoverData):
+            if incoming := self._incoming.get(message.handover):
+                incoming.handle_data(message)
+        elif outgoing := self._outgoing.get(message.handover):
+            outgoing.handle_acknowledgment()
+
+    def advance_copies(self) -> None:
+        for outgoing in self._outgoing.values():
+            outgoing.advance_copy()
+
+    def cancel_unfrozen_handovers(self) -> list[PeerId]:
+        """Return the targets of the others, which an earlier leader may have made owners."""
+        for handover, outgoing in list(self._outgoing.items()):
+            if outgoing.freeze_time is None:
+                self.cancel_handover(handover)
+        return [handover.target.peer_id for handover in self._outgoing]
+
+    def apply_assignment(self, assignment: Assignment, term: int) -> None:
+        """Release and activate shards. What an earlier leader has not committed is cancelled."""
+        host, owners = self._host, assignment.shard_servers
+        events, version = host.context.events, (assignment.generation, assignment.epoch)
+        for handover, outgoing in list(self._outgoing.items()):
+            if (
+                owners[shard := handover.shard] != handover.source
+                and outgoing.freeze_time is not None
+            ):
+                del self._outgoing[handover]
+                frozen_ms = 1000 * (host.clock.now - outgoing.freeze_time)
+                events.emit(
+                    ShardReleased(*version, shard, host.exchange.get_steps()[shard], frozen_ms)
+                )
+        for handover, incoming in list(self._incoming.items()):
+            if owners[shard := handover.shard] == handover.target and (
+                frozen := incoming.frozen_state
+            ):
+                del self._incoming[handover]
+                events.emit(ShardActivated(*version, shard, frozen.step))
+                if frozen.worker_states:
+                    host.part_creator.worker_states.load_table(frozen.worker_states)
+        host.exchange.update_assignment(assignment)
+        for handover in [*self._outgoing, *self._incoming]:
+            if handover.term != term:
+                self.cancel_handover(handover)
+
+
+def _split_round(
+    handover: messages.Handover, snapshot: ShardSnapshot, frozen: messages.FrozenState | None
+) -> Iterator[messages.HandoverData]:
+    data = bytearray()
+    for piece in encode_shard_part(snapshot):
+        data += piece
+        while len(data) > RANGE_SIZE:
+            yield messages.HandoverData(handover, bytes(data[:RANGE_SIZE]), False, None)
+            del data[:RANGE_SIZE]
+    yield messages.HandoverData(handover, bytes(data), True, frozen)
