@@ -7,20 +7,33 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No step has completed for several minutes.
-      - alert: LtpsJobDisappeared
-        # A finished job also closes its endpoint, but not long before its projected finish.
+      - alert: LtpsStepsRecomputed
         expr: >-
-          up == 0
-          and last_over_time(ltps_running[1h]) == 1
-          and last_over_time(ltps_projected_finish_timestamp_seconds[1h]) > time()
+          delta(ltps_recomputed_steps[10m]) > 0.5 * increase(ltps_steps_total[10m])
+          and changes(ltps_generation[10m]) > 1
+        labels: {severity: critical}
+        annotations:
+          summary: Repeated rollbacks undo most of the steps.
+      - alert: LtpsWaitingForReaders
+        expr: ltps_waiting_for_readers == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Training waits, because too many data partitions have no reader.
+      - alert: LtpsJobDisappeared
+        # A job that finishes serves ltps_running = 0 to one more scrape before it exits.
+        expr: up == 0 and last_over_time(ltps_running[12h]) == 1
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: The job stopped answering before its projected finish.
+          summary: The job stopped answering before it finished.
       - alert: LtpsCheckpointOverdue
+        # A resumed job starts with an old checkpoint, and a new job with none.
         expr: >-
-          ltps_checkpoint_age_seconds > 3 * ltps_checkpoint_interval_seconds + 60
+          (ltps_checkpoint_age_seconds or ltps_training_seconds)
+          > 3 * ltps_checkpoint_interval_seconds + 60
           and ltps_running == 1
+          unless ltps_training_seconds <= 3 * ltps_checkpoint_interval_seconds + 60
         labels: {severity: critical}
         annotations:
           summary: No checkpoint was saved for {{ $value | humanizeDuration }}.

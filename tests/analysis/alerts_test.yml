@@ -32,10 +32,19 @@ tests:
       - {series: 'ltps_nodes{instance="small",state="lost"}', values: 2x10}
       - {series: 'up{instance="killed"}', values: 1x3 0x6}
       - {series: 'ltps_running{instance="killed"}', values: 1x3 stale}
-      - {series: 'ltps_projected_finish_timestamp_seconds{instance="killed"}', values: 9000x3 stale}
       - {series: 'up{instance="finished"}', values: 1x3 0x6}
-      - {series: 'ltps_running{instance="finished"}', values: 1x3 stale}
-      - {series: 'ltps_projected_finish_timestamp_seconds{instance="finished"}', values: 200x3 stale}
+      - {series: 'ltps_running{instance="finished"}', values: 1x2 0 stale}
+      - {series: 'ltps_running{instance="resumed"}', values: 1x10}
+      - {series: 'ltps_checkpoint_age_seconds{instance="resumed"}', values: 86400+60x10}
+      - {series: 'ltps_checkpoint_interval_seconds{instance="resumed"}', values: 60x10}
+      - {series: 'ltps_training_seconds{instance="resumed"}', values: 0x8 10 70}
+      - {series: 'ltps_running{instance="never_saved"}', values: 1x10}
+      - {series: 'ltps_checkpoint_interval_seconds{instance="never_saved"}', values: 60x10}
+      - {series: 'ltps_training_seconds{instance="never_saved"}', values: 0+60x10}
+      - {series: 'ltps_waiting_for_readers{instance="unread"}', values: 1x10}
+      - {series: 'ltps_steps_total{instance="looping"}', values: 0+100x10}
+      - {series: 'ltps_recomputed_steps{instance="looping"}', values: 0+90x10}
+      - {series: 'ltps_generation{instance="looping"}', values: 1+1x10}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 10m
@@ -49,3 +58,6 @@ tests:
           - {labels: '{alertname="LtpsNonFiniteGradients",instance="nan"}', value: 1}
           - {labels: '{alertname="LtpsNodesLost",instance="small"}', value: 1}
           - {labels: '{alertname="LtpsJobDisappeared",instance="killed"}', value: 1}
+          - {labels: '{alertname="LtpsCheckpointOverdue",instance="never_saved"}', value: 1}
+          - {labels: '{alertname="LtpsWaitingForReaders",instance="unread"}', value: 1}
+          - {labels: '{alertname="LtpsStepsRecomputed",instance="looping"}', value: 1}

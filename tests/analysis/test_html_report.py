@@ -55,7 +55,7 @@ def test_healthy_job_has_a_good_verdict_and_all_figures(browser, tmp_path):
     assert len(get_texts(browser, ".plotly-graph-div")) == 6
     assert len(get_texts(browser, ".heatmaplayer image")) == 2
     assert "deadline (200 ms)" in get_texts(browser, ".legendtext")
-    assert get_texts(browser, "#promises .badge") == ["passed"] * 5
+    assert get_texts(browser, "#promises .badge") == ["passed"] * 5 + ["not checkable", "passed"]
     assert browser.execute_script("return performance.getEntriesByType('resource').length") == 0
     wait_until(lambda: browser.execute_script("return document.body.scrollWidth <= innerWidth"))
 

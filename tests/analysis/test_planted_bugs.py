@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 import pytest
 
 from ltps.coordinator import replicas
@@ -13,7 +14,8 @@ from ltps.coordinator.recovery import RecoveryAttempt
 from ltps.exchange import gradient_receiver as receiver
 from ltps.exchange import gradient_sender as sender
 from ltps.exchange import inbox
-from ltps.exchange.chunks import OLDEST_STEP, ChunkCollector
+from ltps.exchange.chunk_collector import ChunkCollector
+from ltps.exchange.chunks import OLDEST_STEP
 from ltps.exchange.worker_exchange import WorkerExchange
 from ltps.link.transport.faults_file import FaultRule
 from ltps.server import restore
@@ -22,10 +24,15 @@ from ltps.simulation.workload import WorkloadOptions
 
 LOSSY = Scenario(
     seed=1,
-    workload=WorkloadOptions(weight_row_count=600),
+    config=create_config({"transport.error_correction": False}),
+    workload=WorkloadOptions(weight_row_count=2000),
     rules=[FaultRule(drop=0.1, duplicate=0.2)],
 )
-BAD_LINK = Scenario(seed=1, rules=[FaultRule(source="site:c", destination="server:0", drop=0.3)])
+BAD_LINK = Scenario(
+    seed=1,
+    config=LOSSY.config,
+    rules=[FaultRule(source="site:c", destination="server:0", drop=0.3)],
+)
 KILLED_SERVER = Scenario(seed=1, faults=[Fault("kill", "server:1", delay_s=1.6)])
 DELAYED_WORKER = Scenario(
     seed=1,
@@ -52,18 +59,16 @@ SLOW_REPLICATION = Scenario(
 
 
 def accept_duplicate_chunks(monkeypatch):
-    add_chunks = ChunkCollector.add_chunks
+    class DuplicatingCollector(ChunkCollector):
+        def add_chunks(self, chunks):
+            batch_count = len(self.batches)
+            super().add_chunks(chunks)
+            self.batches[batch_count:] = [chunks[np.arange(len(chunks))]]
+            return self.batches[-1]
 
-    def add_all_chunks(self, chunks):
-        batch_count = len(self.batches)
-        new_count = add_chunks(self, chunks)
-        self.batches[batch_count:] = [chunks[list(range(len(chunks)))]]
-        return new_count
-
-    collector_type = type("Collector", (ChunkCollector,), {"add_chunks": add_all_chunks})
     message_type = inbox.IncomingMessage
     monkeypatch.setattr(
-        inbox, "IncomingMessage", lambda *args: message_type(*args, collector=collector_type())
+        inbox, "IncomingMessage", lambda *args: message_type(*args, DuplicatingCollector())
     )
 
 
@@ -79,7 +84,8 @@ def carry_accepted_chunks_forward(monkeypatch):
 
     def misread_receipt(self, receipt):
         if receipt.step == 5:
-            receipt = msgspec.structs.replace(receipt, bitmap=bytes(len(receipt.bitmap)))
+            indices = list(range(receipt.chunk_count))
+            receipt = msgspec.structs.replace(receipt, missing_indices=indices)
         handle_receipt(self, receipt)
 
     monkeypatch.setattr(sender.GradientSender, "handle_receipt", misread_receipt)
@@ -87,7 +93,7 @@ def carry_accepted_chunks_forward(monkeypatch):
 
 def compute_without_waiting_for_parameters(monkeypatch):
     monkeypatch.setattr(WorkerExchange, "_get_target_version", lambda self: 0)
-    monkeypatch.setattr(WorkerExchange, "_get_minimum_version", lambda self, step: 0)
+    monkeypatch.setattr(WorkerExchange, "_has_unsent_chunks", lambda self, step: False)
 
 
 def close_a_step_late(monkeypatch):
@@ -109,13 +115,7 @@ def close_a_step_late(monkeypatch):
 
 
 def drop_the_residual(monkeypatch):
-    queue_message = sender.GradientSender.queue_message
-
-    def queue_without_residual(self, *arguments):
-        self._residual.clear()
-        queue_message(self, *arguments)
-
-    monkeypatch.setattr(sender.GradientSender, "queue_message", queue_without_residual)
+    monkeypatch.setattr(sender.GradientSender, "_compensate_chunks", lambda *arguments: None)
 
 
 def acknowledge_one_replica(monkeypatch):
@@ -200,10 +200,11 @@ def test_checker_fails_only_with_the_bug(monkeypatch, bug, aggregation):
 def test_checker_fails_if_shards_ignore_what_aggregators_discard(monkeypatch):
     queue_message = sender.GradientSender.queue_message
 
-    def discard_sums(self, marker, parts):
-        queue_message(self, marker, parts)
-        while parts and marker.step % 2 and self._context.identity.role == "server":
-            self._discard_part(parts.pop(), "expired")
+    def discard_sums(self, marker, batches):
+        if marker.step % 2 and self._context.identity.role == "server":
+            self._discard_chunks(self._add_to_account(batches), "expired")
+            batches = []
+        queue_message(self, marker, batches)
 
     monkeypatch.setattr(sender.GradientSender, "queue_message", discard_sums)
     config = create_config({"job.step_count": 70})

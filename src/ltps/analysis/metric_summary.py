@@ -1,12 +1,14 @@
-"""The metrics that training and evaluation scripts logged."""
+"""What was logged about the model: metrics, notices and the sizes of dynamic tables."""
 
 import msgspec
 
 from ltps.analysis.series import StepSeries, create_timeline
+from ltps.logs.table_events import DynamicTableChanged, ModelNotice
 from ltps.logs.training_events import MetricsLogged
 
 MAX_METRIC_NAME_COUNT = 256
 MAX_EVALUATION_COUNT = 1000
+MAX_NOTICE_COUNT = 100
 
 
 class MetricSummary(msgspec.Struct):
@@ -16,6 +18,18 @@ class MetricSummary(msgspec.Struct):
     latest_training_metrics: dict[str, tuple[int, float, int]] = {}
     """(step, sum over workers, worker count) by metric name."""
     evaluations: dict[int, dict[str, float | None]] = {}
+    notices: list[ModelNotice] = []
+    """The distinct ones of the current launch."""
+    table_row_counts: dict[str, dict[int, tuple[float, int]]] = {}
+    """The latest time and row count, by dynamic table and shard."""
+
+    def add_notice(self, event: ModelNotice) -> None:
+        if event not in self.notices and len(self.notices) < MAX_NOTICE_COUNT:
+            self.notices.append(event)
+
+    def add_table_change(self, event: DynamicTableChanged, time: float) -> None:
+        shards, entry = self.table_row_counts.setdefault(event.table, {}), (time, event.row_count)
+        shards[event.shard] = max(shards.get(event.shard, entry), entry)
 
     def add_metrics(self, event: MetricsLogged) -> None:
         if event.source == "evaluation":

@@ -17,10 +17,17 @@ from ltps.analysis.bias import BiasFinding
 from ltps.analysis.degraded_links import describe_degraded_links
 from ltps.analysis.prometheus import MetricsServer
 from ltps.analysis.report import build_report
-from ltps.analysis.status import STATUS_FILE_NAME, JobStatus, build_status, find_current_bias
+from ltps.analysis.status import (
+    MAX_STATUS_AGE_S,
+    STATUS_FILE_NAME,
+    JobStatus,
+    build_status,
+    find_current_bias,
+)
 from ltps.analysis.summary_file import read_saved_summary, replace_file, save_summary
 from ltps.analysis.text import escape_control_characters
 from ltps.config.schema import JobConfig
+from ltps.exchange.assignment import ExitCode
 from ltps.logs.event_log import EventFollower
 
 if TYPE_CHECKING:
@@ -28,7 +35,7 @@ if TYPE_CHECKING:
 
 MAX_READ_DURATION_S = 0.25
 """Limits one poll, so that a backlog of events does not make the status file stale."""
-MAX_TASK_CPU_SHARE = 0.05
+MAX_TASK_CPU_SHARE = 0.01
 """A periodic task runs less often when it would take more than this share of the time."""
 
 
@@ -55,6 +62,7 @@ class JobMonitor:
         self._reported_findings: set[tuple[str, str]] = set()
         self._reported_links: set[tuple[str, bool]] = set()
         self._unreported_link_count = 0
+        self._reported_notice_count = 0
         self._live: Live | None = None
 
         self._summary = read_saved_summary(output_directory)
@@ -83,19 +91,19 @@ class JobMonitor:
 
     def poll(self) -> None:
         self._read_events(MAX_READ_DURATION_S)
-        for name, interval_s, task in (
-            ("bias", 1.0, self._update_findings),
-            ("links", 1.0, self._report_degraded_links),
-            ("summary", 10.0, self._save_summary),
+        self._report_changes()
+        for name, min_interval_s, max_interval_s, task in (
+            ("bias", 1.0, 60.0, self._update_findings),
+            ("links", 1.0, 1.0, self._report_degraded_links),
+            ("summary", 10.0, 60.0, self._save_summary),
+            ("status", 0.0, MAX_STATUS_AGE_S / 2, self._update_status),
         ):
             if (start_time := time.monotonic()) >= self._due_times.get(name, 0):
+                start_cpu_s = time.thread_time()
                 task()
-                duration_s = time.monotonic() - start_time
-                self._due_times[name] = start_time + max(
-                    interval_s, duration_s / MAX_TASK_CPU_SHARE
-                )
-        self._report_changes()
-        self._show_progress(self._publish_status())
+                interval_s = (time.thread_time() - start_cpu_s) / MAX_TASK_CPU_SHARE
+                interval_s = min(max(min_interval_s, interval_s), max_interval_s)
+                self._due_times[name] = start_time + interval_s
 
     def close(self) -> None:
         """Read the remaining events and print the final summary."""
@@ -112,6 +120,9 @@ class JobMonitor:
             self._console.print(terminal.render_summary(report))
             self._print_warnings(report.verdict.problems)
         if self._metrics_server:
+            # Otherwise the alert for a vanished job could not tell this end from a crash.
+            if report.exit_code in (ExitCode.FINISHED, ExitCode.STOP_TIME):
+                self._metrics_server.wait_for_scrape()
             self._metrics_server.close()
         if self._scalar_writer:
             with self._warn_on_error("write TensorBoard scalars"):
@@ -171,6 +182,12 @@ class JobMonitor:
 
     def _report_changes(self) -> None:
         summary = self._summary
+        for notice in summary.notices[self._reported_notice_count :]:
+            self._reported_notice_count += 1
+            if notice.is_warning:
+                self._print_warnings([notice.message])
+            else:
+                self._print_line(notice.message)
         if new_count := summary.incident_count - self._reported_incident_count:
             self._reported_incident_count = summary.incident_count
             descriptions = [incident.description for incident in summary.incidents[-new_count:]]
@@ -199,8 +216,8 @@ class JobMonitor:
             replace_file(self._output_directory / STATUS_FILE_NAME, msgspec.json.encode(status))
         return status
 
-    def _show_progress(self, status: JobStatus) -> None:
-        now = time.monotonic()
+    def _update_status(self) -> None:
+        status, now = self._publish_status(), time.monotonic()
         if self._console.is_interactive:
             if self._live is None:
                 self._live = Live(console=self._console, auto_refresh=False, transient=True)

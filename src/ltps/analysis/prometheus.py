@@ -1,9 +1,12 @@
 """The Prometheus endpoint of a whole job."""
 
+import threading
+import time
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from wsgiref.types import StartResponse, WSGIEnvironment
 
-from prometheus_client import CollectorRegistry, Metric, start_http_server
+from prometheus_client import CollectorRegistry, Metric, make_wsgi_app, start_http_server
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 
@@ -11,15 +14,24 @@ from ltps.analysis.bias import BiasFinding
 from ltps.analysis.status import JobStatus, get_active_degraded_links, rank_links
 from ltps.analysis.summary import JobSummary
 
+DEFAULT_SCRAPE_INTERVAL_S = 15.0
+MAX_SCRAPE_INTERVAL_S = 60.0
+
 
 class MetricsServer(Collector):
     """Serves the metrics of the last `update` over HTTP, from a background thread."""
 
     def __init__(self, host: str, port: int) -> None:
         self._metrics: list[Metric] = []
+        self._is_scraped = threading.Event()
+        self._scrape_time: float | None = None
+        self._scrape_interval_s = DEFAULT_SCRAPE_INTERVAL_S
+        self._training_start_time: float | None = None
         registry = CollectorRegistry()
         registry.register(self)
         self._server, _ = start_http_server(port, host, registry)
+        self._application = make_wsgi_app(registry)
+        self._server.set_app(self._handle_request)
         url_host = f"[{host}]" if ":" in host else host
         self.url = f"http://{url_host}:{self._server.server_port}/metrics"
 
@@ -27,10 +39,33 @@ class MetricsServer(Collector):
         return self._metrics
 
     def update(self, summary: JobSummary, status: JobStatus, findings: list[BiasFinding]) -> None:
+        now = time.monotonic()
+        if self._training_start_time is None and status.state == "running":
+            self._training_start_time = now
         self._metrics = [
-            *_build_job_metrics(summary, status),
+            *_build_job_metrics(summary, status, now - (self._training_start_time or now)),
             *_build_labelled_metrics(summary, status, findings),
         ]
+        self._is_scraped = threading.Event()
+
+    def wait_for_scrape(self) -> None:
+        """If Prometheus scrapes the endpoint, wait until it has read the last `update`."""
+        if self._scrape_time is not None:
+            deadline = self._scrape_time + 1.5 * min(self._scrape_interval_s, MAX_SCRAPE_INTERVAL_S)
+            self._is_scraped.wait(max(0.0, deadline - time.monotonic()))
+
+    def _handle_request(
+        self, environment: WSGIEnvironment, start_response: StartResponse
+    ) -> Iterable[bytes]:
+        is_scraped, now = self._is_scraped, time.monotonic()
+        is_prometheus = "HTTP_X_PROMETHEUS_SCRAPE_TIMEOUT_SECONDS" in environment
+        if is_prometheus:
+            if self._scrape_time is not None:
+                self._scrape_interval_s = now - self._scrape_time
+            self._scrape_time = now
+        yield from self._application(environment, start_response)
+        if is_prometheus:
+            is_scraped.set()
 
     def close(self) -> None:
         self._server.shutdown()
@@ -49,7 +84,9 @@ def _build_metric(
     return family
 
 
-def _build_job_metrics(summary: JobSummary, status: JobStatus) -> Iterator[Metric]:
+def _build_job_metrics(
+    summary: JobSummary, status: JobStatus, training_s: float
+) -> Iterator[Metric]:
     deadline_ms = summary.get_setting("sync", "step_deadline_ms")
     interval_s = summary.get_setting("checkpoint", "interval_s")
     step_time_s = status.step_time_ms and status.step_time_ms / 1000
@@ -60,6 +97,9 @@ def _build_job_metrics(summary: JobSummary, status: JobStatus) -> Iterator[Metri
         ("generation", "Increases with every restore.", status.generation),
         ("saved_step", "Step of the newest saved checkpoint.", status.saved_step),
         ("checkpoint_age_seconds", "Age of the newest checkpoint.", status.checkpoint_age_s),
+        ("training_seconds", "Time since this launch's first step.", training_s),
+        ("waiting_for_readers", "1 while partitions lack readers.", bool(status.wait_reason)),
+        ("recomputed_steps", "Steps that rollbacks undid.", status.recomputed_step_count),
         ("checkpoint_interval_seconds", "checkpoint.interval_s.", interval_s),
         ("step_time_seconds", "Mean step time of the last 60 steps.", step_time_s),
         ("step_deadline_seconds", "The step deadline.", deadline_ms and deadline_ms / 1000),
@@ -122,6 +162,23 @@ def _build_labelled_metrics(
         "Nodes by role and state.",
         ["role", "state"],
         Counter((node.role, node.state) for node in status.nodes),
+    )
+    parts_ms = status.step_breakdown.parts_ms if status.step_breakdown else {}
+    yield _build_metric(
+        "step_part_seconds",
+        "Mean time of each part of the last 60 steps.",
+        ["part"],
+        {(part,): duration_ms / 1000 for part, duration_ms in parts_ms.items()},
+    )
+    shard_count = summary.get_setting("cluster", "shard_count")
+    yield _build_metric(
+        "dynamic_table_rows",
+        "Stored rows.",
+        ["table"],
+        {
+            (table,): sum(count for shard, (_, count) in shards.items() if shard < shard_count)
+            for table, shards in summary.table_row_counts.items()
+        },
     )
     overflow_counts: Counter[tuple] = Counter()
     for process in summary.processes.values():

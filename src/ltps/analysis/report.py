@@ -91,6 +91,7 @@ class JobReport(msgspec.Struct):
     step_breakdown: StepBreakdown | None
     partition_batches: list[BatchCounts]
     site_batches: list[BatchCounts]
+    notices: list[str]
     model_path: str | None = None
 
 
@@ -166,6 +167,7 @@ def build_report(
         evaluations=[Evaluation(*item) for item in sorted(summary.evaluations.items())],
         incidents=incidents,
         usage=usage,
+        notices=[notice.message for notice in summary.notices],
         start_time=start_time,
         duration_s=end_time - (start_time or 0.0),
         recomputed_step_count=count_recomputed_steps(summary),

@@ -65,7 +65,7 @@ class StepSamples(msgspec.Struct):
             sample.script_sum += script_ms
             sample.wait_sum += event.wait_ms
             sample.max_script = max(sample.max_script, script_ms)
-            if (shard := getattr(event, "last_shard", None)) is not None:
+            if (shard := event.last_shard) is not None:
                 sample.last_shards[shard] = sample.last_shards.get(shard, 0) + 1
 
     def add_closed_step(self, event: StepClosed) -> None:

@@ -27,6 +27,7 @@ from ltps.analysis.step_breakdown import StepSamples
 from ltps.logs import control_events, exchange_events
 from ltps.logs.exchange_events import GradientAccount
 from ltps.logs.link_events import ProcessStalled, TransportCounters
+from ltps.logs.table_events import DynamicTableChanged, ModelNotice
 from ltps.logs.training_events import (
     BatchesSkipped,
     MetricsLogged,
@@ -159,7 +160,7 @@ class JobSummary(MetricSummary, msgspec.Struct):
 
     def begin_run(self) -> None:
         """Forget the previous run's outcome, and its processes until they log again."""
-        self.ended = None
+        self.ended, self.notices = None, []
         for process in self.processes.values():
             process.is_from_earlier_run = True
 
@@ -204,6 +205,10 @@ class JobSummary(MetricSummary, msgspec.Struct):
                 self.skipped_batch_count += event.step_count
             case exchange_events.LinkEvent():
                 self._add_link_event(process, event)
+            case ModelNotice():
+                self.add_notice(event)
+            case DynamicTableChanged():
+                self.add_table_change(event, header.time)
             case StepCountEstimated():
                 process.estimated_step_count = event.step_count
             case ScriptFailed():
