@@ -1,6 +1,8 @@
 """Batch sources, and the prefetching of the table rows that their next batches use."""
 
-from collections.abc import Callable, Mapping
+import contextlib
+import enum
+from collections.abc import Callable, Hashable, Mapping
 from dataclasses import dataclass
 from typing import Any, Protocol
 
@@ -8,6 +10,7 @@ from torch import Tensor
 
 from ltps.tensors.layout import Ids
 from ltps.tensors.model import get_plain_name
+from ltps.torch.batch_copy import UncopyableBatchError, copy_batch
 from ltps.torch.remote_table import RemoteTable
 from ltps.worker.client import WorkerClient
 
@@ -23,33 +26,36 @@ class Batch:
     prefetched_step: int | None = None
 
 
+class DataEnd(enum.Enum):
+    """Whether the data of a loop ends with a step."""
+
+    NO = enum.auto()
+    EXPECTED = enum.auto()
+    CERTAIN = enum.auto()
+
+
 class BatchSource(Protocol):
-    skipped_sample: list[Batch] | None
-    """At most one batch of the open epochs if the restored position follows them; else None."""
+    def has_batch(self, step: int) -> bool:
+        """Load the next batch of `step`, and return False at the end of the data."""
 
     def take_batch(self, step: int) -> Batch | None:
         """Consume the next batch of `step`; None at the end of the data."""
 
-    def end_step(self, step: int) -> bool:
-        """Record that `step` takes no more batches, and return whether the data ends with it."""
+    def end_step(self, step: int) -> DataEnd:
+        """Record that `step` takes no more batches."""
 
     def peek_batches(self, step: int, offset: int) -> list[Batch]:
-        """Return the batches expected for `step + offset`, where `step` is the next to start."""
+        """Return the known batches of `step + offset`, where `step` is the next to start."""
 
     def get_position(self) -> Any:
-        """Return a serializable record of what was consumed."""
+        """Return an immutable, serializable record of what was consumed."""
 
-    def restore_position(self, position: Any, skipped_step_count: int) -> bool:
-        """Continue `skipped_step_count` steps after `position`; None is the start of the data.
-
-        Return False if `position` belongs to an earlier loop of the script.
-        """
+    def get_revision(self) -> Hashable:
+        """Return a value that changes when an earlier position no longer predicts the batches."""
 
 
 class FunctionSource:
     """Batches from `load_batch(partition_index, step)`, which ends them with StopIteration."""
-
-    skipped_sample: list[Batch] | None = None
 
     def __init__(
         self, load_batch: Callable[[int, int], Any], client: WorkerClient, worker_index: int
@@ -61,6 +67,9 @@ class FunctionSource:
         self._batches: dict[tuple[int, int], Batch | None] = {}
         self._is_batch_taken = False
 
+    def has_batch(self, step: int) -> bool:
+        return self._get_batch(step) is not None
+
     def take_batch(self, step: int) -> Batch | None:
         if self._is_batch_taken:
             raise RuntimeError(
@@ -70,10 +79,11 @@ class FunctionSource:
         self._is_batch_taken = True
         return self._get_batch(step)
 
-    def end_step(self, step: int) -> bool:
+    def end_step(self, step: int) -> DataEnd:
         self._is_batch_taken = False
         self._batches = {key: batch for key, batch in self._batches.items() if key[1] > step}
-        return self._step_count is None and self._get_batch(step + 1) is None
+        has_ended = self._step_count is None and not self.has_batch(step + 1)
+        return DataEnd.CERTAIN if has_ended else DataEnd.NO
 
     def peek_batches(self, step: int, offset: int) -> list[Batch]:
         batch = self._get_batch(step + offset)
@@ -82,10 +92,12 @@ class FunctionSource:
     def get_position(self) -> None:
         """The step is the position."""
 
-    def restore_position(self, position: Any, skipped_step_count: int) -> bool:
+    def get_revision(self) -> None:
+        """The step predicts every batch."""
+
+    def discard_batches(self) -> None:
         self._batches.clear()
         self._is_batch_taken = False
-        return True
 
     def _get_batch(self, step: int) -> Batch | None:
         if self._step_count is not None and step >= self._step_count:
@@ -97,9 +109,13 @@ class FunctionSource:
     def _load_once(self, partition: int, step: int) -> Batch | None:
         if (partition, step) not in self._batches:
             try:
-                self._batches[partition, step] = Batch(self._load_batch(partition, step), partition)
+                value = self._load_batch(partition, step)
             except StopIteration:
                 self._batches[partition, step] = None
+            else:
+                with contextlib.suppress(UncopyableBatchError):
+                    value = copy_batch(value)
+                self._batches[partition, step] = Batch(value, partition)
         return self._batches[partition, step]
 
 
@@ -108,6 +124,7 @@ class RowPrefetcher:
         self, get_ids: GetIds | None, tables: Mapping[str, RemoteTable], client: WorkerClient
     ) -> None:
         """`tables` has every name of each table."""
+        self.is_enabled = get_ids is not None
         self._get_ids = get_ids
         self._tables = tables
         self._client = client

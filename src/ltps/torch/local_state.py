@@ -1,6 +1,7 @@
 """The state that a worker adds to a checkpoint: buffers and the script's `state`."""
 
-from collections.abc import MutableMapping
+import dataclasses
+from collections.abc import Callable, MutableMapping
 from typing import Any, Protocol, runtime_checkable
 
 import safetensors.torch
@@ -9,7 +10,7 @@ from torch import Tensor, nn
 
 from ltps.exchange.assignment import WorkerState
 from ltps.tensors.model import ModelSpec, get_plain_name
-from ltps.torch.serialization import decode_value, encode_tensors, encode_value
+from ltps.torch.serialization import decode_value, encode_tensors, encode_value, snapshot_value
 
 MAX_STATE_BYTES = 32 << 20
 """A worker's state travels in one reliable message."""
@@ -44,30 +45,34 @@ class LocalState:
         ):
             raise ValueError(f"parameters {sorted(renamed)} are missing from model.state_dict()")
 
-    def capture_state(self, step: int, trainer_values: dict[str, Any]) -> WorkerState:
-        values = {
-            "trainer": trainer_values,
-            "rng": torch.get_rng_state(),
-            "state": encode_value(self._get_user_values(), "state"),
-        }
-        state = WorkerState(
-            step, encode_tensors(self._get_buffers()), encode_value(values, "checkpoint")
-        )
-        if (byte_count := len(state.buffers) + len(state.trainer_state)) > MAX_STATE_BYTES:
-            raise ValueError(
-                f"buffers and `state` take {byte_count} bytes; the limit is {MAX_STATE_BYTES}. "
-                "Make large constants frozen parameters or non-persistent buffers."
-            )
-        return state
+    def take_snapshot(self, step: int, trainer_values: Any) -> Callable[[], WorkerState]:
+        """Copy the state, and return a function that encodes the copy on any thread.
 
-    def restore_state(self, state: WorkerState, is_own: bool) -> dict[str, Any]:
-        """Load `state`, and return the `trainer_values` that it was captured with."""
+        `trainer_values` is an immutable dataclass instance.
+        """
+        buffers = {name: value.detach().clone() for name, value in self._get_buffers().items()}
+        encode_user_values = snapshot_value(self._get_user_values(), "state")
+
+        def encode_state() -> WorkerState:
+            values = {"trainer": dataclasses.asdict(trainer_values), "state": encode_user_values()}
+            state = WorkerState(step, encode_tensors(buffers), encode_value(values, "checkpoint"))
+            if (byte_count := len(state.buffers) + len(state.trainer_state)) > MAX_STATE_BYTES:
+                raise ValueError(
+                    f"buffers and `state` take {byte_count} bytes; the limit is {MAX_STATE_BYTES}. "
+                    "Make large constants frozen parameters or non-persistent buffers."
+                )
+            return state
+
+        return encode_state
+
+    def restore_state(self, state: WorkerState) -> dict[str, Any]:
+        """Load `state`, and return the fields of the `trainer_values` that it was taken with."""
         self.restore_buffers(state)
         values = decode_value(state.trainer_state)
         if values["state"] != encode_value(self._get_user_values(), "state"):
             self._load_user_values(decode_value(values["state"]))
-        if is_own:
-            torch.set_rng_state(values["rng"])
+        if "rng" in values:  # Written by release 0.1.
+            return values["trainer"] | {"random_states": {"torch": values["rng"].numpy().tobytes()}}
         return values["trainer"]
 
     def restore_buffers(self, state: WorkerState) -> None:

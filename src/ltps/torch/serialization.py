@@ -2,6 +2,7 @@
 
 import enum
 from collections import Counter, OrderedDict, deque
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -43,7 +44,13 @@ def encode_tensors(tensors: dict[str, torch.Tensor]) -> bytes:
 
 def encode_value(value: Any, name: str) -> bytes:
     """Encode `value`, or raise a TypeError with the path from `name` to the unsupported part."""
-    return msgpack.encode(_build_tree(value, name))
+    return snapshot_value(value, name)()
+
+
+def snapshot_value(value: Any, name: str) -> Callable[[], bytes]:
+    """Copy `value` now, and return a function that does the rest of `encode_value`."""
+    tree = _build_tree(value, name)
+    return lambda: msgpack.encode(tree, enc_hook=lambda tensor: encode_tensors({"value": tensor}))
 
 
 def decode_value(data: bytes) -> Any:
@@ -53,7 +60,7 @@ def decode_value(data: bytes) -> Any:
 def _build_tree(value: Any, path: str) -> Any:
     """Return a MessagePack scalar, or a list that starts with a tag."""
     if isinstance(value, torch.Tensor):
-        return [_Tag.TENSOR, encode_tensors({"value": value})]
+        return [_Tag.TENSOR, value.detach().clone()]
     if isinstance(value, np.ndarray | np.generic) and value.dtype.kind in "biufc":
         array_tag = _Tag.ARRAY if isinstance(value, np.ndarray) else _Tag.NUMPY_SCALAR
         return [array_tag, value.dtype.str, value.shape, value.tobytes()]
@@ -70,6 +77,8 @@ def _build_tree(value: Any, path: str) -> Any:
             for key, item in value.items()
         ]
         return [tag, *items]
+    if tag in _COLLECTIONS and set(map(type, value)) <= {float, str}:
+        return [tag, *value]  # A history of losses grows long, and is copied at every step.
     if tag in _COLLECTIONS:
         return [tag, *(_build_tree(item, f"{path}[{index}]") for index, item in enumerate(value))]
     raise TypeError(

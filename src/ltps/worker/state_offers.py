@@ -13,15 +13,19 @@ class StateOffers:
     def __init__(self) -> None:
         self._offers: dict[tuple[int, int], Callable[[], WorkerState]] = {}
 
-    def add_offer(self, generation: int, step: int, encode: Callable[[], WorkerState]) -> None:
-        offers = self._offers | {(generation, step): encode}
+    def add_offer(
+        self, generation: int, step: int, encode: Callable[[], WorkerState] | None
+    ) -> None:
+        """Without `encode`, withdraw all offers, because the model may have diverged."""
+        offers = self._offers | {(generation, step): encode} if encode else {}
         self._offers = {key: offers[key] for key in sorted(offers)[-_OFFER_COUNT:]}
-
-    def clear_offers(self) -> None:
-        self._offers = {}
 
     def encode_state(self, generation: int, min_step: int, max_step: int) -> WorkerState | None:
         """Return the newest state of `generation` from `min_step` to `max_step`."""
         offers = self._offers
         keys = [key for key in offers if (generation, min_step) <= key <= (generation, max_step)]
-        return offers[max(keys)]() if keys else None
+        try:
+            return offers[max(keys)]() if keys else None
+        except ValueError:  # The state is too large, which the script's own capture reports.
+            self._offers = {}
+            return None

@@ -1,0 +1,152 @@
+"""One pass over a loader, which reads ahead only where the script cannot tell the difference."""
+
+import dataclasses
+import itertools
+from collections import deque
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+from ltps.torch.batch_copy import UncopyableBatchError, copy_batch
+from ltps.torch.batches import Batch
+from ltps.torch.loader_adapter import Cursor, LoaderAdapter
+from ltps.torch.random_state import States, select_changed
+
+
+class _Read(NamedTuple):
+    result: Batch | Exception
+    """StopIteration at the end of the pass."""
+    previous_states: States
+    """Of the generators that the read drew from."""
+    previous_source_state: Any
+
+
+class EpochReader:
+    def __init__(
+        self, adapter: LoaderAdapter, cursor: Cursor, partition: int, may_read_ahead: bool
+    ) -> None:
+        self.epoch = cursor.epoch
+        self.batch_index = cursor.batch_index
+        self.batch_offset = cursor.sample_offset // (adapter.batch_size or 1)
+        """The whole batches in `Cursor.sample_offset`."""
+        self._adapter = adapter
+        self._cursor = cursor
+        self._partition = partition
+        self._may_read_ahead = may_read_ahead
+        self._iterator: Iterator[Any] | None = None
+        self._reads: deque[_Read] = deque()
+        self._source_state = cursor.source_state
+        self._is_exhausted = False
+        self._last_states: States = {}
+        self._loader_generators: set[str] = set()
+        self._script_generators: set[str] | None = None
+        """Those that the script draws from between reads; None until it has had the chance."""
+
+    def replay_pass(self) -> None:
+        self._iterator = self._adapter.replay_pass(self._cursor)
+
+    def get_cursor(self) -> Cursor:
+        return dataclasses.replace(
+            self._cursor,
+            batch_index=self.batch_index,
+            random_log={} if self._iterator is None else self._adapter.log.entries,
+            source_state=self._reads[0].previous_source_state
+            if self._reads
+            else self._source_state,
+        )
+
+    def get_random_states(self) -> States:
+        """Return the states that the generators would have if nothing had been read ahead."""
+        states = self._adapter.generators.get_states()
+        drawn_since = select_changed(states, self._last_states) if self._reads else {}
+        for read in reversed(self._reads):
+            states |= read.previous_states
+        return states | drawn_since
+
+    def has_batch(self) -> bool:
+        """Read the next batch, because the script asks for it."""
+        if not (self._reads or self._is_exhausted):
+            self._read_batch()
+        if self._reads and isinstance(error := self._reads[0].result, Exception):
+            self._reads.clear()
+            if not isinstance(error, StopIteration):
+                raise error
+        return bool(self._reads)
+
+    def take_batch(self) -> Batch | None:
+        if self.has_batch() and isinstance(batch := self._reads.popleft().result, Batch):
+            self.batch_index += 1
+            return batch
+        return None
+
+    def skip_batch(self) -> bool:
+        """Omit the next batch, without loading it if that draws no random numbers."""
+        adapter = self._adapter
+        is_deterministic = self._script_generators is not None and not self._loader_generators
+        can_skip_indices = adapter.is_map_style and not adapter.process_count and is_deterministic
+        if self._reads or self._is_exhausted or not can_skip_indices:
+            return self.take_batch() is not None
+        self._is_exhausted = not adapter.skip_indices()
+        self.batch_index += not self._is_exhausted
+        return not self._is_exhausted
+
+    def peek_batches(self, batch_count: int) -> list[Batch]:
+        """Return up to `batch_count` of the next batches."""
+        while len(self._reads) < batch_count and self._can_read_ahead():
+            self._read_batch()
+        reads = itertools.islice(self._reads, batch_count)
+        return [read.result for read in reads if isinstance(read.result, Batch)]
+
+    def has_ended(self) -> bool:
+        """Return whether it is certain that no batch is left."""
+        self.peek_batches(1)
+        return (
+            isinstance(self._reads[0].result, StopIteration) if self._reads else self._is_exhausted
+        )
+
+    def close(self) -> None:
+        """Undo the draws of the batches that were read ahead, and release the iterator."""
+        if self._reads:
+            self._adapter.generators.set_states(self.get_random_states())
+            self._source_state = self._reads[0].previous_source_state
+        self._reads.clear()
+        self._iterator, self._is_exhausted = iter(()), True
+
+    def _can_read_ahead(self) -> bool:
+        if self._is_exhausted or not (self._may_read_ahead and self._last_states):
+            return False
+        if self._script_generators is None:
+            return not self._loader_generators
+        return not self._loader_generators & self._script_generators
+
+    def _read_batch(self) -> None:
+        adapter = self._adapter
+        before = opened = adapter.generators.get_states()
+        if self._last_states:
+            if self._script_generators is None:
+                self._script_generators = set()
+                if adapter.is_map_style:  # The first read drew the sampler's seed.
+                    self._loader_generators.clear()
+            self._script_generators.update(select_changed(before, self._last_states))
+        if self._iterator is None:
+            self._iterator = adapter.open_pass(self._cursor)
+            opened = adapter.generators.get_states()
+        result: Batch | Exception
+        try:
+            result = Batch(self._protect_value(next(self._iterator)), self._partition)
+        except StopIteration:
+            result, self._is_exhausted, self._iterator = StopIteration(), True, iter(())
+        except Exception as error:  # The script may leave its loop before this batch.
+            result, self._is_exhausted = error, True
+        self._last_states = adapter.generators.get_states()
+        self._loader_generators.update(select_changed(opened, self._last_states))
+        previous_states = select_changed(before, self._last_states)
+        self._reads.append(_Read(result, previous_states, self._source_state))
+        self._source_state = adapter.get_source_state()
+
+    def _protect_value(self, value: Any) -> Any:
+        if self._may_read_ahead and self._adapter.may_reuse_buffers:
+            try:
+                return copy_batch(value)
+            except UncopyableBatchError:
+                self._may_read_ahead = False
+        return value

@@ -1,0 +1,116 @@
+"""The state in a loader's datasets and samplers that decides the order of an epoch."""
+
+import re
+from typing import Any
+
+import numpy as np
+from torch.utils.data import Dataset, IterableDataset, Sampler
+
+from ltps.torch.local_state import Stateful
+from ltps.torch.random_state import GLOBAL_GENERATORS, GeneratorSet, is_generator
+
+MAX_SHUFFLED_LENGTH = 250_000
+"""The order of a longer list would take too much of a worker's state."""
+_MAX_CHILD_COUNT = 256
+_CHILD_NAMES = ("dataset", "datasets", "sampler", "batch_sampler", "collate_fn", "transform")
+_COUNTER_NAME = re.compile("epoch|seed")
+
+
+def list_components(root: object) -> dict[str, Any]:
+    """Return `root` and the datasets, samplers and transforms that it wraps, by attribute path."""
+    components, seen_ids = [("loader", root)], {id(root)}
+    for path, component in components:
+        for name, value in _get_attributes(component).items():
+            if name not in _CHILD_NAMES and not isinstance(value, Dataset | Sampler):
+                continue
+            is_list = name == "datasets" and isinstance(value, list | tuple)
+            for index, child in enumerate(value[:_MAX_CHILD_COUNT] if is_list else [value]):
+                if id(child) not in seen_ids:
+                    seen_ids.add(id(child))
+                    components.append((f"{path}.{name}[{index}]", child))
+    return dict(components)
+
+
+def find_generators(components: dict[str, Any]) -> dict[str, Any]:
+    """Return the distinct generators among the attributes of `components`, by path."""
+    generators: dict[int, tuple[str, Any]] = {}
+    for path, component in components.items():
+        for name, value in _get_attributes(component).items():
+            if is_generator(value) and value is not GLOBAL_GENERATORS["torch"]:
+                generators.setdefault(id(value), (f"{path}.{name}", value))
+    return dict(generators.values())
+
+
+class LoaderComponents:
+    """Covers generators, and what `__iter__` typically changes: counters and shuffled lists."""
+
+    def __init__(self, loader: object) -> None:
+        self._components = list_components(loader)
+        self.generators = GeneratorSet(find_generators(self._components))
+        self._attributes: dict[str, tuple[Any, str, Any]] = {
+            f"{path}.{name}": (component, name, value if type(value) is int else value.copy())
+            for path, component in self._components.items()
+            if _is_iterated(component)
+            for name, value in _get_attributes(component).items()
+            if _is_tracked(name, value)
+        }
+
+    def set_epoch(self, epoch: int) -> None:
+        for component in self._components.values():
+            if hasattr(component, "set_epoch"):
+                component.set_epoch(epoch)
+
+    def get_attributes(self) -> dict[str, Any]:
+        """Return the counters that have changed, and the permutation of each shuffled list."""
+        values: dict[str, Any] = {}
+        for key, (component, name, initial) in self._attributes.items():
+            value = getattr(component, name, None)
+            if type(value) is not type(initial):
+                continue
+            if type(value) is int:
+                if value != initial:
+                    values[key] = value
+                continue
+            permutation = _find_permutation(initial, value)
+            if permutation is not None and (permutation != np.arange(len(permutation))).any():
+                values[key] = permutation
+        return values
+
+    def set_attributes(self, values: dict[str, Any]) -> None:
+        for key, (component, name, initial) in self._attributes.items():
+            value: Any = getattr(component, name, None)
+            if type(value) is not type(initial):
+                continue
+            if type(value) is int:
+                vars(component)[name] = values.get(key, initial)
+            elif (current := _find_permutation(initial, value)) is not None:
+                permutation = values.get(key, np.arange(len(initial)))
+                if len(permutation) == len(current) and (permutation != current).any():
+                    value[:] = [initial[index] for index in permutation.tolist()]
+
+
+def _get_attributes(component: object) -> dict[str, Any]:
+    return getattr(component, "__dict__", {})
+
+
+def _is_iterated(component: object) -> bool:
+    is_map_style = isinstance(component, Dataset) and not isinstance(component, IterableDataset)
+    return hasattr(component, "__iter__") and not (is_map_style or isinstance(component, Stateful))
+
+
+def _is_tracked(name: str, value: Any) -> bool:
+    if type(value) is int:
+        return _COUNTER_NAME.search(name) is not None
+    is_vector = type(value) is np.ndarray and value.ndim == 1 and value.dtype.kind in "iuUS"
+    return (is_vector or type(value) is list) and len(value) <= MAX_SHUFFLED_LENGTH
+
+
+def _find_permutation(initial: Any, current: Any) -> np.ndarray | None:
+    """Return the indices into `initial` that give `current`, if it has the same elements."""
+    if len(initial) != len(current):
+        return None
+    if isinstance(initial, list):
+        initial, current = (np.fromiter(map(id, items), np.int64) for items in (initial, current))
+    permutation = np.empty(len(initial), np.int32)
+    permutation[current.argsort(kind="stable")] = initial.argsort(kind="stable")
+    return permutation if np.array_equal(initial[permutation], current) else None

@@ -1,0 +1,126 @@
+"""A worker's position in its loader's data, as checkpoints hold it."""
+
+import dataclasses
+from typing import Any
+
+import numpy as np
+import torch
+
+from ltps.torch.loader_adapter import Cursor, LoaderAdapter
+from ltps.torch.loader_components import find_generators, list_components
+from ltps.torch.random_state import States, get_generator_state
+
+
+@dataclasses.dataclass(frozen=True)
+class Position:
+    cursor: Cursor
+    """Without `start_states` if the loop of its epoch had not started."""
+    first_epoch: int
+    """Of the loop, that is, of the call of `iterate_batches`."""
+    partition: tuple[int, int]
+    """The worker index and the worker count."""
+    batches_per_step: int
+    loop_batch_count: int = 0
+    owed_batch_count: int = 0
+    batch_size: int | None = None
+    process_count: int | None = None
+    random_states: States = dataclasses.field(default_factory=dict)
+    earlier_passes: tuple[Cursor, ...] | None = ()
+    loop_ends: tuple[Cursor, ...] = ()
+    """The state after the latest loops, without the generators that no loop draws from."""
+    unnamed_states: list[bytes] | None = None
+    """Release 0.1 saved the states of a loader's generators by order instead of by name."""
+
+    def follows_loop(self, stop_epoch: float) -> bool:
+        cursor = self.cursor
+        is_later = (cursor.epoch, cursor.batch_index + cursor.sample_offset) > (stop_epoch, 0)
+        return is_later or self.first_epoch >= stop_epoch
+
+
+def parse_position(values: dict[str, Any], random_states: States, seed: int) -> Position:
+    """Build a Position from its decoded fields. The other arguments complete an older format's."""
+    if "first_epoch" in values:
+        lists = {
+            name: tuple(Cursor(**item) for item in values[name])
+            for name in ("earlier_passes", "loop_ends")
+            if values[name] is not None
+        }
+        return Position(**values | lists | {"cursor": Cursor(**values["cursor"])})
+    saved = values["cursor"]
+    epoch, batch_index = saved["epoch"], saved["batch_index"]
+    epoch_seed = int(np.random.SeedSequence([seed, epoch]).generate_state(1)[0])
+    states = {"torch": get_generator_state(torch.Generator().manual_seed(epoch_seed))}
+    return Position(
+        Cursor(epoch, batch_index, start_states=states, source_state=saved["source_state"]),
+        epoch,
+        values["partition"],
+        values["batches_per_step"],
+        loop_batch_count=batch_index,
+        random_states=random_states,
+        unnamed_states=[state.numpy().tobytes() for state in saved["generator_states"]],
+    )
+
+
+def convert_position(
+    position: Position, adapter: LoaderAdapter, partition: tuple[int, int], first_cursor: Cursor
+) -> Position:
+    """Express `position` in this run's batch size and worker count.
+
+    `first_cursor` is that of this run's loop, and supplies the state that `position` lacks.
+    """
+    cursor = _name_generator_states(position, adapter)
+    is_own = position.partition[0] == partition[0]
+    if not (is_own and cursor.start_states):
+        counts = {"batch_index": cursor.batch_index, "sample_offset": cursor.sample_offset}
+        cursor = Cursor(**vars(first_cursor) | counts | {"epoch": cursor.epoch})
+    position = dataclasses.replace(position, cursor=cursor)
+    old_size, new_size = position.batch_size, adapter.batch_size
+    if not (old_size and new_size):
+        old_size = new_size = new_size or 1
+    if position.partition == partition and adapter.is_stateful:
+        return position
+    sample_count = cursor.sample_offset + cursor.batch_index * old_size
+    is_streamed = not (adapter.is_map_style or adapter.is_stateful)
+    if sample_count and is_streamed and position.process_count not in (None, adapter.process_count):
+        raise _describe_change("num_workers", position.process_count, adapter.process_count, cursor)
+    if position.partition == partition and old_size == new_size:
+        return position
+
+    # With another worker count, each worker has consumed the same fraction of its partition.
+    sample_count = sample_count * position.partition[1] // partition[1]
+    batch_count, remainder = divmod(sample_count, new_size)
+    if adapter.can_skip_samples():
+        batch_index, sample_offset = 0, sample_count
+    elif old_size != new_size and sample_count and (remainder or adapter.process_count):
+        raise _describe_change("batch_size", old_size, new_size, cursor)
+    else:
+        batch_index, sample_offset = batch_count, 0
+    return dataclasses.replace(
+        position,
+        cursor=Cursor(
+            cursor.epoch, batch_index, sample_offset, cursor.start_states, cursor.start_attributes
+        ),
+        loop_batch_count=(cursor.epoch - position.first_epoch) * adapter.get_batch_count()
+        + batch_count,
+        random_states=position.random_states if is_own else {},
+        earlier_passes=None if adapter.is_map_style and sample_count else position.earlier_passes,
+    )
+
+
+def _name_generator_states(position: Position, adapter: LoaderAdapter) -> Cursor:
+    cursor = position.cursor
+    if position.unnamed_states is None:
+        return cursor
+    generators = find_generators(list_components(adapter.loader))
+    names = [name for name, item in generators.items() if isinstance(item, torch.Generator)]
+    states = cursor.start_states | dict(zip(names, position.unnamed_states, strict=False))
+    # That release drew no seed for persistent processes before the sampler's.
+    random_log = {0: states} if getattr(adapter.loader, "persistent_workers", False) else {}
+    return dataclasses.replace(cursor, start_states=states, random_log=random_log)
+
+
+def _describe_change(name: str, saved: int | None, current: int, cursor: Cursor) -> ValueError:
+    return ValueError(
+        f"the checkpoint is in the middle of epoch {cursor.epoch}, which this loader cannot "
+        f"continue with {name}={current}; finish that epoch with {name}={saved}"
+    )

@@ -1,0 +1,158 @@
+"""Where a worker is in the job: its step, its data position and the script's state."""
+
+import dataclasses
+from collections.abc import Callable, Generator, Iterator, Mapping
+from typing import Any
+
+from ltps.exchange.assignment import WorkerState
+from ltps.logs.training_events import BatchesSkipped
+from ltps.torch.batches import FunctionSource
+from ltps.torch.divergence import DivergenceMonitor
+from ltps.torch.loader_position import Position, parse_position
+from ltps.torch.loader_source import LoaderSource
+from ltps.torch.local_state import LocalState
+from ltps.torch.loop_counters import END_OF_COUNT, LoopCounters
+from ltps.torch.random_state import GeneratorSet, States
+from ltps.worker.client import WorkerClient
+from ltps.worker.node import StepStart
+
+
+@dataclasses.dataclass(frozen=True)
+class _TrainerValues:
+    """Part of the checkpoint format."""
+
+    position: Position | None
+    divergence: dict[str, list[float]]
+    random_states: States
+    """Without a `position`, which has its own."""
+    is_final: bool
+    is_single_loop: bool
+
+
+class LoopState:
+    def __init__(
+        self, client: WorkerClient, local_state: LocalState, reset_step: Callable[[], None]
+    ) -> None:
+        self.source: FunctionSource | LoaderSource | None = None
+        self.counters: LoopCounters | None = None
+        self.divergence = DivergenceMonitor()
+        self.generation = 0
+        self.next_step = 0
+        """The step that the data position belongs to."""
+        self.is_skipping = False
+        self._client = client
+        self._local_state = local_state
+        self._reset_step = reset_step
+        self._worker_index = client.wait_for_identity().index
+        self._generators = GeneratorSet()
+        self._initial_state: WorkerState | None = None
+        """As of the start of the first loop."""
+        self._state_before_skipping: WorkerState | None = None
+        self._was_single_loop = True
+
+    def take_snapshot(self, is_final: bool = False) -> Callable[[], WorkerState]:
+        """Copy the state before `next_step`, and return a function that encodes it."""
+        position = self.source.get_position() if isinstance(self.source, LoaderSource) else None
+        values = _TrainerValues(
+            position,
+            {name: list(items) for name, items in self.divergence.initial_values.items()},
+            {} if position else self._generators.get_states(),
+            is_final,
+            self.counters is None or self.counters.is_single_loop,
+        )
+        return self._local_state.take_snapshot(self.next_step, values)
+
+    def record_initial_state(self) -> None:
+        self._initial_state = self._initial_state or self.take_snapshot()()
+
+    def restore_buffers(self, states: Mapping[int, WorkerState]) -> None:
+        """As in DistributedDataParallel, a new job's buffers start from worker 0's."""
+        if state := self._select_state(states):
+            self._local_state.restore_buffers(state)
+
+    def restore_generation(self, start: StepStart) -> None:
+        """Load the checkpoint of `start`, and owe the batches of the steps since then."""
+        self.restore_states(start.restored_states, start.first_step)
+        first_absent_step = max(start.first_absent_step, self.next_step)
+        if start.is_rejoining and start.step > first_absent_step:
+            count = start.step - first_absent_step
+            self._client.events.emit(
+                BatchesSkipped(first_absent_step, count, start.generation, self._worker_index)
+            )
+        self.generation = start.generation
+
+    def restore_states(self, states: Mapping[int, WorkerState], first_step: int) -> None:
+        is_own, state = self._worker_index in states, self._select_state(states)
+        self._state_before_skipping, self.is_skipping, self.next_step = None, False, 0
+        self._reset_step()
+        if state is None or not (state.step or (is_own and state.trainer_state)):
+            if not (self.generation and self._initial_state):
+                return
+            is_own, state = True, self._initial_state
+        values = self._local_state.restore_state(state)
+        self.divergence = DivergenceMonitor(values["divergence"])
+        self._was_single_loop = values.get("is_single_loop", True)
+        # A worker whose data had ended owes nothing for the steps that followed.
+        self.next_step = max(state.step, first_step) if values.get("is_final") else state.step
+        random_states = values["random_states"] if is_own else {}
+        if isinstance(self.source, FunctionSource):
+            self.source.discard_batches()
+            self._generators.set_states(random_states)
+        elif self.source and values["position"]:
+            position = parse_position(
+                values["position"], random_states, self._client.config.job.seed
+            )
+            if not self.source.restore_position(position):
+                self._client.restart_script()
+
+    def seek_step(self, step: int, is_last_loop: bool) -> Generator[Any, None, bool]:
+        """Move the data position to `step`, and return whether the open loop has a batch for it.
+
+        This may yield one batch with `is_skipping` set. That batch defines the variables, such as
+        `loss`, that the script reads after its loop, and lets a counting loop test its index.
+        """
+        source, counters = self.source, self.counters
+        skipped_step_count, self.next_step = max(step - self.next_step, 0), step
+        if not (isinstance(source, LoaderSource) and counters):
+            return source is not None and source.has_batch(step)
+        source.skip_steps(skipped_step_count)
+        if source.pending_position:
+            if (position := source.resolve_position()) is None:
+                if is_last_loop:
+                    self.end_skipping()
+                else:
+                    yield from self._yield_sample(source)
+                return False
+            if position.loop_batch_count and self._was_single_loop and counters.has_wrappers():
+                if not counters.advance_wrappers(position.loop_batch_count - 1):
+                    yield END_OF_COUNT
+                yield from self._yield_sample(source)
+            self.end_skipping()
+            source.seek_position()
+        while not source.skip_owed_batches(counters):
+            yield END_OF_COUNT
+        has_batch = source.has_batch(step)
+        if not (has_batch or is_last_loop or counters.count) and source.loop_batch_count:
+            source.restore_position(source.get_position())
+            yield from self._yield_sample(source)
+            source.seek_position()
+        if has_batch or is_last_loop or not source.owed_batch_count:
+            self.end_skipping()
+        return has_batch
+
+    def end_skipping(self) -> None:
+        """Undo what the script has changed since `is_skipping` was set."""
+        if self._state_before_skipping:
+            self._local_state.restore_state(self._state_before_skipping)
+            self._reset_step()
+        self._state_before_skipping, self.is_skipping = None, False
+
+    def _yield_sample(self, source: LoaderSource) -> Iterator[Any]:
+        state = self._state_before_skipping = self._state_before_skipping or self.take_snapshot()()
+        self.is_skipping = True
+        self._local_state.restore_state(state)
+        yield from (batch.value for batch in source.read_sample())
+        self._local_state.restore_state(state)
+
+    def _select_state(self, states: Mapping[int, WorkerState]) -> WorkerState | None:
+        return states.get(self._worker_index) or (states[min(states)] if states else None)

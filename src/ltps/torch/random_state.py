@@ -1,0 +1,155 @@
+"""Comparable, serializable states of the random generators of PyTorch, NumPy and Python."""
+
+import contextlib
+import random
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any
+
+import numpy as np
+import torch
+
+States = dict[str, Any]
+"""Generator states by name. A state is never modified in place."""
+
+GLOBAL_GENERATORS: dict[str, Any] = {
+    "torch": torch.default_generator,
+    "numpy": np.random,
+    "random": random,
+}
+
+
+def is_generator(value: object) -> bool:
+    types = torch.Generator | np.random.Generator | np.random.RandomState | random.Random
+    return isinstance(value, types) and not isinstance(value, random.SystemRandom)
+
+
+def select_changed(states: States, reference: States) -> States:
+    """Return the entries of `states` that differ from those of `reference`."""
+    return {name: state for name, state in states.items() if state != reference.get(name)}
+
+
+def get_generator_state(generator: Any) -> Any:
+    if isinstance(generator, torch.Generator):
+        return generator.get_state().numpy().tobytes()
+    if generator is random or isinstance(generator, random.Random):
+        return generator.getstate()
+    if isinstance(generator, np.random.Generator):
+        return _pack_arrays(generator.bit_generator.state)
+    return _pack_arrays(generator.get_state(legacy=False))
+
+
+def _set_generator_state(generator: Any, state: Any) -> None:
+    if isinstance(generator, torch.Generator):
+        generator.set_state(torch.frombuffer(bytearray(state), dtype=torch.uint8))
+    elif generator is random or isinstance(generator, random.Random):
+        generator.setstate(state)
+    elif isinstance(generator, np.random.Generator):
+        generator.bit_generator.state = _unpack_arrays(state)
+    else:
+        generator.set_state(_unpack_arrays(state))
+
+
+def _pack_arrays(value: Any) -> Any:
+    if isinstance(value, dict):
+        return {key: _pack_arrays(item) for key, item in value.items()}
+    return (value.tobytes(), value.dtype.str) if isinstance(value, np.ndarray) else value
+
+
+def _unpack_arrays(value: Any) -> Any:
+    if isinstance(value, dict):
+        return {key: _unpack_arrays(item) for key, item in value.items()}
+    return np.frombuffer(*value).copy() if isinstance(value, tuple) else value
+
+
+class GeneratorSet:
+    """The three global generators, and optionally others."""
+
+    def __init__(self, others: Mapping[str, Any] | None = None) -> None:
+        self._generators = {**GLOBAL_GENERATORS, **(others or {})}
+
+    def get_states(self) -> States:
+        return {name: get_generator_state(item) for name, item in self._generators.items()}
+
+    def set_states(self, states: States) -> None:
+        """Load `states`, except those of generators that this set lacks."""
+        for name, state in states.items():
+            if name in self._generators:
+                _set_generator_state(self._generators[name], state)
+
+    def reseed_generators(self, names: Iterable[str], salt: int) -> None:
+        """Move each generator to an unrelated stream that depends on its state and on `salt`."""
+        for name in names:
+            generator = self._generators[name]
+            seed = random.Random(repr((get_generator_state(generator), salt))).getrandbits(32)
+            if isinstance(generator, torch.Generator):
+                generator.manual_seed(seed)
+            elif isinstance(generator, np.random.Generator):
+                generator.bit_generator.state = type(generator.bit_generator)(seed).state
+            else:
+                generator.seed(seed)
+
+    @contextlib.contextmanager
+    def substitute_states(self, states: States) -> Iterator[None]:
+        previous = {name: get_generator_state(self._generators[name]) for name in states}
+        self.set_states(states)
+        try:
+            yield
+        finally:
+            self.set_states(previous)
+
+
+class RandomLog:
+    """Makes an iterator replayable although other code draws from its generators between reads.
+
+    Attributes:
+        entries: By read index: the states before that read of the generators that both the read
+            and other code drew from. Replaced, never modified in place. Once `max_entry_count` is
+            reached, the iterator continues on private streams, which need no entries.
+        is_replaying: Whether reads take their states from `entries`.
+    """
+
+    def __init__(
+        self, generators: GeneratorSet, entries: dict[int, States], max_entry_count: int
+    ) -> None:
+        self.entries = entries
+        self.is_replaying = False
+        self._generators = generators
+        self._max_entry_count = max_entry_count
+        self._read_count = 0
+        self._replay_states: States = {}
+        """The states that a replay would have at this point."""
+
+    def end_replay(self) -> None:
+        self.is_replaying = False
+        self.entries = {key: item for key, item in self.entries.items() if key < self._read_count}
+        self._replay_states = self._generators.get_states()
+
+    def read_item(self, iterator: Iterator[Any]) -> Any:
+        index, generators = self._read_count, self._generators
+        self._read_count += 1
+        if self.is_replaying:
+            generators.set_states(self.entries.get(index, {}))
+            return next(iterator)
+        before = generators.get_states()
+        self._replay_states = self._replay_states or before
+        shared = select_changed(before, self._replay_states)
+        if len(self.entries) >= self._max_entry_count:
+            return self._read_with_private_streams(iterator, index, list(shared))
+        item = next(iterator)
+        drawn = select_changed(generators.get_states(), before)
+        self._replay_states = self._replay_states | drawn
+        if entry := {name: shared[name] for name in drawn if name in shared}:
+            self.entries = self.entries | {index: entry}
+        return item
+
+    def _read_with_private_streams(
+        self, iterator: Iterator[Any], index: int, names: list[str]
+    ) -> Any:
+        generators = self._generators
+        with generators.substitute_states({name: self._replay_states[name] for name in names}):
+            if len(self.entries) == self._max_entry_count:
+                generators.reseed_generators(names, index)
+                self.entries = self.entries | {index: generators.get_states()}
+            item = next(iterator)
+            self._replay_states = generators.get_states()
+        return item

@@ -1,0 +1,276 @@
+"""The steps of a worker: starts each, pushes its gradient, and follows rollbacks."""
+
+import functools
+import itertools
+import math
+from collections.abc import Generator, Hashable, Iterable
+from typing import Any, NoReturn
+
+import torch
+
+from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
+from ltps.logs.training_events import StepCountEstimated
+from ltps.torch.batches import BatchSource, DataEnd, FunctionSource, RowPrefetcher
+from ltps.torch.divergence import MAX_BAD_STEP_COUNT, MAX_FINAL_BAD_STEP_COUNT
+from ltps.torch.loader_source import LoaderSource
+from ltps.torch.local_state import LocalState, Stateful
+from ltps.torch.loop_counters import LoopCounters
+from ltps.torch.loop_state import LoopState
+from ltps.torch.replica import ModelReplica, estimate_norm
+from ltps.torch.schedule import Schedule
+from ltps.worker.client import JobEndedError, WorkerClient
+from ltps.worker.node import StepStart
+
+MAX_EMPTY_LOOP_COUNT = 10_000
+"""Ends a `while True` epoch loop, which would otherwise keep a finished job running."""
+
+
+def fail_job(client: WorkerClient, exit_code: ExitCode, reason: str) -> NoReturn:
+    client.fail(exit_code, reason)
+    raise JobEndedError(Outcome(exit_code, reason))
+
+
+class TrainingLoop:
+    def __init__(
+        self,
+        client: WorkerClient,
+        replica: ModelReplica,
+        local_state: LocalState,
+        schedule: Schedule,
+        prefetcher: RowPrefetcher,
+    ) -> None:
+        self.state = LoopState(client, local_state, replica.reset_step)
+        self.step_index = 0
+        self.partition_index = self._worker_index = client.wait_for_identity().index
+        self.is_finished = False
+        self.is_entered = False
+        """Whether the script is in the Trainer's `with` block."""
+        self._client = client
+        self._replica = replica
+        self._schedule = schedule
+        self._prefetcher = prefetcher
+        self._start: StepStart | None = None
+        """The step that the parameters are for; None once no step is left."""
+        self._pending_states: list[WorkerState] = []
+        self._submitted_revision: Hashable = None
+        self._estimated_step_count = 0
+        self._empty_loop_counter = itertools.count(1)
+        self._is_step_open = False
+        self._is_last_loop = False
+        self._awaits_all_workers = False
+        """Whether the next step follows a pause, in which other workers may have fallen behind."""
+
+    def begin_first_step(self) -> None:
+        start = self._begin_step()
+        self.step_index = start.step if start else 0
+        self.state.restore_buffers(
+            start.restored_states if start else self._client.get_restored_states()
+        )
+
+    def open_source(self, source: Any, epoch_count: float | None) -> BatchSource:
+        is_iterable, config, state = isinstance(source, Iterable), self._client.config, self.state
+        if self._is_last_loop or (state.source is not None and not is_iterable):
+            raise RuntimeError(
+                "to call iterate_batches repeatedly, pass an iterable and omit epoch_count"
+            )
+        if epoch_count is not None and not is_iterable:
+            raise ValueError("epoch_count applies to iterables, not to a load_batch function")
+        if epoch_count is not None and epoch_count < 1:
+            raise ValueError(f"epoch_count must be at least 1, got {epoch_count}")
+        self._is_last_loop = not (is_iterable and epoch_count is None and self.is_entered)
+        self._awaits_all_workers = not (self._start and self._start.is_rejoining)
+        if not is_iterable:
+            state.source = FunctionSource(source, self._client, self._worker_index)
+            return state.source
+        if not isinstance(state.source, LoaderSource):
+            state.source = LoaderSource(self._worker_index, config.cluster.worker_count)
+        if not self.is_finished:
+            # Under loss, a step is delivered completely only if it is known to be the last.
+            needs_end = config.sync.loss_limit > 0 and not _has_length(source)
+            # A later loop may continue a stateful source at the batch where this one left it.
+            is_restartable = self._is_last_loop or not isinstance(source, Stateful)
+            may_read_ahead = (self._prefetcher.is_enabled or needs_end) and is_restartable
+            state.source.open_loop(source, epoch_count or 1, may_read_ahead)
+        elif (count := next(self._empty_loop_counter)) > MAX_EMPTY_LOOP_COUNT:
+            raise RuntimeError(
+                f"iterate_batches was called {count} times after the job had finished; "
+                "leave the epoch loop once trainer.is_finished"
+            )
+        return state.source
+
+    def generate_batches(
+        self, batches: BatchSource, source: Any, counters: LoopCounters
+    ) -> Generator[Any, None, None]:
+        state = self.state
+        state.counters = counters
+        if not self.is_finished:
+            state.record_initial_state()
+            if self._start is None and not state.generation:  # It started after the last step.
+                state.restore_states(self._client.get_restored_states(), 0)
+        try:
+            yield from self._run_steps(batches)
+        finally:
+            if state.counters is counters and isinstance(batches, LoaderSource):
+                self._close_loop(batches)
+        if self.is_finished and not (state.generation or self._is_last_loop):
+            state.is_skipping = True
+            yield from itertools.islice(source, 1)
+
+    def push_step(self, loss: float | None) -> None:
+        state = self.state
+        if not self._is_step_open or state.source is None:
+            raise RuntimeError("call trainer.step() at most once per batch of iterate_batches")
+        end = state.source.end_step(self.step_index)
+        self._push_gradient(loss, end)
+        self._is_step_open = self._awaits_all_workers = False
+        state.next_step = self.step_index + 1
+        if state.divergence.bad_step_count >= MAX_BAD_STEP_COUNT:
+            self._fail_diverged_job()
+        # A checkpoint needs this worker's state, so none is saved while the loss is bad.
+        while self._pending_states and not state.divergence.problem:
+            self._client.submit_state(self._pending_states.pop(0))
+        self._offer_state()
+        if end is not DataEnd.CERTAIN:
+            self._prefetcher.load_batches(state.source, state.next_step)
+            self._log_step_count_estimate()
+        self._begin_step()
+
+    def is_interrupted(self) -> bool:
+        """Return whether a rollback has undone the step that the script is at."""
+        if self._start and 0 < self.state.generation < self._start.generation:
+            return True
+        return self._is_step_open and self._client.is_step_interrupted()
+
+    def check_lookup(self, is_training: bool) -> None:
+        """A lookup that a rollback interrupts has no values, so only a discarded step may use it."""
+        is_discarded = self._is_step_open and is_training and torch.is_grad_enabled()
+        if not is_discarded and self._client.is_step_interrupted():
+            self._begin_step()
+            self._client.restart_script()
+
+    def finish_after_loops(self) -> None:
+        state = self.state
+        if state.source is None:
+            raise RuntimeError("the script left the Trainer without a loop over iterate_batches")
+        if isinstance(state.source, LoaderSource):
+            self._close_loop(state.source)
+        state.end_skipping()
+        final_state = None
+        while not self.is_finished:
+            if (start := self._start) and start.generation != state.generation:
+                if not final_state or start.restored_states.get(self._worker_index) != final_state:
+                    self._client.restart_script()
+                state.generation, state.next_step = start.generation, start.step
+            final_state = self._finish_steps()
+
+    def _run_steps(self, batches: BatchSource) -> Generator[Any, None, None]:
+        while not self.is_finished:
+            if (start := self._start) is None:
+                self._finish_steps()
+            elif not self._is_step_open:
+                if start.generation != self.state.generation:
+                    self._restore_generation(start)
+                has_batch = yield from self.state.seek_step(start.step, self._is_last_loop)
+                if has_batch:
+                    self._open_step(start, batches)
+                elif self._is_last_loop:
+                    self._start = None
+                else:
+                    self._offer_state()
+                    return
+            elif batch := batches.take_batch(self.step_index):
+                self.partition_index = batch.partition
+                prefetch_rows = functools.partial(self._client.prefetch_rows, self.step_index)
+                self._replica.request_predicted_rows(batch.value, prefetch_rows)
+                yield batch.value
+                del batch
+            elif self._is_last_loop:
+                self._start, self._is_step_open = None, False
+            else:
+                return
+
+    def _close_loop(self, source: LoaderSource) -> None:
+        if self._is_last_loop or self.is_finished:
+            source.release_iterator()
+        else:
+            source.close_loop()
+
+    def _begin_step(self) -> StepStart | None:
+        self._start = self._client.begin_step()
+        self._replica.reset_step()
+        return self._start
+
+    def _restore_generation(self, start: StepStart) -> None:
+        counters = self.state.counters
+        if isinstance(self.state.source, LoaderSource):
+            if counters and counters.count and counters.is_single_loop and counters.has_wrappers():
+                self._client.restart_script()  # The loop's count cannot be rewound.
+            self._awaits_all_workers = not start.is_rejoining
+        self.step_index = start.step
+        self._pending_states, self._submitted_revision = [], None
+        self.state.restore_generation(start)
+
+    def _open_step(self, start: StepStart, source: BatchSource) -> None:
+        """Enter `start.step`, once the script has run all of its previous iteration."""
+        self.step_index = start.step
+        self._schedule.seek_step(start.step)
+        self._prefetcher.request_rows(source, start.step)
+        self._offer_state()
+        # A restarted worker needs a state from which it can tell the batches that were trained.
+        if start.needs_state or source.get_revision() != self._submitted_revision:
+            self._pending_states.append(self.state.take_snapshot()())
+            self._submitted_revision = source.get_revision()
+        if start.needs_state:
+            self._schedule.save_snapshot()
+        self._is_step_open = True
+
+    def _offer_state(self) -> None:
+        state = self.state
+        if not state.is_skipping:
+            encode = None if state.divergence.problem else state.take_snapshot()
+            self._client.offer_state(state.generation, state.next_step, encode)
+
+    def _push_gradient(self, loss: float | None, end: DataEnd) -> None:
+        gradient = self._replica.collect_gradient()
+        is_finite = self._client.push_gradient(
+            gradient,
+            self._schedule.get_hyperparameters(),
+            is_last=end is DataEnd.CERTAIN and self._is_last_loop,
+            is_flush=end is not DataEnd.NO or self._awaits_all_workers,
+        )
+        divergence = self.state.divergence
+        if loss is None:
+            divergence.record_gradient_norm(estimate_norm(gradient) if is_finite else math.nan)
+        else:
+            divergence.record_loss(loss, is_finite)
+
+    def _log_step_count_estimate(self) -> None:
+        source, step = self.state.source, self.state.next_step
+        if not (self._is_last_loop and isinstance(source, LoaderSource)):
+            return
+        remaining_count = source.estimate_remaining_steps()
+        if remaining_count and step + remaining_count != self._estimated_step_count:
+            self._estimated_step_count = step + remaining_count
+            self._client.events.emit(StepCountEstimated(self._estimated_step_count))
+
+    def _fail_diverged_job(self) -> NoReturn:
+        divergence = self.state.divergence
+        fail_job(
+            self._client,
+            ExitCode.DIVERGED,
+            f"training diverged: {divergence.problem} on worker {self._worker_index}, for "
+            f"{divergence.bad_step_count} steps up to step {self.step_index}",
+        )
+
+    def _finish_steps(self) -> WorkerState:
+        """Wait for the end of the job, or for a rollback's first step. Return the final state."""
+        if self.state.divergence.bad_step_count >= MAX_FINAL_BAD_STEP_COUNT:
+            self._fail_diverged_job()
+        state = self.state.take_snapshot(is_final=True)()
+        retain_shards = self.is_entered and bool(self._replica.tables)
+        self.is_finished = self._client.finish(state, retain_shards)
+        if self.is_finished:
+            self._replica.reset_step()
+        else:
+            self._begin_step()
+        return state
