@@ -46,6 +46,14 @@ class Cursor:
     """The loader's state_dict before the batch; None to reach `batch_index` by replay."""
 
 
+def estimate_length(loader: object) -> int:
+    """Return the number of batches of a pass, or 0 if it is unknown."""
+    try:
+        return operator.length_hint(loader)
+    except NotImplementedError:
+        return 0
+
+
 class _Suffix(IterableDataset):
     """The items of a sampler or dataset from `offset` on."""
 
@@ -105,6 +113,8 @@ class LoaderAdapter:
         options = vars(loader) if self._is_data_loader else {}
         self.is_map_style = bool(options) and not isinstance(options["dataset"], IterableDataset)
         self.process_count: int = options.get("num_workers", 0)
+        self.batch_count = 0
+        """Of the latest pass; 0 if it is unknown."""
         self.batch_size = (_measure_batches if self.is_sequence else _get_batch_size)(loader)
         self.may_reuse_buffers = not (
             self.is_sequence or self.process_count or options.get("collate_fn") is default_collate
@@ -120,13 +130,6 @@ class LoaderAdapter:
             vars(self._clone).update(_iterator=None, _logged_sampler=_LoggedSampler())
             if self._is_persistent:
                 self._clone = _persistent_clones.setdefault(loader, self._clone)
-
-    def get_batch_count(self) -> int:
-        """Return the length of a pass, or 0 if it is unknown."""
-        try:
-            return operator.length_hint(self.loader)
-        except NotImplementedError:
-            return 0
 
     def can_skip_samples(self) -> bool:
         """Return whether `Cursor.sample_offset` is supported."""
@@ -145,6 +148,7 @@ class LoaderAdapter:
         """Call `set_epoch`, and return the cursor of the pass that starts now."""
         states, attributes = self.generators.get_states(), self.components.get_attributes()
         self.components.set_epoch(epoch)  # A loader's state_dict() may already start the pass.
+        self.batch_count = estimate_length(self.loader)
         return Cursor(epoch, 0, 0, states, attributes, {}, self.get_source_state())
 
     def load_cursor(self, cursor: Cursor) -> None:

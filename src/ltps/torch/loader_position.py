@@ -100,7 +100,7 @@ def convert_position(
         cursor=Cursor(
             cursor.epoch, batch_index, sample_offset, cursor.start_states, cursor.start_attributes
         ),
-        loop_batch_count=(cursor.epoch - position.first_epoch) * adapter.get_batch_count()
+        loop_batch_count=(cursor.epoch - position.first_epoch) * adapter.batch_count
         + batch_count,
         random_states=position.random_states if is_own else {},
         earlier_passes=None if adapter.is_map_style and sample_count else position.earlier_passes,

@@ -226,7 +226,7 @@ class LoaderSource:
             self._next_epoch = int(self._stop_epoch)
 
     def _estimate_remaining_batches(self) -> float | None:
-        reader, epoch_size = self._reader, self._adapter.get_batch_count()
+        reader, epoch_size = self._reader, self._adapter.batch_count
         if not (reader and epoch_size):
             return None
         consumed_count = reader.batch_index + reader.batch_offset

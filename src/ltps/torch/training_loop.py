@@ -12,6 +12,7 @@ from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
 from ltps.logs.training_events import StepCountEstimated
 from ltps.torch.batches import BatchSource, DataEnd, FunctionSource, RowPrefetcher
 from ltps.torch.divergence import MAX_BAD_STEP_COUNT, MAX_FINAL_BAD_STEP_COUNT
+from ltps.torch.loader_adapter import estimate_length
 from ltps.torch.loader_source import LoaderSource
 from ltps.torch.local_state import LocalState, Stateful
 from ltps.torch.loop_counters import LoopCounters
@@ -86,7 +87,7 @@ class TrainingLoop:
             state.source = LoaderSource(self._worker_index, config.cluster.worker_count)
         if not self.is_finished:
             # Under loss, a step is delivered completely only if it is known to be the last.
-            needs_end = config.sync.loss_limit > 0 and not _has_length(source)
+            needs_end = config.sync.loss_limit > 0 and not estimate_length(source)
             # A later loop may continue a stateful source at the batch where this one left it.
             is_restartable = self._is_last_loop or not isinstance(source, Stateful)
             may_read_ahead = (self._prefetcher.is_enabled or needs_end) and is_restartable

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import os
 from collections.abc import Callable
 from concurrent.futures import Future
 from typing import Any, NoReturn, Protocol
@@ -15,7 +16,9 @@ from ltps.exchange.worker_gradient import Gradient
 from ltps.link.interfaces import Peer
 from ltps.tensors.layout import Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, ModelSpec
+from ltps.worker.child_processes import configure_child_processes
 from ltps.worker.node import StepStart, WorkerNode
+from ltps.worker.state_offers import StateOffers
 
 OUTCOME_POLL_INTERVAL_S = 0.05
 
@@ -39,11 +42,16 @@ class ScriptRestart(BaseException):
 
 class WorkerClient:
     is_restarting = False
-    """True from `restart_script` until the next run of the script has joined the job."""
+    """True from `restart_script` until the next run of the script has completed a step."""
+    _offers: StateOffers | None = None
 
     def __init__(self, node: WorkerNode, loop: Scheduler) -> None:
         self._node = node
         self._loop = loop
+        self._offers = node.control.offers
+        self._identity: Peer | None = None
+        self._process_id = os.getpid()
+        self._repeats_start = False
         self._start: StepStart | None = None
         self._row_lookaheads: dict[str, RowLookahead] = {}
         self.config = node.context.config
@@ -51,6 +59,11 @@ class WorkerClient:
 
     def _run_operation(self, start: Callable[[Callable[[Any], None], float], Any]) -> Any:
         """Call `start(set_result, now)` on the node's thread and wait for the result."""
+        if os.getpid() != self._process_id:
+            raise RuntimeError(
+                "a child process of a worker cannot look up tables or use the Trainer; "
+                "do that in the training loop, or set num_workers=0"
+            )
         future: Future[Any] = Future()
 
         def run(now: float) -> None:
@@ -68,7 +81,13 @@ class WorkerClient:
                     raise JobEndedError(self._node.outcome) from None
 
     def wait_for_identity(self) -> Peer:
-        return self._run_operation(lambda set_result, _: self._node.await_identity(set_result))
+        if self._identity is None:
+            identity: Peer = self._run_operation(
+                lambda set_result, _: self._node.await_identity(set_result)
+            )
+            configure_child_processes(self.config, identity.index)
+            self._identity = identity
+        return self._identity
 
     def declare_model(
         self,
@@ -89,7 +108,7 @@ class WorkerClient:
 
     def restart_script(self) -> NoReturn:
         """Run the script again without leaving the job; it repeats the latest `begin_step`."""
-        self.is_restarting = True
+        self.is_restarting = self._repeats_start = True
         raise ScriptRestart
 
     def restrict_data_scope(self, data_scope: DataScope) -> None:
@@ -105,9 +124,10 @@ class WorkerClient:
 
     def begin_step(self) -> StepStart | None:
         """Wait until parameters are fresh enough. Return None if no step is left."""
-        if self.is_restarting:
-            self.is_restarting = False
+        if self._repeats_start:
+            self._repeats_start = False
             return self._start
+        self.is_restarting = False
         self._start = self._run_operation(lambda set_result, _: self._node.begin_step(set_result))
         if self._start and self._start.is_restore:
             self._row_lookaheads = create_row_lookaheads(self._layout.model, self.config.sync)
@@ -175,8 +195,16 @@ class WorkerClient:
     def submit_state(self, state: WorkerState) -> None:
         self._loop.call_soon(lambda _: self._node.submit_state(state))
 
+    def offer_state(
+        self, generation: int, step: int, encode: Callable[[], WorkerState] | None
+    ) -> None:
+        """Provide the state before `step`, in case the job stops while the script is busy."""
+        if self._offers:
+            self._offers.add_offer(generation, step, encode)
+
     def finish(self, state: WorkerState, retain_shards: bool = False) -> bool:
         """Return True once the job has finished and is saved, or False after a rollback."""
+        self.is_restarting = False
         try:
             return self._run_operation(
                 lambda set_result, _: self._node.finish(

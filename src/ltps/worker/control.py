@@ -70,7 +70,7 @@ class WorkerControl(SessionNode):
         self.is_script_waiting: Callable[[], bool] = lambda: False
         """Set by the owner: whether the script is blocked in a call to this node."""
         self.offers = StateOffers()
-        self.rotation: PartitionRotation | None = None
+        self._rotation: PartitionRotation | None = None
         self._data_scope: DataScope = "worker"
         self._partitions = PartitionsAssigned(0, 0, {}, False)
         self._is_loading = False
@@ -108,6 +108,20 @@ class WorkerControl(SessionNode):
     @property
     def is_waiting_for_readers(self) -> bool:
         return self._partitions.is_waiting and self._partitions.generation == self._generation
+
+    @property
+    def is_initial_worker(self) -> bool:
+        return bool(self.assignment and self._network.peer_id in self.assignment.initial_workers)
+
+    def get_partition(self, step: int) -> int:
+        if self._rotation is None:
+            raise RuntimeError("a partition was requested before the first assignment")
+        return self._rotation.get_partition(step)
+
+    def record_step_start(self, step: int, is_rejoining: bool) -> None:
+        if self._rotation:
+            self._rotation.discard_choices(step)
+        self.set_loading(is_rejoining)
 
     def set_loading(self, is_loading: bool) -> None:
         """Report whether this worker has rejoined, but cannot read its partition yet."""
@@ -163,13 +177,13 @@ class WorkerControl(SessionNode):
     def _create_rotation(self) -> None:
         if self.assignment and self.identity:
             sites = self.assignment.partition_sites
-            self.rotation = PartitionRotation(self.identity.index, sites, self._data_scope)
+            self._rotation = PartitionRotation(self.identity.index, sites, self._data_scope)
             self._report_reader_status()
 
     def _report_reader_status(self) -> None:
         partitions = self._partitions
-        if self.rotation and partitions.generation == self._generation:
-            stop_step = self.rotation.set_substitutions(partitions.substitutions)
+        if self._rotation and partitions.generation == self._generation:
+            stop_step = self._rotation.set_substitutions(partitions.substitutions)
             self._send_to_leader(
                 ReaderStatus(self._generation, partitions.number, stop_step, self._is_loading)
             )

@@ -27,7 +27,6 @@ from ltps.link.interfaces import (
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, ModelSpec
 from ltps.worker.control import WorkerControl
-from ltps.worker.partitions import PartitionRotation
 
 FINAL_PULL_TIMEOUT_COUNT = 10
 """In failure timeouts. No recovery replaces a server that is lost after the job has finished."""
@@ -50,6 +49,8 @@ class StepStart:
     """The generation's first step."""
     first_absent_step: int = 0
     """Follows the last step of this worker's earlier incarnations; at least `first_step`."""
+    is_rejoining: bool = False
+    """Whether this is the first step of a worker that joined a running generation."""
 
 
 class WorkerNode:
@@ -57,12 +58,12 @@ class WorkerNode:
         self.context = context
         self.control = WorkerControl(context)
         self.control.has_final_parameters = self._has_version
+        self.control.is_script_waiting = lambda: self._operation is not None
         self._assignment: Assignment | None = None
         self._data_plane: WorkerExchange | None = None
         self._caller_generation: int | None = None
         """The generation of the caller's last step; what it computes for another is dropped."""
         self._captured_checkpoint: tuple[int, int] | None = None
-        self._partitions: dict[int, int] = {}
         self._operation: Callable[[float], float | None] | None = None
         """The outstanding call. It returns None when complete, else its next timer."""
         self._wait_start_time: float | None = None
@@ -93,17 +94,13 @@ class WorkerNode:
         initial_state: WorkerState | None = None,
     ) -> Layout:
         self._layout = Layout(model, self.context.config.cluster.shard_count)
-        self._data_scope = data_scope
         row_count = self._layout.segments[DENSE_SEGMENT].row_count
         self.dense = np.zeros((row_count, DENSE_WIDTH), np.float32)
         self.control.declare_model(model, initial_values, data_scope, initial_state)
         return self._layout
 
     def restrict_data_scope(self, data_scope: DataScope) -> None:
-        self._data_scope = data_scope
         self.control.restrict_data_scope(self._layout.model, data_scope)
-        if self._assignment and self.control.identity:
-            self._rotation = PartitionRotation(self.control.identity, self._assignment, data_scope)
 
     def _get_caller_data_plane(self) -> WorkerExchange | None:
         plane = self._data_plane
@@ -113,11 +110,20 @@ class WorkerNode:
         """Return whether the generation of the caller's step has ended. Safe on its thread."""
         return self._get_caller_data_plane() is None
 
+    def _may_proceed(self, plane: WorkerExchange) -> bool:
+        """Return whether a step may start or, if none is left, the last one's result is read."""
+        if plane.has_steps_left:
+            return not self.control.is_waiting_for_readers
+        if has_result := self._has_version(plane.step):
+            plane.read_dense(self.dense)
+        return has_result
+
     def begin_step(self, on_ready: Callable[[StepStart | None], None]) -> None:
         """Call `on_ready` once parameters are fresh enough, or with None if no step is left."""
+        self.control.set_loading(False)
 
         def try_begin(now: float) -> float | None:
-            if (plane := self._data_plane) is None:
+            if (plane := self._data_plane) is None or not self._may_proceed(plane):
                 return math.inf
             plane.skip_closed_steps()
             if plane.has_steps_left and (start_time := plane.prepare_step(now)) > now:
@@ -138,11 +144,8 @@ class WorkerNode:
             needs_state = self._captured_checkpoint != (generation, checkpoint_step)
             self._captured_checkpoint = (generation, checkpoint_step)
         is_restore = generation != self._caller_generation
-        self._partitions = {
-            step: partition
-            for step, partition in self._partitions.items()
-            if step >= plane.step and not is_restore
-        }
+        is_rejoining = is_restore and not self.control.is_initial_worker
+        self.control.record_step_start(plane.step, is_rejoining)
         states = self.control.restored_states if is_restore else {}
         return StepStart(
             generation,
@@ -154,11 +157,12 @@ class WorkerNode:
             prefetched_rows,
             plane.context.first_step,
             plane.first_absent_step,
+            is_rejoining,
         )
 
     def get_partition(self, step: int) -> int:
         """Return the partition to read for `step`; a membership change does not alter an answer."""
-        return self._partitions.setdefault(step, self._rotation.get_partition(step))
+        return self.control.get_partition(step)
 
     def prefetch_rows(self, step: int, table: str, ids: Ids) -> None:
         if plane := self._get_caller_data_plane():
@@ -278,7 +282,6 @@ class WorkerNode:
         if assignment is None or identity is None or assignment is self._assignment:
             return
         previous, self._assignment = self._assignment, assignment
-        self._rotation = PartitionRotation(identity, assignment, self._data_scope)
         if self._data_plane and previous and previous.generation == assignment.generation:
             self._data_plane.update_assignment(assignment)
             return
