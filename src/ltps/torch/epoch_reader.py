@@ -37,7 +37,7 @@ class EpochReader:
         self._source_state = cursor.source_state
         self._is_exhausted = False
         self._last_states: States = {}
-        self._loader_generators: set[str] = set()
+        self._loader_generators = set(cursor.drawn_generators)
         self._script_generators: set[str] | None = None
         """Those that the script draws from between reads; None until it has had the chance."""
 
@@ -48,6 +48,7 @@ class EpochReader:
         return dataclasses.replace(
             self._cursor,
             batch_index=self.batch_index,
+            drawn_generators=tuple(sorted(self._loader_generators)),
             random_log={} if self._iterator is None else self._adapter.log.entries,
             source_state=self._reads[0].previous_source_state
             if self._reads
@@ -124,7 +125,7 @@ class EpochReader:
         if self._last_states:
             if self._script_generators is None:
                 self._script_generators = set()
-                if adapter.is_map_style:  # The first read drew the sampler's seed.
+                if adapter.draws_order_at_start:  # The first read drew the sampler's seed.
                     self._loader_generators.clear()
             self._script_generators.update(select_changed(before, self._last_states))
         if self._iterator is None:

@@ -44,6 +44,8 @@ class Cursor:
     random_log: dict[int, States] = dataclasses.field(default_factory=dict)
     source_state: Any = None
     """The loader's state_dict before the batch; None to reach `batch_index` by replay."""
+    drawn_generators: tuple[str, ...] = ()
+    """Those that the reads of this pass have drawn from."""
 
 
 def estimate_length(loader: object) -> int:
@@ -112,6 +114,10 @@ class LoaderAdapter:
         self._is_data_loader = type(loader).__iter__ is DataLoader.__iter__ and not self.is_stateful
         options = vars(loader) if self._is_data_loader else {}
         self.is_map_style = bool(options) and not isinstance(options["dataset"], IterableDataset)
+        samplers = options.get("sampler"), getattr(options.get("batch_sampler"), "sampler", None)
+        self.draws_order_at_start = self.is_map_style and all(
+            type(sampler).__module__.startswith("torch.") for sampler in samplers
+        )
         self.process_count: int = options.get("num_workers", 0)
         self.batch_count = 0
         """Of the latest pass; 0 if it is unknown."""
@@ -142,14 +148,20 @@ class LoaderAdapter:
     def capture_cursor(self, epoch: int) -> Cursor:
         """Return the state between two passes."""
         states, attributes = self.generators.get_states(), self.components.get_attributes()
-        return Cursor(epoch, 0, 0, states, attributes, {}, self.get_source_state())
+        return Cursor(epoch, 0, 0, states, attributes, {}, self._get_state_between_passes())
 
     def start_epoch(self, epoch: int) -> Cursor:
         """Call `set_epoch`, and return the cursor of the pass that starts now."""
         states, attributes = self.generators.get_states(), self.components.get_attributes()
         self.components.set_epoch(epoch)  # A loader's state_dict() may already start the pass.
         self.batch_count = estimate_length(self.loader)
-        return Cursor(epoch, 0, 0, states, attributes, {}, self.get_source_state())
+        return Cursor(epoch, 0, 0, states, attributes, {}, self._get_state_between_passes())
+
+    def _get_state_between_passes(self) -> Any:
+        # A loaded state would make torchdata's loader continue a pass that the script has left.
+        loader = self.loader
+        restarts = isinstance(loader, DataLoader) and not isinstance(loader.dataset, Stateful)
+        return None if restarts else self.get_source_state()
 
     def load_cursor(self, cursor: Cursor) -> None:
         if cursor.start_attributes is not None:

@@ -40,12 +40,13 @@ class Position:
 def parse_position(values: dict[str, Any], random_states: States, seed: int) -> Position:
     """Build a Position from its decoded fields. The other arguments complete an older format's."""
     if "first_epoch" in values:
-        lists = {
+        fields: dict[str, Any] = {
             name: tuple(Cursor(**item) for item in values[name])
             for name in ("earlier_passes", "loop_ends")
             if values[name] is not None
         }
-        return Position(**values | lists | {"cursor": Cursor(**values["cursor"])})
+        fields["cursor"] = Cursor(**values["cursor"])
+        return Position(**values | fields)
     saved = values["cursor"]
     epoch, batch_index = saved["epoch"], saved["batch_index"]
     epoch_seed = int(np.random.SeedSequence([seed, epoch]).generate_state(1)[0])
@@ -71,8 +72,7 @@ def convert_position(
     cursor = _name_generator_states(position, adapter)
     is_own = position.partition[0] == partition[0]
     if not (is_own and cursor.start_states):
-        counts = {"batch_index": cursor.batch_index, "sample_offset": cursor.sample_offset}
-        cursor = Cursor(**vars(first_cursor) | counts | {"epoch": cursor.epoch})
+        cursor = dataclasses.replace(first_cursor, epoch=cursor.epoch, batch_index=cursor.batch_index, sample_offset=cursor.sample_offset)
     position = dataclasses.replace(position, cursor=cursor)
     old_size, new_size = position.batch_size, adapter.batch_size
     if not (old_size and new_size):
@@ -100,8 +100,7 @@ def convert_position(
         cursor=Cursor(
             cursor.epoch, batch_index, sample_offset, cursor.start_states, cursor.start_attributes
         ),
-        loop_batch_count=(cursor.epoch - position.first_epoch) * adapter.batch_count
-        + batch_count,
+        loop_batch_count=(cursor.epoch - position.first_epoch) * adapter.batch_count + batch_count,
         random_states=position.random_states if is_own else {},
         earlier_passes=None if adapter.is_map_style and sample_count else position.earlier_passes,
     )

@@ -85,7 +85,7 @@ class ModelReplica:
         return Gradient(*self._dense.pack_gradients(), tables)
 
     @torch.no_grad()
-    def clip_gradient_norm(self, max_norm: float, norm_type: float) -> float:
+    def compute_gradient_norm(self, norm_type: float) -> float:
         gradients = []
         for parameter in self._dense_parameters.values():
             if parameter.grad is not None:
@@ -96,11 +96,7 @@ class ModelReplica:
                 table.set_sparse_gradient(gradient := gradient.coalesce())
                 gradients.append(gradient.values())
         norms = [torch.linalg.vector_norm(item, norm_type) for item in gradients if item.numel()]
-        norm = float(torch.linalg.vector_norm(torch.stack(norms), norm_type)) if norms else 0.0
-        if (scale := max_norm / (norm + 1e-6)) < 1:
-            for gradient in gradients:
-                gradient.mul_(scale)
-        return norm
+        return float(torch.linalg.vector_norm(torch.stack(norms), norm_type)) if norms else 0.0
 
 
 def estimate_norm(gradient: Gradient) -> float:

@@ -46,6 +46,8 @@ class TrainingLoop:
         self.is_finished = False
         self.is_entered = False
         """Whether the script is in the Trainer's `with` block."""
+        self.norm_limit: tuple[float, float] | None = None
+        """The `max_norm` and `norm_type` with which the shards clip the open step."""
         self._client = client
         self._replica = replica
         self._schedule = schedule
@@ -68,7 +70,7 @@ class TrainingLoop:
             start.restored_states if start else self._client.get_restored_states()
         )
 
-    def open_source(self, source: Any, epoch_count: float | None) -> BatchSource:
+    def _open_source(self, source: Any, epoch_count: float | None) -> BatchSource:
         is_iterable, config, state = isinstance(source, Iterable), self._client.config, self.state
         if self._is_last_loop or (state.source is not None and not is_iterable):
             raise RuntimeError(
@@ -100,9 +102,9 @@ class TrainingLoop:
         return state.source
 
     def generate_batches(
-        self, batches: BatchSource, source: Any, counters: LoopCounters
+        self, source: Any, epoch_count: float | None, counters: LoopCounters
     ) -> Generator[Any, None, None]:
-        state = self.state
+        state, batches = self.state, self._open_source(source, epoch_count)
         state.counters = counters
         if not self.is_finished:
             state.record_initial_state()
@@ -122,7 +124,8 @@ class TrainingLoop:
         if not self._is_step_open or state.source is None:
             raise RuntimeError("call trainer.step() at most once per batch of iterate_batches")
         end = state.source.end_step(self.step_index)
-        self._push_gradient(loss, end)
+        with self._client.script_clock.exclude_time():
+            self._push_gradient(loss, end)
         self._is_step_open = self._awaits_all_workers = False
         state.next_step = self.step_index + 1
         if state.divergence.bad_step_count >= MAX_BAD_STEP_COUNT:
@@ -143,7 +146,7 @@ class TrainingLoop:
         return self._is_step_open and self._client.is_step_interrupted()
 
     def check_lookup(self, is_training: bool) -> None:
-        """A lookup that a rollback interrupts has no values, so only a discarded step may use it."""
+        """A lookup during a rollback has no values, so only a discarded step may use it."""
         is_discarded = self._is_step_open and is_training and torch.is_grad_enabled()
         if not is_discarded and self._client.is_step_interrupted():
             self._begin_step()
@@ -197,8 +200,9 @@ class TrainingLoop:
             source.close_loop()
 
     def _begin_step(self) -> StepStart | None:
-        self._start = self._client.begin_step()
-        self._replica.reset_step()
+        with self._client.script_clock.exclude_time():
+            self._start = self._client.begin_step()
+            self._replica.reset_step()
         return self._start
 
     def _restore_generation(self, start: StepStart) -> None:
@@ -238,7 +242,9 @@ class TrainingLoop:
             self._schedule.get_hyperparameters(),
             is_last=end is DataEnd.CERTAIN and self._is_last_loop,
             is_flush=end is not DataEnd.NO or self._awaits_all_workers,
+            norm_limit=self.norm_limit,
         )
+        self.norm_limit = None
         divergence = self.state.divergence
         if loss is None:
             divergence.record_gradient_norm(estimate_norm(gradient) if is_finite else math.nan)

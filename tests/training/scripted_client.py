@@ -1,0 +1,115 @@
+"""Runs a Trainer in the test's process, against a cluster whose faults the test chooses."""
+
+import contextlib
+from unittest import mock
+
+import numpy as np
+
+from ltps.config.schema import JobConfig
+from ltps.link.interfaces import Peer
+from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Layout
+from ltps.worker import client as client_module
+from ltps.worker.client import ScriptRestart
+from ltps.worker.node import StepStart
+
+ABSENT_STEP_COUNT = 2
+
+
+class ProcessKilled(BaseException):
+    pass
+
+
+class ScriptedClient:
+    """`faults` maps a version to what happens when the shards reach it for the first time.
+
+    "checkpoint" saves it, and "rollback" restores the newest checkpoint. "step_count" and
+    "preemption" end the job, which is then resumed. After "lag" and "kill", the worker misses
+    ABSENT_STEP_COUNT steps.
+    """
+
+    def __init__(self, faults, worker_index=0, worker_count=1, saved_state=None):
+        cluster = {"worker_count": worker_count, "shard_count": 1}
+        self.config = JobConfig(job={"script": "train.py"}, cluster=cluster)
+        self.events = self.script_clock = mock.MagicMock()
+        self.restrict_data_scope = self.prefetch_rows = self.release_shards = lambda *_: None
+        self.steps = {}
+        """The `next_record` of each step that no rollback has undone."""
+        self.next_record = None
+        self.saved_state = self._newest_state = saved_state
+        self._faults = dict(faults)
+        self._index = worker_index
+        self._generation = 0
+        self._restore_checkpoint()
+
+    def run_script(self, script):
+        """Run `script` again after each fault that ends it, until it has finished."""
+        with mock.patch.object(client_module, "_current_client", self):
+            while True:
+                with contextlib.suppress(ScriptRestart, ProcessKilled):
+                    script()
+                    if self._start is not None:
+                        return self.steps
+                    self._restore_checkpoint()
+
+    def _restore_checkpoint(self):
+        self._generation += 1
+        self._newest_state = self.saved_state
+        self._first_step = self._step = self.saved_state.step if self.saved_state else 0
+        self.steps = {step: record for step, record in self.steps.items() if step < self._step}
+        self._create_start(self.saved_state)
+
+    def _create_start(self, state=None, needs_state=False, is_rejoining=False):
+        states = {self._index: state} if state else {}
+        self._start = StepStart(
+            *(self._generation, self._step, None, False, states, needs_state, {}),
+            first_step=self._first_step,
+            is_rejoining=is_rejoining,
+        )
+
+    def begin_step(self):
+        if self._start is None or self._start.step == self._step:
+            return self._start
+        fault = self._faults.pop(self._step, None)
+        self._step += ABSENT_STEP_COUNT * (fault in ("lag", "kill"))
+        self._create_start(needs_state=fault == "checkpoint")
+        if fault == "step_count":
+            self._start = None
+        elif fault == "kill":
+            self._create_start(self._newest_state, is_rejoining=True)
+        elif fault == "preemption":
+            self.saved_state = self._encode_offer()
+        if fault in ("rollback", "preemption"):
+            self._restore_checkpoint()
+        if fault in ("kill", "preemption"):
+            raise ProcessKilled
+        return self._start
+
+    def wait_for_identity(self):
+        return Peer(b"", ("", 0), "worker", self._index, "main")
+
+    def declare_model(self, model, *_):
+        self._layout = Layout(model, 1)
+        return self._layout
+
+    def get_dense(self):
+        return np.zeros((self._layout.segments[DENSE_SEGMENT].row_count, DENSE_WIDTH), np.float32)
+
+    def restart_script(self):
+        raise ScriptRestart
+
+    def push_gradient(self, *_, **__):
+        self.steps[self._step] = self.next_record
+        self._step += 1
+        return True
+
+    def submit_state(self, state):
+        self._newest_state = state
+        if self._start.needs_state:
+            self.saved_state = state
+
+    def offer_state(self, generation, step, encode):
+        self._encode_offer = encode
+
+    def finish(self, state, retain_shards):
+        self.saved_state = state
+        return True
