@@ -72,7 +72,12 @@ def convert_position(
     cursor = _name_generator_states(position, adapter)
     is_own = position.partition[0] == partition[0]
     if not (is_own and cursor.start_states):
-        cursor = dataclasses.replace(first_cursor, epoch=cursor.epoch, batch_index=cursor.batch_index, sample_offset=cursor.sample_offset)
+        cursor = dataclasses.replace(
+            first_cursor,
+            epoch=cursor.epoch,
+            batch_index=cursor.batch_index,
+            sample_offset=cursor.sample_offset,
+        )
     position = dataclasses.replace(position, cursor=cursor)
     old_size, new_size = position.batch_size, adapter.batch_size
     if not (old_size and new_size):

@@ -18,6 +18,7 @@ from ltps.tensors.layout import Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, ModelSpec
 from ltps.worker.child_processes import configure_child_processes
 from ltps.worker.node import StepStart, WorkerNode
+from ltps.worker.script_clock import ScriptClock
 from ltps.worker.state_offers import StateOffers
 
 OUTCOME_POLL_INTERVAL_S = 0.05
@@ -43,6 +44,8 @@ class ScriptRestart(BaseException):
 class WorkerClient:
     is_restarting = False
     """True from `restart_script` until the next run of the script has completed a step."""
+    script_clock = ScriptClock()
+    """Shared by all instances, since a process runs one script."""
     _offers: StateOffers | None = None
 
     def __init__(self, node: WorkerNode, loop: Scheduler) -> None:
@@ -57,6 +60,7 @@ class WorkerClient:
         self.config = node.context.config
         self.events = node.context.events
 
+    @script_clock.exclude_time()
     def _run_operation(self, start: Callable[[Callable[[Any], None], float], Any]) -> Any:
         """Call `start(set_result, now)` on the node's thread and wait for the result."""
         if os.getpid() != self._process_id:
@@ -143,6 +147,7 @@ class WorkerClient:
         """Start pulling the rows with ascending `ids` for a future `step`."""
         self._loop.call_soon(lambda _: self._node.prefetch_rows(step, table, ids))
 
+    @script_clock.exclude_time()
     def pull_rows(self, table: str, ids: Ids) -> Values:
         """Return the rows with ascending `ids` for the current step, for reading only."""
         rows = self._start and self._start.prefetched_rows.get(table)
@@ -163,6 +168,7 @@ class WorkerClient:
         """Like `pull_rows`, between `finish(retain_shards=True)` and `release_shards`."""
         return self._run_operation(functools.partial(self._node.pull_final_rows, table, ids))
 
+    @script_clock.exclude_time()
     def push_gradient(
         self,
         gradient: Gradient,
@@ -185,6 +191,7 @@ class WorkerClient:
                 is_last,
                 is_flush,
                 norm_limit=norm_limit,
+                script_s=self.script_clock.pop_elapsed_time(),
             )
         )
         for table, (ids, values) in gradient.tables.items() if encoded.is_finite else ():

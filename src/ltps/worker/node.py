@@ -220,8 +220,10 @@ class WorkerNode:
         is_flush: bool,
         now: float,
         norm_limit: tuple[float, float] | None = None,
+        script_s: float | None = None,
     ) -> None:
         if plane := self._get_caller_data_plane():
+            plane.script_s = script_s
             partition = self.get_partition(plane.step)
             plane.push_gradient(
                 gradient, hyperparameters, is_last, is_flush, partition, now, norm_limit

@@ -160,7 +160,9 @@ class Case:
 
     def run_loops(self, iterate_batches, add_batch, step):
         loader = self.build_loader()
-        for epoch_count in [self.epoch_count] if self.loop == "single" else [None] * self.epoch_count:
+        for epoch_count in (
+            [self.epoch_count] if self.loop == "single" else [None] * self.epoch_count
+        ):
             if self.loader == "rebuilt":
                 loader = self.build_loader()
             for index, batch in self._count_batches(iterate_batches(loader, epoch_count)):
