@@ -152,6 +152,8 @@ class TransportSection(Section):
     site_rate_mbit: float | None = Field(default=None, gt=0)
     congestion_control: bool = True
     error_correction: bool = True
+    host_relay: bool | None = None
+    """None is true for `ltps node`, and false for `ltps run`, so that fault rules reach workers."""
 
     def get_encoding(self, is_inter_site: bool, is_table: bool) -> RowEncoding | None:
         """Return the configured encoding, or None for the defaults by kind of traffic."""

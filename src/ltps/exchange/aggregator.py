@@ -60,6 +60,7 @@ class Aggregator:
         self.service = service
         if is_relay:
             service.receiver.forward_late_message = self._forward_late_message
+            service.clients.history.default = step, self.upstream.first_absent_step
         service.clients.set_clients(*self._clients)
         service.receiver.allow_empty_steps(self._dense_version + 1)
         for request in self._early_subscriptions:

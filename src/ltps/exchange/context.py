@@ -7,10 +7,10 @@ from ltps.exchange.assignment import Assignment, compute_routes
 from ltps.exchange.carry_log import CarryLog
 from ltps.exchange.chunks import ALL_SHARDS, MessageKey, split_runs
 from ltps.exchange.encodings import Encodings, select_encodings, select_relay_encodings
-from ltps.exchange.messages import AnyMessage, Bundle
+from ltps.exchange.messages import AnyMessage, Bundle, RelayAssignment
 from ltps.exchange.outbox import Outbox
 from ltps.exchange.stripes import Stripes
-from ltps.link.interfaces import ChunkBatch, Message, NodeContext, Peer, PeerId
+from ltps.link.interfaces import ChunkBatch, Message, NodeContext, Peer, PeerId, Priority
 from ltps.tensors.layout import Layout
 
 
@@ -21,14 +21,12 @@ class DataContext:
         identity: Peer,
         assignment: Assignment,
         layout: Layout,
-        relay: Peer | None = None,
     ) -> None:
-        """A worker with a `relay` sends all of its traffic there."""
         self.config = config = node_context.config
         self.network = node_context.network
         self.events = node_context.events
         self.identity = identity
-        self.relay = relay
+        self.relay = node_context.relay
         self.layout = layout
         self.stripes = Stripes(layout)
         self.generation = assignment.generation
@@ -45,6 +43,9 @@ class DataContext:
     def set_assignment(self, assignment: Assignment) -> None:
         self.assignment = assignment
         self.outbox.epoch = assignment.epoch
+        if self.relay:
+            message = RelayAssignment(assignment, self.layout.model)
+            self.network.send_message(self.relay.peer_id, message, Priority.PARAMETERS)
         self.server_ids = {server.peer_id for server in assignment.servers}
         self.routes = assignment.routes or {}
         if assignment.routes is None and self.config.sync.aggregation:

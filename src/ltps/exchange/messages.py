@@ -2,7 +2,9 @@
 
 import msgspec
 
-from ltps.link.interfaces import DataPlaneMessage, Peer, PeerId
+from ltps.exchange.assignment import Assignment
+from ltps.link.interfaces import DataPlaneMessage, Message, Peer, PeerId
+from ltps.tensors.model import ModelSpec
 
 
 class ShardMessage(msgspec.Struct, frozen=True, array_like=True):
@@ -100,9 +102,15 @@ class PartialNorm(ShardMessage, frozen=True, tag=10):
     norm: float
 
 
+class WorkerRemoved(ShardMessage, frozen=True, tag=11):
+    """A server tells a relay that one of its workers was evicted."""
+
+    peer_id: PeerId
+
+
 Request = Subscribe | Join | Leave | WorkersRelayed | EndMarker
 Reply = Subscribed | Unsubscribed | RetransmitRequest | Receipt
-AnyMessage = Request | Reply | LeaveRequest | PartialNorm
+AnyMessage = Request | Reply | LeaveRequest | PartialNorm | WorkerRemoved
 
 
 class Bundle(DataPlaneMessage, frozen=True):
@@ -111,3 +119,10 @@ class Bundle(DataPlaneMessage, frozen=True):
     epoch: int
     """The receiver holds the bundle until it has an assignment of this epoch."""
     messages: list[AnyMessage]
+
+
+class RelayAssignment(Message, frozen=True):
+    """A worker passes every assignment on to its relay."""
+
+    assignment: Assignment
+    model: ModelSpec

@@ -20,6 +20,7 @@ from ltps.exchange.messages import (
     Reply,
     Subscribe,
     Unsubscribed,
+    WorkerRemoved,
     WorkersRelayed,
 )
 from ltps.exchange.shard import FrozenShard, Shard, SnapshotCallback
@@ -74,12 +75,15 @@ class ServerExchange:
             self._worker_ids,
             frozenset(worker.peer_id for worker in assignment.workers),
         )
-        for peer_id in sorted(known_ids - self._worker_ids):
+        removed_ids = known_ids - self._worker_ids
+        for peer_id in sorted(removed_ids):
             context.network.remove_peer(peer_id)
         for relay_id, worker_ids in list(self._relayed_workers.items()):
             if self._worker_ids.isdisjoint(worker_ids) and not known_ids.isdisjoint(worker_ids):
                 context.network.remove_peer(relay_id)
                 del self._relayed_workers[relay_id]
+            for peer_id in filter(removed_ids.__contains__, worker_ids):
+                context.outbox.add_message(relay_id, WorkerRemoved(0, peer_id))
         if assignment.shard_servers != previous.shard_servers:
             self._move_shards()
         for shard, aggregator in self._aggregators.items():
@@ -89,9 +93,6 @@ class ServerExchange:
         self._update_hops(self._worker_ids - known_ids)
         for source, bundle in context.take_held_bundles():
             self.handle_message(source, bundle, self._now)
-
-    def update_workers(self, workers: list[Peer]) -> None:
-        self.update_assignment(msgspec.structs.replace(self.assignment, workers=workers))
 
     def _move_shards(self) -> None:
         context = self._context
@@ -181,6 +182,8 @@ class ServerExchange:
                 aggregator.retire_service(now)
             if aggregator is None or aggregator.has_departed:
                 context.outbox.add_message(source, Leave(message.shard, 0))
+        elif isinstance(message, WorkerRemoved):
+            return
         elif shard := self._shards.get(message.shard):
             shard.service.handle_request(source, message, now)
         elif aggregator and not aggregator.is_retired:

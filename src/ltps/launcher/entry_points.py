@@ -19,6 +19,7 @@ from ltps.coordinator.metadata_sqlite import SqliteMetadataStore
 from ltps.coordinator.node import Coordinator
 from ltps.evaluation import Checkpoint, set_current_checkpoint
 from ltps.exchange.assignment import ExitCode, Outcome
+from ltps.exchange.relay import RelayNode
 from ltps.launcher import runtime
 from ltps.launcher.connection import Connection
 from ltps.launcher.directories import MODEL_FILE_NAME
@@ -68,6 +69,7 @@ class ProcessMain:
             "coordinator": self._run_coordinator,
             "server": self._run_server,
             "worker": self._run_worker,
+            "relay": self._run_relay,
             "evaluation": self._run_evaluation,
         }[self._spec.role]
         try:
@@ -121,10 +123,19 @@ class ProcessMain:
         node = ServerNode(process.context, store, extra_stores)
         return process.run_node(node, lambda: node.outcome)
 
+    def _run_relay(self) -> Outcome:
+        process = NodeProcess(self._launch, self._spec, self._events)
+        node = RelayNode(process.context, process.loop.address)
+        if network := process.host_network:
+            network.on_connect, network.on_exit = node.add_worker, node.remove_worker
+        return process.run_node(node, lambda: node.outcome)
+
     def _run_worker(self) -> Outcome:
         process = NodeProcess(self._launch, self._spec, self._events)
         node = WorkerNode(process.context)
         node.control.source_digests = self._launch.sources.compute_digests()
+        if process.host_network:
+            process.host_network.on_exit = lambda _: node.control.leave_job("its relay has exited")
         client = WorkerClient(node, process.loop)
         set_current_client(client)
         node_outcome: Future[Outcome] = Future()

@@ -83,7 +83,7 @@ class HostLauncher:
             return server
 
         servers: dict[ProcessRole, ForkServer] = {}
-        servers["coordinator"] = servers["server"] = start_fork_server()
+        servers["coordinator"] = servers["server"] = servers["relay"] = start_fork_server()
         if launch.worker_count or (self._has_coordinator and self._config.job.evaluation_script):
             modules = _TORCH_MODULES if find_spec("torch") else ()
             servers["worker"] = servers["evaluation"] = start_fork_server(*modules)
@@ -161,6 +161,8 @@ class HostLauncher:
                 self._script_failure = self._script_failure or outcome
             if outcome.exit_code == ExitCode.INVALID_INPUT and self._client.step is None:
                 self._abort_job(outcome)  # The refused host may be the one with the right script.
+            elif role == "relay":  # It has no session in which to report a failure.
+                self._abort_job(outcome)
             self._set_local_outcome(outcome, OUTCOME_TIMEOUT_S)
         else:
             self._loop.call_soon(
@@ -209,7 +211,7 @@ class HostLauncher:
 
     def _finish_job(self, outcome: Outcome) -> Outcome:
         self._has_ended = True
-        self._supervisor.cancel_starts("worker", "evaluation")
+        self._supervisor.cancel_starts("worker", "relay", "evaluation")
         self._stop_processes("evaluation", timeout_s=0)
         shutil.rmtree(self._evaluation_directory, ignore_errors=True)
         failure = self._collect_model(outcome)
@@ -220,6 +222,7 @@ class HostLauncher:
         self._stop_processes("coordinator", "server", timeout_s=exit_timeout_s)
         # After a finished job, scripts run to their end.
         self._stop_processes("worker", timeout_s=exit_timeout_s if outcome.exit_code else math.inf)
+        self._stop_processes("relay", timeout_s=OUTCOME_TIMEOUT_S)
         self._loop.call_soon(self._client.drain_logs)
         self._wait_until(lambda: self._client.are_logs_drained, LOG_DRAIN_TIMEOUT_S)
         self._stop_processes("evaluation", timeout_s=math.inf)

@@ -1,5 +1,7 @@
 """What a launcher runs on its host."""
 
+import socket
+from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -9,6 +11,7 @@ from ltps.launcher.fault_state import FaultState
 from ltps.launcher.process_messages import ProcessSpec, ReportChannel
 from ltps.launcher.sources import SourceSnapshot
 from ltps.link.interfaces import Address
+from ltps.link.transport.host_network import create_listener
 
 
 @dataclass(frozen=True)
@@ -29,6 +32,17 @@ class Launch:
     logged_saved_step: int | None = None
     """The newest saved step in the logs that earlier launches left in `output_directory`."""
     reports: ReportChannel = field(default_factory=ReportChannel)
+    relay_listeners: dict[str, socket.socket] = field(default_factory=dict)
+    """By site: the socket of the relay that the host's workers of that site share."""
+
+    def __post_init__(self) -> None:
+        has_relays = self.connection.config.transport.host_relay
+        if has_relays or (has_relays is None and not self.is_whole_cluster):
+            count = self.worker_count
+            sites = Counter(self._place_process(index, count)[0] for index in range(count))
+            self.relay_listeners.update(
+                (site, create_listener()) for site in sites if sites[site] > 1
+            )
 
     @property
     def is_collector(self) -> bool:
@@ -62,6 +76,8 @@ class Launch:
                     "server", index, site, directory, requested_index, tuple(extra_directories)
                 )
             )
+        for index, site in enumerate(self.relay_listeners):
+            specs.append(ProcessSpec("relay", index, site, str(self.host_directory.path)))
         for index in range(self.worker_count):
             site, requested_index = self._place_process(index, self.worker_count)
             directory = str(self.host_directory.path / f"worker-{index}")

@@ -5,6 +5,7 @@ import os
 import socket
 import time
 from collections.abc import Callable
+from typing import cast
 
 from ltps.exchange.assignment import Outcome
 from ltps.launcher.launch import Launch
@@ -16,7 +17,8 @@ from ltps.launcher.process_messages import (
     LoopStarted,
     ProcessSpec,
 )
-from ltps.link.interfaces import ChunkBatch, Message, Node, PeerId
+from ltps.link.interfaces import ChunkBatch, Message, Network, Node, Peer, PeerId
+from ltps.link.transport.host_network import HostNetwork
 from ltps.logs.base import Event
 from ltps.logs.control_events import ProcessStarted
 from ltps.logs.event_log import EventWriter
@@ -70,7 +72,20 @@ class NodeProcess:
             local_index=spec.local_index,
             requested_index=spec.requested_index,
         )
+        self.host_network: HostNetwork | None = None
+        if spec.role in ("worker", "relay") and (listener := launch.relay_listeners.get(spec.site)):
+            self._open_host_network(listener, spec)
         launch.reports.send_report(LoopStarted(spec.name, self.loop.network.peer_id, os.getpid()))
+
+    def _open_host_network(self, listener: socket.socket, spec: ProcessSpec) -> None:
+        self.host_network, relay = HostNetwork(self.loop), None
+        if spec.role == "relay":
+            self.host_network.accept_peers(listener)
+        else:
+            relay_id = self.host_network.connect_peer(listener.getsockname())
+            relay = Peer(relay_id, self.loop.address, "relay", 0, spec.site)
+        network = cast(Network, self.host_network)
+        self.context = dataclasses.replace(self.context, network=network, relay=relay)
 
     def run_node(
         self,
@@ -78,6 +93,8 @@ class NodeProcess:
         get_outcome: Callable[[], Outcome | None],
         has_job_ended: Callable[[], bool] = lambda: False,
     ) -> Outcome:
+        if self.host_network:
+            self.host_network.node, node = node, self.host_network
         self._node, self._get_outcome, self._has_job_ended = node, get_outcome, has_job_ended
         self.loop.run(self)
         if (outcome := get_outcome()) is None:

@@ -12,7 +12,7 @@ from ltps.exchange.assignment import Outcome
 from ltps.link.interfaces import PeerId
 
 MAX_MESSAGE_BYTES = 2**17
-ProcessRole = Literal["coordinator", "server", "worker", "evaluation"]
+ProcessRole = Literal["coordinator", "server", "worker", "relay", "evaluation"]
 
 
 class ProcessSpec(msgspec.Struct, frozen=True):

@@ -106,6 +106,9 @@ class Network(Protocol):
     def list_backlogged_peers(self) -> set[PeerId]:
         """Return the peers that have an unfinished transfer of chunks, other than bulk data."""
 
+    def has_undelivered_messages(self) -> bool:
+        """Return whether a message to a live peer has not been acknowledged."""
+
     def send_unreliable(self, destination: PeerId | Address, message: Message) -> None:
         """Send a one-datagram message once: for discovery and heartbeats."""
 
@@ -175,3 +178,5 @@ class NodeContext:
     """Index among the host's processes of this role; stable across restarts."""
     requested_index: int | None = None
     """Cluster-wide index, or None to let the coordinator assign one."""
+    relay: Peer | None = None
+    """The process through which a worker exchanges its gradients and parameters, if any."""

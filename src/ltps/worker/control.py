@@ -148,6 +148,11 @@ class WorkerControl(SessionNode):
         if not should_save:
             self._defer_outcome(Outcome(ExitCode(exit_code), reason))
 
+    def leave_job(self, reason: str) -> None:
+        """Make the launcher restart this process, unless the job has ended."""
+        if self.job_outcome is None and self._deferred_outcome is None:
+            self._set_outcome(Outcome(ExitCode.EVICTED, reason))
+
     def poll(self, now: float) -> float:
         timer = super().poll(now)
         if self.checkpoint_step is not None:

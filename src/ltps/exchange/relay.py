@@ -1,0 +1,123 @@
+"""The Node of a relay process: an aggregator of all shards for the workers of one host.
+
+A relay is not a member of the job. It gets assignments from its workers, and servers accept it for
+as long as one of the workers that it names is a member. It exits with the last of them.
+"""
+
+import math
+
+from ltps.exchange.aggregator import Aggregator
+from ltps.exchange.assignment import ExitCode, Outcome
+from ltps.exchange.chunks import ALL_SHARDS
+from ltps.exchange.closed_step import HyperparameterMismatchError
+from ltps.exchange.context import DataContext
+from ltps.exchange.messages import RelayAssignment, Reply, Request, WorkerRemoved
+from ltps.exchange.upstream import Upstream
+from ltps.link.interfaces import Address, ChunkBatch, Message, NodeContext, Peer, PeerId
+from ltps.logs.exchange_events import DiscardReason
+from ltps.tensors.layout import Layout
+
+
+class RelayNode:
+    def __init__(self, node_context: NodeContext, address: Address) -> None:
+        self._node_context = node_context
+        self._address = address
+        self.outcome: Outcome | None = None
+        self._identity: Peer | None = None
+        self._connected_workers: set[PeerId] = set()
+        self._workers: dict[PeerId, Peer] = {}
+        """Those of `_connected_workers` that belong to the generation."""
+        self._initial_workers: frozenset[PeerId] = frozenset()
+        self._context: DataContext
+        self._aggregator: Aggregator | None = None
+
+    def add_worker(self, peer_id: PeerId) -> None:
+        """A worker connects before it registers, and so before any assignment names it."""
+        self._connected_workers.add(peer_id)
+
+    def remove_worker(self, peer_id: PeerId) -> None:
+        self._connected_workers.discard(peer_id)
+        if not (self._workers.pop(peer_id, None) and self._aggregator):
+            return
+        self._update_clients(self._aggregator)
+        service = self._aggregator.service
+        # The servers may not know of a joining worker yet, and then fence this process.
+        if not (service and any(item.is_established for item in service.receiver.senders.values())):
+            self._close_aggregator("shutdown")
+            self.outcome = Outcome(ExitCode.EVICTED, "its workers have exited")
+
+    def _update_clients(self, aggregator: Aggregator) -> None:
+        workers = self._workers
+        aggregator.set_clients(list(workers.values()), workers.keys() - self._initial_workers)
+
+    def _close_aggregator(self, reason: DiscardReason) -> None:
+        if self._aggregator:
+            self._aggregator.close_account(reason)
+        self._aggregator, self._workers = None, {}
+
+    def _handle_assignment(self, source: PeerId, message: RelayAssignment, now: float) -> None:
+        assignment = message.assignment
+        if self._aggregator and assignment.generation < self._context.generation:
+            return
+        if self._aggregator and assignment.generation > self._context.generation:
+            self._close_aggregator("rollback")
+        worker_count = len(self._workers)
+        for worker in assignment.workers:
+            if worker.peer_id in self._connected_workers:
+                self._workers[worker.peer_id] = worker
+        aggregator = self._aggregator = self._aggregator or self._start_generation(source, message)
+        if len(self._workers) > worker_count:
+            aggregator.upstream.announce_workers(list(self._workers))
+            self._update_clients(aggregator)
+        if assignment.epoch > self._context.assignment.epoch:
+            self._context.set_assignment(assignment)
+            for server_id, bundle in self._context.take_held_bundles():
+                self.handle_message(server_id, bundle, now)
+            aggregator.upstream.replace_lost_servers()
+
+    def _start_generation(self, source: PeerId, message: RelayAssignment) -> Aggregator:
+        node_context, assignment = self._node_context, message.assignment
+        if self._identity is None:
+            index = min(worker.index for worker in self._workers.values())
+            peer_id = node_context.network.peer_id
+            self._identity = Peer(peer_id, self._address, "relay", index, node_context.site)
+            node_context.network.set_identity(self._identity)
+            node_context.events.set_node_name(self._identity.name)
+        layout = Layout(message.model, node_context.config.cluster.shard_count)
+        self._context = context = DataContext(node_context, self._identity, assignment, layout)
+        self._initial_workers = assignment.initial_workers
+        first_step = assignment.first_step if source in assignment.initial_workers else None
+        upstream = Upstream(
+            context, list(range(layout.shard_count)), first_step, list(self._workers)
+        )
+        return Aggregator(context, ALL_SHARDS, upstream)
+
+    def handle_message(self, source: PeerId, message: Message, now: float) -> None:
+        if isinstance(message, RelayAssignment):
+            if source in self._connected_workers and not self.outcome:
+                self._handle_assignment(source, message, now)
+            return
+        for item in self._context.open_bundle(source, message) if self._aggregator else ():
+            if isinstance(item, WorkerRemoved):
+                self.remove_worker(item.peer_id)
+            elif isinstance(item, Reply) and self._aggregator:
+                self._aggregator.handle_reply(source, item, now)
+            elif isinstance(item, Request) and self._aggregator:
+                self._aggregator.handle_request(source, item, now)
+
+    def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
+        if self._aggregator:
+            for key, run in self._context.split_runs(chunks):
+                self._aggregator.handle_chunks(source, key, run, now)
+
+    def poll(self, now: float) -> float:
+        if self._aggregator is None:
+            return math.inf
+        try:
+            timer = self._aggregator.poll(now)
+        except HyperparameterMismatchError as error:
+            self._close_aggregator("shutdown")
+            self.outcome = Outcome(ExitCode.FAILED, str(error))
+            return math.inf
+        self._context.outbox.send_pending()
+        return timer

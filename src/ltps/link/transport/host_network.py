@@ -1,0 +1,134 @@
+"""A `Network` that reaches some processes of its host through shared memory."""
+
+import contextlib
+import functools
+import os
+import socket
+import threading
+from collections.abc import Callable
+from typing import Any
+
+from ltps.link.interfaces import ChunkBatch, Message, Node, Peer, PeerId, Priority
+from ltps.link.message_codec import decode_message, encode_message
+from ltps.link.transport.event_loop import EventLoop
+from ltps.link.transport.shared_memory import MAX_RECORD_SIZE, SharedMemoryChannel
+
+_RETRY_INTERVAL_S = 0.01
+
+
+def create_listener() -> socket.socket:
+    """Return a socket with a free abstract name. It queues connections while no relay runs."""
+    listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+    listener.bind("")
+    listener.listen(socket.SOMAXCONN)
+    return listener
+
+
+class HostNetwork:
+    """It is also the `Node` that the event loop runs, in front of `node`."""
+
+    def __init__(self, loop: EventLoop) -> None:
+        self._loop = loop
+        self._endpoint = loop.network
+        self._channels: dict[PeerId, SharedMemoryChannel] = {}
+        self._exited_peers: set[PeerId] = set()
+        self.node: Node
+        self.on_connect: Callable[[PeerId], None] = lambda _: None
+        self.on_exit: Callable[[PeerId], None] = lambda _: None
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._endpoint, name)
+
+    def connect_peer(self, address: bytes) -> PeerId:
+        """Block until the process that listens at `address` answers."""
+        while True:
+            connection = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+            connection.connect(address)
+            try:
+                channel = SharedMemoryChannel(connection, self._endpoint.peer_id)
+            except ConnectionError:
+                connection.close()
+                continue
+            # A loader process that kept the socket open would hide this process's exit.
+            os.register_at_fork(after_in_child=channel.close_socket)
+            self._add_channel(channel, 0.0)
+            threading.Thread(target=self._watch_channel, args=[channel], daemon=True).start()
+            return channel.peer_id
+
+    def accept_peers(self, listener: socket.socket) -> None:
+        def serve_connection(connection: socket.socket) -> None:
+            with contextlib.suppress(ConnectionError):
+                channel = SharedMemoryChannel(connection, self._endpoint.peer_id)
+                self._loop.call_soon(functools.partial(self._add_channel, channel))
+                self._watch_channel(channel)
+
+        def accept_connections() -> None:
+            while True:
+                connection, _ = listener.accept()
+                threading.Thread(target=serve_connection, args=[connection], daemon=True).start()
+
+        threading.Thread(target=accept_connections, daemon=True).start()
+
+    def _watch_channel(self, channel: SharedMemoryChannel) -> None:
+        while channel.wait_for_input():
+            if channel.has_work:
+                self._loop.call_soon(lambda _: None)  # The loop then calls `poll`.
+        self._loop.call_soon(functools.partial(self._remove_channel, channel))
+
+    def _add_channel(self, channel: SharedMemoryChannel, now: float) -> None:
+        self._channels[channel.peer_id] = channel
+        self.on_connect(channel.peer_id)
+
+    def _remove_channel(self, channel: SharedMemoryChannel, now: float) -> None:
+        self._deliver_records(channel, now)
+        self._channels.pop(channel.peer_id).close_socket()
+        self._exited_peers.add(channel.peer_id)
+        self.on_exit(channel.peer_id)
+
+    def add_peer(self, peer: Peer) -> None:
+        if peer.peer_id not in self._channels and peer.peer_id not in self._exited_peers:
+            self._endpoint.add_peer(peer)
+
+    def send_message(
+        self, peer_id: PeerId, message: Message, priority: Priority = Priority.CONTROL
+    ) -> None:
+        if channel := self._channels.get(peer_id):
+            channel.queue_message(encode_message(message, MAX_RECORD_SIZE))
+        elif peer_id not in self._exited_peers:
+            self._endpoint.send_message(peer_id, message, priority)
+
+    def send_chunks(
+        self, peer_id: PeerId, chunks: ChunkBatch, priority: Priority, **options: Any
+    ) -> None:
+        if channel := self._channels.get(peer_id):
+            channel.queue_chunks(chunks, options.get("on_sent"))
+        elif peer_id not in self._exited_peers:
+            self._endpoint.send_chunks(peer_id, chunks, priority, **options)
+
+    def handle_message(self, source: PeerId, message: Message, now: float) -> None:
+        self.node.handle_message(source, message, now)
+
+    def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
+        self.node.handle_chunks(source, chunks, now)
+
+    def _deliver_records(self, channel: SharedMemoryChannel, now: float) -> None:
+        for item in channel.read_records():
+            if isinstance(item, bytes):
+                self.node.handle_message(channel.peer_id, decode_message(item), now)
+            else:
+                self.node.handle_chunks(channel.peer_id, item, now)
+
+    def poll(self, now: float) -> float:
+        for channel in self._channels.values():
+            if channel.has_work:
+                self._deliver_records(channel, now)
+        timer = self.node.poll(now)
+        while callbacks := [
+            item for each in self._channels.values() for item in each.write_records()
+        ]:
+            for on_sent in callbacks:
+                on_sent()
+        for channel in self._channels.values():
+            if not channel.announce_positions():
+                timer = min(timer, now + _RETRY_INTERVAL_S)
+        return timer
