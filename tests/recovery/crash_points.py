@@ -2,6 +2,7 @@
 
 To arm one, create the file $CRASH_DIRECTORY/NAME.process or NAME.host. The first process that
 reaches the point removes the file and sends SIGKILL to itself or to its whole process group.
+With NAME.pause, it writes its pid to $CRASH_DIRECTORY/paused and stops itself instead.
 """
 
 import functools
@@ -45,15 +46,25 @@ RECOVERY_POINTS = {
         "ltps.coordinator.generation:RunningGeneration.handle_acknowledgment",
     ),
 }
+_HANDOVER = "ltps.server.handover"
+HANDOVER_POINTS = {
+    "copy_sent": ("before", f"{_HANDOVER}:OutgoingHandover.handle_acknowledgment"),
+    "copy_received": ("after", f"{_HANDOVER}:IncomingHandover.handle_data"),
+    "shard_frozen": ("after", f"{_HANDOVER}:OutgoingHandover._send_last_round"),
+    "shard_staged": ("after", "ltps.exchange.server_exchange:ServerExchange.stage_shard"),
+    "commit_received": ("before", "ltps.exchange.server_exchange:ServerExchange._move_shards"),
+}
 
 
 def crash_if_armed(name: str) -> None:
-    for scope, pid in (("process", os.getpid()), ("host", -os.getpgrp())):
+    for scope, pid in (("process", os.getpid()), ("host", -os.getpgrp()), ("pause", os.getpid())):
         try:
             (Path(os.environ["CRASH_DIRECTORY"]) / f"{name}.{scope}").unlink()
         except FileNotFoundError:
             continue
-        os.kill(pid, signal.SIGKILL)
+        if scope == "pause":
+            (Path(os.environ["CRASH_DIRECTORY"]) / "paused").write_text(str(pid))
+        os.kill(pid, signal.SIGSTOP if scope == "pause" else signal.SIGKILL)
 
 
 def install_crash_point(name: str, position: str, target: str) -> None:
@@ -75,7 +86,9 @@ def install_crash_point(name: str, position: str, target: str) -> None:
 
 if __name__ == "__main__":
     configure_environment()
-    for name, point in (SERVER_POINTS | COORDINATOR_POINTS | RECOVERY_POINTS).items():
+    for name, point in (
+        SERVER_POINTS | COORDINATOR_POINTS | RECOVERY_POINTS | HANDOVER_POINTS
+    ).items():
         install_crash_point(name, *point)
     sys.argv = sys.argv[sys.argv.index("ltps") :]
     runpy.run_module("ltps", run_name="__main__")

@@ -1,7 +1,11 @@
 """Settings and checks that the recovery tests share."""
 
+import contextlib
+import os
 import signal
+import threading
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from ltps.exchange.assignment import ExitCode
@@ -96,3 +100,34 @@ def wait_for_generation(job: Job, shard_servers: set[int], since: float) -> Reco
     )
     wait_for_next_event(job, "checkpoint_saved", started["time"])
     return started
+
+
+def wait_for_placement(job: Job, shard_servers: set[int], since: float) -> Record:
+    """Wait for a handover that leaves the shards on exactly `shard_servers`, and a checkpoint."""
+    changed = job.wait_for_event(
+        "placement_changed",
+        lambda record: record["time"] > since and set(record["shard_servers"]) == shard_servers,
+    )
+    wait_for_next_event(job, "checkpoint_saved", changed["time"])
+    return changed
+
+
+@contextlib.contextmanager
+def throttle_process(pid: int, factor: float, period_s: float = 0.05) -> Iterator[None]:
+    """Let the process run for only `1 / factor` of each period, as a CPU quota does."""
+    is_done = threading.Event()
+
+    def send_signals() -> None:
+        with contextlib.suppress(ProcessLookupError):
+            while not is_done.wait(period_s / factor):
+                os.kill(pid, signal.SIGSTOP)
+                time.sleep(period_s - period_s / factor)
+                os.kill(pid, signal.SIGCONT)
+
+    thread = threading.Thread(target=send_signals)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_done.set()
+        thread.join()

@@ -17,6 +17,7 @@ from tests.recovery.support import (
     stop_job,
     wait_for_next_checkpoint,
     wait_for_next_event,
+    wait_for_placement,
     write_job,
 )
 from tests.support.etcd import EtcdCluster
@@ -47,8 +48,10 @@ def test_new_hosts_replace_destroyed_ones_in_turn(jobs):
         reduced = wait_for_next_event(job, "generation_started", start)
         assert len(set(reduced["shard_servers"])) == 2
         start_host(jobs, f"new-{site}", site)
-        restored = wait_for_next_event(job, "generation_started", reduced["time"])
-        assert len(set(restored["shard_servers"])) == 3
+        restored = wait_for_placement(
+            job, {*reduced["shard_servers"], 2 + SITES.index(site)}, start
+        )
+        assert restored["generation"] == reduced["generation"]
         wait_for_next_event(job, "worker_step", site=site, node=f"worker:{SITES.index(site)}")
         wait_for_next_checkpoint(job)
     stop_job(job)

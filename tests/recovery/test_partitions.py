@@ -14,6 +14,7 @@ from tests.recovery.support import (
     wait_for_generation,
     wait_for_next_checkpoint,
     wait_for_next_event,
+    wait_for_placement,
     write_job,
 )
 
@@ -28,7 +29,7 @@ def test_shard_leaves_a_partitioned_server_and_returns(jobs, source, destination
     set_faults(jobs, job, [{"source": source, "destination": destination, "drop": 1.0}])
     wait_for_generation(job, {0, 1}, start)
     set_faults(jobs, job, [])
-    wait_for_generation(job, {0, 1, 2}, start)
+    wait_for_placement(job, {0, 1, 2}, start)
     stop_job(job)
     assert_states_match_reference(job)
 
@@ -55,7 +56,7 @@ def test_training_continues_without_an_isolated_site(jobs):
     wait_for_generation(job, {0, 1, 2, 3}, start)
     wait_for_next_event(job, "worker_step", node="worker:0", partition=2)
     set_faults(jobs, job, [])
-    wait_for_generation(job, set(range(6)), start)
+    wait_for_placement(job, set(range(6)), start)
     wait_for_next_event(job, "worker_step", node="worker:2")
     stop_job(job)
     assert_no_saved_step_lost(job)

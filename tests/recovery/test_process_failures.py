@@ -15,6 +15,7 @@ from tests.recovery.support import (
     wait_for_generation,
     wait_for_next_checkpoint,
     wait_for_next_event,
+    wait_for_placement,
     write_job,
 )
 
@@ -72,8 +73,9 @@ def test_paused_server_is_fenced_and_later_gets_its_shard_back(jobs):
         replicas = job.read_events("part_stored", step=started["first_step"], part=part)
         assert {"server:1", "server:2"} <= {replica["node"] for replica in replicas}
     os.kill(pid, signal.SIGCONT)
-    wait_for_generation(job, {0, 1, 2}, start)
+    wait_for_placement(job, {0, 1, 2}, start)
     stop_job(job)
+    assert len(job.read_events("generation_started")) == 2
     assert_states_match_reference(job)
 
 
@@ -149,21 +151,25 @@ def test_loss_of_a_majority_stops_the_job_and_names_the_servers(jobs):
     assert len(job.read_events("generation_started")) == 1
 
 
-def test_spare_servers_aggregate_and_are_replaced_like_shard_servers(jobs):
+def test_spare_servers_aggregate_and_are_replaced_without_a_rollback(jobs):
     job = jobs.start_job(write_job(jobs, {**EXACT, "cluster.server_count": 6}))
     wait_for_next_checkpoint(job)
     aggregators = {record["node"] for record in job.read_events("step_closed", hop="aggregator")}
     assert aggregators == {"server:1", "server:3", "server:5"}
     job.signal_node("coordinator:0")
-    start = wait_for_next_checkpoint(job)["time"]
-    assert len(job.read_events("generation_started")) == 1
-    pid = job.signal_node("server:3", signal.SIGSTOP)
-    wait_for_generation(job, {0, 2, 4}, start)
-    os.kill(pid, signal.SIGCONT)
-    started = wait_for_generation(job, {0, 2, 4}, time.time())
-    job.wait_for_event("step_closed", node="server:3", generation=started["generation"])
-    stop_job(job)
+    wait_for_next_checkpoint(job)
     assert_states_match_reference(job)
+    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+        start, pid = time.time(), job.signal_node("server:3", signal_number)
+        wait_for_next_event(job, "placement_changed", start, reason="lost server:3")
+        wait_for_next_checkpoint(job)
+        if signal_number == signal.SIGSTOP:
+            os.kill(pid, signal.SIGCONT)
+        successor = wait_for_next_event(job, "process_started", start, node="server:3")
+        job.wait_for_event("step_closed", incarnation=successor["incarnation"])
+    stop_job(job)
+    assert len(job.read_events("generation_started")) == 1
+    assert_no_saved_step_lost(job)
 
 
 def test_processes_that_stay_stopped_are_restarted(jobs):

@@ -1,0 +1,86 @@
+"""Which slowdowns move a server's work, on the simulated clock."""
+
+import pytest
+
+from ltps.link.transport.faults_file import FaultRule
+from ltps.simulation import Scenario, Simulation, create_config
+from ltps.simulation.scenario import create_site_links
+from ltps.simulation.workload import WorkloadOptions
+
+SERVERS = [f"server:{index}" for index in range(4)]
+
+
+def start_simulation(*rules: FaultRule) -> Simulation:
+    settings = {
+        "cluster.sites": ["a", "b"],
+        "cluster.worker_count": 6,
+        "cluster.shard_count": 4,
+        "job.step_count": 90,
+        "sync.step_deadline_ms": None,
+        "checkpoint.interval_s": 2,
+    }
+    workload = WorkloadOptions(compute_s=0.1, counter_rows_per_step=1, weight_row_count=300)
+    simulation = Simulation(
+        Scenario(0, create_config(settings), workload, [FaultRule(drop=0.1), *rules])
+    )
+    simulation.run_until_version(3)
+    return simulation
+
+
+def throttle_server(simulation: Simulation, name: str) -> None:
+    process = simulation.cluster.select_slots(name)[0].process
+    if process:
+        process.pause(0.06)
+        process.endpoint.busy_time += 0.06
+        simulation.scheduler.call_later(0.07, throttle_server, simulation, name)
+
+
+def assert_detections(simulation: Simulation, expected: list[tuple[str, str]]) -> None:
+    result = simulation.run()
+    detections = result.get_records("slow_server_detected")
+    assert [(record["name"], record["cause"]) for record in detections] == expected
+    assert [record["node"] for record in result.get_records("shard_released")] == [
+        name for name, _ in expected
+    ]
+    assert len(result.get_records("generation_started")) == 1
+    assert result.violations == []
+    last_hops = {
+        record["node"] for record in result.get_records("step_closed") if record["step"] == 89
+    }
+    assert last_hops == set(SERVERS).difference(name for name, _ in expected)
+
+
+@pytest.mark.parametrize(
+    ("names", "expected"), [(["server:1"], [("server:1", "cpu")]), (SERVERS, [])]
+)
+def test_lack_of_cpu_time_counts_only_against_faster_servers(names, expected):
+    simulation = start_simulation()
+    for name in names:
+        throttle_server(simulation, name)
+    assert_detections(simulation, expected)
+
+
+@pytest.mark.parametrize("direction", ["source", "destination"])
+def test_slow_link_of_one_server_is_named(direction):
+    rule = FaultRule(**{direction: "server:1"}, rate_mbit=1.5, buffer_kb=16, start_s=0.3)
+    assert_detections(start_simulation(rule), [("server:1", "link")])
+
+
+def test_slow_disk_is_named(monkeypatch):
+    simulation = start_simulation()
+    process = simulation.cluster.select_slots("server:1")[0].process
+    monkeypatch.setattr(process, "_draw_task_delay", lambda: 0.6)
+    assert_detections(simulation, [("server:1", "disk")])
+
+
+@pytest.mark.parametrize(
+    "rules",
+    [
+        create_site_links(["a", "b"], 1, 32),
+        [FaultRule(source="site:b", rate_mbit=3, buffer_kb=64)],
+        [FaultRule(destination="server:1", drop=0.6, period_s=4, duration_s=1.5, start_s=1)],
+    ],
+    ids=["site links", "whole site", "bursts"],
+)
+def test_shared_or_brief_slowdown_moves_nothing(rules):
+    assert_detections(start_simulation(*rules), [])
