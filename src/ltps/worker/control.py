@@ -273,6 +273,7 @@ class WorkerControl(SessionNode):
     def _send_state(self, state: WorkerState, is_final: bool) -> None:
         if self.assignment is None or self.identity is None:
             raise RuntimeError("a worker state was submitted before the first assignment")
+        self._sent_states.append((state, is_final))
         is_large = len(state.buffers) + len(state.trainer_state) > _MAX_CONTROL_STATE_SIZE
         self._network.send_message(
             self.assignment.shard_servers[0].peer_id,
