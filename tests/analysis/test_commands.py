@@ -124,6 +124,38 @@ def test_monitor_reports_progress_warnings_and_the_final_summary(tmp_path, is_te
         assert text in final_output
 
 
+def test_escape_sequences_in_logged_text_do_not_reach_the_terminal(tmp_path):
+    text = "x\x1b]0;title\x07\x9b2J\r\u202ey"
+    loss = create_loss_matrix(0.02, 0.3, slice(8, 12), 2)
+    job = SyntheticJob(
+        step_count=60,
+        sites=("a", "b", text),
+        metric_name=text,
+        get_loss=lambda _: loss,
+        loss_limit=0.125,
+    )
+    records = list(job.generate_records())
+    ended = next(record for record in records if record["event"] == "job_ended")
+    ended.update(exit_code=1, reason=text)
+    records[-1].update(event="script_failed", reason=text, traceback=text)
+    records[-2].update(event="model_notice", message=f"notice\n{text}")
+    console, outputs = create_console(), []
+    monitor = JobMonitor(
+        job.get_config(), tmp_path, console, lambda _, trace: outputs.append(trace)
+    )
+    write_logs(tmp_path, records)
+    monitor.poll()
+    monitor.close()
+    outputs.append(console.file.getvalue())
+    assert outputs[-1].count("notice\n") == 1
+    for command in ("status", "report", "verify"):
+        for options in ((), ("--json",)):
+            outputs.append(run_ltps(command, tmp_path, *options, expected_exit_code=None).stdout)
+    for output in outputs:
+        assert "]0;title" in output and output.replace("\n", "").isprintable()
+    assert json.loads(outputs[3])["reason"] == text
+
+
 def test_monitor_of_a_rerun_does_not_show_the_previous_processes(tmp_path):
     job = SyntheticJob(step_count=20)
     write_logs(tmp_path, job.generate_records())

@@ -51,7 +51,8 @@ def test_delay_planted_in_ltps_is_a_violation(jobs, tmp_path, target, function):
     (tmp_path / "sitecustomize.py").write_text(source)
     settings = SETTINGS | {"cluster.shard_count": 1, "cluster.server_count": 2}
     job = jobs.run_job(jobs.write_job(SCRIPT, settings), environment={"PYTHONPATH": str(tmp_path)})
-    assert "step 10 took" in get_deadline_result(job, expected_exit_code=1)["violations"][0]
+    violation = get_deadline_result(job, expected_exit_code=1)["violations"][0]
+    assert ("ltps blocked server:" if target == SHARD else "step 10 took") in violation
 
 
 def test_paused_server_explains_a_miss_but_the_deadline_does_not_pass(jobs):

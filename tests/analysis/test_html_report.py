@@ -1,52 +1,13 @@
 """The HTML report in headless Chromium (Debian: chromium, chromium-driver)."""
 
-import shutil
 
-import pytest
-from selenium import webdriver
 from selenium.webdriver.common.by import By
 
-from tests.analysis.synthetic_job import SyntheticJob, create_loss_matrix, write_logs
+from tests.analysis.report_page import get_texts, open_report
+from tests.analysis.synthetic_job import SyntheticJob, create_loss_matrix
 from tests.support.jobs import run_ltps, wait_until
 
 MARKUP = "<b>x<img src=y onerror=\"document.title='changed'\"><!--<script>&amp;é"
-
-
-@pytest.fixture(scope="module")
-def browser():
-    driver_path = shutil.which("chromedriver")
-    assert driver_path, "these tests need Chromium and chromedriver"
-    options = webdriver.ChromeOptions()
-    for argument in (
-        "--headless",
-        "--no-sandbox",
-        "--disable-dev-shm-usage",
-        "--window-size=1280,900",
-        "--no-proxy-server",
-        "--host-resolver-rules=MAP * ~NOTFOUND",
-    ):
-        options.add_argument(argument)
-    options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
-    with webdriver.Chrome(options, webdriver.ChromeService(driver_path)) as driver:
-        yield driver
-
-
-def open_report(browser, directory, records) -> None:
-    write_logs(directory, records)
-    run_ltps("report", directory)
-    browser.get((directory / "report.html").as_uri())
-    wait_until(
-        lambda: browser.execute_script(
-            "return [...document.querySelectorAll('.plotly-graph-div')]"
-            ".every(figure => figure.querySelector('.xtick'))"
-        )
-    )
-    assert [entry for entry in browser.get_log("browser") if entry["level"] == "SEVERE"] == []
-
-
-def get_texts(browser, selector: str) -> list[str]:
-    elements = browser.find_elements(By.CSS_SELECTOR, selector)
-    return [element.get_attribute("textContent") for element in elements]
 
 
 def test_healthy_job_has_a_good_verdict_and_all_figures(browser, tmp_path):
@@ -97,3 +58,13 @@ def test_user_text_stays_text(browser, tmp_path):
     assert MARKUP in get_texts(browser, ".ytitle")
     assert f"site:{site}" in get_texts(browser, ".legendtext")
     assert f"site:{site} -> server:0" in get_texts(browser, ".ytick")
+
+
+def test_metrics_of_an_older_checkpoint_are_not_shown_as_the_saved_steps(browser, tmp_path):
+    records = list(SyntheticJob(step_count=45).generate_records())
+    next(r for r in records if r["event"] == "job_ended").update(exit_code=3, reason="stop_time")
+    open_report(
+        browser, tmp_path, [r for r in records if r.get("source") != "evaluation" or r["step"] < 45]
+    )
+    assert "at step 40, not the saved step 45" in get_texts(browser, "dl > div")[0]
+    assert "step 40, not the saved step 45" in run_ltps("status", tmp_path).stdout

@@ -8,6 +8,7 @@ import subprocess
 import urllib.error
 import urllib.parse
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -35,7 +36,7 @@ def metrics_url(tmp_path):
     monitor.close()
 
 
-def read_url(url: str) -> str:
+def read_url(url: str | urllib.request.Request) -> str:
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with opener.open(url, timeout=60) as response:
         return response.read().decode()
@@ -88,6 +89,21 @@ def test_prometheus_scrapes_the_job_and_raises_the_bias_alert(metrics_url, tmp_p
             assert query_samples("ltps_step")[0]["value"][1] == "150"
         finally:
             process.kill()
+
+
+def test_finished_job_serves_its_final_state_to_one_more_scrape(tmp_path):
+    job = SyntheticJob(step_count=20)
+    monitor = JobMonitor(job.get_config(), tmp_path, Console(file=io.StringIO()))
+    url = json.loads((tmp_path / "status.json").read_text())["metrics_url"]
+    request = urllib.request.Request(url, headers={"X-Prometheus-Scrape-Timeout-Seconds": "10"})
+    write_logs(tmp_path, job.generate_records())
+    assert "ltps_running 1.0" in read_url(request)
+    with ThreadPoolExecutor() as pool:
+        closing = pool.submit(monitor.close)
+        wait_until(lambda: '"finished"' in (tmp_path / "status.json").read_text())
+        with pytest.raises(TimeoutError):
+            closing.result(timeout=1)
+        assert "ltps_running 0.0" in read_url(request)
 
 
 def test_tensorboard_reads_the_scalars(metrics_url, tmp_path):

@@ -188,11 +188,12 @@ def test_checker_fails_only_with_the_bug(monkeypatch, bug, aggregation):
     sync = config.sync.model_copy(update={"aggregation": aggregation})
     scenario = dataclasses.replace(bug.scenario, config=config.model_copy(update={"sync": sync}))
     result = run_scenario(scenario)
-    assert result.verification.is_passed, result.violations
+    has_slow_path = any(rule.delay_ms for rule in scenario.rules)
+    assert result.verification.exit_code == (3 if has_slow_path else 0), result.violations
 
     bug.plant(monkeypatch)
     result = run_scenario(scenario)
-    assert not result.verification.is_passed
+    assert result.verification.exit_code == 1
     violations = result.verification.promises[bug.promise_number - 1].violations
     assert any(bug.expected_text in violation for violation in violations), result.violations
 
@@ -207,9 +208,10 @@ def test_checker_fails_if_shards_ignore_what_aggregators_discard(monkeypatch):
         queue_message(self, marker, batches)
 
     monkeypatch.setattr(sender.GradientSender, "queue_message", discard_sums)
-    config = create_config({"job.step_count": 70})
+    config = create_config({"job.step_count": 70, "transport.error_correction": False})
     scenario = Scenario(seed=1, config=config, rules=[FaultRule(drop=0.1)])
-    assert run_scenario(scenario).verification.promises[4].status == "passed"
+    promise = run_scenario(scenario).verification.promises[4]
+    assert promise.status == "passed", promise.violations
 
     add_marker = inbox.Inbox.add_marker
 

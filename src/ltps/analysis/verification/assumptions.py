@@ -175,6 +175,13 @@ class DeadlineMiss:
         }
         if servers := [node for node in unreachable_nodes if _is_server(node)]:
             return f"outage: {format_names(servers)} did not answer"
+        steps = range(self._step - self._max_distance, self._step + 1)
+        unavailable_ms = self._evidence.handovers.find_unavailable_ms(steps)
+        if unavailable_ms is not None and (
+            unavailable_ms >= self._excess_ms
+            or any(node.startswith("coordinator") for node in unreachable_nodes)
+        ):
+            return "lost coordinator: it was unavailable during a shard's handover"
         delay_ms, workers = self._find_late_workers(sites, absent_nodes | unreachable_nodes)
         return f"outage: {workers} did not answer" if delay_ms >= self._excess_ms else None
 

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from ltps.analysis.records import get_script_ms
+from ltps.analysis.verification.handovers import HandoverEvidence
 from ltps.analysis.verification.history import History, ProcessLog
 from ltps.analysis.verification.loss_statistics import (
     PROMISED_LOSS_FRACTION,
@@ -17,6 +18,12 @@ from ltps.analysis.verification.loss_statistics import (
     describe_excess_loss,
 )
 from ltps.logs.base import Event
+from ltps.logs.control_events import (
+    HandoverCancelled,
+    HandoverStarted,
+    PlacementChanged,
+    ShardFrozen,
+)
 from ltps.logs.exchange_events import AccountClosed, StepClosed, StepDelayed, WorkerStep
 from ltps.logs.link_events import PeerUnresponsive, ProcessStalled, TransportCounters
 
@@ -73,6 +80,7 @@ class GenerationEvidence:
         self.steps: dict[int, StepEvidence] = defaultdict(StepEvidence)
         self.participations: dict[ProcessLog, Participation] = defaultdict(Participation)
         self.dispersion = DispersionEstimator()
+        self.handovers = HandoverEvidence()
 
 
 class EvidenceCollector:
@@ -146,6 +154,13 @@ class EvidenceCollector:
         elif isinstance(event, StepDelayed):
             evidence = self.generations[event.generation].steps[event.step]
             evidence.awaited_nodes = evidence.awaited_nodes.union(event.absent_senders)
+        elif isinstance(
+            event, HandoverStarted | HandoverCancelled | PlacementChanged | ShardFrozen
+        ):
+            self.generations[event.generation].handovers.add_event(log, event)
+        elif isinstance(event, ProcessStalled) and log.node.startswith("coordinator"):
+            for generation in self.generations.values():
+                generation.handovers.add_event(log, event)
         elif isinstance(event, ProcessStalled):
             delay = Delay(log.node, paused_ms=event.duration_ms, busy_ms=event.busy_ms)
             self._recent_stalls[log].append(delay)

@@ -7,7 +7,13 @@ import msgspec
 from ltps.analysis.records import Header
 from ltps.analysis.text import format_names
 from ltps.logs.base import Event
-from ltps.logs.control_events import GenerationStarted, JobStarted, PlacementChanged, ProcessStarted
+from ltps.logs.control_events import (
+    GenerationStarted,
+    JobEnded,
+    JobStarted,
+    PlacementChanged,
+    ProcessStarted,
+)
 from ltps.logs.exchange_events import StepClosed, WorkerStep
 
 
@@ -41,6 +47,8 @@ class ProcessLog:
     missing_event_count: int
     """Events that precede `header` and were rotated away, dropped or corrupted."""
     host: str | None = None
+    has_outcome: bool = False
+    """Whether it is the log of a coordinator that ended the job."""
     version: tuple[int, int] | None = None
     """The generation and step that the process last pushed or closed."""
     generations: set[int] = field(default_factory=set)
@@ -86,6 +94,8 @@ class History:
             log.generations.add(event.generation)
         elif isinstance(event, ProcessStarted):
             log.host = event.host
+        elif isinstance(event, JobEnded):
+            log.has_outcome = True
         elif isinstance(event, JobStarted):
             self._coordinator_settings[log] = msgspec.convert(event.config, Settings)
         elif isinstance(event, PlacementChanged):

@@ -27,8 +27,9 @@ class LossLimitCheck(PromiseCheck):
         self._step_counts: Counter[tuple[ProcessLog, int, int | None]] = Counter()
         self._expired_counts: Counter[tuple[ProcessLog, int, int | None]] = Counter()
         self._computed_counts: Counter[tuple[ProcessLog, int, int | None]] = Counter()
-        # Both are indexed by generation, shard, site and window.
+        # These are indexed by generation, shard, site and window.
         self._excess_discards: dict[tuple[int, int, str, int], float] = {}
+        self._incomplete_windows: set[tuple[int, int, str, int]] = set()
         self._delayed_windows: set[tuple[int, int, str, int]] = set()
 
     def check_event(self, log: ProcessLog, event: Event) -> None:
@@ -49,6 +50,10 @@ class LossLimitCheck(PromiseCheck):
         elif isinstance(event, StepClosed) and event.hop != "relay":
             # A relay's absent workers count against the limit of the next hop.
             self.checked_event_count += 1
+            window = event.step // DISCARD_WINDOW_STEP_COUNT
+            for site in event.sites:
+                if site.missing and event.hop == "shard":
+                    self._incomplete_windows.add((event.generation, event.shard, site.site, window))
             for problem in self._find_problems(log, event):
                 self.add_violation(f"{describe_step(log, event)}: {problem}")
 
@@ -68,7 +73,8 @@ class LossLimitCheck(PromiseCheck):
     def check_across_logs(self) -> None:
         """What an aggregator discards is in no hop's missing fraction, so it has its own limit."""
         for key, fraction in self._excess_discards.items():
-            if key in self._delayed_windows:
+            # Messages that arrive complete leave nothing to wait for.
+            if key in self._delayed_windows or key not in self._incomplete_windows:
                 continue
             generation, shard, site, window = key
             description = (
