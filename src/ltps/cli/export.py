@@ -6,7 +6,6 @@ from typing import Annotated
 import typer
 
 from ltps.config.loading import ConfigError
-from ltps.launcher.launch_record import find_running_job
 
 
 def export_model(
@@ -22,12 +21,7 @@ def export_model(
     if output_path.is_dir():
         raise ConfigError(f"{output_path}: is a directory, expected a file name")
 
-    from ltps.launcher.connection import Connection
-    from ltps.launcher.model_export import export_from_servers, export_from_stores
+    from ltps.launcher.model_export import export_from_directory
 
-    record = find_running_job(directory)
-    if record and record.secret_file:
-        step = export_from_servers(Connection(record), output_path)
-    else:
-        step = export_from_stores([directory], output_path)
+    step = export_from_directory(directory, output_path)
     typer.echo(f"exported step {step} to {output_path}")

@@ -1,9 +1,10 @@
 """The record in an output directory that lets other commands reach the running job."""
 
 import contextlib
+import os
 from pathlib import Path
 
-from pydantic import BaseModel
+from pydantic import BaseModel, Field
 
 from ltps.analysis.summary_file import replace_file
 from ltps.config.loading import ConfigError
@@ -20,9 +21,12 @@ class LaunchRecord(BaseModel):
     coordinator_addresses: list[Address]
     host: str
     site: str
-    port_range: str | None
-    secret_file: Path | None
-    """None for `ltps run`, whose secret exists only in memory."""
+    coordinator_names: list[Address] = []
+    """The values of `--coordinator`, before name resolution."""
+    port_range: str | None = None
+    secret_file: Path | None = None
+    local_secret: bytes = Field(default_factory=lambda: os.urandom(32), exclude=True, repr=False)
+    """The secret of a job without `secret_file`, which exists only in memory."""
 
 
 def read_secret(path: Path) -> bytes:
@@ -45,8 +49,10 @@ def write_launch_record(output_directory: Path, record: LaunchRecord) -> None:
         )
 
 
-def find_running_job(output_directory: Path) -> LaunchRecord | None:
+def read_launch_record(output_directory: Path) -> LaunchRecord | None:
     path = output_directory / LAUNCH_RECORD_NAME
-    if is_job_running(output_directory) and path.exists():
-        return LaunchRecord.model_validate_json(path.read_bytes())
-    return None
+    return LaunchRecord.model_validate_json(path.read_bytes()) if path.exists() else None
+
+
+def find_running_job(output_directory: Path) -> LaunchRecord | None:
+    return read_launch_record(output_directory) if is_job_running(output_directory) else None

@@ -13,6 +13,7 @@ from ltps.checkpoint.format import CheckpointError, Manifest
 from ltps.checkpoint.store import CheckpointStore
 from ltps.coordinator.launcher_session import CoordinatorClient
 from ltps.launcher.connection import Connection, run_in_background
+from ltps.launcher.launch_record import find_running_job
 from ltps.link.transport.event_loop import EventLoop
 
 
@@ -30,6 +31,14 @@ def export_from_stores(directories: Sequence[Path], output_path: Path) -> int:
                 raise
         else:
             return checkpoint_id.step
+
+
+def export_from_directory(directory: Path, output_path: Path) -> int:
+    """Export the checkpoint of an output directory, also while its job runs; return the step."""
+    record = find_running_job(directory)
+    if record and record.secret_file:
+        return export_from_servers(Connection(record), output_path)
+    return export_from_stores([directory], output_path)
 
 
 def start_download(loop: EventLoop, client: CoordinatorClient, directory: Path) -> Future[Manifest]:
