@@ -1,6 +1,5 @@
 """Properties of the planned shard moves and routes."""
 
-
 from hypothesis import given
 from hypothesis import strategies as st
 

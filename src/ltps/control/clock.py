@@ -38,6 +38,9 @@ class ActiveClock:
             return 0
         return max(2, self._idle_tick_count) if role == "worker" else self._idle_tick_count
 
+    def get_heartbeat_period(self, role: Role) -> float:
+        return (1 + self.get_idle_tick_count(role)) * self.tick_interval_s
+
     def advance(self, monotonic: float) -> None:
         if self._monotonic is not None:
             self.now += min(max(monotonic - self._monotonic, 0), 3 * self._max_tick_interval_s)

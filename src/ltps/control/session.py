@@ -17,7 +17,7 @@ EXPORTING_EXIT_CODES = (ExitCode.FINISHED, ExitCode.STOP_TIME)
 """The outcomes after which a coordinator's host writes the final model."""
 _DISCOVERY_THRESHOLD = 3
 """After this many unanswered heartbeats, a node looks for another leader."""
-_DISCOVERY_BUDGET = 96
+_DISCOVERY_BUDGET = 64
 """Heartbeats per tick that the processes of a small job share while they look for a leader."""
 
 
@@ -186,7 +186,7 @@ class SessionNode:
         else:
             cluster = self._context.config.cluster
             copy_count = get_probe_count(
-                self._sequence - self._reply.sequence - _DISCOVERY_THRESHOLD,
+                (self._clock.now - self._reply_time) / self._clock.tick_interval_s / 2 - 2,
                 _DISCOVERY_BUDGET,
                 cluster.worker_count + cluster.get_server_count(),
             )

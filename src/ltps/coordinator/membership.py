@@ -46,6 +46,7 @@ class Member:
     heartbeat: messages.Heartbeat | None = None
     report_time: float = -math.inf
     """`heartbeat` was sent after this time."""
+    round_trip_s: float = 0
     is_script_waiting: bool = False
     load_reports: deque[messages.LoadReport] = field(default_factory=lambda: deque(maxlen=256))
     generation: int = 0
@@ -185,6 +186,10 @@ class Membership:
         member.is_script_waiting = heartbeat.is_script_waiting
         if heartbeat.term == term:
             member.report_time = heartbeat.leader_time
+            delay_s = (
+                now - heartbeat.leader_time - self._clock.get_heartbeat_period(member.peer.role)
+            )
+            member.round_trip_s = min(member.round_trip_s, max(delay_s, 0))
             member.last_echo = max(member.last_echo, heartbeat.leader_time)
             self._newest_echo = max(self._newest_echo, heartbeat.leader_time)
 
@@ -192,6 +197,7 @@ class Membership:
         if member := self.members.get(source):
             member.last_heard = self._clock.now
             member.last_echo = max(member.last_echo, probe.leader_time)
+            member.round_trip_s = self._clock.now - probe.leader_time
 
     def handle_blocked_workers(self, report: messages.WorkersBlocked) -> None:
         """Count the launcher's report as a heartbeat of each worker that it names."""
@@ -271,12 +277,14 @@ class Membership:
         self._probe_time = clock.now
         silent: dict[PeerId, float] = {}
         for role, members in self._by_role.items():
-            period_s = (1 + clock.get_idle_tick_count(role)) * clock.tick_interval_s
+            period_s = clock.get_heartbeat_period(role)
             min_time = clock.now - period_s - _PROBE_DELAY_TICK_COUNT * clock.tick_interval_s
             for member in members.values():
                 # A heartbeat echoes the reply to the previous one.
                 delay_s = min_time - min(member.last_heard, member.last_echo + period_s)
                 if delay_s > 0 and member.is_responsive:
+                    # More probes would only lengthen the queue that delays a congested path.
+                    delay_s -= 2 * member.round_trip_s
                     silent[member.peer.peer_id] = 1 + 2 * delay_s / clock.tick_interval_s
         probe = messages.SessionProbe(clock.now)
         # The answers would add to an overload, during which silence is discounted anyway.
