@@ -20,7 +20,7 @@ class Model(nn.Module):
             [
                 torchrec.EmbeddingBagConfig(100_000, 8, "users", feature_names=FEATURES[:1]),
                 torchrec.EmbeddingBagConfig(
-                    50, 4, "items", feature_names=FEATURES[1:3], pooling=torchrec.PoolingType.MEAN
+                    50, 4, "goods", feature_names=FEATURES[1:3], pooling=torchrec.PoolingType.MEAN
                 ),
             ]
         )
