@@ -3,6 +3,7 @@
 python -m benchmarks.checkpoint --row-count 18750000 --shard-count 64
 """
 
+import functools
 import itertools
 import os
 import statistics
@@ -31,7 +32,11 @@ from ltps.checkpoint.parts import (
     get_source_shards,
     load_shard_part,
 )
+from ltps.checkpoint.replication import RANGE_SIZE, PartRangeRequest
 from ltps.checkpoint.store import CheckpointStore
+from ltps.checkpoint.warm_start.plan import get_patch_name
+from ltps.checkpoint.warm_start.provider import WarmStartProvider
+from ltps.config.schema import JobConfig
 from ltps.tensors.initializers import create_initial_state
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import GroupSpec, Initializer, ModelSpec, OptimizerKind, ParameterSpec
@@ -129,7 +134,20 @@ def measure_checkpoint(layout: Layout, store: CheckpointStore) -> None:
     _, peak_size = tracemalloc.get_traced_memory()
     tracemalloc.stop()
     print(f"exported {model_path.stat().st_size / 1e6:.1f} MB, allocating {peak_size / 1e6:.1f} MB")
-    run_case("warm start", lambda: create_initial_state(layout, 0, 0, initial_state=model_path))
+    for key, path in (("initial_state", model_path), ("initial_checkpoint", store.directory)):
+        run_case(f"serve job.{key}", functools.partial(serve_warm_start, layout, key, path))
+
+
+def serve_warm_start(layout: Layout, key: str, path: Path) -> None:
+    """Verify the source and generate the patches of all shards, as one launcher does."""
+    cluster = {"worker_count": 1, "shard_count": layout.shard_count}
+    provider = WarmStartProvider(JobConfig(job={"script": __file__, key: path}, cluster=cluster))
+    provider.inspect_source(layout.model)
+    for shard in range(layout.shard_count):
+        name = get_patch_name(get_shard_part_name(shard))
+        size, _ = provider.read_range(PartRangeRequest(0, CHECKPOINT_ID, name, None, 0))
+        for offset in range(RANGE_SIZE, size, RANGE_SIZE):
+            provider.read_range(PartRangeRequest(0, CHECKPOINT_ID, name, None, offset))
 
 
 def main(

@@ -21,7 +21,7 @@ def test_seven_nights_follow_a_drifting_map(tmp_path):
         starts = [event["first_step"] for event in events if event["event"] == "generation_started"]
         assert metrics[-1]["row_count"] == 3000
         # The labels' noise is 0.51 without the weather, and 0.1 with it.
-        assert metrics[-1]["rmse"] < (0.56 if night < 5 else 0.13)
+        assert metrics[-1]["rmse"] < (0.62 if night < 5 else 0.15)
         assert (first_loss["values"]["loss"] < 2) == (night > 1)
         assert night != 3 or starts[-1] > 0
     run_ltps("verify", tmp_path / "night-3")

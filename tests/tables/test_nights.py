@@ -9,6 +9,7 @@ import torch
 from torch import nn
 from torch.testing import assert_close
 
+from tests.support.jobs import run_ltps
 from tests.tables.scripts import chained_nights
 from tests.training.settings import EXACT_MODE
 
@@ -29,7 +30,7 @@ COMPILED_SCRIPT = """
             trainer.step()
 """
 COUNTING_SCRIPT = """
-    import os, torch, ltps
+    import os, time, torch, ltps
 
     table = ltps.torch.DynamicEmbedding(
         1, initializer=ltps.torch.constant_initializer(0), max_row_count=int(os.environ["LIMIT"])
@@ -38,6 +39,8 @@ COUNTING_SCRIPT = """
     with ltps.torch.Trainer(table, torch.optim.SGD(table.parameters(), lr=1)) as trainer:
         for ids in trainer.iterate_batches(lambda partition, step: torch.arange(4) + 4 * step):
             (-table(ids).sum()).backward()
+            if os.path.exists(os.environ.get("SLOW_DOWN_PATH", "")):
+                time.sleep(0.2)
             trainer.step()
 """
 
@@ -134,3 +137,23 @@ def test_full_table_stops_the_job_which_resumes_with_a_higher_limit(jobs):
     model = resumed.load_model()
     np.testing.assert_equal(model["ids"], np.arange(-1, 2000))
     np.testing.assert_equal(model["weight"], 1)
+
+
+def test_dynamic_rows_survive_a_rollback_to_the_warm_start_and_a_handover(jobs, tmp_path):
+    state = {"ids": torch.tensor([-3, -2]), "weight": torch.ones(2, 1)}
+    safetensors.torch.save_file(state, path := tmp_path / "state.safetensors")
+    (slow_down_path := tmp_path / "slow-down").touch()
+    settings = {"job.step_count": 500, "job.initial_state": path, "cluster.server_count": 3}
+    job_file = jobs.write_job(COUNTING_SCRIPT, {**EXACT_MODE, **settings})
+    environment = {"LIMIT": "3000", "SLOW_DOWN_PATH": str(slow_down_path)}
+    job = jobs.start_job(job_file, environment=environment, faults=[{"drop": 0.03}])
+    job.wait_for_step(2)
+    job.signal_node(f"server:{job.wait_for_event('generation_started')['shard_servers'][0]}")
+    restart = job.wait_for_event("generation_started", lambda event: event["generation"] > 1)
+    job.wait_for_step(2, generation=restart["generation"])
+    run_ltps("drain", job.output_directory, f"server:{restart['shard_servers'][1]}")
+    slow_down_path.unlink()
+    job.wait_for_exit()
+    np.testing.assert_equal(job.load_model()["ids"], np.arange(-3, 2000))
+    np.testing.assert_equal(job.load_model()["weight"], 1)
+    assert len(job.read_events("generation_started")) == 2
