@@ -1,13 +1,15 @@
 """The interface of `job.evaluation_script`, which runs in its own process on saved checkpoints."""
 
-from collections.abc import Mapping
-from dataclasses import dataclass
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import SupportsFloat
 
 from ltps.config.schema import JobConfig
 from ltps.logs.base import EventSink
 from ltps.logs.training_events import MetricsLogged
+
+_MAX_REASON_LENGTH = 300
 
 
 @dataclass(frozen=True)
@@ -17,11 +19,23 @@ class Checkpoint:
     """A safetensors file with the model's state_dict."""
     config: JobConfig
     _events: EventSink
+    metrics: dict[str, float] = field(default_factory=dict)
+    """What `log_metrics` has recorded."""
+    _request_finish: Callable[[str], None] = lambda reason: None
 
     def log_metrics(self, values: Mapping[str, SupportsFloat]) -> None:
         """Record held-out metrics. A slice is named "metric/slice", as in "ndcg/site:a"."""
-        floats: dict[str, float | None] = {name: float(value) for name, value in values.items()}
-        self._events.emit(MetricsLogged(self.step, "evaluation", floats))
+        floats = {name: float(value) for name, value in values.items()}
+        self.metrics.update(floats)
+        self._events.emit(MetricsLogged(self.step, "evaluation", dict(floats)))
+
+    def stop_job(self, reason: str = "early stopping") -> None:
+        """Let the job finish after the steps in progress: saved, exported, with exit code 0."""
+        self._request_finish(describe_stop("job.evaluation_script", reason))
+
+
+def describe_stop(caller: str, reason: object) -> str:
+    return f"stopped by {caller} ({str(reason)[:_MAX_REASON_LENGTH]!r})"
 
 
 _current_checkpoint: Checkpoint | None = None

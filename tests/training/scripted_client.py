@@ -97,8 +97,12 @@ class ScriptedClient:
     def restart_script(self):
         raise ScriptRestart
 
-    def push_gradient(self, *_, **__):
-        self.steps[self._step] = self.next_record
+    def is_finish_requested(self, step):
+        return False
+
+    def push_gradient(self, gradient, hyperparameters, **_):
+        if hyperparameters:
+            self.steps[self._step] = self.next_record
         self._step += 1
         return True
 

@@ -33,6 +33,8 @@ from ltps.tensors.model import ParameterSpec, SeededInitializer, get_sibling_nam
 from ltps.tensors.safetensors_header import create_entry, encode_header, read_header
 from ltps.tensors.shard_state import PARAMETERS, get_parameter_rows
 
+BEST_DIRECTORY_PREFIX = "best-step-"
+"""Of the copy of the best checkpoint, which is not one of the stores of its output directory."""
 _THREAD_COUNT = 4
 _WINDOW_SIZE = 16 << 20
 _VALUE_SIZE = 4
@@ -76,6 +78,7 @@ def find_stores(directories: Iterable[Path]) -> list[StoreReader]:
     store_directories = set()
     for directory in directories:
         for parent, children, _ in os.walk(directory):
+            children[:] = [name for name in children if not name.startswith(BEST_DIRECTORY_PREFIX)]
             if any(Path(parent, CHECKPOINTS_DIRECTORY).glob("generation-*-step-*")):
                 store_directories.add(Path(parent).resolve())
                 children.remove(CHECKPOINTS_DIRECTORY)

@@ -166,6 +166,14 @@ class TransportSection(Section):
 class CheckpointSection(Section):
     interval_s: float = Field(default=60, gt=0)
     retention_count: int = Field(default=2, ge=1)
+    best_metric: str | None = None
+    best_mode: Literal["min", "max"] | None = None
+
+    @model_validator(mode="after")
+    def _validate_best_mode(self) -> Self:
+        if (self.best_metric is None) != (self.best_mode is None):
+            raise ValueError('set best_metric together with best_mode = "min" or "max"')
+        return self
 
 
 class MetadataSection(Section):

@@ -11,6 +11,7 @@ from ltps.control import messages
 from ltps.control.peer_list import PeerList
 from ltps.control.placement_messages import DrainRequested, HandoverReport
 from ltps.control.reader_messages import ReaderStatus
+from ltps.control.script_messages import ScriptRequest
 from ltps.control.warm_start_messages import WarmStartInspected
 from ltps.coordinator.checkpoints import CheckpointScheduler
 from ltps.coordinator.cluster import Cluster
@@ -22,6 +23,7 @@ from ltps.coordinator.membership import Member
 from ltps.coordinator.placement_changes import PlacementController
 from ltps.coordinator.recovery import RecoveryAttempt
 from ltps.coordinator.replicas import list_replicas, sort_replicas
+from ltps.coordinator.script_requests import ScriptRequests
 from ltps.coordinator.shutdown import Shutdown
 from ltps.coordinator.slow_servers import SlowServerDetector
 from ltps.exchange.assignment import ExitCode, Outcome
@@ -47,6 +49,7 @@ class JobController:
         self._clock = cluster.clock
         self._membership = self.cluster.membership
         self._catalog = self.cluster.catalog
+        self._scripts = ScriptRequests(cluster)
         self._shutdown = Shutdown(self.cluster)
         self._attempt: RecoveryAttempt | None = None
         self._generation: RunningGeneration | None = None
@@ -108,6 +111,8 @@ class JobController:
             self._check_end()
         if self.job_outcome:
             self.may_exit = self._shutdown.announce_outcome(self.job_outcome)
+        if self._scripts.has_requests():
+            self._scripts.serve_requests(self._list_script_workers())
         metadata, records = self._leadership.metadata, self._membership.indexes.records
         indexes = [record for record in records if record.slot.role != "launcher"]
         if metadata.indexes != indexes:
@@ -157,6 +162,14 @@ class JobController:
                 self.request_stop(message.outcome, message.should_save)
             case messages.EndAcknowledged():
                 self._shutdown.acknowledged.add(member.peer.peer_id)
+            case _ if isinstance(message, ScriptRequest):
+                self._scripts.handle_message(member, message)
+
+    def _list_script_workers(self) -> list[Member]:
+        if self.job_outcome is None:
+            return self._generation.get_worker_members() if self._generation else []
+        workers = self._membership.get_members("worker")
+        return [item for item in workers if item.peer.peer_id not in self._shutdown.acknowledged]
 
     def _accept_declaration(self, member: Member, declaration: messages.ModelDeclared) -> None:
         member.declaration = declaration
@@ -318,7 +331,8 @@ class JobController:
         if self._checkpoints and self._checkpoints.has_saved_final_step():
             if self._stop and self._stop[0].exit_code == ExitCode.FAILED:
                 self._end_job(self._stop[0])
-            self._end_job(Outcome(ExitCode.FINISHED, f"finished at step {saved_step}"))
+            suffix = f": {request.reason}" if (request := self._scripts.finish_request) else ""
+            self._end_job(Outcome(ExitCode.FINISHED, f"finished at step {saved_step}{suffix}"))
         elif self._stop:
             self._check_stop(*self._stop, saved_step)
         else:

@@ -17,6 +17,7 @@ from ltps.checkpoint.store import CheckpointStore
 from ltps.checkpoint.warm_start.provider import WarmStartProvider
 from ltps.control import messages
 from ltps.control.placement_messages import DrainEnded, DrainRequested
+from ltps.control.script_messages import CheckpointScored, FinishRequested, ScoreHandled
 from ltps.control.session import SessionNode
 from ltps.control.warm_start_messages import InspectWarmStart, WarmStartInspected
 from ltps.link.interfaces import Message, NodeContext, Peer, PeerId, Role
@@ -47,6 +48,9 @@ class CoordinatorClient(SessionNode):
         self.drain_result: DrainEnded | None = None
         self.blocked_workers: list[PeerId] = []
         """Set by the owner: the workers that are running, although their event loops are not."""
+        self.keeps_best_checkpoint = False
+        """Set by the owner, which then answers each `score` with `acknowledge_score`."""
+        self.score: CheckpointScored | None = None
         self._warm_start = WarmStartProvider(context.config)
         self._exchange = PartExchange(
             context.network, context.executor, self._warm_start.read_range
@@ -67,9 +71,17 @@ class CoordinatorClient(SessionNode):
         """Whether the leader is about to end the job."""
         return self._reply.is_stopping
 
-    def request_checkpoint(self) -> None:
-        """Ask for a checkpoint that is newer than `saved_step`."""
-        self._send_persistent(messages.CheckpointRequested((self.saved_step or 0) + 1))
+    def request_checkpoint(self, step: int | None = None) -> None:
+        """Ask for a checkpoint at `step`, or else for one that is newer than `saved_step`."""
+        self._send_persistent(messages.CheckpointRequested(step or (self.saved_step or 0) + 1))
+
+    def request_finish(self, reason: str) -> None:
+        """Let the job finish after the steps in progress."""
+        self._send_persistent(FinishRequested(0, reason))
+
+    def acknowledge_score(self, score: CheckpointScored) -> None:
+        if score is self.score:
+            self._send_to_leader(ScoreHandled(score.number))
 
     def request_drain(self, node: str) -> None:
         """Move all work off a server ("server:3") or a host (its id or IP address)."""
@@ -107,6 +119,10 @@ class CoordinatorClient(SessionNode):
                     lambda: WarmStartInspected(generation, self._warm_start.inspect_source(model)),
                     lambda reply, now: self._send_to_leader(reply.result()),
                 )
+            case CheckpointScored():
+                self.score = message
+                if not self.keeps_best_checkpoint:
+                    self.acknowledge_score(message)
             case DrainEnded():
                 self._persistent_messages.pop(DrainRequested, None)
                 self.drain_result = message

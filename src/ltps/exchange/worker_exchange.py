@@ -189,8 +189,11 @@ class WorkerExchange:
             context.events.emit(
                 GradientDiscarded(context.generation, None, step, "non_finite", block_count, {})
             )
+        options = (
+            msgspec.msgpack.encode(hyperparameters, order="sorted") if hyperparameters else b""
+        )
         marker = EndMarker(
-            *(0, step, msgspec.msgpack.encode(hyperparameters, order="sorted"), gradient.segments),
+            *(0, step, options, gradient.segments),
             is_flush=is_flush or is_last,
             is_urgent=norm_limit is not None or context.carry_log.has_checkpoint(step + 1),
             norm_limit=norm_limit,

@@ -14,6 +14,7 @@ from ltps.checkpoint.format import CheckpointError
 from ltps.config.schema import parse_stop_time
 from ltps.control.session import EXPORTING_EXIT_CODES
 from ltps.exchange.assignment import ExitCode, Outcome
+from ltps.launcher.best_checkpoint import ScoreHandler
 from ltps.launcher.connection import run_in_background
 from ltps.launcher.directories import MODEL_FILE_NAME
 from ltps.launcher.entry_points import ProcessMain
@@ -95,6 +96,7 @@ class HostLauncher:
         self._loop = launch.connection.open_loop()
         context = launch.connection.create_context(self._loop, launch.host_directory.host_id)
         self._client = LauncherNode(context, launch)
+        self._scores = ScoreHandler(launch, self._loop, self._client)
         self._check_loop = stack.enter_context(run_in_background(self._loop, self._client))
 
     def _supervise_job(self) -> Outcome:
@@ -144,6 +146,7 @@ class HostLauncher:
         if self._signals.count(signal.SIGINT) > 1:
             raise KeyboardInterrupt
         self._check_loop()
+        self._scores.poll_scores()
         for process in self._supervisor.wait_for_exits(POLL_INTERVAL_S):
             self._handle_exit(process)
         self._client.blocked_workers = self._supervisor.find_blocked_workers()
@@ -152,6 +155,8 @@ class HostLauncher:
         spec, role, reason = process.spec, process.spec.role, process.describe_exit()
         outcome = process.outcome or Outcome(ExitCode.FAILED, f"{spec.name} {reason}")
         if role == "evaluation":
+            if stop_reason := process.job_stop_reason:
+                self._loop.call_soon(lambda _: self._client.request_finish(stop_reason))
             if outcome.exit_code and spec.exported_step is not None:
                 self._script_failure = outcome
             elif outcome.exit_code and not self._has_ended:

@@ -71,6 +71,13 @@ class RestartRequested(msgspec.Struct, tag=True):
     name: str
 
 
+class JobStopRequested(msgspec.Struct, tag=True):
+    """The evaluation script called `stop_job`."""
+
+    name: str
+    reason: str
+
+
 class OutcomeReached(msgspec.Struct, tag=True):
     """Precedes every deliberate exit."""
 
@@ -92,6 +99,7 @@ Report = (
     | FirstStepReached
     | ExceptionRaised
     | RestartRequested
+    | JobStopRequested
     | OutcomeReached
     | ProcessExited
 )

@@ -18,6 +18,7 @@ from ltps.launcher.process_messages import (
     FirstStepReached,
     IdentityAssigned,
     JobEndReceived,
+    JobStopRequested,
     LoopPolled,
     LoopStarted,
     OutcomeReached,
@@ -54,6 +55,7 @@ class Process:
     poll_time: float | None = None
     """When the event loop last ran; None before its start."""
     kill_reason: str | None = None
+    job_stop_reason: str | None = None
     outcome: Outcome | None = None
     """None unless the process exited deliberately."""
     return_code: int = 0
@@ -160,6 +162,8 @@ class Supervisor:
             elif isinstance(report, LoopStarted):
                 self.running[report.name].peer_id = report.peer_id
                 self.running[report.name].pid = report.pid
+            elif isinstance(report, JobStopRequested):
+                self.running[report.name].job_stop_reason = report.reason
             elif isinstance(report, RestartRequested):
                 spec = self.running[report.name].spec
                 self.running[report.name].spec = replace(spec, restart_count=spec.restart_count + 1)

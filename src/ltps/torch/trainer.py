@@ -11,6 +11,7 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from ltps.config.schema import DataScope, JobConfig
+from ltps.evaluation import describe_stop
 from ltps.exchange.assignment import ExitCode
 from ltps.logs.table_events import ModelNotice
 from ltps.logs.training_events import MetricsLogged
@@ -196,6 +197,34 @@ class Trainer:
         }
         if not (self.is_skipping or self._loop.is_interrupted()):
             self._client.events.emit(MetricsLogged(self.step_index, "training", scalars))
+
+    def average_metrics(
+        self, values: Mapping[str, SupportsFloat], weight: SupportsFloat = 1.0
+    ) -> dict[str, float]:
+        """Return the weighted means over the workers that call this, and log them as held out.
+
+        It waits for every worker that has neither finished nor moved on to a later step. If the
+        means improve on `checkpoint.best_metric`, it also waits until this version is kept.
+        """
+        if not 0 <= (weight := _convert_scalar(weight)) < math.inf:
+            raise ValueError(f"weight must be finite and not negative, got {weight}")
+        if not self._loop.is_entered:
+            raise RuntimeError("call trainer.average_metrics() inside the `with` block")
+        scalars = {str(name): _convert_scalar(value) for name, value in values.items()}
+        if self.is_skipping:
+            return scalars
+        try:
+            averages = self._client.average_metrics(scalars, weight)
+        except JobEndedError:
+            if self.is_finished:
+                raise RuntimeError("the job has finished and its coordinator is lost") from None
+            raise
+        self._loop.restart_if_rolled_back()
+        return averages
+
+    def stop_job(self, reason: str = "early stopping") -> None:
+        """End every worker's loops after the current step. The job is saved and exits with 0."""
+        self._loop.request_finish(describe_stop(f"worker:{self.worker_index}", reason))
 
     @torch.inference_mode(False)  # Without a `with` block, the first use may be a validation pass.
     def _join_job(self) -> None:

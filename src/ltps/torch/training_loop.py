@@ -6,10 +6,13 @@ import math
 from collections.abc import Generator, Hashable, Iterable
 from typing import Any, NoReturn
 
+import numpy as np
 import torch
 
 from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
+from ltps.exchange.worker_gradient import Gradient
 from ltps.logs.training_events import StepCountEstimated
+from ltps.tensors.layout import DENSE_WIDTH
 from ltps.torch.batches import BatchSource, DataEnd, FunctionSource, RowPrefetcher
 from ltps.torch.divergence import MAX_BAD_STEP_COUNT, MAX_FINAL_BAD_STEP_COUNT
 from ltps.torch.loader_adapter import estimate_length
@@ -60,6 +63,7 @@ class TrainingLoop:
         self._empty_loop_counter = itertools.count(1)
         self._is_step_open = False
         self._is_last_loop = False
+        self._has_deferred_rows = False
         self._awaits_all_workers = False
         """Whether the next step follows a pause, in which other workers may have fallen behind."""
 
@@ -139,6 +143,10 @@ class TrainingLoop:
             self._log_step_count_estimate()
         self._begin_step()
 
+    def request_finish(self, reason: str) -> None:
+        if self._start and not (self.state.is_skipping or self.is_interrupted()):
+            self._client.request_finish(self._start.step + self._is_step_open, reason)
+
     def is_interrupted(self) -> bool:
         """Return whether a rollback has undone the step that the script is at."""
         if self._start and 0 < self.state.generation < self._start.generation:
@@ -148,7 +156,11 @@ class TrainingLoop:
     def check_lookup(self, is_training: bool) -> None:
         """A lookup during a rollback has no values, so only a discarded step may use it."""
         is_discarded = self._is_step_open and is_training and torch.is_grad_enabled()
-        if not is_discarded and self._client.is_step_interrupted():
+        if not is_discarded:
+            self.restart_if_rolled_back()
+
+    def restart_if_rolled_back(self) -> None:
+        if not self.is_finished and self._client.is_step_interrupted():
             self._begin_step()
             self._client.restart_script()
 
@@ -158,7 +170,8 @@ class TrainingLoop:
             raise RuntimeError("the script left the Trainer without a loop over iterate_batches")
         if isinstance(state.source, LoaderSource):
             self._close_loop(state.source)
-        state.end_skipping()
+        if self._start is None or self._start.generation == state.generation:
+            self._leave_steps()
         final_state = None
         while not self.is_finished:
             if (start := self._start) and start.generation != state.generation:
@@ -174,11 +187,14 @@ class TrainingLoop:
             elif not self._is_step_open:
                 if start.generation != self.state.generation:
                     self._restore_generation(start)
+                if self._client.is_finish_requested(start.step):
+                    self._leave_steps()
+                    continue
                 has_batch = yield from self.state.seek_step(start.step, self._is_last_loop)
                 if has_batch:
                     self._open_step(start, batches)
                 elif self._is_last_loop:
-                    self._start = None
+                    self._leave_steps()
                 else:
                     self._offer_state()
                     return
@@ -189,9 +205,16 @@ class TrainingLoop:
                 yield batch.value
                 del batch
             elif self._is_last_loop:
-                self._start, self._is_step_open = None, False
+                self._leave_steps()
             else:
                 return
+
+    def _leave_steps(self) -> None:
+        self.state.end_skipping()
+        if self._start and self._has_deferred_rows:  # Only a further step can carry them.
+            gradient = Gradient(np.empty(0, np.int64), np.empty((0, DENSE_WIDTH), np.float32), {})
+            self._client.push_gradient(gradient, [], is_last=True, is_flush=True)
+        self._start, self._is_step_open, self._has_deferred_rows = None, False, False
 
     def _close_loop(self, source: LoaderSource) -> None:
         if self._is_last_loop or self.is_finished:
@@ -212,7 +235,7 @@ class TrainingLoop:
                 self._client.restart_script()  # The loop's count cannot be rewound.
             self._awaits_all_workers = not start.is_rejoining
         self.step_index = start.step
-        self._pending_states, self._submitted_revision = [], None
+        self._pending_states, self._submitted_revision, self._has_deferred_rows = [], None, False
         self.state.restore_generation(start)
 
     def _open_step(self, start: StepStart, source: BatchSource) -> None:
@@ -237,11 +260,16 @@ class TrainingLoop:
 
     def _push_gradient(self, loss: float | None, end: DataEnd) -> None:
         gradient = self._replica.collect_gradient()
+        is_final = end is not DataEnd.NO or self._client.is_finish_requested(self.step_index + 1)
+        is_flush = is_final or self._awaits_all_workers
+        sync = self._client.config.sync
+        may_defer = self._prefetcher.is_enabled and sync.get_prefetch_depth() > 0
+        self._has_deferred_rows = may_defer and not (is_flush or self.norm_limit)
         is_finite = self._client.push_gradient(
             gradient,
             self._schedule.get_hyperparameters(),
             is_last=end is DataEnd.CERTAIN and self._is_last_loop,
-            is_flush=end is not DataEnd.NO or self._awaits_all_workers,
+            is_flush=is_flush,
             norm_limit=self.norm_limit,
         )
         self.norm_limit = None
@@ -274,8 +302,7 @@ class TrainingLoop:
         if self.state.divergence.bad_step_count >= MAX_FINAL_BAD_STEP_COUNT:
             self._fail_diverged_job()
         state = self.state.take_snapshot(is_final=True)()
-        retain_shards = self.is_entered and bool(self._replica.tables)
-        self.is_finished = self._client.finish(state, retain_shards)
+        self.is_finished = self._client.finish(state, retain_shards=self.is_entered)
         if self.is_finished:
             self._replica.reset_step()
         else:

@@ -17,9 +17,9 @@ from ltps.link.interfaces import Peer
 from ltps.tensors.layout import Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, ModelSpec
 from ltps.worker.child_processes import configure_child_processes
+from ltps.worker.control import WorkerControl
 from ltps.worker.node import StepStart, WorkerNode
 from ltps.worker.script_clock import ScriptClock
-from ltps.worker.state_offers import StateOffers
 
 OUTCOME_POLL_INTERVAL_S = 0.05
 
@@ -46,12 +46,13 @@ class WorkerClient:
     """True from `restart_script` until the next run of the script has completed a step."""
     script_clock = ScriptClock()
     """Shared by all instances, since a process runs one script."""
-    _offers: StateOffers | None = None
+    _control: WorkerControl | None = None
+    """None in a subclass that runs a script without a cluster."""
 
     def __init__(self, node: WorkerNode, loop: Scheduler) -> None:
         self._node = node
         self._loop = loop
-        self._offers = node.control.offers
+        self._control = node.control
         self._identity: Peer | None = None
         self._process_id = os.getpid()
         self._repeats_start = False
@@ -206,8 +207,24 @@ class WorkerClient:
         self, generation: int, step: int, encode: Callable[[], WorkerState] | None
     ) -> None:
         """Provide the state before `step`, in case the job stops while the script is busy."""
-        if self._offers:
-            self._offers.add_offer(generation, step, encode)
+        if self._control:
+            self._control.offers.add_offer(generation, step, encode)
+
+    def request_finish(self, step: int, reason: str) -> None:
+        """Ask all workers, this one included, not to start `step`."""
+        if control := self._control:
+            control.finish_step = min(control.finish_step, step)
+            self._loop.call_soon(lambda _: control.request_finish(step, reason))
+
+    def is_finish_requested(self, step: int) -> bool:
+        return self._control is not None and step >= self._control.finish_step
+
+    def average_metrics(self, values: dict[str, float], weight: float) -> dict[str, float]:
+        if self._control is None:
+            return values
+        return self._run_operation(
+            lambda set_result, _: self._node.average_metrics(values, weight, set_result)
+        )
 
     def finish(self, state: WorkerState, retain_shards: bool = False) -> bool:
         """Return True once the job has finished and is saved, or False after a rollback."""

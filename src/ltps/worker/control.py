@@ -11,13 +11,13 @@ from ltps.checkpoint.replication import RANGE_SIZE, PartExchange, PartRangeReque
 from ltps.config.schema import DataScope
 from ltps.control import messages
 from ltps.control.reader_messages import PartitionsAssigned, ReaderStatus
-from ltps.control.session import SessionNode
 from ltps.exchange.assignment import Assignment, ExitCode, Outcome, WorkerState
 from ltps.link.interfaces import Message, NodeContext, Peer, PeerId, Priority
 from ltps.tensors.initializers import encode_initial_rows
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import ModelSpec
 from ltps.worker.rotation import PartitionRotation
+from ltps.worker.script_session import ScriptSession
 from ltps.worker.state_offers import StateOffers
 
 _MAX_CONTROL_STATE_SIZE = 4096
@@ -52,9 +52,9 @@ class InitialValueSource:
         return encode_initial_rows(self._layout, shard, self._values)
 
 
-class WorkerControl(SessionNode):
+class WorkerControl(ScriptSession):
     def __init__(self, context: NodeContext) -> None:
-        super().__init__(context, "worker")
+        super().__init__(context)
         self.assignment: Assignment | None = None
         self.restored_states: dict[int, WorkerState] = {}
         self.checkpoint_step: int | None = None
@@ -236,6 +236,8 @@ class WorkerControl(SessionNode):
                 self._report_reader_status()
             case messages.EndJob():
                 self._defer_outcome(message.outcome)
+            case _:
+                super()._handle_leader_message(message)
 
     def _handle_peer_message(self, source: PeerId, message: Message) -> None:
         if not isinstance(message, messages.WorkerStatesReply):

@@ -58,6 +58,9 @@ class WorkerNode:
         self.context = context
         self.control = WorkerControl(context)
         self.control.has_final_parameters = self._has_version
+        self.control.has_passed_step = self._has_passed_step
+        self._is_idle = False
+        """Whether the caller waits for readers or for the end of the job."""
         self.control.is_script_waiting = lambda: self._operation is not None
         self._assignment: Assignment | None = None
         self._data_plane: WorkerExchange | None = None
@@ -76,6 +79,10 @@ class WorkerNode:
 
     def _has_version(self, version: int) -> bool:
         return self._data_plane is None or self._data_plane.get_oldest_version() >= version
+
+    def _has_passed_step(self, step: int) -> bool:
+        is_beyond = self._data_plane is not None and self._data_plane.step > step
+        return self.control.job_outcome is None and (self._is_idle or is_beyond)
 
     def await_identity(self, on_ready: Callable[[Peer], None]) -> None:
         def try_identity(now: float) -> float | None:
@@ -112,8 +119,9 @@ class WorkerNode:
 
     def _may_proceed(self, plane: WorkerExchange) -> bool:
         """Return whether a step may start or, if none is left, the last one's result is read."""
+        self._is_idle = plane.has_steps_left and self.control.is_waiting_for_readers
         if plane.has_steps_left:
-            return not self.control.is_waiting_for_readers
+            return not self._is_idle
         if has_result := self._has_version(plane.step):
             plane.read_dense(self.dense)
         return has_result
@@ -229,6 +237,25 @@ class WorkerNode:
                 gradient, hyperparameters, is_last, is_flush, partition, now, norm_limit
             )
 
+    def average_metrics(
+        self, values: dict[str, float], weight: float, on_ready: Callable[[dict[str, float]], None]
+    ) -> None:
+        """Call `on_ready` with the weighted means, or with `values` if the generation has ended."""
+        control = self.control
+        if (plane := self._get_caller_data_plane()) is None:
+            on_ready(values)
+            return
+        step = control.saved_step if control.job_outcome else plane.step
+        control.offer_metrics(plane.context.generation, step or 0, values, weight)
+
+        def try_complete(now: float) -> float | None:
+            if control.averaged_metrics is None:
+                return math.inf
+            on_ready(control.averaged_metrics)
+            return None
+
+        self._operation = try_complete
+
     def submit_state(self, state: WorkerState) -> None:
         if self._get_caller_data_plane():
             self.control.submit_state(state)
@@ -245,7 +272,7 @@ class WorkerNode:
         """
         self.control.needs_shards = on_finished is not None
         plane = self._get_caller_data_plane()
-        has_reported = False
+        has_reported, self._is_idle = False, True
 
         def try_report(now: float) -> float | None:
             nonlocal has_reported

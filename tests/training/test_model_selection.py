@@ -1,0 +1,103 @@
+"""Early stopping, metrics averaged over workers, and the best checkpoint."""
+
+import json
+
+import pytest
+from safetensors.numpy import load_file
+
+from tests.support.jobs import run_ltps
+from tests.training.settings import EXACT_MODE
+
+# In all scripts, the weight equals the number of steps that all workers contributed to.
+HEADER = """
+    import math, time, torch, ltps
+
+    model = torch.nn.Embedding.from_pretrained(torch.zeros(1, 1), freeze=False, sparse=True)
+    ids = torch.tensor(0)
+    with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), lr=1)) as trainer:
+        def train_steps(step_count, epoch_count=None):
+            for batch in trainer.iterate_batches([ids] * step_count, epoch_count):
+                (-model(batch).sum()).backward()
+                trainer.step()
+"""
+VALIDATION_SCRIPT = f"""{HEADER}
+        for epoch in range(100):
+            train_steps(3)
+            error = abs(model(ids).item() - 6) + 4 * trainer.worker_index
+            error = trainer.average_metrics({{"error": error}}, 1 + 2 * trainer.worker_index)
+            if trainer.is_finished:
+                break
+            if error["error"] >= 9 and trainer.worker_index == 1:
+                trainer.stop_job("no improvement")
+    print("last epoch", epoch)
+"""
+SELECTION = {**EXACT_MODE, "checkpoint.best_metric": "error", "checkpoint.best_mode": "min"}
+
+
+def read_best(job):
+    directory = job.output_directory / "best"
+    weight = load_file(directory / "model.safetensors")["weight"].item()
+    return json.loads((directory / "metrics.json").read_text()), weight
+
+
+def read_held_out_metrics(job, name):
+    events = job.read_events("metrics", source="evaluation")
+    return [(event["step"], event["values"][name]) for event in events]
+
+
+@pytest.mark.parametrize("host_count", [1, 2])
+def test_worker_stops_the_job_and_the_best_version_is_kept(jobs, host_count):
+    job_file = jobs.write_job(VALIDATION_SCRIPT, SELECTION)
+    if host_count == 1:
+        job = jobs.run_job(job_file)
+    else:
+        counts = {"worker_count": 1, "server_count": 1}
+        job = jobs.start_node(job_file, "output", run_coordinator=True, **counts)
+        jobs.start_node(job_file, "other", **counts).wait_for_exit()
+        job.wait_for_exit()
+    assert read_held_out_metrics(job, "error")[:4] == [(3, 6), (6, 3), (9, 6), (12, 9)]
+    assert read_best(job) == ({"step": 6, "metrics": {"error": 3}}, 6)
+    assert len(list(job.output_directory.glob("best-*"))) == 1
+    assert job.load_model()["weight"] in (12, 12.5)  # Worker 0 may have started step 12.
+    assert job.read_output().count("last epoch 4") == 2 // host_count
+    assert "worker:1 ('no improvement')" in job.read_events("job_ended")[-1]["reason"]
+    for directory, minimum, maximum in [("best", 6, 6), (".", 12, 12.5)]:
+        run_ltps("export", job.output_directory / directory, path := jobs.directory / "export")
+        assert minimum <= load_file(path)["weight"] <= maximum
+
+
+def test_evaluation_script_stops_the_job_and_selects_a_checkpoint(jobs, tmp_path):
+    (path := tmp_path / "evaluate.py").write_text(
+        "import pathlib, ltps.evaluation\n"
+        "checkpoint = ltps.evaluation.open_checkpoint()\n"
+        "with pathlib.Path(__file__).with_name('count').open('a') as file:\n"
+        "    file.write('x')\n"
+        "    checkpoint.log_metrics({'error': abs(file.tell() - 2)})\n"
+        "    if file.tell() == 3:\n"
+        "        checkpoint.stop_job()\n"
+    )
+    settings = {**SELECTION, "job.evaluation_script": path, "checkpoint.interval_s": 0.5}
+    job = jobs.run_job(jobs.write_job(HEADER + "        train_steps(50, math.inf)", settings))
+    step = read_held_out_metrics(job, "error")[1][0]
+    assert read_best(job) == ({"step": step, "metrics": {"error": 0}}, step)
+    assert job.load_model()["weight"] > step
+
+    settings = {**EXACT_MODE, "job.initial_checkpoint": job.output_directory / "best"}
+    settings |= {"checkpoint.best_metric": "error", "checkpoint.best_mode": "max"}
+    settings["job.evaluation_script"] = path
+    job_file = jobs.write_job(HEADER + "        train_steps(2)", settings)
+    next_job = jobs.run_job(job_file, output_name="next")
+    assert read_best(next_job)[1] == step + 2
+
+
+def test_averaging_waits_for_no_worker_that_has_moved_on_or_finished(jobs):
+    script = f"""{HEADER}
+        values = {{"index": trainer.worker_index}}
+        assert trainer.average_metrics(values) == {{"index": 1}}
+        train_steps(2 + trainer.worker_index // 2)
+        trainer.average_metrics(values)
+        train_steps(trainer.worker_index, epoch_count=1)
+        assert trainer.average_metrics(values, weight=trainer.worker_index > 0) == {{"index": 1.5}}
+    """
+    job = jobs.run_job(jobs.write_job(script, {**EXACT_MODE, "cluster.worker_count": 3}))
+    assert read_held_out_metrics(job, "index") == [(0, 1), (2, 0.5), (3, 2), (5, 1.5)]
