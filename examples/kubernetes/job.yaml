@@ -1,4 +1,4 @@
-# UNTESTED: this example has not run on a Kubernetes cluster.
+# For Kubernetes 1.26 or later. The pod's command is tested, but not on a Kubernetes cluster.
 #
 #   kubectl create secret generic ltps --from-literal=secret="$(openssl rand -hex 32)"
 #   kubectl apply -f job.yaml
@@ -6,8 +6,8 @@
 # The image contains ltps and /app/job.toml, with cluster.worker_count = 48 and
 # cluster.shard_count = 6. The volume must support flock. Use a new output directory for each run.
 #
-# Pod 0 also runs the coordinator. If its replacement has another IP address, the other pods exit
-# after cluster.stall_timeout_s, restart, resolve the name again and resume.
+# Pod 0 also runs the coordinator. If its replacement has another IP address, the other pods
+# resolve its name again and continue.
 apiVersion: v1
 kind: Service
 metadata:
@@ -36,10 +36,17 @@ spec:
   completions: 6
   parallelism: 6
   backoffLimit: 24
+  podFailurePolicy:
+    rules:
+      - action: Ignore
+        onPodConditions: [{type: DisruptionTarget, status: "True"}]
+      # A new pod cannot repair a script's exception, invalid input, divergence or a lost checkpoint.
+      - action: FailJob
+        onExitCodes: {operator: In, values: [1, 2, 4, 6]}
   template:
     spec:
       subdomain: ltps
-      restartPolicy: OnFailure
+      restartPolicy: Never
       terminationGracePeriodSeconds: 120  # SIGTERM saves a checkpoint.
       containers:
         - name: node
@@ -47,8 +54,13 @@ spec:
           command:
             - bash
             - -c
-            - LTPS_RUN_COORDINATOR=$((JOB_COMPLETION_INDEX == 0)) exec ltps node /app/job.toml
+            - |
+              LTPS_RUN_COORDINATOR=$((JOB_COMPLETION_INDEX == 0)) ltps node &
+              trap 'kill -TERM $!' TERM
+              while wait $!; exit_code=$?; kill -0 $! 2>/dev/null; do :; done
+              exit $((exit_code == 3 ? 0 : exit_code))  # At job.stop_time, the model is exported.
           env:
+            - {name: LTPS_JOB, value: /app/job.toml}
             - {name: LTPS_COORDINATOR, value: "ltps-0.ltps:7000"}
             - {name: LTPS_SITE, value: main}
             - {name: LTPS_WORKERS, value: "8"}

@@ -48,6 +48,9 @@ def set_current_checkpoint(checkpoint: Checkpoint) -> None:
 
 def open_checkpoint() -> Checkpoint:
     """Return the checkpoint that this process evaluates."""
-    if _current_checkpoint is None:
-        raise RuntimeError("this script must be started by ltps, as job.evaluation_script")
+    global _current_checkpoint
+    if _current_checkpoint is None:  # The script runs under plain `python`.
+        from ltps.launcher.foreground import open_given_checkpoint
+
+        _current_checkpoint = open_given_checkpoint()
     return _current_checkpoint

@@ -1,6 +1,5 @@
 """The HTML report in headless Chromium (Debian: chromium, chromium-driver)."""
 
-
 from selenium.webdriver.common.by import By
 
 from tests.analysis.report_page import get_texts, open_report

@@ -139,5 +139,5 @@ def test_shipping_distributes_fault_rules_and_their_time_origin(tmp_path):
     shipper_faults = FaultState(None)
     ship_logs(tmp_path / "source", tmp_path / "destination", 1, shipper_faults, collector_faults)
     injector = shipper_faults.create_injector("restarted process")
-    assert injector.has_rules()
+    assert FaultFile.model_validate_json(shipper_faults.rules[1]).rule == [FaultRule(drop=0.5)]
     assert injector.time_origin == 40.0

@@ -7,7 +7,8 @@ import numpy as np
 import pytest
 
 from benchmarks import testbed
-from tests.launcher.scripts import EXACT_SETTINGS, create_script
+from ltps.exchange.assignment import ExitCode
+from tests.launcher.scripts import ENDLESS_STEP_COUNT, EXACT_SETTINGS, create_script
 from tests.support.jobs import wait_until
 
 PORT = 7000
@@ -19,21 +20,54 @@ def network():
         yield bed
 
 
-def test_host_name_that_resolves_to_loopback_is_not_advertised(jobs, network, tmp_path):
-    job_file = jobs.write_job(create_script(), {**EXACT_SETTINGS, "job.step_count": 10})
+def start_named_node(jobs, network, job_file, index, coordinator_address, **options):
+    """Start a host on which the coordinator's name resolves to `coordinator_address`."""
     jobs.coordinator = f"first-host:{PORT}"
-    hosts = []
-    for index, address in enumerate(["127.0.1.1", network.get_address(0)]):
-        hosts_file = tmp_path / f"hosts-{index}"
-        hosts_file.write_text(f"{address} first-host\n")
-        # `ip netns exec` gives the command its own mount namespace.
-        command = ["sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"', hosts_file]
-        options = {"worker_count": 1, "server_count": 1, "run_coordinator": index == 0}
-        prefix = network.build_command(index, command)
-        hosts.append(jobs.start_node(job_file, f"host-{index}", command_prefix=prefix, **options))
+    hosts_file = jobs.directory / f"hosts-{index}"
+    hosts_file.write_text(f"{coordinator_address} first-host\n")
+    # `ip netns exec` gives the command its own mount namespace.
+    command = ["sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"', hosts_file]
+    prefix = network.build_command(index, command)
+    options |= {"run_coordinator": index == 0, "command_prefix": prefix}
+    return jobs.start_node(job_file, f"host-{index}", **options)
+
+
+def configure_first_host(network, *commands):
+    for command in commands:
+        testbed.run_command(network.build_command(0, ["ip", *command.split()]))
+
+
+@pytest.mark.parametrize("is_multihomed", [False, True])
+def test_host_name_that_resolves_to_loopback_is_not_advertised(jobs, network, is_multihomed):
+    if is_multihomed:  # The default route leads to an interface on which no peer listens.
+        configure_first_host(
+            network,
+            *("link add unused type veth peer unused-peer", "link set unused up"),
+            *("address add 192.0.2.1/24 dev unused", "route replace default dev unused"),
+        )
+    job_file = jobs.write_job(create_script(), {**EXACT_SETTINGS, "job.step_count": 10})
+    hosts = [
+        start_named_node(jobs, network, job_file, index, address, worker_count=1, server_count=1)
+        for index, address in enumerate(["127.0.1.1", network.get_address(0)])
+    ]
     for host in hosts:
         host.wait_for_exit()
     np.testing.assert_array_equal(hosts[0].load_model()["weight"], 10)
+
+
+def test_hosts_follow_the_coordinators_name_and_report_losing_it(jobs, network, tmp_path):
+    settings = {"job.step_count": ENDLESS_STEP_COUNT, "cluster.stall_timeout_s": 30}
+    job_file = jobs.write_job(create_script(), settings)
+    old_address, new_address = network.get_address(1), network.get_address(0)
+    host = start_named_node(jobs, network, job_file, 1, old_address, worker_count=2, server_count=2)
+    wait_until(lambda: "waiting for a coordinator" in host.read_output())
+    coordinator = start_named_node(jobs, network, job_file, 0, new_address)
+    with (tmp_path / "hosts-1").open("r+") as file:
+        file.write(f"{new_address} first-host\n#")
+    coordinator.wait_for_step(5)
+    coordinator.kill_host()
+    host.wait_for_exit(ExitCode.STALLED)
+    assert f"lost contact with the coordinator at {new_address}" in host.read_output()
 
 
 def test_doctor_measures_a_path_and_compares_it_with_the_job(jobs, network):
@@ -60,4 +94,4 @@ def test_doctor_measures_a_path_and_compares_it_with_the_job(jobs, network):
         r"error +bandwidth .*: ([\d.]+) Mbit/s.* more than sync.step_deadline_ms", output
     )
     assert len(rates) == 2 and all(float(rate) < 3 for rate in rates), output
-    assert re.search(r"per site link: .*\(1\.08 MB per step\)", output)
+    assert re.search(r"per site link: .*\(0\.531 MB per step\)", output)

@@ -3,6 +3,7 @@
 import contextlib
 import importlib
 from collections.abc import Iterator
+from importlib.util import find_spec
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -68,13 +69,15 @@ def _collect_findings(
     from ltps.launcher.traffic_estimate import estimate_traffic
 
     importlib.import_module("ltps.launcher.host")  # Compiles and caches every kernel.
+    if find_spec("torch"):
+        importlib.import_module("ltps.torch")
     yield from diagnostics.check_host()
     estimate = None if config is _DEFAULT_CONFIG else estimate_traffic(config)
     if isinstance(estimate, BaseException):
         yield diagnostics.Finding("error", f"job.script: {describe_exception(estimate)}")
         estimate = None
     elif estimate:
-        yield from diagnostics.describe_traffic(estimate)
+        yield from diagnostics.check_traffic(config, estimate)
     for address in peers:
         yield from diagnostics.check_path(config, secret, address, estimate)
 

@@ -2,13 +2,11 @@
 
 import errno
 import time
-from importlib.util import find_spec
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from ltps.analysis.summary_file import load_summary
 from ltps.cli.options import (
     SECRET_FILE_OPTION,
     FaultsPath,
@@ -20,20 +18,12 @@ from ltps.cli.options import (
 )
 from ltps.config.loading import PATH_KEYS, ConfigError, load_config
 from ltps.config.schema import JobConfig
-from ltps.coordinator.errors import format_names
-from ltps.exchange.assignment import ExitCode
-from ltps.launcher import addresses, directories
-from ltps.launcher.fault_state import FaultState, write_active_faults
-from ltps.launcher.launch_record import LaunchRecord, read_secret, write_launch_record
-from ltps.launcher.output import print_error, print_if_slow
-from ltps.launcher.run_inputs import RunInputs
-from ltps.launcher.sources import SourceSnapshot
+from ltps.launcher import addresses
+from ltps.launcher.launch_record import LaunchRecord, read_secret
+from ltps.launcher.output import print_error
+from ltps.launcher.startup import HostOptions, launch_host
 from ltps.link.interfaces import Address
-from ltps.link.transport.faults_file import FaultFile
-from ltps.logs.event_log import list_logs
 
-AUXILIARY_PORT_COUNT = 5
-"""The launcher, the coordinator, the log collector, the evaluation and `ltps export`."""
 PEER_TIMEOUT_S = 60.0
 """How long a coordinator with an ambiguous address waits to see which one other hosts use."""
 
@@ -68,16 +58,15 @@ def run_job(
         port_range=port_range,
         secret_file=None,
     )
-    _launch_host(
-        record,
-        faults,
+    options = HostOptions(
         output_directory or Path("runs", Path(job).stem),
-        data_directory=None,
-        worker_count=config.cluster.worker_count,
-        server_count=config.cluster.get_server_count(),
-        coordinator_address=coordinator_address,
+        config.cluster.worker_count,
+        config.cluster.get_server_count(),
+        coordinator_address,
+        faults=faults,
         is_resume_forced=is_resume_forced,
     )
+    raise typer.Exit(launch_host(record, options))
 
 
 def run_node(
@@ -171,21 +160,22 @@ def run_node(
     record = LaunchRecord(
         config=config,
         coordinator_addresses=coordinator_addresses,
+        coordinator_names=names,
         host=host,
         site=site,
         port_range=port_range,
         secret_file=secret_file.absolute(),
     )
-    _launch_host(
-        record,
-        faults,
+    options = HostOptions(
         output_directory,
-        data_directory,
         worker_count,
         server_count,
         local_address,
+        data_directory,
+        faults,
         is_resume_forced,
     )
+    raise typer.Exit(launch_host(record, options))
 
 
 def _resolve_coordinators(
@@ -222,79 +212,3 @@ def _select_local_coordinator(candidates: list[Address]) -> Address:
         cause = "not an address of this host" if is_remote else error.strerror
         problems.append(f"{address[0]}:{address[1]}: {cause}")
     raise ConfigError(f"--run-coordinator: cannot bind {'; '.join(problems)}")
-
-
-def _launch_host(
-    record: LaunchRecord,
-    faults: FaultFile | None,
-    output_directory: Path,
-    data_directory: Path | None,
-    worker_count: int,
-    server_count: int,
-    coordinator_address: Address | None,
-    is_resume_forced: bool,
-) -> None:
-    port_count = worker_count + server_count + AUXILIARY_PORT_COUNT
-    if record.port_range and len(addresses.parse_port_range(record.port_range)) < port_count:
-        raise ConfigError(f"--port-range {record.port_range}: this host needs {port_count} ports")
-    if coordinator_address and record.config.metadata.etcd_endpoints and not find_spec("requests"):
-        raise ConfigError("metadata.etcd_endpoints: requires ltps to be installed with [etcd]")
-    is_whole_cluster = record.secret_file is None
-    output_directory = output_directory.absolute()
-    data_directory = (data_directory or output_directory).absolute()
-    sources = SourceSnapshot(record.config.job.script)
-    inputs = saved_step = None
-    if coordinator_address:
-        directories.lock_output_directory(output_directory)
-        if list_logs(output_directory):
-            saved_step = load_summary(output_directory).saved_step
-        digests = sources.compute_digests()
-        inputs = RunInputs(output_directory, record.config, digests, saved_step, is_resume_forced)
-        write_active_faults(output_directory, faults)
-        write_launch_record(output_directory, record)
-    host_directory = directories.claim_host_directory(
-        data_directory,
-        output_directory,
-        record.site,
-        has_servers=server_count > 0,
-        adoption_delay_s=0 if is_whole_cluster else directories.ADOPTION_DELAY_S,
-    )
-    if foreign_paths := host_directory.foreign_paths:
-        print_error(
-            f"ignoring the stores of other output directories in {foreign_paths[0].parent} "
-            f"({format_names(path.name for path in foreign_paths)}); see {data_directory}/owners"
-        )
-    if coordinator_address and server_count:
-        with print_if_slow("copying the collected checkpoint to the data directory"):
-            host_directory.import_store(output_directory / directories.COLLECTED_STORE_NAME)
-
-    # These imports load or compile every Numba kernel, so they follow the validation.
-    with print_if_slow("loading kernels; the first run after an installation compiles them"):
-        from ltps.launcher.connection import Connection
-        from ltps.launcher.host import HostLauncher
-        from ltps.launcher.launch import Launch
-
-    launch = Launch(
-        Connection(record),
-        output_directory,
-        host_directory,
-        worker_count,
-        server_count,
-        coordinator_address,
-        is_whole_cluster,
-        FaultState(faults),
-        sources,
-        logged_saved_step=saved_step,
-    )
-    outcome = HostLauncher(launch).run()
-    if inputs:
-        outcome = inputs.check_outcome(outcome, has_trained=launch.faults.time_origin is not None)
-    if outcome.exit_code in (ExitCode.STOP_TIME, ExitCode.TERMINATED):
-        print_error(f"stopped: {outcome.reason}; run the same command to resume")
-    elif outcome.exit_code:
-        print_error(f"error: {outcome.reason}")
-    elif coordinator_address:
-        typer.echo(f"model: {output_directory / directories.MODEL_FILE_NAME}")
-    else:
-        typer.echo("the job finished")
-    raise typer.Exit(int(outcome.exit_code))

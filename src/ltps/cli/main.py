@@ -1,14 +1,12 @@
 """The `ltps` command."""
 
-import sys
-
 import typer
 
 from ltps.launcher.runtime import configure_environment
 
 
 def create_app() -> typer.Typer:
-    from ltps.cli import doctor, export, faults, launch, report, status, verify
+    from ltps.cli import doctor, drain, export, faults, launch, report, status, verify
 
     app = typer.Typer(
         help="A loss-tolerant parameter server for PyTorch.",
@@ -24,18 +22,14 @@ def create_app() -> typer.Typer:
     app.command("verify")(verify.verify_logs)
     app.command("export")(export.export_model)
     app.command("faults")(faults.change_faults)
+    app.command("drain")(drain.drain_node)
     app.command("doctor")(doctor.run_checks)
     return app
 
 
 def main() -> None:
     configure_environment()  # Must precede the first import of NumPy.
-    from ltps.checkpoint.format import CheckpointError
-    from ltps.config.loading import ConfigError
-    from ltps.exchange.assignment import ExitCode
+    from ltps.launcher.startup import exit_on_errors
 
-    try:
+    with exit_on_errors():
         create_app()(prog_name="ltps")
-    except (ConfigError, CheckpointError, OSError) as error:
-        typer.echo(f"error: {error}", err=True)
-        sys.exit(ExitCode.INVALID_INPUT if isinstance(error, ConfigError) else ExitCode.FAILED)

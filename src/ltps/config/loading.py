@@ -104,7 +104,18 @@ def load_config(
     The files under the keys in `required_paths` must exist.
     """
     path = find_job_file(job)
-    document: dict[str, Any] = {"job": {}, "cluster": {}} | read_toml(path)
+    return build_config(read_toml(path), job, path.parent, overrides, required_paths)
+
+
+def build_config(
+    document: dict[str, Any],
+    job: str | Path,
+    directory: Path,
+    overrides: Sequence[str],
+    required_paths: Sequence[str],
+) -> JobConfig:
+    """Like `load_config`, for the `document` of a job file in `directory`."""
+    document = {"job": {}, "cluster": {}} | document
     assignments = dict(map(parse_assignment, overrides))
     for key, value in assignments.items():
         section, _, name = key.partition(".")
@@ -117,7 +128,7 @@ def load_config(
             key, value = f"{section}.{name}", table[name]
             if not isinstance(value, str):
                 raise ConfigError(f"{job}: {key}: should be a path string, got {value!r}")
-            base_directory = Path() if key in assignments else path.parent
+            base_directory = Path() if key in assignments else directory
             file_path = (base_directory / os.path.expanduser(value)).absolute()
             is_valid = file_path.is_file() or (key in _DIRECTORY_KEYS and file_path.is_dir())
             if name in required_paths and not is_valid:

@@ -190,7 +190,7 @@ class SessionNode:
                 _DISCOVERY_BUDGET,
                 cluster.worker_count + cluster.get_server_count(),
             )
-            for address in self._context.coordinator_addresses * copy_count:
+            for address in list(self._context.coordinator_addresses) * copy_count:
                 self._network.send_unreliable(address, heartbeat)
 
     def _handle_reply(self, source: PeerId, reply: messages.HeartbeatReply) -> None:

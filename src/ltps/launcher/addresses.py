@@ -2,11 +2,14 @@
 
 import contextlib
 import ipaddress
+import mmap
 import random
 import select
 import socket
 import time
+from collections.abc import Sequence
 from pathlib import Path
+from typing import Any
 
 import psutil
 
@@ -119,3 +122,22 @@ def find_free_port(host: str = LOOPBACK_HOST, ports: range = STABLE_PORTS) -> in
         if get_bind_error((host, port)) is None:
             return port
     raise ConfigError(f"no free UDP port on {host} from {ports[0]} to {ports[-1]}")
+
+
+class SharedAddresses(Sequence[Address]):
+    """Addresses in shared memory, so that forked processes see the launcher's updates."""
+
+    def __init__(self, addresses: Sequence[Address]) -> None:
+        self._ports = [port for _, port in addresses]
+        self._hosts = memoryview(mmap.mmap(-1, 4 * len(addresses))).cast("I")
+        for index, (host, _) in enumerate(addresses):
+            self.set_host(index, host)
+
+    def __len__(self) -> int:
+        return len(self._ports)
+
+    def __getitem__(self, index: Any) -> Any:
+        return socket.inet_ntoa(self._hosts[index].to_bytes(4)), self._ports[index]
+
+    def set_host(self, index: int, host: str) -> None:
+        self._hosts[index] = int.from_bytes(socket.inet_aton(host))

@@ -5,15 +5,19 @@ import errno
 import os
 import random
 import threading
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 
-from ltps.launcher.addresses import parse_port_range
+from ltps.coordinator.launcher_session import CoordinatorClient
+from ltps.launcher.addresses import SharedAddresses, parse_port_range, resolve_address
 from ltps.launcher.launch_record import LaunchRecord, read_secret
 from ltps.link.interfaces import Address, Node, NodeContext
 from ltps.link.transport.event_loop import EventLoop
 from ltps.link.transport.faults import FaultInjector
 from ltps.logs.base import Event, EventSink
+
+WaitUntil = Callable[[Callable[[], object]], None]
 
 
 class NullSink:
@@ -32,12 +36,19 @@ NULL_SINK = NullSink()
 class Connection:
     def __init__(self, record: LaunchRecord) -> None:
         self.config = record.config
-        self.secret = read_secret(record.secret_file) if record.secret_file else os.urandom(32)
-        self.coordinator_addresses = record.coordinator_addresses
+        self.secret = read_secret(record.secret_file) if record.secret_file else record.local_secret
+        self.coordinator_addresses = SharedAddresses(record.coordinator_addresses)
+        self._coordinator_names = record.coordinator_names
         self.host = record.host
         """The address that this host's processes bind, and that their peers therefore see."""
         self.site = record.site
         self.ports = parse_port_range(record.port_range) if record.port_range else range(1)
+
+    def resolve_coordinators(self) -> None:
+        """Follow a coordinator that was replaced under its name, as a pod is. May block on DNS."""
+        for index, name in enumerate(self._coordinator_names):
+            with contextlib.suppress(OSError):
+                self.coordinator_addresses.set_host(index, resolve_address(name, self.host)[0])
 
     def open_loop(
         self,
@@ -56,6 +67,20 @@ class Connection:
                     if error.errno != errno.EADDRINUSE:
                         raise
         raise OSError(errno.EADDRINUSE, "every port of --port-range is in use")
+
+    @contextlib.contextmanager
+    def open_client(self, name: str) -> Iterator[tuple[EventLoop, CoordinatorClient, WaitUntil]]:
+        """Run a session with the coordinator for the command `name`."""
+        loop = self.open_loop()
+        client = CoordinatorClient(self.create_context(loop, f"{name}-{os.urandom(4).hex()}"))
+
+        def wait_until(condition: Callable[[], object]) -> None:
+            while not condition():
+                check_loop()
+                time.sleep(0.05)
+
+        with run_in_background(loop, client) as check_loop:
+            yield loop, client, wait_until
 
     def create_context(
         self, loop: EventLoop, host_id: str, events: EventSink = NULL_SINK

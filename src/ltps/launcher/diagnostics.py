@@ -1,23 +1,36 @@
 """The checks of `ltps doctor`."""
 
+import functools
+import math
 import os
 import socket
+import timeit
 from collections.abc import Iterator
 from importlib import metadata
 from importlib.util import find_spec
 from typing import Literal, NamedTuple
 
+import numpy as np
 import psutil
 
 from ltps.config.schema import JobConfig
+from ltps.launcher import cgroups
 from ltps.launcher.addresses import find_source_host
 from ltps.launcher.connection import NULL_SINK
 from ltps.launcher.path_probe import PathMeasurement, PathProber
 from ltps.launcher.traffic_estimate import TrafficEstimate
 from ltps.link.interfaces import Address
 from ltps.link.transport import socket_abi
+from ltps.link.transport.cipher import encrypt_datagram
 from ltps.link.transport.datagram_socket import DEFAULT_BUFFER_SIZE
 from ltps.link.transport.event_loop import EventLoop
+from ltps.tensors.memory_limit import read_memory_limit
+
+DATAGRAM_BYTES = 1472
+MAX_ENCRYPTION_TIME_S = 8e-6
+"""A datagram takes about 1 µs with AES instructions, and tens without."""
+MAX_PROCESS_BYTES_PER_S = ASSUMED_SITE_BYTES_PER_S = 10e9 / 8
+THREADS_PER_PROCESS = 12
 
 
 class Finding(NamedTuple):
@@ -29,11 +42,61 @@ def _format_rate(bytes_per_s: float) -> str:
     return f"{bytes_per_s * 8 / 1e6:,.1f} Mbit/s"
 
 
-def check_host() -> Iterator[Finding]:
-    memory_gib = psutil.virtual_memory().available / 2**30
-    yield Finding(
-        "ok", f"host: {len(os.sched_getaffinity(0))} cores, {memory_gib:.1f} GiB available"
+def _check_resources() -> Iterator[Finding]:
+    core_count, core_limit = len(os.sched_getaffinity(0)), cgroups.read_core_limit()
+    memory = read_memory_limit()
+    message = f"host: {core_limit:g} cores, {memory.available_bytes / 2**30:.1f} GiB available"
+    if memory.total_bytes < psutil.virtual_memory().total:
+        message += f" within a cgroup limit of {memory.total_bytes / 2**30:.1f} GiB"
+    yield Finding("ok", message)
+    if core_limit < core_count:
+        yield Finding(
+            "warning",
+            f"cgroup CPU quota: {core_limit:g} of {core_count} cores; with more workers and "
+            "servers than that, the kernel pauses all of them in every period",
+        )
+    if (thread_limit := cgroups.read_thread_limit()) < THREADS_PER_PROCESS * (core_limit + 2):
+        advice = f"each worker or server needs about {THREADS_PER_PROCESS}"
+        yield Finding("warning", f"cgroup pids.max: {thread_limit:g} threads; {advice}")
+
+
+def measure_encryption_time() -> float:
+    """Return the seconds that encrypting one full datagram takes."""
+    datagram, key = np.zeros(DATAGRAM_BYTES, np.uint8), np.zeros(16, np.uint8)
+    encrypt = functools.partial(
+        encrypt_datagram, datagram.ctypes.data, DATAGRAM_BYTES, key.ctypes.data
     )
+    return min(timeit.repeat(encrypt, number=20, repeat=50)) / 20
+
+
+def _check_encryption() -> Finding:
+    duration_s = measure_encryption_time()
+    message = f"encryption: {duration_s * 1e6:.1f} µs per datagram"
+    if duration_s <= MAX_ENCRYPTION_TIME_S:
+        return Finding("ok", message)
+    return Finding(
+        "warning",
+        f"{message}, which limits a process to {_format_rate(DATAGRAM_BYTES / duration_s)}; "
+        "AES runs in software, so expose the CPU's AES and AVX instructions to this machine",
+    )
+
+
+def _estimate_process_rate() -> tuple[float, str]:
+    """Return the bytes per second that a process can send here, and what limits them."""
+    interfaces = [
+        item for name, item in psutil.net_if_stats().items() if item.isup and name != "lo"
+    ]
+    interface_mbit = max((item.speed for item in interfaces), default=0)
+    return min(
+        (interface_mbit * 1e6 / 8 or math.inf, "this host's network interface"),
+        (DATAGRAM_BYTES / measure_encryption_time(), "encryption on this host"),
+        (MAX_PROCESS_BYTES_PER_S, "one process"),
+    )
+
+
+def check_host() -> Iterator[Finding]:
+    yield from _check_resources()
+    yield _check_encryption()
     if find_spec("torch"):
         yield Finding("ok", f"PyTorch: {metadata.version('torch')}")
     else:
@@ -59,17 +122,24 @@ def check_host() -> Iterator[Finding]:
             yield Finding("warning", "UDP offload: no GSO or GRO, so each datagram costs more CPU")
 
 
-def describe_traffic(estimate: TrafficEstimate) -> Iterator[Finding]:
+def check_traffic(config: JobConfig, estimate: TrafficEstimate) -> Iterator[Finding]:
     yield Finding("ok", f"job.script: {estimate.compute_s * 1e3:.1f} ms of compute per step")
-    for subject, size in (
-        ("worker", estimate.worker_bytes),
-        ("server", estimate.server_bytes),
-        ("site link", estimate.site_link_bytes),
+    process_limit = _estimate_process_rate()
+    site_limit = ASSUMED_SITE_BYTES_PER_S, "an assumed link; measure it with --peer"
+    if site_rate_mbit := config.transport.site_rate_mbit:
+        site_limit = site_rate_mbit * 1e6 / 8, "transport.site_rate_mbit"
+    for subject, size, (bytes_per_s, source) in (
+        ("worker", estimate.worker_bytes, process_limit),
+        ("server", estimate.server_bytes, process_limit),
+        ("site link", estimate.site_link_bytes, site_limit),
     ):
         if size:
-            rate = _format_rate(size / estimate.compute_s)
-            amount = f"about {rate} each way ({size / 1e6:.3g} MB per step)"
-            yield Finding("ok", f"required bandwidth per {subject}: {amount}")
+            message = (
+                f"required bandwidth per {subject}: about {_format_rate(size / estimate.compute_s)}"
+                f" each way ({size / 1e6:.3g} MB per step); at {_format_rate(bytes_per_s)} "
+                f"(the limit of {source}), that"
+            )
+            yield _check_transfer_time(message, size / bytes_per_s, config, estimate)
 
 
 def _measure_path(config: JobConfig, secret: bytes, address: Address) -> PathMeasurement | None:
@@ -120,7 +190,14 @@ def _check_bandwidth(
         return Finding("ok", message)
     transfer_s = (estimate.site_link_bytes or estimate.server_bytes) / bytes_per_s
     traffic = "site link" if estimate.site_link_bytes else "server"
-    message += f", so one step's traffic of a {traffic} takes {transfer_s * 1e3:,.1f} ms"
+    message += f", so one step's traffic of a {traffic}"
+    return _check_transfer_time(message, transfer_s, config, estimate)
+
+
+def _check_transfer_time(
+    subject: str, transfer_s: float, config: JobConfig, estimate: TrafficEstimate
+) -> Finding:
+    message = f"{subject} takes {transfer_s * 1e3:,.1f} ms"
     deadline_ms = config.sync.step_deadline_ms
     if deadline_ms and transfer_s * 1e3 > deadline_ms:
         return Finding("error", f"{message}, more than sync.step_deadline_ms = {deadline_ms:g}")

@@ -130,13 +130,20 @@ class HostLauncher:
         else:
             self._departure_step = self._client.saved_step or 0
             self._loop.call_soon(lambda _: self._client.request_checkpoint())
+            host_id = self._launch.host_directory.host_id
+            self._loop.call_soon(lambda _: self._client.request_drain(host_id))
         if self._launch.faults.time_origin is None:  # No step has run, so nothing is unsaved.
             self._set_local_outcome(outcome, OUTCOME_TIMEOUT_S)
 
     def _can_depart(self) -> bool:
         if self._departure_step is None or self._client.is_stopping:
             return False
-        return (self._client.saved_step or 0) > self._departure_step
+        result = self._client.drain_result
+        if result is None or (self._client.saved_step or 0) <= self._departure_step:
+            return False
+        if result.error:
+            print_error(f"warning: {result.error}")
+        return True
 
     def _set_local_outcome(self, outcome: Outcome, delay_s: float) -> None:
         self._local_outcome = self._local_outcome or outcome

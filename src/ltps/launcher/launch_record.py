@@ -14,6 +14,7 @@ from ltps.link.interfaces import Address
 
 MIN_SECRET_BYTES = 16
 LAUNCH_RECORD_NAME = "launch.json"
+LOCAL_SECRET_NAME = "launch.secret"
 
 
 class LaunchRecord(BaseModel):
@@ -26,7 +27,7 @@ class LaunchRecord(BaseModel):
     port_range: str | None = None
     secret_file: Path | None = None
     local_secret: bytes = Field(default_factory=lambda: os.urandom(32), exclude=True, repr=False)
-    """The secret of a job without `secret_file`, which exists only in memory."""
+    """The secret of a job without `secret_file`, valid for one launch."""
 
 
 def read_secret(path: Path) -> bytes:
@@ -44,6 +45,10 @@ def read_secret(path: Path) -> bytes:
 
 def write_launch_record(output_directory: Path, record: LaunchRecord) -> None:
     with contextlib.suppress(OSError):  # Training does not depend on the record.
+        (path := output_directory / LOCAL_SECRET_NAME).unlink(missing_ok=True)
+        if record.secret_file is None:
+            with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
+                file.write(record.local_secret)
         replace_file(
             output_directory / LAUNCH_RECORD_NAME, record.model_dump_json(indent=2).encode()
         )
@@ -55,4 +60,8 @@ def read_launch_record(output_directory: Path) -> LaunchRecord | None:
 
 
 def find_running_job(output_directory: Path) -> LaunchRecord | None:
-    return read_launch_record(output_directory) if is_job_running(output_directory) else None
+    record = read_launch_record(output_directory) if is_job_running(output_directory) else None
+    if record and record.secret_file is None:
+        with contextlib.suppress(OSError):  # Most commands do not need it.
+            record.local_secret = (output_directory / LOCAL_SECRET_NAME).read_bytes()
+    return record

@@ -2,6 +2,7 @@
 
 import functools
 import math
+import threading
 import time
 
 from ltps.coordinator.launcher_session import CoordinatorClient
@@ -11,6 +12,7 @@ from ltps.launcher.output import print_error
 from ltps.link.interfaces import Message, NodeContext, Peer, PeerId, Priority
 
 NOTICE_DELAY_S = 3.0
+RESOLUTION_INTERVAL_S = 1.0
 
 
 class LauncherNode(CoordinatorClient):
@@ -22,6 +24,7 @@ class LauncherNode(CoordinatorClient):
         )
         self._log_shippers: dict[PeerId, LogShipper] = {}
         self._notice_time = time.monotonic() + NOTICE_DELAY_S
+        self._resolution_time = self._notice_time
         self._is_draining_logs = False
         self.are_logs_drained = launch.is_whole_cluster
 
@@ -56,6 +59,10 @@ class LauncherNode(CoordinatorClient):
         else:
             self._network.send_message(destination, message, Priority.BULK)
 
+    def _resolve_coordinators(self) -> None:
+        self._launch.connection.resolve_coordinators()
+        self._resolution_time = time.monotonic() + RESOLUTION_INTERVAL_S
+
     def poll(self, now: float) -> float:
         launch, timer = self._launch, super().poll(now)
         if launch.is_whole_cluster:
@@ -66,6 +73,9 @@ class LauncherNode(CoordinatorClient):
                 f"{host}:{port}" for host, port in self._context.coordinator_addresses
             )
             print_error(f"waiting for a coordinator with the same secret at {addresses} (UDP)")
+        if not self.is_leader_running and now >= self._resolution_time:
+            self._resolution_time = math.inf
+            threading.Thread(target=self._resolve_coordinators, daemon=True).start()
         collector_ids = [peer.peer_id for peer in self.collectors]
         collector_ids += [self._network.peer_id] if launch.is_collector else []
         for peer_id in collector_ids:

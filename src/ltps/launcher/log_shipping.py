@@ -17,6 +17,9 @@ from ltps.logs.event_log import LOG_NAME_PATTERN, get_log_root, list_logs
 from ltps.logs.segments import SEGMENT_BYTES, SegmentReader, SegmentWriter
 
 BATCH_INTERVAL_S = 0.5
+MAX_BATCH_INTERVAL_S = 2.0
+MAX_BATCHES_PER_S = 80
+"""A batch costs the collector more than its lines, so many hosts send less often."""
 SILENCE_TIMEOUT_S = 5.0
 """At the end of a job, neither side waits for a peer that has been silent for this long."""
 
@@ -33,6 +36,8 @@ class LogAcknowledgment(Message, frozen=True):
     last_sequences: dict[str, int]
     elapsed_s: float | None
     fault_rules: RuleRevision
+    interval_s: float
+    """The delay before the next batch."""
 
 
 class LogCollector:
@@ -55,8 +60,12 @@ class LogCollector:
             for name, data in batch.logs.items()
             if LOG_NAME_PATTERN.fullmatch(name)
         }
+        interval_s = max(BATCH_INTERVAL_S, len(self._batch_times) / MAX_BATCHES_PER_S)
         return LogAcknowledgment(
-            last_sequences, self._faults.get_elapsed_s(now), self._faults.rules
+            last_sequences,
+            self._faults.get_elapsed_s(now),
+            self._faults.rules,
+            min(interval_s, MAX_BATCH_INTERVAL_S),
         )
 
     def _append_lines(self, name: str, lines: list[bytes]) -> int:
@@ -98,12 +107,12 @@ class LogShipper:
             self._acknowledgment_time = -math.inf
             return
         self._acknowledgment_time = now
-        self._timer = now if self._has_backlog else now + BATCH_INTERVAL_S
+        self._timer = now if self._has_backlog else now + message.interval_s
         for name, last_sequence in message.last_sequences.items():
             # Reinsertion moves the log to the end of the round-robin order.
             reader = self._readers.pop(name, None)
             if reader and reader.last_sequence > last_sequence:
-                self._timer = now + BATCH_INTERVAL_S  # The collector's disk is full.
+                self._timer = now + message.interval_s  # The collector's disk is full.
             if reader is None or reader.last_sequence != last_sequence:
                 reader = SegmentReader(get_log_root(self._directory) / name, last_sequence)
             self._readers[name] = reader

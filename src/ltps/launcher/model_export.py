@@ -3,7 +3,6 @@
 import os
 import shutil
 import tempfile
-import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from pathlib import Path
@@ -18,7 +17,7 @@ from ltps.checkpoint.file_system import LocalFileSystem
 from ltps.checkpoint.format import CheckpointError, Manifest
 from ltps.checkpoint.store import CheckpointStore
 from ltps.coordinator.launcher_session import CoordinatorClient
-from ltps.launcher.connection import Connection, run_in_background
+from ltps.launcher.connection import Connection
 from ltps.launcher.launch_record import find_running_job
 from ltps.link.transport.event_loop import EventLoop
 
@@ -100,11 +99,7 @@ def export_from_servers(connection: Connection, output_path: Path) -> int:
 
 def copy_from_servers(connection: Connection, directory: Path) -> int:
     """Download a running job's newest checkpoint into a store in `directory`; return its step."""
-    loop = connection.open_loop()
-    client = CoordinatorClient(connection.create_context(loop, f"export-{os.urandom(4).hex()}"))
-    with run_in_background(loop, client) as check_loop:
+    with connection.open_client("export") as (loop, client, wait_until):
         download = start_download(loop, client, directory)
-        while not download.done():
-            check_loop()
-            time.sleep(0.05)
+        wait_until(download.done)
     return download.result().checkpoint_id.step

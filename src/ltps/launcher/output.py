@@ -3,6 +3,7 @@
 import contextlib
 import sys
 import threading
+import time
 import traceback
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -10,15 +11,24 @@ from pathlib import Path
 from rich.console import Console
 
 from ltps.analysis.monitor import JobMonitor
+from ltps.analysis.text import escape_control_characters
 from ltps.config.schema import JobConfig
 
 MONITOR_INTERVAL_S = 0.25
+MAX_MONITOR_INTERVAL_S = 2.0
+MONITOR_CPU_SHARE = 0.05
+"""A poll has a fixed cost per log, so a monitor that exceeds this share polls less often."""
 MAX_TRACEBACK_COUNT = 20
 
 
 def print_error(text: str) -> None:
     with contextlib.suppress(OSError):
-        print(text, file=sys.stderr, flush=True)
+        print(escape_control_characters(text, allowed="\n\t"), file=sys.stderr, flush=True)
+
+
+def print_result(text: str) -> None:
+    with contextlib.suppress(OSError):
+        print(text, flush=True)
 
 
 @contextlib.contextmanager
@@ -73,8 +83,11 @@ def run_monitor(
                 print_error(f"warning: the progress monitor failed:\n{traceback.format_exc()}")
 
     def poll_monitor() -> None:
-        while not stopped.wait(MONITOR_INTERVAL_S):
+        interval_s = 0.0
+        while not stopped.wait(min(max(interval_s, MONITOR_INTERVAL_S), MAX_MONITOR_INTERVAL_S)):
+            start_time = time.thread_time()
             call_monitor(monitor.poll)
+            interval_s = (time.thread_time() - start_time) / MONITOR_CPU_SHARE
 
     thread = threading.Thread(target=poll_monitor, name="monitor", daemon=True)
     thread.start()

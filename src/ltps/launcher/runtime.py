@@ -8,6 +8,8 @@ import shutil
 import signal
 import tempfile
 
+from ltps.launcher.cgroups import read_core_limit
+
 _PR_SET_PDEATHSIG = 1
 _PR_SET_NAME = 15
 _PR_SET_CHILD_SUBREAPER = 36
@@ -46,7 +48,7 @@ def compute_niceness(process_count: int) -> int:
     On an oversubscribed host, this leaves the coordinator and the launcher the CPU time that
     heartbeats and restarts need. Each level divides the scheduler's weight by 1.25.
     """
-    overload = process_count / (2 * len(os.sched_getaffinity(0)))
+    overload = process_count / (2 * read_core_limit())
     return min(19, round(math.log(max(overload, 1), 1.25)))
 
 

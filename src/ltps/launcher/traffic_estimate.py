@@ -13,7 +13,7 @@ from ltps.exchange.assignment import ExitCode, WorkerState
 from ltps.exchange.encodings import select_encodings
 from ltps.exchange.worker_gradient import Gradient
 from ltps.launcher.connection import NULL_SINK
-from ltps.launcher.scripts import run_script
+from ltps.launcher.scripts import run_script, set_rank_variables
 from ltps.launcher.sources import SourceSnapshot
 from ltps.link.interfaces import Peer
 from ltps.tensors.codec import ADAPTIVE, get_encoded_size
@@ -48,6 +48,9 @@ class _DryRunClient(WorkerClient):
         self.worker_bytes: list[int] = []
         self.union_bytes: list[int] = []
         """The size of the sum of the first n gradients, in the encoding between sites."""
+        self._previous_rows: dict[int, Ids] = {}
+        self._hot_rows: dict[int, Ids] = {}
+        """Estimated as the rows that two consecutive batches share."""
         self._union_rows: defaultdict[int, Ids] = defaultdict(lambda: np.empty(0, np.int64))
 
     def wait_for_identity(self) -> Peer:
@@ -110,19 +113,31 @@ class _DryRunClient(WorkerClient):
         }
         rows[DENSE_SEGMENT] = gradient.dense_rows
         for segment, ids in rows.items():
+            self._hot_rows[segment] = np.intersect1d(self._previous_rows.get(segment, ids[:0]), ids)
             self._union_rows[segment] = np.union1d(self._union_rows[segment], ids)
+        self._previous_rows = rows
         self.worker_bytes.append(self._count_bytes(rows, is_inter_site=False))
         self.union_bytes.append(self._count_bytes(self._union_rows, is_inter_site=True))
         return True
 
     def _count_bytes(self, rows: dict[int, Ids], is_inter_site: bool) -> int:
-        size = 0
+        """Return the mean of the sizes of the gradient and of the parameters of `rows`."""
+        size, encodings = 0, select_encodings(self.config.transport, is_inter_site)
         for index, ids in rows.items():
             segment = self._layout.segments[index]
-            encodings = select_encodings(self.config.transport, is_inter_site)
-            encoding = encodings.dense if index == DENSE_SEGMENT else encodings.cold_rows
-            record_size = get_encoded_size.py_func(encoding & ~ADAPTIVE, segment.block_width)
-            size += len(ids) * segment.blocks_per_row * (record_size + ROW_ID_BYTES)
+            hot_count = int(np.isin(ids, self._hot_rows[index]).sum())
+            row_counts = [
+                *((code, hot_count / 2) for code in (encodings.hot_gradients, encodings.hot_rows)),
+                (encodings.cold_gradients, (len(ids) - hot_count) / 2),
+                (encodings.cold_rows, (len(ids) - hot_count) / 2),
+            ]
+            if index == DENSE_SEGMENT:
+                row_counts = [(encodings.dense, len(ids))]
+            else:
+                size += len(ids) * ROW_ID_BYTES
+            for encoding, row_count in row_counts:
+                block_size = get_encoded_size.py_func(encoding & ~ADAPTIVE, segment.block_width)
+                size += round(row_count * segment.blocks_per_row * block_size)
         return size
 
     def submit_state(self, state: WorkerState) -> None:
@@ -139,6 +154,7 @@ def estimate_traffic(config: JobConfig) -> TrafficEstimate | BaseException:
     """Return the estimate, or the exception that the script raised."""
     client = _DryRunClient(config)
     set_current_client(client)
+    set_rank_variables(0, config.cluster.worker_count, 0, 1)
     if error := run_script(SourceSnapshot(config.job.script), config.job.arguments):
         return error
     if not client.durations:

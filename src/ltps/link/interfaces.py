@@ -4,7 +4,7 @@ All methods are called on one thread. `now` is a monotonic time in seconds.
 """
 
 import enum
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass
 from typing import Literal, Protocol, TypeVar
@@ -170,7 +170,7 @@ class NodeContext:
     network: Network
     executor: Executor
     events: EventSink
-    coordinator_addresses: list[Address]
+    coordinator_addresses: Sequence[Address]
     site: str
     host_id: str
     """Identifies the launcher; stable across its restarts."""

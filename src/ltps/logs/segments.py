@@ -6,6 +6,7 @@ expired segment without its per-step events. Every line ends with `"sequence":N}
 """
 
 import contextlib
+import functools
 import gzip
 import os
 import zlib
@@ -13,6 +14,7 @@ from pathlib import Path
 
 SEGMENT_BYTES = 2**20
 _BLOCK_BYTES = 4096
+_READ_BYTES = 2**16
 _ACTIVE, _COMPRESSED, _RARE = _SUFFIXES = ".jsonl", ".jsonl.gz", ".rare.jsonl.gz"
 _PER_STEP_PREFIXES = tuple(
     b'{"event":"%s"' % tag
@@ -44,6 +46,13 @@ def parse_sequence(line: bytes) -> int:
     return int(digits) if digits.isdigit() else -1
 
 
+def _skip_lines(lines: list[bytes], last_sequence: int) -> list[bytes]:
+    """Return the lines after `last_sequence`. The first and the last of them are not corrupt."""
+    if lines and min(parse_sequence(lines[0]), parse_sequence(lines[-1])) <= last_sequence:
+        return [line for line in lines if parse_sequence(line) > last_sequence]
+    return lines
+
+
 def _list_segments(directory: Path) -> list[tuple[int, str]]:
     """Return the first sequence number and the suffix of each segment, oldest first."""
     try:
@@ -57,8 +66,21 @@ def _list_segments(directory: Path) -> list[tuple[int, str]]:
     )
 
 
+@functools.lru_cache(maxsize=8192)  # Building a path takes longer than appending to its file.
 def _get_path(directory: Path, first_sequence: int, suffix: str) -> Path:
     return directory / f"{first_sequence:012d}{suffix}"
+
+
+def _read_tail(path: Path, offset: int) -> bytes:
+    """Usually makes 3 system calls, where a file object makes 9."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        pieces = [os.pread(descriptor, _READ_BYTES, offset)]
+        while len(pieces[-1]) == _READ_BYTES:
+            pieces.append(os.pread(descriptor, _READ_BYTES, offset + len(pieces) * _READ_BYTES))
+        return b"".join(pieces)
+    finally:
+        os.close(descriptor)
 
 
 def _write_compressed(path: Path, data: bytes) -> None:
@@ -84,8 +106,7 @@ class SegmentReader:
             if self._segment is not None:
                 data, is_complete = self._read_segment(self._segment)
                 self._offset += data.rfind(b"\n") + 1
-                lines = data.split(b"\n")[:-1]
-                lines = [line for line in lines if parse_sequence(line) > self.last_sequence]
+                lines = _skip_lines(data.split(b"\n")[:-1], self.last_sequence)
                 if lines:
                     self.last_sequence = parse_sequence(lines[-1])
                     self.is_closed = lines[-1].startswith(b'{"event":"log_closed"')
@@ -107,12 +128,8 @@ class SegmentReader:
 
     def _read_segment(self, segment: int) -> tuple[bytes, bool]:
         """Return the unread data of `segment`, and whether the segment is complete."""
-        with (
-            contextlib.suppress(FileNotFoundError),
-            _get_path(self.directory, segment, _ACTIVE).open("rb") as file,
-        ):
-            file.seek(self._offset)
-            return file.read(), False
+        with contextlib.suppress(FileNotFoundError):
+            return _read_tail(_get_path(self.directory, segment, _ACTIVE), self._offset), False
         for suffix, offset in (_COMPRESSED, self._offset), (_RARE, 0):
             # A segment that a power loss corrupted appears as a gap in the sequence numbers.
             with contextlib.suppress(FileNotFoundError, gzip.BadGzipFile, EOFError, zlib.error):
@@ -144,8 +161,7 @@ class SegmentWriter:
 
     def append_lines(self, lines: list[bytes]) -> None:
         """Append those of `lines` that follow `last_sequence`."""
-        lines = [line for line in lines if parse_sequence(line) > self.last_sequence]
-        if not lines:
+        if not (lines := _skip_lines(lines, self.last_sequence)):
             return
         if self._segment is None:
             self._directory.mkdir(parents=True, exist_ok=True)

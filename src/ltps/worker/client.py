@@ -261,6 +261,10 @@ def set_current_client(client: WorkerClient) -> None:
 
 
 def get_current_client() -> WorkerClient:
+    """Return this worker's client. Under plain `python`, the first call starts a job."""
+    global _current_client
     if _current_client is None:
-        raise RuntimeError("this script must be started by `ltps run` or `ltps node`")
+        from ltps.launcher.foreground import ForegroundJob
+
+        _current_client = ForegroundJob().client
     return _current_client

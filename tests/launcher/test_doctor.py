@@ -1,0 +1,66 @@
+"""The findings of `ltps doctor` about a host and a job, and errors of the file system."""
+
+import errno
+import fcntl
+import os
+
+import pytest
+
+from ltps.launcher import cgroups, diagnostics
+from ltps.launcher.directories import is_job_running, lock_output_directory
+from tests.launcher.scripts import create_script
+from tests.support.jobs import run_ltps
+
+
+def get_warnings():
+    return "\n".join(item.message for item in diagnostics.check_host() if item.level == "warning")
+
+
+@pytest.mark.parametrize(
+    ("cgroup_list", "files"),
+    [
+        ("0::/a/b", {"a/cpu.max": "50000 100000", "a/b/cpu.max": "max 100000", "a/pids.max": "9"}),
+        (
+            "2:cpu,cpuacct:/a\n1:pids:/a",
+            {
+                "cpu,cpuacct/a/cpu.cfs_quota_us": "50000",
+                "cpu,cpuacct/a/cpu.cfs_period_us": "100000",
+                "cpu,cpuacct/cpu.cfs_quota_us": "-1",
+                "cpu,cpuacct/cpu.cfs_period_us": "100000",
+                "pids/a/pids.max": "9",
+            },
+        ),
+    ],
+)
+def test_cgroup_limits_are_reported(tmp_path, monkeypatch, cgroup_list, files):
+    for name, text in (files | {"list": cgroup_list}).items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(text + "\n")
+    monkeypatch.setattr(cgroups, "CGROUP_LIST", tmp_path / "list")
+    monkeypatch.setattr(cgroups, "CGROUP_ROOT", tmp_path)
+    assert "cgroup CPU quota: 0.5 of" in get_warnings()
+    assert "pids.max: 9 threads" in get_warnings()
+
+
+def test_software_aes_is_reported(monkeypatch):
+    monkeypatch.setattr(diagnostics, "measure_encryption_time", lambda: 54e-6)
+    assert "218.1 Mbit/s; AES runs in software" in get_warnings()
+
+
+def test_bandwidth_that_no_server_has_is_an_error(jobs):
+    settings = {"cluster.worker_count": 512, "cluster.shard_count": 1, "sync.step_deadline_ms": 100}
+    job_file = jobs.write_job(create_script("model = torch.nn.Linear(1000, 1000)"), settings)
+    output = run_ltps("doctor", job_file, expected_exit_code=1).stdout
+    assert "error   required bandwidth per server" in output
+
+
+def test_file_system_errors_name_the_operation_the_path_and_the_cause(tmp_path, monkeypatch):
+    def raise_unsupported(*_):
+        raise OSError(errno.ENOSYS, os.strerror(errno.ENOSYS))
+
+    monkeypatch.setattr(fcntl, "flock", raise_unsupported)
+    for function in lock_output_directory, is_job_running:
+        with pytest.raises(OSError, match=f"lock {tmp_path}/lock.*flock: Function not implemented"):
+            function(tmp_path)
+    with pytest.raises(OSError, match=f"create the directory {tmp_path}/lock/a: Not a directory"):
+        lock_output_directory(tmp_path / "lock" / "a")
