@@ -1,6 +1,7 @@
 """The `Network` contract, on a virtual clock."""
 
 import math
+import os
 
 import numpy as np
 import pytest
@@ -10,7 +11,7 @@ from hypothesis import strategies as st
 from benchmarks.transport.traffic import create_config
 from ltps.link.burst import PACKET_OVERHEAD
 from ltps.link.frames import TRAILER_SIZE
-from ltps.link.interfaces import Priority
+from ltps.link.interfaces import Peer, Priority
 from ltps.link.message_codec import MAX_MESSAGE_SIZE
 from ltps.logs.link_events import PathMtuReduced, PeerUnresponsive
 from tests.link.support import NumberedMessage, create_chunks, list_chunks
@@ -170,6 +171,23 @@ def test_a_removed_peer_is_fenced_in_both_directions():
     network.run_for(5)
     assert local.node.messages == removed.node.messages == []
     assert local.endpoint.collect_counters().sent_datagram_count == 0
+
+
+def test_workers_behind_a_relay_take_no_share_of_the_receive_capacity():
+    endpoint = VirtualNetwork().add_process("a", create_config()).endpoint
+    roles = ["worker"] * 200 + ["relay"] * 171
+    peers = [Peer(os.urandom(16), ("192.0.2.1", 0), role, 0, "a") for role in roles]
+    for peer in peers[:200]:
+        endpoint.add_peer(peer)
+    assert endpoint.peer_count == 200
+    for peer in peers[200:]:
+        endpoint.add_peer(peer)
+    assert endpoint.peer_count == 171
+    endpoint.send_chunks(peers[0].peer_id, create_chunks(1), Priority.PARAMETERS)
+    assert endpoint.peer_count == 172
+    for peer in peers[200:]:
+        endpoint.remove_peer(peer.peer_id)
+    assert endpoint.peer_count == 200
 
 
 def test_misuse_raises():

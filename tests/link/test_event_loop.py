@@ -1,5 +1,6 @@
 """Event loops on loopback sockets, each in its own thread."""
 
+import functools
 import os
 import socket
 import threading
@@ -103,7 +104,7 @@ def test_messages_and_repaired_chunks_survive_all_faults(create_host, mtu):
     sender, receiver = create_host(mtu=mtu, rule=rule), create_host(mtu=mtu, rule=rule)
     chunks = create_chunks(2000, 16, sender.network.get_chunk_size())
     messages = [NumberedMessage(number, os.urandom(number**3)) for number in range(60)]
-    sender.send_chunks(receiver.peer, chunks, repair=True)
+    sender.send_chunks(receiver.peer, chunks, repair=True, protect=True)
     for message in messages:
         sender.send_message(receiver.peer, message)
     wait_until(lambda: len(receiver.node.messages) >= 60 and len(set(receiver.node.chunks)) >= 2000)
@@ -111,6 +112,21 @@ def test_messages_and_repaired_chunks_survive_all_faults(create_host, mtu):
     assert set(receiver.node.chunks) == set(list_chunks(chunks))
     assert receiver.get_counters().rejected_datagram_count > 0
     assert sender.get_counters().fault_counts["dropped"] > 0
+
+
+def test_parity_recovers_lost_chunks_of_several_senders(create_host):
+    receiver, senders = create_host(), [create_host(rule=FaultRule(drop=0.1)) for _ in range(3)]
+    expected = set()
+    for count in range(100, 160):
+        sender, chunks = senders[count % 3], create_chunks(count, 16)
+        expected.update(list_chunks(chunks))
+        arguments = receiver.peer.peer_id, NumberedMessage(count)
+        on_sent = functools.partial(sender.network.send_message, *arguments)
+        sender.send_chunks(receiver.peer, chunks, protect=True, on_sent=on_sent)
+        wait_until(lambda message=arguments[1]: message in receiver.node.messages)
+    received = receiver.node.chunks
+    assert len(received) == len(expected.intersection(received)) > 0.96 * len(expected)
+    assert receiver.node.recovered_count > 0.05 * len(expected)
 
 
 def test_fault_rules_leave_the_io_threads_on(create_host):

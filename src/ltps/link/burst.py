@@ -96,21 +96,21 @@ class BatchArrays(NamedTuple):
 class BurstBatch:
     """A reusable buffer for the bursts of many connections."""
 
-    def __init__(self, max_payload_size: int) -> None:
+    def __init__(self, max_payload_size: int, row_count: int = MAX_BATCH_SIZE) -> None:
         self.burst_count = 0
-        self.payloads = np.empty((MAX_BATCH_SIZE, get_row_size(max_payload_size)), np.uint8)
+        self.payloads = np.empty((row_count, get_row_size(max_payload_size)), np.uint8)
         self.arrays = BatchArrays(
-            BurstHeader.create_array(MAX_BATCH_SIZE),
-            np.empty(MAX_BATCH_SIZE, np.int64),
-            np.empty(MAX_BATCH_SIZE, np.int32),
+            BurstHeader.create_array(row_count),
+            np.empty(row_count, np.int64),
+            np.empty(row_count, np.int32),
             self.payloads.reshape(-1),
             self.payloads.shape[1],
         )
         self.view = self.arrays.data.data
         self.connection_indices = self.arrays.headers["connection_index"]
 
-    def get_chunks(self, start: int, stop: int) -> ChunkBatch:
-        return ChunkBatch(self.payloads[start:stop], self.arrays.lengths[start:stop])
+    def get_chunks(self, start: int, stop: int, is_recovered: bool) -> ChunkBatch:
+        return ChunkBatch(self.payloads[start:stop], self.arrays.lengths[start:stop], is_recovered)
 
     def load_burst(self, burst: Burst, connection_index: int) -> None:
         """Replace the contents with `burst`."""

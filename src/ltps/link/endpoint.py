@@ -14,6 +14,7 @@ import numpy as np
 from ltps.config.schema import JobConfig
 from ltps.link import state, tables
 from ltps.link.burst import (
+    MAX_BATCH_SIZE,
     PACKET_OVERHEAD,
     UNKNOWN_PEER_ID,
     Burst,
@@ -98,6 +99,7 @@ class Endpoint:
         self._paths = PathTable(config, self.tables)
         self._transfers = TransferTable(self.tables)
         self.input_batch = BurstBatch(self._max_payload_size)
+        self.delivery_batch = BurstBatch(self._max_payload_size, 2 * MAX_BATCH_SIZE)
         self.output_batch = BurstBatch(self._max_payload_size)
         self._remotes: list[_Remote] = []
         self._indices: dict[PeerId, int] = {}
@@ -208,8 +210,9 @@ class Endpoint:
 
     def receive_batch(self, node: Node, now: float) -> None:
         """Process the authenticated datagrams of `input_batch`."""
-        arguments = self.input_batch.arrays, self.input_batch.burst_count, now
-        self.dispatch_notifications(tables.receive_batch(self.tables.arrays, arguments), node, now)
+        batch = self.input_batch
+        arguments = batch.arrays, self.delivery_batch.arrays, batch.burst_count, now
+        self.dispatch_notifications(tables.deliver_batch(self.tables.arrays, arguments), node, now)
 
     def dispatch_notifications(self, count: int, node: Node, now: float) -> None:
         """Handle what a kernel left for Python, and pass messages and chunks to `node`."""
@@ -221,8 +224,10 @@ class Endpoint:
             remote = self._remotes[index]
             if remote.is_closed:
                 continue
-            if kind == state.CHUNKS_RECEIVED:
-                node.handle_chunks(remote.peer_id, batch.get_chunks(start, stop), now)
+            if kind <= state.CHUNKS_RECOVERED:
+                chunks = self.delivery_batch.get_chunks(start, stop, kind == state.CHUNKS_RECOVERED)
+                self._recovered_count += chunks.is_recovered * (stop - start)
+                node.handle_chunks(remote.peer_id, chunks, now)
             elif kind == state.SEGMENT_RECEIVED:
                 try:
                     records = remote.streams[priority].add_segment(offset, batch.view[start:stop])
@@ -231,10 +236,6 @@ class Endpoint:
                     continue
                 for data, is_chunk in records:
                     self._deliver_record(remote, data, is_chunk, node, now)
-            elif kind == state.CHUNKS_RECOVERED:
-                self._recovered_count += stop - start
-                chunks = self.tables.get_recovered_chunks(start, stop)
-                node.handle_chunks(remote.peer_id, chunks, now)
             elif kind == state.FIRST_CONTACT:
                 self._handle_first_contact(remote, node, now)
             elif kind == state.MESSAGE_RECEIVED or remote.has_contact or remote.peer:

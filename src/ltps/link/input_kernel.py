@@ -1,6 +1,7 @@
 """Processes a batch of authenticated datagrams."""
 
 from ltps.link.burst import PACKET_OVERHEAD, BatchArrays, BurstHeader
+from ltps.link.chunk_delivery import gather_chunks, hold_chunks
 from ltps.link.compilation import Bytes, jitable
 from ltps.link.congestion import add_delay_sample, add_loss_sample
 from ltps.link.credit import (
@@ -135,6 +136,9 @@ def _handle_status(
     if status.serial == connection.last_serial:
         return end
     connection.last_serial = status.serial
+    shared.has_transfer_ended |= (
+        status.ack_request > 0 and connection.held_counts[CHUNKS_RECEIVED] > 0
+    )
     request_flush(connection)
     schedule_acknowledgment(connection, status, shared.pool.peer_count, burst.arrival_time)
     if status.serial > connection.received_serial:
@@ -176,10 +180,8 @@ def _read_segments(link: Link, index: int, data: Bytes, offset: int, end: int, t
 
 
 @jitable
-def receive_batch(link: Link, batch: BatchArrays, burst_count: int, now: float) -> int:
-    """Return the number of notifications, which refer to `batch` and must be read at once."""
+def receive_batch(link: Link, batch: BatchArrays, burst_count: int, now: float) -> None:
     shared = link.shared
-    shared.batch_recovered_count = 0
     for burst_index in range(burst_count):
         burst = batch.headers[burst_index]
         index, stop = burst.connection_index, burst.stop
@@ -213,13 +215,11 @@ def receive_batch(link: Link, batch: BatchArrays, burst_count: int, now: float) 
             burst.kind = CHUNK_KIND
         if burst.kind == CHUNK_KIND:
             _record_data(shared.pool, connection, advance, now)
-            if burst.stop > burst.start:
-                add_notification(link, CHUNKS_RECEIVED, index, burst.start, burst.stop)
+            hold_chunks(link, connection, CHUNKS_RECEIVED, burst.start, burst.stop)
+            shared.has_transfer_ended |= not advance  # Its closing status may have overtaken it.
         else:
             _handle_frames(link, batch, connection, burst, window.largest - highest, now)
         schedule_grant(link, connection)
-    notification_count, shared.notification_count = shared.notification_count, 0
-    return notification_count
 
 
 @jitable
@@ -254,3 +254,11 @@ def _handle_frames(
             target = _read_segments(link, index, data, offset, end, target)
     if data_count:
         _record_data(link.shared.pool, connection, data_count, now)
+
+
+@jitable
+def deliver_batch(
+    link: Link, batch: BatchArrays, delivery: BatchArrays, burst_count: int, now: float
+) -> int:
+    receive_batch(link, batch, burst_count, now)
+    return gather_chunks(link, batch, delivery)

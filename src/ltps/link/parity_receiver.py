@@ -1,6 +1,7 @@
 """Keeps the symbols of incomplete groups, and recovers the lost chunks of complete ones."""
 
 from ltps.link.burst import BatchArrays, BurstHeader
+from ltps.link.chunk_delivery import hold_chunks
 from ltps.link.compilation import jitable
 from ltps.link.erasure_code import MAX_GROUP_SIZE, interpolate_symbol, prepare_interpolation
 from ltps.link.frames import GROUP_WINDOW_SIZE, TRAILER_SIZE, subtract_group_numbers, unpack_trailer
@@ -9,7 +10,6 @@ from ltps.link.state import (
     Connection,
     Link,
     ReceivedGroup,
-    add_notification,
 )
 from ltps.link.symbols import (
     FIRST_RECEIVED_ROW,
@@ -77,6 +77,7 @@ def _add_symbol(link: Link, connection: Connection, pointer: int, size: int) -> 
     known.symbol_count += 1
     if known.symbol_count >= group.chunk_count:
         connection.complete_group_mask |= int(_recover_chunks(link, group)) << age
+        link.shared.has_transfer_ended = True
         free_rows(link, known)
     return is_chunk
 
@@ -85,7 +86,7 @@ def _add_symbol(link: Link, connection: Connection, pointer: int, size: int) -> 
 def receive_protected(
     link: Link, batch: BatchArrays, connection: Connection, burst: BurstHeader
 ) -> None:
-    """Shrink `burst` to its undelivered chunks, without trailers, and announce recovered ones."""
+    """Shrink `burst` to its undelivered chunks, without trailers, and hold the recovered ones."""
     pointer, stop = get_pointer(batch.data), burst.start
     first_row = FIRST_RECOVERED_ROW + link.shared.batch_recovered_count
     for row in range(burst.start, burst.stop):
@@ -97,5 +98,4 @@ def receive_protected(
             stop += 1
     burst.stop = stop
     stop_row = FIRST_RECOVERED_ROW + link.shared.batch_recovered_count
-    if stop_row > first_row:
-        add_notification(link, CHUNKS_RECOVERED, connection.index, first_row, stop_row)
+    hold_chunks(link, connection, CHUNKS_RECOVERED, first_row, stop_row)

@@ -19,10 +19,8 @@ from ltps.link.scheduler import Scheduler
 CHUNKS_ONCE, CHUNKS_REPAIRED, STREAM, UNRELIABLE, DISCOVERY = range(5)
 
 # A notification is (type, index, start, stop, priority, stream offset). For these types, the index
-# is a connection's. `start` and `stop` are rows of the input batch for chunks, and otherwise bytes.
-CHUNKS_RECEIVED, SEGMENT_RECEIVED, MESSAGE_RECEIVED, DISCOVERY_RECEIVED = range(4)
-CHUNKS_RECOVERED = 4
-"""`start` and `stop` are rows of the symbol table."""
+# is a connection's. `start` and `stop` are rows for chunks, and otherwise bytes of the input batch.
+CHUNKS_RECEIVED, CHUNKS_RECOVERED, SEGMENT_RECEIVED, MESSAGE_RECEIVED, DISCOVERY_RECEIVED = range(5)
 FIRST_CONTACT = 5
 PEER_UNRESPONSIVE = 6
 """`start` is the duration in microseconds, and `stop` the number of unacknowledged datagrams."""
@@ -174,6 +172,9 @@ class Connection(Record):
     sent_group_count: int
     largest_group_number: int
     complete_group_mask: int
+    held_counts: Annotated[Words, int, 2]
+    """The received and the recovered chunks that wait for `gather_chunks`."""
+    delivery_rows: Annotated[Words, int, 2]
     sent_spans: SpanList
     unreliable_spans: SpanList
     probe: ProbeTimer
@@ -208,6 +209,9 @@ class SharedState(Record):
     """The head of the list of freed rows, which their first words link."""
     allocated_symbol_count: int
     batch_recovered_count: int
+    held_count: int
+    has_transfer_ended: bool
+    """Whether the held chunks probably complete a transfer."""
     pool: CreditPool
     scratch: Annotated[Words, int, STATUS_FIELD_COUNT]
     encoder: GroupEncoder

@@ -6,7 +6,7 @@ from ltps.link.erasure_code import MAX_GROUP_SIZE, ZERO_ROW, SymbolSet
 from ltps.link.state import SYMBOLS_EXHAUSTED, Link, add_notification
 from ltps.tensors.memory import get_pointer, memmove
 
-# The encoder's output and input, the chunks that one input batch recovered, and received symbols.
+# The encoder's output and input, the chunks that were just recovered, and received symbols.
 PARITY_ROW = ZERO_ROW + 1
 FIRST_SOURCE_ROW = PARITY_ROW + 1
 FIRST_RECOVERED_ROW = FIRST_SOURCE_ROW + MAX_GROUP_SIZE

@@ -10,7 +10,6 @@ from ltps.link.burst import MAX_BATCH_SIZE, BurstBatch, get_row_size
 from ltps.link.compilation import compile_kernel
 from ltps.link.erasure_code import ZERO_ROW
 from ltps.link.frames import MAX_SEGMENT_COUNT
-from ltps.link.interfaces import ChunkBatch
 from ltps.link.scheduler import QUEUE_COUNT
 from ltps.link.state import (
     MIN_FREE_SPAN_COUNT,
@@ -74,10 +73,6 @@ class LinkTables:
         self._symbols = symbols
         self._update_arrays()
 
-    def get_recovered_chunks(self, start: int, stop: int) -> ChunkBatch:
-        rows = self._symbols[start:stop]
-        return ChunkBatch(rows.view(np.uint8), rows[:, -1].astype(np.int32), is_recovered=True)
-
     def list_notifications(self, count: int) -> list[list[int]]:
         return self._notifications[:count].tolist()
 
@@ -112,7 +107,7 @@ def _compile_kernel(function: Callable[..., Any], *examples: Any) -> Callable[..
 
 
 _BATCH = BurstBatch(1).arrays
-receive_batch = _compile_kernel(input_kernel.receive_batch, _BATCH, 0, 0.0)
+deliver_batch = _compile_kernel(input_kernel.deliver_batch, _BATCH, _BATCH, 0, 0.0)
 fill_batch = _compile_kernel(output_kernel.fill_batch, _BATCH, 0.0, 0.0, True, 0.0)
 add_transfer = _compile_kernel(transfer_kernels.add_transfer, 0, 0, 0, 0, True, True, (0, 0, 0, 0))
 discard_transfers = _compile_kernel(transfer_kernels.discard_transfers, 0, 0)

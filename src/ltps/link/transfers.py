@@ -1,9 +1,10 @@
 """Keeps the memory of outgoing transfers alive while kernels refer to it."""
 
 from collections.abc import Callable
+from typing import Any
 
 import numpy as np
-from numba import njit, types
+from numba import njit, typeof, types
 from numpy.typing import NDArray
 
 from ltps.link.compilation import NULL, Bytes
@@ -32,9 +33,9 @@ def _describe_chunks(payloads: Bytes, lengths: NDArray[np.int32]) -> tuple[int, 
     return len(lengths), get_pointer(payloads), get_pointer(lengths), payloads.shape[1]
 
 
-@njit(_SOURCE_TYPE(types.Array(types.uint8, 1, "C", readonly=True)), cache=True)
-def _describe_bytes(data: Bytes) -> tuple[int, int, int, int]:
-    return len(data), get_pointer(data), 0, 0
+@njit(_SOURCE_TYPE(typeof(b"")), cache=True)
+def _describe_bytes(data: bytes) -> tuple[int, int, int, int]:
+    return len(data), get_pointer(np.frombuffer(data, np.uint8)), 0, 0
 
 
 class OutgoingTransfer:
@@ -56,7 +57,7 @@ class OutgoingTransfer:
         self.mode = mode
         self.on_sent = on_sent
         self.index = NULL
-        self.memory: tuple[np.ndarray, ...] = ()
+        self.memory: tuple[Any, ...] = ()
 
     def cancel(self) -> None:
         self.on_sent = None
@@ -108,8 +109,8 @@ class TransferTable:
         on_sent: SentCallback = None,
     ) -> None:
         transfer = OutgoingTransfer(self._tables, connection_index, priority, mode, on_sent)
-        transfer.memory = (np.frombuffer(data, np.uint8),)
-        self._enqueue_transfer(transfer, _describe_bytes(*transfer.memory))
+        transfer.memory = (data,)
+        self._enqueue_transfer(transfer, _describe_bytes(data))
 
     def move_to_stream(self, index: int, start: int, stop: int) -> None:
         """Send chunks that exceed the path MTU as records of the reliable stream."""

@@ -61,7 +61,7 @@ def create_receiver(
 
 
 @jitable
-def _group_rows(receiver: ReceiverArrays, first_row: int, row_count: int) -> int:
+def _group_rows(receiver: ReceiverArrays, first_row: int, row_count: int, start: int) -> int:
     """Copy `row_count` rows of the ring to one burst per source and kind. Count the bursts."""
     _, buffers, batch, sources, slots, burst_indices = receiver
     plaintexts, entries = buffers[3:5]
@@ -96,7 +96,6 @@ def _group_rows(receiver: ReceiverArrays, first_row: int, row_count: int) -> int
                     sources[index, column] = entries[row, column]
                 header.arrival_time = entries[row, ARRIVAL_NS] * 1e-9
                 header.transit_us = entries[row, TRANSIT_US]
-    start = 0
     for index in range(burst_count):
         count = headers[index].stop
         headers[index].start = headers[index].stop = start
@@ -115,10 +114,13 @@ def _group_rows(receiver: ReceiverArrays, first_row: int, row_count: int) -> int
 
 
 @jitable
-def receive_bursts(receiver: ReceiverArrays, pause_end: float, deadline: float) -> tuple[int, bool]:
+def receive_bursts(
+    receiver: ReceiverArrays, pause_end: float, deadline: float, start: int
+) -> tuple[int, bool]:
     """Let datagrams accumulate until `pause_end`, then wait for one until `deadline`.
 
-    Return the number of bursts in the batch, and whether a wake-up or a signal ended the wait.
+    Fill the batch from row `start`. Return the number of bursts, and whether a wake-up or a signal
+    ended the wait.
     Chunks precede frames in the batch, so that no message overtakes the chunks sent before it.
     """
     state, pause = receiver.state[0], pause_end - read_time()
@@ -138,8 +140,8 @@ def receive_bursts(receiver: ReceiverArrays, pause_end: float, deadline: float) 
             state.row_count, count = read_batch(
                 receiver.buffers, state.socket_descriptor, wakeup, deadline, 0, RING_SIZE
             )
-    row_count = min(state.row_count, MAX_BATCH_SIZE)
-    burst_count = _group_rows(receiver, state.first_row, row_count)
+    row_count = min(state.row_count, MAX_BATCH_SIZE - start)
+    burst_count = _group_rows(receiver, state.first_row, row_count, start)
     state.first_row += row_count
     state.row_count -= row_count
     if has_thread and row_count:

@@ -80,6 +80,7 @@ class DatagramSocket:
                 network.tables.arrays,
                 self._loop_state,
                 self._receiver,
+                network.delivery_batch.arrays,
                 network.output_batch.arrays,
                 self._ring,
                 table.routes,

@@ -3,16 +3,18 @@
 Pacing, acknowledgments, credit and repairs therefore need neither the interpreter nor the GIL.
 """
 
+import math
 from typing import Any
 
 import numpy as np
 
-from ltps.link.burst import BatchArrays, BurstBatch
+from ltps.link.burst import MAX_BATCH_SIZE, BatchArrays, BurstBatch
+from ltps.link.chunk_delivery import gather_chunks
 from ltps.link.compilation import Record, Words, compile_kernel, jitable
 from ltps.link.input_kernel import receive_batch
 from ltps.link.output_kernel import fill_batch
 from ltps.link.receive_history import UNDELAYED_PEER_COUNT
-from ltps.link.state import NOTIFICATION_SIZE, TRANSFER_RELEASED, Link
+from ltps.link.state import CHUNKS_RECOVERED, NOTIFICATION_SIZE, TRANSFER_RELEASED, Link
 from ltps.link.tables import LinkTables
 from ltps.link.transport import socket_reader
 from ltps.link.transport.cipher import create_key_context
@@ -42,6 +44,8 @@ _MAX_UNSENT_COUNT = 768
 _BACKLOG_CHECK_INTERVAL_S = 0.001
 _BATCH_INTERVAL_PER_PEER_S = 20e-6
 _MAX_BATCH_INTERVAL_S = 0.0005
+_MAX_HOLD_S = 0.004
+"""How long chunks wait for the rest of their transfer, which saves the node a call per quantum."""
 
 
 class LoopState(Record):
@@ -53,11 +57,12 @@ class LoopState(Record):
 
 
 @jitable
-def _has_notification_for_node(link: Link) -> bool:
+def _has_urgent_input(link: Link) -> bool:
     for index in range(link.shared.notification_count - 1, -1, -1):
-        if link.notifications[index * NOTIFICATION_SIZE] != TRANSFER_RELEASED:
+        kind = link.notifications[index * NOTIFICATION_SIZE]
+        if kind > CHUNKS_RECOVERED and kind != TRANSFER_RELEASED:
             return True
-    return False
+    return link.shared.has_transfer_ended
 
 
 def _create_example_arguments() -> tuple[Any, ...]:
@@ -65,7 +70,7 @@ def _create_example_arguments() -> tuple[Any, ...]:
     receiver = create_receiver(socket_reader.create_buffers(key_context, 1), batch, 0, 0)
     table, ring = RouteTable(key_context), create_ring(0, key_context, 1, False)
     return (
-        *(LinkTables(1).arrays, LoopState.create_array(1), receiver, batch, ring),
+        *(LinkTables(1).arrays, LoopState.create_array(1), receiver, batch, batch, ring),
         *(table.routes, table.sources, FaultInjector().arrays, create_delay_queue(1), 0.0),
     )
 
@@ -75,6 +80,7 @@ def run_link(
     tables: Any,
     loop_state: np.ndarray,
     receiver: ReceiverArrays,
+    delivery: BatchArrays,
     output: BatchArrays,
     ring: SendRing,
     routes: np.ndarray,
@@ -90,6 +96,7 @@ def run_link(
     """
     link, state = Link(tables[0][0], *tables[1:]), loop_state[0]
     shared, reason, is_node_due = link.shared, NODE_DUE, False
+    held_row_count, delivery_time = 0, math.inf
     while True:
         now = read_time()
         if not has_room_for_batch(delayed, faults):
@@ -106,7 +113,7 @@ def run_link(
         shared.is_output_taken = True
         if is_due:
             reason = CALLBACK_DUE
-        if is_due or is_node_due or _has_notification_for_node(link):
+        if is_due or is_node_due or _has_urgent_input(link):
             break
 
         link_timer = min(link_timer, get_release_time(delayed))
@@ -115,9 +122,9 @@ def run_link(
         # With many peers, a minimum interval between reads makes their batches larger.
         excess_count = max(shared.pool.peer_count - UNDELAYED_PEER_COUNT, 0)
         interval = min(excess_count * _BATCH_INTERVAL_PER_PEER_S, _MAX_BATCH_INTERVAL_S)
-        deadline, wait_time = min(timer, link_timer), read_time()
+        deadline, wait_time = min(min(timer, link_timer), delivery_time), read_time()
         pause_end = min(state.input_time + interval * (not has_waiting_senders), deadline)
-        burst_count, is_woken = receive_bursts(receiver, pause_end, deadline)
+        burst_count, is_woken = receive_bursts(receiver, pause_end, deadline, held_row_count)
         state.input_time = now = read_time()
         state.busy_time += wait_time - (state.ready_time or wait_time)
         for index in range(burst_count):
@@ -125,11 +132,14 @@ def run_link(
         state.ready_time = max(min(deadline, now), wait_time)
         if not resolve_sources(receiver, sources, burst_count):
             return SOURCES_UNKNOWN, burst_count, now, state.busy_time
-        shared.notification_count = receive_batch(link, receiver.batch, burst_count, now)
-        is_node_due = is_woken or now >= timer or _has_notification_for_node(link)
+        receive_batch(link, receiver.batch, burst_count, now)
+        if shared.held_count and burst_count:
+            held_row_count = receiver.batch.headers[burst_count - 1].stop
+            has_room = held_row_count < MAX_BATCH_SIZE // 2
+            delivery_time = min(delivery_time, now + _MAX_HOLD_S * has_room)
+        is_node_due = is_woken or now >= min(timer, delivery_time) or _has_urgent_input(link)
         # The node may compute for a long time. A few peers should not wait for acknowledgments;
         # with many, it is cheaper to send them together with the node's replies.
         if is_node_due and (excess_count or not burst_count):
             break
-    count, shared.notification_count = shared.notification_count, 0
-    return reason, count, now, state.busy_time
+    return reason, gather_chunks(link, receiver.batch, delivery), now, state.busy_time
