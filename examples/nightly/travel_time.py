@@ -23,7 +23,7 @@ class TravelTimeModel(nn.Module):
     def __init__(self, night: int) -> None:
         super().__init__()
         self.segments = ltps.torch.DynamicEmbeddingBag(
-            8, "sum", admission_use_count=2, expiry_step_count=50, max_row_count=10_000
+            8, "sum", admission_use_count=2, expiry_step_count=100, max_row_count=10_000
         )
         self.head = nn.Linear(8, 1)
         self.weather = nn.Linear(2, 1, bias=False) if night >= FIRST_WEATHER_NIGHT else None

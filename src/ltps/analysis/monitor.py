@@ -68,9 +68,8 @@ class JobMonitor:
         self._summary = read_saved_summary(output_directory)
         self._follower = EventFollower(output_directory, after=self._summary.get_positions())
         self._on_traceback = None  # The existing events belong to earlier runs.
-        self._printed_notices: set[str] | None = None
         self._read_events(math.inf)
-        self._on_traceback, self._printed_notices = on_traceback, set()
+        self._on_traceback = on_traceback
         self._summary.begin_run()
         self._summary.config = config.model_dump(mode="json")
         self._first_generation = self._summary.generation + 1
@@ -136,18 +135,6 @@ class JobMonitor:
                 self._summary.observe(record)
                 if self._on_traceback and (text := record.get("traceback")):
                     self._on_traceback(record["node"], escape_control_characters(text, "\n\t"))
-                if record["event"] == "model_notice":
-                    self._print_notice(record["message"], record["is_warning"])
-
-    def _print_notice(self, message: str, is_warning: bool) -> None:
-        if self._printed_notices is None or message in self._printed_notices:
-            return
-        self._printed_notices.add(message)
-        if is_warning:
-            self._print_warnings([message])
-        else:
-            for line in message.split("\n"):
-                self._print_line(line)
 
     @contextmanager
     def _warn_on_error(self, action: str) -> Iterator[None]:

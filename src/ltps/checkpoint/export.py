@@ -1,7 +1,6 @@
 """Finds the newest saved checkpoint in store directories and exports it as a plain state_dict."""
 
 import contextlib
-import functools
 import io
 import math
 import os
@@ -25,7 +24,7 @@ from ltps.checkpoint.format import (
 )
 from ltps.checkpoint.mapped_checkpoint import MappedCheckpoint
 from ltps.checkpoint.parts import decode_buffers, decode_workers_part
-from ltps.checkpoint.store import CHECKPOINTS_DIRECTORY, CheckpointStore, StoreReader
+from ltps.checkpoint.store import CHECKPOINTS_DIRECTORY, StoreReader
 from ltps.checkpoint.tensor_stream import LazyTensor
 from ltps.exchange.assignment import WorkerState
 from ltps.tensors.layout import Layout, Values
@@ -118,16 +117,6 @@ def find_newest_checkpoint(directories: Iterable[Path]) -> SavedCheckpoint:
             f"the checkpoint at {started_id}"
         )
     return SavedCheckpoint(manifest, stores)
-
-
-def copy_checkpoint(checkpoint: SavedCheckpoint, directory: Path) -> None:
-    """Write all parts and the manifest of `checkpoint` into a new store in `directory`."""
-    store, manifest = CheckpointStore(LocalFileSystem(), directory), checkpoint.manifest
-    for part in manifest.parts:
-        with checkpoint.find_part(part).open("rb") as file:
-            pieces = iter(functools.partial(file.read, _WINDOW_SIZE), b"")
-            store.write_part(manifest.checkpoint_id, part, pieces)
-    store.write_manifest(manifest, store.granted_generation)
 
 
 def export_checkpoint(checkpoint: SavedCheckpoint, output_path: Path) -> None:
