@@ -12,6 +12,7 @@ from typing import NamedTuple
 import psutil
 
 from benchmarks import jobs
+from benchmarks.critical_path import format_critical_path
 from benchmarks.peers.ranker import load_state
 from benchmarks.scenarios import QUEUE_KB, Condition, System
 from benchmarks.step_times import (
@@ -192,6 +193,7 @@ def run_system(
         step_times = read_peer_step_times(directory)
     result = summarize_step_times(step_times) | summarize_usage(samples, step_times)
     if is_ltps:
+        print(format_critical_path(read_events(output_directory)))
         report = jobs.query_job("report", output_directory)
         result["deadline_misses"] = report["deadline_miss_count"]
         result["retransmit_percent"] = round(100 * report["gradient_retransmit_fraction"], 2)

@@ -13,7 +13,7 @@ def compute_norm(arrays: list[Values], norm_type: float) -> float:
     norms = [
         np.linalg.norm(item.ravel().astype(np.float64), norm_type) for item in arrays if item.size
     ]
-    return float(np.linalg.norm(norms or [0.0], norm_type))
+    return float(np.linalg.norm(np.append(norms, 0.0), norm_type))
 
 
 class GradientNorms:

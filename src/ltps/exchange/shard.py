@@ -157,7 +157,11 @@ class Shard:
             published = published + age * (published - previous)
         self.version, self._unapplied, self._has_new_requests = marker.step + 1, None, True
         # A version that may be the last is exact, because scripts keep it.
-        chunks = self._dense.set_version(self._shard, self.version, published, marker.is_flush)
+        is_exact = marker.is_flush and (
+            marker.step > self._context.first_step
+            or self.version == self._context.config.job.step_count
+        )
+        chunks = self._dense.set_version(self._shard, self.version, published, is_exact)
         self.service.publisher.publish_chunks(self.version, chunks)
         self.service.clients.remove_departed_aggregators()
         self._serve_snapshot_request()

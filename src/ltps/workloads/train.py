@@ -37,20 +37,26 @@ def get_ids(batch: Batch) -> dict[str, torch.Tensor]:
 class ComputePadding:
     """Extends each step's computation to `compute_ms` by sleeping, to emulate a larger batch.
 
-    The interval starts after the table lookup, so that it never hides a wait for rows.
+    The interval starts after the table lookup, so that it never hides a wait for rows. The sleep
+    precedes the backward pass, so that it hides no push.
     """
 
     def __init__(self, model: RouteRanker, compute_ms: float) -> None:
         self._duration_s = compute_ms / 1000
-        self._end_time = 0.0
+        self._end_time = self._backward_s = 0.0
         model.tower.register_forward_pre_hook(self._start_interval)
 
     def _start_interval(self, *_: object) -> None:
         self._end_time = time.monotonic() + self._duration_s
 
-    def wait_for_end(self) -> None:
-        if (remaining_s := self._end_time - time.monotonic()) > 0:
+    def run_backward(self, loss: torch.Tensor) -> None:
+        """Sleep for what the interval leaves after a backward pass of the recent mean length."""
+        if (remaining_s := self._end_time - self._backward_s - time.monotonic()) > 0:
             time.sleep(remaining_s)
+        start_time = time.monotonic()
+        loss.backward()
+        duration_s = time.monotonic() - start_time
+        self._backward_s = 0.8 * (self._backward_s or duration_s) + 0.2 * duration_s
 
 
 def main() -> None:
@@ -71,8 +77,7 @@ def main() -> None:
     ) as trainer:
         for batch in trainer.iterate_batches(dataset.load_batch):
             loss = compute_loss(model(batch), batch.relevance)
-            loss.backward()
-            padding.wait_for_end()
+            padding.run_backward(loss)
             trainer.step(loss)
 
 
