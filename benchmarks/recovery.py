@@ -1,6 +1,6 @@
-"""Measures what a killed or paused process costs a running job.
+"""Measures what a killed, paused, drained or slowed process costs a running job.
 
-python -m benchmarks.recovery reference server:1 coordinator:0 worker:1 worker:2=pause
+python -m benchmarks.recovery reference server:1 worker:2=pause server:0=drain server:2=slow
 """
 
 import signal
@@ -13,9 +13,12 @@ from typing import Annotated
 import typer
 
 from ltps.logs.event_log import Record
-from tests.support.jobs import Job, JobRunner
+from tests.recovery.support import throttle_process
+from tests.support.jobs import Job, JobRunner, run_ltps
 
 WARM_UP_STEP_COUNT = 30
+SLOWDOWN_FACTOR = 7
+SLOWDOWN_DURATION_S = 25
 
 
 def describe_steps(job: Job, start: float, excluded_node: str | None) -> str:
@@ -30,14 +33,34 @@ def describe_steps(job: Job, start: float, excluded_node: str | None) -> str:
     )
     miss_count = sum(interval_ms > deadline_ms for interval_ms in intervals_ms)
     return (
-        f"step p50 {statistics.median(intervals_ms):.0f} ms, max {intervals_ms[-1]:.0f} ms, "
+        f"step mean {statistics.mean(intervals_ms):.0f} ms, max {intervals_ms[-1]:.0f} ms, "
         f"{miss_count} of {len(intervals_ms)} intervals over the deadline"
     )
 
 
+def measure_slowdown(job: Job, node: str, window_s: float) -> str:
+    start = time.time()
+    with throttle_process(job.get_process(node)["pid"], SLOWDOWN_FACTOR):
+        time.sleep(window_s)
+        slowed = describe_steps(job, start, None)
+        time.sleep(max(0, start + SLOWDOWN_DURATION_S + window_s - time.time()))
+        recovered = describe_steps(job, start + SLOWDOWN_DURATION_S, None)
+    changes = [
+        f"{record['time'] - start:.1f} s: {record.get('name', '')} {record['reason']}"
+        for event in ("slow_server_detected", "placement_changed", "generation_started")
+        for record in job.read_events(event)
+        if record["time"] > start
+    ]
+    return "\n  ".join([slowed, *changes, f"from {SLOWDOWN_DURATION_S} s: {recovered}"])
+
+
 def measure_fault(job: Job, fault: str, window_s: float) -> str:
     node, _, action = fault.partition("=")
+    if action == "slow":
+        return measure_slowdown(job, node, window_s)
     start = time.time()
+    if action == "drain":
+        run_ltps("drain", job.output_directory, node)
     job.signal_node(node, signal.SIGSTOP if action == "pause" else signal.SIGKILL)
     time.sleep(window_s)
     if action == "pause":
@@ -57,7 +80,7 @@ def measure_fault(job: Job, fault: str, window_s: float) -> str:
 
 def run_benchmark(
     job_name: str,
-    faults: Annotated[list[str], typer.Argument(help="NODE to kill, or NODE=pause.")],
+    faults: Annotated[list[str], typer.Argument(help="NODE to kill, or NODE=pause|drain|slow.")],
     settings: Annotated[list[str] | None, typer.Option("--set", metavar="KEY=VALUE")] = None,
     drop: float = 0.02,
     window_s: float = 10,
@@ -77,6 +100,9 @@ def run_benchmark(
         print(
             f"checkpoints: p50 {statistics.median(durations_s):.1f} s, max {durations_s[-1]:.1f} s"
         )
+        if frozen_ms := sorted(item["frozen_ms"] for item in job.read_events("shard_released")):
+            median_ms = statistics.median(frozen_ms)
+            print(f"{len(frozen_ms)} freezes: p50 {median_ms:.0f} ms, max {frozen_ms[-1]:.0f} ms")
         counters = job.read_events("transport_counters")
         peak = max(item["max_rss_bytes"] for item in counters if item["node"].startswith("server"))
         print(f"peak server memory: {peak >> 20} MiB")
