@@ -38,7 +38,7 @@ from ltps.exchange.context import DataContext
 from ltps.exchange.discards import log_discarded_chunks
 from ltps.exchange.messages import EndMarker, Receipt, RetransmitRequest
 from ltps.link.interfaces import ChunkBatch, PeerId, Priority
-from ltps.logs.exchange_events import DiscardReason, GradientAccount
+from ltps.logs.exchange_events import DiscardReason, GradientAccount, MessageAbandoned
 from ltps.tensors.codec import Bytes
 from ltps.tensors.layout import Ids
 from ltps.tensors.memory import NO_ALLOCATION
@@ -110,6 +110,9 @@ class GradientSender:
         for message in reversed(self._sent.values()):
             batches = [ChunkBatch(item.payloads.copy(), item.lengths) for item in message.batches]
             if is_lost and message.sent_marker:
+                self._context.events.emit(
+                    MessageAbandoned(self._context.generation, self._shard, message.step)
+                )
                 self._discard_chunks(batches, "lost_server")
                 batches = []
             if message.marker:

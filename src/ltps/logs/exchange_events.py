@@ -180,6 +180,14 @@ class GradientDiscarded(Event, tag="gradient_discarded"):
     """False if a receiver discarded chunks after it had accepted them."""
 
 
+class MessageAbandoned(Event, tag="message_abandoned"):
+    """A lost server may have accepted the message, so one without its chunks replaces it."""
+
+    generation: int
+    shard: int
+    step: int
+
+
 class GradientCarried(Event, tag="gradient_carried"):
     """Blocks of earlier steps missed the checkpoint at `step`, so its restore discards them.
 

@@ -46,6 +46,8 @@ class CheckpointOracle:
         self._digests[version][generation, state.shard] = _compute_state_digest(state)
 
     def check_moved_state(self, generation: int, version: int, state: ShardState) -> None:
+        if version not in self._digests:  # A later generation has saved a later step.
+            return
         self._counts["moved_shards"] += 1
         if _compute_state_digest(state) != self._digests[version].get((generation, state.shard)):
             self._report_violation(f"a handover changed shard {state.shard} at step {version}")

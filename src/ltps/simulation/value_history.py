@@ -40,6 +40,7 @@ class ValueHistory:
         shard_rows = (layout.get_global_rows(i, local_rows) for i in range(layout.shard_count))
         self._shard_rows = [rows[rows < row_count] for rows in shard_rows]
         row_width = layout.segments[segment].row_width
+        self._block_starts = np.arange(0, row_width, layout.segments[segment].block_width)
         self._values = np.zeros((VERSION_CAPACITY, row_count, row_width), np.float32)
         self._versions = np.full((VERSION_CAPACITY, row_count), -1)
         self._newest_version = 0
@@ -94,6 +95,8 @@ class ValueHistory:
             differences -= factors.clip(0, 1)[..., None] * max_offsets
         max_errors = tolerance * np.abs(candidates).max(axis=3)
         max_errors += self._max_errors[versions % VERSION_CAPACITY, rows]
-        is_match = np.abs(differences).max(axis=3) <= max_errors
-        is_match &= self._versions[versions % VERSION_CAPACITY, rows] == versions
-        return rows[~is_match.any(axis=(0, 1))].tolist()
+        # A request that is repeated on a new route may get a wide row's blocks from two versions.
+        errors = np.maximum.reduceat(np.abs(differences), self._block_starts, axis=3)
+        is_match = errors <= max_errors[..., None]
+        is_match &= (self._versions[versions % VERSION_CAPACITY, rows] == versions)[..., None]
+        return rows[~is_match.any(axis=(0, 1)).all(axis=1)].tolist()

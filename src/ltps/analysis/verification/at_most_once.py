@@ -1,6 +1,7 @@
 """Promise 1: a gradient chunk changes server state at most once, and never when it is stale."""
 
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import combinations
 
@@ -14,6 +15,7 @@ from ltps.logs.exchange_events import (
     GradientAccount,
     GradientDiscarded,
     GradientForwarded,
+    MessageAbandoned,
     MessageGroup,
     StepClosed,
     WorkerStep,
@@ -44,16 +46,17 @@ class _Receiver:
             else:
                 spans.append([step, step, mask])
 
-    def find_shared_message(self, other: "_Receiver") -> str | None:
-        """Describe a message that both receivers accepted. All steps must be archived."""
+    def iterate_shared_messages(self, other: "_Receiver") -> Iterator[tuple[str, int]]:
+        """Yield the sender and step of each message that both accepted. All must be archived."""
         for role, mask in self.all_senders.items():
             if not mask & other.all_senders[role]:
                 continue
             ours, theirs = sorted(self.spans[role]), sorted(other.spans[role])
             while ours and theirs:
                 step, shared = max(ours[-1][0], theirs[-1][0]), ours[-1][2] & theirs[-1][2]
-                if shared and step <= min(ours[-1][1], theirs[-1][1]):
-                    return f"the message of {role}:{shared.bit_length() - 1} for step {step}"
+                for index in list_indices(shared):
+                    for shared_step in range(step, min(ours[-1][1], theirs[-1][1]) + 1):
+                        yield f"{role}:{index}", shared_step
                 (ours if ours[-1][0] == step else theirs).pop()
         return None
 
@@ -76,6 +79,8 @@ class AtMostOnceCheck(PromiseCheck):
         super().__init__(history)
         self._interrupted_generations: set[int] = set()
         """Those in which a receiver sent receipts for a step that it never closed."""
+        self._abandoned_messages: set[tuple[int, int, str, int]] = set()
+        """Generation, shard, sender and step."""
         # Both are indexed by generation, then by log and shard.
         self._receivers: dict[int, dict[tuple[ProcessLog, int], _Receiver]] = defaultdict(
             lambda: defaultdict(_Receiver)
@@ -92,6 +97,8 @@ class AtMostOnceCheck(PromiseCheck):
         elif isinstance(event, GradientForwarded | AccountClosed):
             sender = self._check_account(log, event.generation, event.shard, event.account)
             sender.is_closed = isinstance(event, AccountClosed)
+        elif isinstance(event, MessageAbandoned):
+            self._abandoned_messages.add((event.generation, event.shard, log.node, event.step))
         elif isinstance(event, GradientDiscarded) and event.reason not in _SETTLED_DISCARD_REASONS:
             if event.is_in_account:
                 shard = get_account_key(log, event.shard)
@@ -179,11 +186,15 @@ class AtMostOnceCheck(PromiseCheck):
             receiver.archive_steps(float("inf"))
         for (log, shard), (other_log, other_shard) in combinations(receivers, 2):
             # A relay, whose shard is -1, receives for all shards.
-            if (shard == other_shard or -1 in (shard, other_shard)) and (
-                message := receivers[log, shard].find_shared_message(
-                    receivers[other_log, other_shard]
-                )
-            ):
+            if shard != other_shard and -1 not in (shard, other_shard):
+                continue
+            key, other = (generation, max(shard, other_shard)), receivers[other_log, other_shard]
+            descriptions = (
+                f"the message of {sender} for step {step}"
+                for sender, step in receivers[log, shard].iterate_shared_messages(other)
+                if (*key, sender, step) not in self._abandoned_messages
+            )
+            if message := next(descriptions, None):
                 self.add_violation(
                     f"generation {generation}, shard {max(shard, other_shard)}: {other_log.node} "
                     f"and another receiver ({log.node}) both accepted {message}"
