@@ -75,11 +75,7 @@ def run_hosts(jobs, job_file, name, key, paths, expected_exit_code=0):
 def test_two_chained_nights_equal_one_pytorch_run(jobs):
     settings = {**EXACT_MODE, "job.step_count": 12, "job.seed": chained_nights.SEED}
     job_file = jobs.write_job(chained_nights.PATH, settings)
-    data_option = f"--data-directory={jobs.directory / 'data'}"
-    first = jobs.start_job(
-        job_file, data_option, overrides={"job.arguments": ["0"]}, output_name="first"
-    )
-    first.wait_for_exit()
+    first = jobs.run_job(job_file, overrides={"job.arguments": ["0"]}, output_name="first")
     overrides = {
         "job.arguments": ["12"],
         "job.initial_checkpoint": first.output_directory,

@@ -21,12 +21,7 @@ from ltps.launcher.entry_points import ProcessMain
 from ltps.launcher.fork_server import ForkServer
 from ltps.launcher.launch import Launch
 from ltps.launcher.launcher_node import LauncherNode
-from ltps.launcher.model_export import (
-    collect_checkpoint,
-    export_from_stores,
-    replace_directory,
-    start_download,
-)
+from ltps.launcher.model_export import export_from_stores, start_download
 from ltps.launcher.output import TracebackPrinter, print_error, run_monitor
 from ltps.launcher.process_messages import ProcessRole, ProcessSpec
 from ltps.launcher.signals import record_stop_signals
@@ -302,12 +297,18 @@ class HostLauncher:
 
     def _download_checkpoint(self) -> None:
         """Replace the checkpoint that an earlier launch collected, once the new one is complete."""
-        with replace_directory(self._launch.store_root) as directory:
-            download = start_download(self._loop, self._client, directory)
+        directory = self._launch.store_root
+        partial_directory = directory.with_suffix(".partial")
+        shutil.rmtree(partial_directory, ignore_errors=True)
+        try:
+            download = start_download(self._loop, self._client, partial_directory)
             self._wait_until(download.done)
             download.result()
+            shutil.rmtree(directory, ignore_errors=True)
+            partial_directory.rename(directory)
+        finally:
+            shutil.rmtree(partial_directory, ignore_errors=True)
 
     def _export_model(self) -> None:
         path = self._launch.output_directory / MODEL_FILE_NAME
         self._start_evaluation(export_from_stores([self._launch.store_root], path))
-        collect_checkpoint(self._launch.store_root, self._launch.output_directory)

@@ -1,10 +1,9 @@
 """Exports the newest saved checkpoint from local stores or from a running job's servers."""
 
-import contextlib
 import os
 import shutil
 import tempfile
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from pathlib import Path
 
@@ -19,7 +18,6 @@ from ltps.checkpoint.format import CheckpointError, Manifest
 from ltps.checkpoint.store import CheckpointStore
 from ltps.coordinator.launcher_session import CoordinatorClient
 from ltps.launcher.connection import Connection
-from ltps.launcher.directories import COLLECTED_STORE_NAME
 from ltps.launcher.launch_record import find_running_job
 from ltps.link.transport.event_loop import EventLoop
 
@@ -72,26 +70,6 @@ def export_from_directory(directory: Path, output_path: Path) -> int:
     if record and record.secret_file:
         return export_from_servers(Connection(record), output_path)
     return export_from_stores([directory], output_path)
-
-
-def collect_checkpoint(store_root: Path, output_directory: Path) -> None:
-    """Keep the newest checkpoint in `output_directory`, for a later `job.initial_checkpoint`."""
-    if not store_root.resolve().is_relative_to(output_directory.resolve()):
-        with replace_directory(output_directory / COLLECTED_STORE_NAME) as directory:
-            copy_from_stores([store_root], directory)
-
-
-@contextlib.contextmanager
-def replace_directory(directory: Path) -> Iterator[Path]:
-    """Yield a temporary path, which replaces `directory` if the block succeeds."""
-    partial_directory = directory.with_suffix(".partial")
-    shutil.rmtree(partial_directory, ignore_errors=True)
-    try:
-        yield partial_directory
-        shutil.rmtree(directory, ignore_errors=True)
-        partial_directory.rename(directory)
-    finally:
-        shutil.rmtree(partial_directory, ignore_errors=True)
 
 
 def start_download(loop: EventLoop, client: CoordinatorClient, directory: Path) -> Future[Manifest]:
