@@ -78,6 +78,9 @@ def test_job_uses_tls_and_a_password_that_it_never_writes(jobs, secured_etcd):
     for path in job.output_directory.rglob("*"):
         assert path.is_dir() or b"hunter2" not in path.read_bytes(), path
 
+    job = jobs.run_job(job_file, output_name="next-night")
+    assert job.read_events("generation_started")[0]["first_step"] == 0
+
     overrides = {"metadata.etcd_endpoints": [f"https://{address}"]}
     job = jobs.run_job(job_file, ExitCode.INVALID_INPUT, overrides=overrides)
     assert "authentication is required" in job.read_output().splitlines()[-1]

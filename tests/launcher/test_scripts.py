@@ -65,6 +65,7 @@ def test_restarts_after_exceptions_are_bounded(jobs, tmp_path, failure_count):
     job = jobs.start_job(jobs.write_job(create_script(setup, in_step), ENDLESS_SETTINGS | settings))
     if failure_count > 2:
         job.wait_for_exit(ExitCode.FAILED)
+        assert job.read_events("checkpoint_saved")[-1]["step"] >= 5
     else:
         [process] = wait_until(lambda: job.read_events("process_started", node="worker:1")[2:])
         job.wait_for_event("worker_step", incarnation=process["incarnation"])

@@ -31,3 +31,13 @@ def test_loader_processes_survive_until_the_checkpoint_is_saved(jobs, signals):
     job.wait_for_exit(ExitCode.TERMINATED)
     assert "Traceback" not in job.read_output()
     assert job.read_events("checkpoint_saved")[-1]["step"] > 20
+
+
+def test_script_that_fails_because_of_the_signal_still_saves(jobs):
+    setup = "import subprocess\nreader = subprocess.Popen(['sleep', '600'])"
+    job_file = jobs.write_job(create_script(setup, "assert reader.poll() is None"), SETTINGS)
+    job = jobs.start_job(job_file, overrides={"job.max_restart_count": 1})
+    job.wait_for_step(20)
+    job.signal_host(signal.SIGTERM)
+    job.wait_for_exit(ExitCode.TERMINATED)
+    assert job.read_events("checkpoint_saved")[-1]["step"] > 20

@@ -43,6 +43,7 @@ from ltps.launcher.scripts import (
     run_script,
     set_rank_variables,
 )
+from ltps.launcher.signals import has_ignored_sigterm
 from ltps.launcher.sources import SourceSnapshot
 from ltps.logs.training_events import ScriptFailed
 from ltps.server.node import ServerNode
@@ -99,14 +100,10 @@ class ProcessMain:
 
     def _run_coordinator(self) -> Outcome:
         process = NodeProcess(self._launch, self._spec, self._events)
-        metadata = _open_metadata(self._launch.connection, self._directory)
-        if self._config.metadata.etcd_endpoints and self._launch.faults.time_origin is None:
-            try:
-                metadata.get_value()
-            except MetadataAccessError as error:
-                return Outcome(ExitCode.INVALID_INPUT, str(error))
-            except MetadataError:
-                pass  # An outage may end within cluster.stall_timeout_s.
+        try:
+            metadata = _open_metadata(self._launch.connection, self._spec)
+        except MetadataAccessError as error:
+            return Outcome(ExitCode.INVALID_INPUT, str(error))
         node = Coordinator(process.context, metadata, self._launch.logged_saved_step)
         print_once = functools.cache(print_error)
 
@@ -159,6 +156,14 @@ class ProcessMain:
 
         threading.Thread(target=run_loop, name="event-loop", daemon=True).start()
         error = self._run_training_script(client)
+        # A scheduler's SIGTERM also ends the script's subprocesses; the launcher stops the job.
+        is_preempted = isinstance(error, Exception) and has_ignored_sigterm()
+        if (
+            is_preempted
+            and not node.outcome
+            and wait([node_outcome], FAILURE_REPORT_TIMEOUT_S).done
+        ):
+            error = None
         if isinstance(error, JobEndedError) or (error is None and node.outcome):
             outcome = node_outcome.result()
         elif client.is_restarting:  # The script cannot run twice in one process.
@@ -238,8 +243,8 @@ class ProcessMain:
         self._launch.reports.send_report(JobStopRequested(self._spec.name, reason))
 
 
-def _open_metadata(connection: Connection, directory: Path) -> MetadataStore:
-    config = connection.config.metadata
+def _open_metadata(connection: Connection, spec: ProcessSpec) -> MetadataStore:
+    config, directory = connection.config.metadata, Path(spec.data_directory)
     if not config.etcd_endpoints:
         return SqliteMetadataStore(directory / "metadata.sqlite")
     from ltps.coordinator.metadata_etcd import EtcdMetadataStore
@@ -252,4 +257,11 @@ def _open_metadata(connection: Connection, directory: Path) -> MetadataStore:
         config.etcd_key_file,
         config.etcd_password_file,
     )
-    return EtcdMetadataStore(config.etcd_endpoints, f"{config.etcd_prefix}/{job_id}", files=files)
+    store = EtcdMetadataStore(config.etcd_endpoints, f"{config.etcd_prefix}/{job_id}", files=files)
+    try:
+        store.register_coordinator(spec.requested_index or 0, bytes(directory.resolve()))
+    except MetadataAccessError:
+        raise
+    except MetadataError:
+        pass  # An outage may end within cluster.stall_timeout_s.
+    return store

@@ -78,7 +78,7 @@ class RunInputs:
         if has_trained:
             self._write_record(_InputRecord(self._inputs, outcome.exit_code))
         elif outcome.exit_code == ExitCode.FINISHED and self._saved_step is not None:
-            reason = "the job had already finished, so nothing was trained"
+            reason = "the job was already at its last step, so nothing was trained"
             if self._changed_keys:
                 reason += f", although {self._describe_change()}: {_REMEDY}"
                 return Outcome(ExitCode.INVALID_INPUT, reason)

@@ -19,6 +19,8 @@ STOP_SIGNALS = (
 DUPLICATE_INTERVAL_S = 0.1
 """A wrapper such as `timeout` forwards a signal that the process group receives as well."""
 
+_terminated_pids: set[int] = set()
+
 
 def record_stop_signals() -> list[signal.Signals]:
     """Return a list to which each stop signal that this process receives is appended."""
@@ -40,8 +42,13 @@ def record_stop_signals() -> list[signal.Signals]:
 def ignore_stop_signals() -> None:
     """Keep this process and its descendants running, so that the launcher can save a checkpoint."""
     for number in STOP_SIGNALS:
-        # SIG_IGN persists across exec, where it would disable `Popen.terminate`.
-        signal.signal(number, (lambda *_: None) if number == signal.SIGTERM else signal.SIG_IGN)
+        signal.signal(number, signal.SIG_IGN)
+    # SIG_IGN persists across exec, where it would disable `Popen.terminate`.
+    signal.signal(signal.SIGTERM, lambda *_: _terminated_pids.add(os.getpid()))
+
+
+def has_ignored_sigterm() -> bool:
+    return os.getpid() in _terminated_pids
 
 
 def protect_child_processes() -> None:
