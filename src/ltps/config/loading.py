@@ -2,6 +2,7 @@
 
 import difflib
 import os
+import re
 import tomllib
 from collections.abc import Sequence
 from importlib import resources
@@ -30,7 +31,7 @@ class ConfigError(ValueError):
 
 def read_toml(path: Path) -> dict[str, Any]:
     try:
-        return tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        return tomllib.loads(text := path.read_text(encoding="utf-8-sig"))
     except OSError as error:
         raise ConfigError(f"{path}: {error.strerror}") from None
     except UnicodeDecodeError as error:
@@ -38,7 +39,10 @@ def read_toml(path: Path) -> dict[str, Any]:
             f"{path}: invalid UTF-8 at byte {error.start}; save it as UTF-8"
         ) from None
     except tomllib.TOMLDecodeError as error:
-        raise ConfigError(f"{path}: invalid TOML: {error}") from None
+        message = f"{path}: invalid TOML: {error}"
+        if match := re.search(r"at line (\d+)", str(error)):  # The repr shows invisible characters.
+            message += ": " + repr(redact_password(text.split("\n")[int(match[1]) - 1])[:200])
+        raise ConfigError(message) from None
 
 
 def validate_document(model: type[Model], document: dict[str, Any], source: object) -> Model:

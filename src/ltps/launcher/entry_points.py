@@ -52,7 +52,8 @@ from ltps.worker.node import WorkerNode
 
 SCRIPT_EXIT_TIMEOUT_S = 3.0
 """How long a script may keep running after an eviction or an unfinished job's end."""
-FAILURE_REPORT_TIMEOUT_S = 30.0
+PREEMPTION_TIMEOUT_S = 30.0
+"""How long an exception after SIGTERM remains unreported while the job does not end."""
 EVALUATION_NICENESS = 10
 
 
@@ -158,11 +159,7 @@ class ProcessMain:
         error = self._run_training_script(client)
         # A scheduler's SIGTERM also ends the script's subprocesses; the launcher stops the job.
         is_preempted = isinstance(error, Exception) and has_ignored_sigterm()
-        if (
-            is_preempted
-            and not node.outcome
-            and wait([node_outcome], FAILURE_REPORT_TIMEOUT_S).done
-        ):
+        if is_preempted and not node.outcome and wait([node_outcome], PREEMPTION_TIMEOUT_S).done:
             error = None
         if isinstance(error, JobEndedError) or (error is None and node.outcome):
             outcome = node_outcome.result()
@@ -181,7 +178,7 @@ class ProcessMain:
                 print_error(f"warning: {reason}")
                 return Outcome(ExitCode.EVICTED, reason)
             client.fail(outcome.exit_code, outcome.reason)
-            wait([node_outcome], FAILURE_REPORT_TIMEOUT_S)
+            wait([node_outcome], self._config.cluster.stall_timeout_s)
         finalize_script()
         return outcome
 

@@ -184,6 +184,10 @@ class HostLauncher:
             )
             if not self._supervisor.restart_process(process):
                 failure = Outcome(ExitCode.FAILED, f"{spec.name} keeps crashing: {reason}")
+                if role == "worker":
+                    if self._local_outcome is None:
+                        self._request_stop(failure)
+                    return
                 self._set_local_outcome(failure, OUTCOME_TIMEOUT_S)
                 if self._has_coordinator:
                     self._abort_job(failure)

@@ -143,7 +143,8 @@ class WorkerControl(ScriptSession):
             self._send_persistent(messages.WorkerFinished(self.assignment.generation, step))
 
     def report_failure(self, exit_code: ExitCode, reason: str) -> None:
-        should_save = exit_code in (ExitCode.STOP_TIME, ExitCode.TERMINATED)
+        is_state_valid = exit_code in (ExitCode.STOP_TIME, ExitCode.TERMINATED, ExitCode.FAILED)
+        should_save = is_state_valid and self.job_outcome is None
         self.request_stop(exit_code, reason, should_save)
         if not should_save:
             self._defer_outcome(Outcome(ExitCode(exit_code), reason))
