@@ -137,8 +137,8 @@ def test_escape_sequences_in_logged_text_do_not_reach_the_terminal(tmp_path):
     records = list(job.generate_records())
     ended = next(record for record in records if record["event"] == "job_ended")
     ended.update(exit_code=1, reason=text)
-    records[-1].update(event="script_failed", reason=text, traceback=text)
-    records[-2].update(event="model_notice", message=f"notice\n{text}")
+    records[-1] = {"reason": text, "traceback": text} | records[-1] | {"event": "script_failed"}
+    records[-2] = {"message": f"notice\n{text}"} | records[-2] | {"event": "model_notice"}
     console, outputs = create_console(), []
     monitor = JobMonitor(
         job.get_config(), tmp_path, console, lambda _, trace: outputs.append(trace)

@@ -16,7 +16,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from ltps.analysis.delivery import DeliverySeries, parse_link
+from ltps.analysis.delivery import DeliverySeries, format_link, parse_link
 from ltps.analysis.series import StepSeries, divide_or_zero
 
 MIN_EXCESS = 0.04
@@ -36,7 +36,7 @@ BiasCause = Literal["network_loss", "socket_overflow", "slow_worker"]
 
 class BiasFinding(msgspec.Struct):
     subject: str
-    """A link ("site:c -> server:2"), a source site, a destination server or a worker."""
+    """A link ("site:c -> server:2"), a pair of sites, a site, a server, a relay or a worker."""
     cause: BiasCause
     applied_share: float
     """The share that arrived on first transmission, or the share of steps that was computed."""
@@ -144,14 +144,26 @@ def detect_bias(
 
     endpoint_sizes = Counter(end for name in link_names for end in parse_link(name))
     outlier_counts = Counter(end for link in links for end in parse_link(link.name))
+    routes = {name: _get_route(name, node_sites) for name in link_names}
+    endpoint_sizes.update(routes.values())
+    outlier_counts.update(routes[link.name] for link in links)
     for link in links:
         source, destination = parse_link(link.name)
         end = max(source, destination, key=lambda end: outlier_counts[end] / endpoint_sizes[end])
-        is_shared = outlier_counts[end] > max(1, endpoint_sizes[end] / 2)
-        groups[end if is_shared else link.name, "network_loss"].append(link)
+        shared = [
+            subject
+            for subject in (end, routes[link.name])
+            if outlier_counts[subject] > max(1, endpoint_sizes[subject] / 2)
+        ]
+        groups[shared[0] if shared else link.name, "network_loss"].append(link)
 
     findings = [_merge_outliers(*key, outliers, step_count) for key, outliers in groups.items()]
     return sorted(findings, key=lambda finding: finding.applied_share)
+
+
+def _get_route(link: str, node_sites: Mapping[str, str]) -> str:
+    source, server = parse_link(link)
+    return format_link(source, f"site:{node_sites.get(server)}")
 
 
 def _is_socket_overflow(sockets: StepSeries, link: _Outlier) -> bool:

@@ -136,7 +136,7 @@ def plot_link_heat_map(summary: JobSummary, link_names: list[str]) -> go.Figure:
 
 
 def plot_staleness(summary: JobSummary) -> go.Figure:
-    figure = _create_figure("age of the oldest parameter used (steps)", "share of worker steps")
+    figure = _create_figure("oldest parameter's age (steps)", "share of worker steps")
     ages = {*summary.dense_staleness_counts, *summary.row_staleness_counts}
     ages.update(range((summary.get_setting("sync", "staleness_bound") or 0) + 1))
     for name, counts in (

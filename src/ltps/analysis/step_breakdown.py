@@ -15,6 +15,8 @@ from ltps.logs.exchange_events import StepClosed, WorkerStep
 MAX_SAMPLE_COUNT = 200
 RECENT_STEP_COUNT = 60
 MIN_LAST_NODE_FRACTION = 0.2
+MIN_PART_FRACTION = 0.1
+"""The last node is named only if its part takes this much of the step."""
 _HOPS = ("relay", "aggregator", "shard")
 
 
@@ -127,9 +129,16 @@ def build_breakdown(
         for receiver, counts in last_counts.items()
         for node, count in counts.most_common(1)
         if count >= MIN_LAST_NODE_FRACTION * counts.total()
+        and parts[_get_delayed_part(receiver, node)] >= MIN_PART_FRACTION * sum(parts.values())
     ]
     parts = {name: round(ms, 2) for name, ms in parts.items() if last_counts.get(name, True)}
     return StepBreakdown(round(sum(parts.values()), 2), parts, last_nodes)
+
+
+def _get_delayed_part(receiver: str, sender: str) -> str:
+    if receiver == "worker":
+        return "transfer"
+    return "slow_workers" if sender.startswith("worker") else receiver
 
 
 def _split_step(sample: StepSample) -> dict[str, float]:

@@ -139,6 +139,6 @@ def _describe_harm(summary: JobSummary) -> str:
             "adds noise to rare rows. Compare the held-out slices"
         )
     return (
-        "The loss did not bias the model: the lost chunks were sent again, and "
+        "The loss did not bias the model: lost chunks were recovered or sent again, and "
         f"{1 - lost_fraction:.2%} of the gradient was applied within the staleness bound"
     )
