@@ -20,8 +20,7 @@ def run_report(**options) -> JobReport:
     result = run_scenario(Scenario(1, create_config(SETTINGS), WORKLOAD, **options))
     summary = summarize_records(result.records)
     report, status = build_report(summary, False), build_status(summary, [], False)
-    assert status.lost_time_s == report.lost_time_s
-    assert "faults" in options or status.step_breakdown == report.step_breakdown
+    assert status.step_breakdown == report.step_breakdown
     return report
 
 
@@ -63,13 +62,31 @@ def test_slow_worker(baseline, monkeypatch):
 def test_slow_link_between_servers(baseline):
     report = run_report(rules=[FaultRule(source="server:1", destination="server:2", delay_ms=60)])
     assert_increases(report, baseline, shard=60)
-    assert get_last_nodes(report)["shard"] == "server:1"
+    # The link delays the sums of server:1, and the parameters of the workers behind server:2.
+    (last,) = report.step_breakdown.last_nodes
+    assert (last.receiver, last.node) in [("shard", "server:1"), ("shard", "server:2")]
 
 
-@pytest.mark.parametrize("node", ["server:1", "worker:5"])
-def test_cost_of_a_failure_is_the_time_that_it_adds_to_the_job(baseline, node):
-    report = run_report(faults=[Fault("kill", node, delay_s=1.0)])
-    assert report.lost_time_s > 0.3
-    assert report.lost_time_s == pytest.approx(report.duration_s - baseline.duration_s, abs=0.25)
+@pytest.mark.parametrize(
+    "fault",
+    [
+        Fault("kill", "server:1", duration_s=2, delay_s=1),
+        Fault("kill", "worker:5", delay_s=1),
+        Fault("pause", "worker:5", duration_s=5, delay_s=1),
+        Fault("pause", "server:1", duration_s=5, delay_s=1),
+    ],
+    ids=lambda fault: f"{fault.kind}-{fault.target}",
+)
+def test_cost_of_a_failure_is_the_time_by_which_it_delays_the_last_step(fault):
+    results = [
+        run_scenario(Scenario(1, create_config(SETTINGS), WORKLOAD, faults=faults))
+        for faults in ([], [fault])
+    ]
+    end_times = [result.get_records("step_closed")[-1]["time"] for result in results]
+    summary = summarize_records(results[1].records)
+    report = build_report(summary, is_alive=False)
+    assert fault.target in report.incidents[0].description
+    assert report.lost_time_s == pytest.approx(end_times[1] - end_times[0], abs=0.1)
+    assert build_status(summary, [], is_alive=False).lost_time_s == report.lost_time_s
     recomputed_count = sum(incident.recomputed_step_count for incident in report.incidents)
     assert recomputed_count == report.executed_step_count - report.step_count

@@ -104,7 +104,7 @@ def describe_unread_partitions(event: ReadersChanged) -> str:
     return f"{count} partitions in site {format_names(sites)} have no reader"
 
 
-def describe_uneven_data(partitions: list[BatchCounts]) -> list[str]:
+def describe_uneven_data(partitions: list[BatchCounts], min_skipped_count: int) -> list[str]:
     sites = _select_outliers(sum_by_site(partitions))
     problems = [
         f"the data was uneven: site {site.site} skipped {site.skipped_fraction:.1%} of its batches"
@@ -116,7 +116,7 @@ def describe_uneven_data(partitions: list[BatchCounts]) -> list[str]:
             f"the data was uneven: up to {max(p.skipped_fraction for p in outliers):.1%} of the "
             f"batches of partition {format_names(str(p.partition) for p in outliers)} were skipped"
         )
-    skipped_count = sum(partition.skipped_count for partition in partitions)
+    skipped_count = max(min_skipped_count, sum(p.skipped_count for p in partitions))
     total = BatchCounts("", None, sum(p.trained_count for p in partitions), skipped_count)
     if total.skipped_fraction > MAX_HEALTHY_SKIPPED_FRACTION:
         problems.append(

@@ -4,7 +4,8 @@ from pathlib import Path
 
 import msgspec
 
-from ltps.analysis.records import require_logs
+from ltps.analysis.data_coverage import PartitionCounts
+from ltps.analysis.records import parse_node_index, require_logs
 from ltps.analysis.summary import JobSummary
 from ltps.logs.event_log import read_events
 
@@ -26,9 +27,20 @@ def read_saved_summary(output_directory: Path) -> JobSummary:
     """Return the saved summary, or an empty one if the file is absent or unreadable."""
     try:
         content = (output_directory / SUMMARY_FILE_NAME).read_bytes()
-        return msgspec.msgpack.decode(content, type=JobSummary)
+        summary = msgspec.msgpack.decode(content, type=JobSummary)
     except (OSError, msgspec.DecodeError, UnicodeDecodeError):
         return JobSummary()
+    if not summary.data.partitions:
+        _derive_partition_counts(summary)
+    return summary
+
+
+def _derive_partition_counts(summary: JobSummary) -> None:
+    """A summary of the first release has only the workers' pushed and skipped steps."""
+    sites = {process.header.node: process.header.site for process in summary.processes.values()}
+    for worker, (skipped, total) in summary.delivery.worker_steps.get_totals().items():
+        counts = PartitionCounts(sites[worker], int(total - skipped), int(skipped))
+        summary.data.partitions[parse_node_index(worker)] = counts
 
 
 def load_summary(output_directory: Path) -> JobSummary:

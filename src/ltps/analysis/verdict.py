@@ -98,7 +98,7 @@ def _list_training_problems(summary: JobSummary) -> list[str]:
     lost_fraction = _compute_lost_fraction(summary)
     if lost_fraction > MAX_HEALTHY_DISCARDED_FRACTION:
         problems.append(f"{lost_fraction:.1%} of the gradient was lost and never compensated")
-    problems += describe_uneven_data(count_batches(summary))
+    problems += describe_uneven_data(count_batches(summary), summary.skipped_batch_count)
     recomputed_count, executed_count = count_recomputed_steps(summary), summary.closed_steps.count
     if recomputed_count > MAX_HEALTHY_RECOMPUTED_FRACTION * executed_count:
         problems.append(f"rollbacks undid {recomputed_count} of {executed_count} executed steps")
