@@ -24,6 +24,7 @@ from ltps.coordinator.metadata_sqlite import SqliteMetadataStore
 from ltps.coordinator.node import Coordinator
 from ltps.launcher.addresses import LOOPBACK_HOST, find_free_port
 from ltps.link.interfaces import Node, NodeContext, Role
+from ltps.link.transport import stalls
 from ltps.link.transport.event_loop import EventLoop
 from ltps.logs.base import Event
 from ltps.server.node import ServerNode
@@ -32,7 +33,7 @@ from ltps.tensors.model import GroupSpec, ModelSpec, ParameterSpec
 from ltps.worker.control import WorkerControl
 from tests.support.jobs import wait_until
 
-NODES_PER_PROCESS = 100
+NODES_PER_PROCESS = 24
 MODEL = ModelSpec((ParameterSpec("weight", (64,), 0),), (GroupSpec("sgd", {"lr": 0.1}),))
 
 
@@ -71,6 +72,9 @@ class Testbed:
         ).start()
 
     def run_nodes(self, nodes: list[tuple[Role, int]]) -> None:
+        os.nice(10)
+        stalls._WATCHDOG_INTERVAL_S = 3600  # The watchdogs would only compete for the GIL.
+        time.sleep(1)
         for role, index in nodes:
             self.start_node(role, index)
         threading.Event().wait()

@@ -38,6 +38,8 @@ class PlacementController:
         """Whether each is staged."""
         self._probation_starts: dict[Peer, float] = {}
         """When each server joined, or last failed to receive a shard."""
+        self._failure_count = 0
+        self._retry_time = 0.0
         self._plan_inputs: object = None
         self._moves: dict[int, Peer] = {}
 
@@ -52,8 +54,11 @@ class PlacementController:
         if report.phase == "accepted":
             self._send_message(handover.source, messages.StartHandover(handover))
         elif report.phase == "staged":
-            self._handovers[handover] = True
+            self._handovers[handover], self._failure_count = True, 0
         else:
+            backoff_s = self._clock.failure_timeout_s * 2 ** min(self._failure_count, 6)
+            self._failure_count += 1
+            self._retry_time = self._clock.now + backoff_s
             self._probation_starts[handover.target] = self._clock.now
             self._cancel_handover(handover, report.error)
 
@@ -100,7 +105,7 @@ class PlacementController:
     def start_handovers(self) -> None:
         """Start the next batch of the planned moves, with at most one for each server."""
         generation, busy = self._generation, set[Peer]()
-        if self._handovers or not self._moves or not generation.is_assignment_applied():
+        if self._handovers or self._clock.now < self._retry_time:
             return
         for shard, target in self._moves.items():
             source = generation.placement.shard_servers[shard]
@@ -137,10 +142,8 @@ class PlacementController:
             key=lambda member: member.peer.index,
         )
         healthy = [member.peer for member in members if not member.exclusion]
-        working = placement.get_working_indexes()
-        proven = [
-            peer for peer in healthy if peer not in self._probation_starts or peer.index in working
-        ]
+        unproven = self._probation_starts.keys() - set(placement.shard_servers)
+        proven = [peer for peer in healthy if peer not in unproven]
         eligible = proven or healthy
         if not self._cluster.config.sync.aggregation:
             return eligible, []

@@ -5,6 +5,7 @@ within a site is measured, so a slow site link blames no server, and only differ
 servers count, so neither does an overloaded cluster.
 """
 
+import math
 import statistics
 from collections import Counter, defaultdict, deque
 
@@ -18,8 +19,9 @@ _WINDOW_TIMEOUT_COUNT = 1 / 3
 _WINDOW_COUNT = 12
 _MIN_SLOW_WINDOW_COUNT = 10
 _MIN_RATIO = 2.5
+_MIN_DIFFERENCE = 0.4
+"""Suffices in place of the ratio, which no fraction can reach if the others are 40% or more."""
 _MIN_FRACTIONS: dict[SlowCause, float] = {"cpu": 0.15, "link": 0.2, "disk": 0.5}
-"""In order of precedence: a lack of CPU time also delays transfers and writes."""
 _MAX_SLOW_SERVER_FRACTION = 0.25
 _DESCRIPTIONS = {
     "cpu": "its event loop was busy or waiting for a CPU",
@@ -36,7 +38,8 @@ class SlowServerDetector:
         """Of the last window."""
         self._window_start = (cluster.clock.now, -1)
         """A time and a step."""
-        self._history: dict[tuple[Member, SlowCause], deque[bool]] = {}
+        self._history: dict[tuple[Member, SlowCause], deque[tuple[float, float]]] = {}
+        """By window: the server's fraction, and that of comparable servers."""
         self._detections: dict[Slot, list[SlowCause]] = defaultdict(list)
 
     def exclude_slow_servers(self, placement: Placement, step: int) -> None:
@@ -62,16 +65,17 @@ class SlowServerDetector:
             if member in self._reports and sender_counts[member.peer.index] and not member.exclusion
         ]
         previous, self._history = self._history, {}
-        for cause, fractions in self._compute_fractions(servers).items():
-            for member in servers:
-                reference = _find_exceeded_reference(
-                    member, cause, fractions, placement, sender_counts
-                )
+        fractions = self._compute_fractions(servers)
+        for member in servers:
+            for cause, values in fractions.items():
+                reference = math.inf
+                if values[member] >= _MIN_FRACTIONS[cause]:
+                    reference = _compute_reference(member, cause, values, placement, sender_counts)
                 history = previous.get((member, cause), deque(maxlen=_WINDOW_COUNT))
-                history.append(reference is not None)
+                history.append((values[member], reference))
                 self._history[member, cause] = history
-                if reference is not None and sum(history) >= _MIN_SLOW_WINDOW_COUNT:
-                    self._exclude_server(member, cause, fractions[member], reference)
+            if finding := self._find_cause(member):
+                self._exclude_server(member, finding)
         # A server that is too slow to report in every window keeps its history.
         self._history = {
             key: value for key, value in previous.items() if key[0].is_responsive
@@ -98,19 +102,33 @@ class SlowServerDetector:
             fractions["disk"][member] = sum(report.disk_busy_count for report in reports) / count
         return fractions
 
-    def _exclude_server(
-        self, member: Member, cause: SlowCause, fraction: float, reference: float
-    ) -> None:
+    def _get_medians(self, member: Member, cause: SlowCause) -> list[float]:
+        return [
+            statistics.median(values) for values in zip(*self._history[member, cause], strict=True)
+        ]
+
+    def _find_cause(self, member: Member) -> SlowCause | None:
+        for cause in _MIN_FRACTIONS:
+            slow_count = sum(
+                fraction > min(_MIN_RATIO * reference, reference + _MIN_DIFFERENCE)
+                for fraction, reference in self._history[member, cause]
+            )
+            if slow_count >= _MIN_SLOW_WINDOW_COUNT:
+                # A lack of CPU time also delays transfers and writes.
+                fraction, reference = self._get_medians(member, "cpu")
+                return "cpu" if fraction > reference + _MIN_DIFFERENCE / 2 else cause
+        return None
+
+    def _exclude_server(self, member: Member, cause: SlowCause) -> None:
         servers = self._cluster.servers
         slow_count = sum(item.exclusion in _MIN_FRACTIONS for item in servers)
-        is_cpu_suspect = 2 * sum(self._history[member, "cpu"]) > _WINDOW_COUNT
-        if member.exclusion or slow_count >= max(1, _MAX_SLOW_SERVER_FRACTION * len(servers)):
+        if slow_count >= max(1, _MAX_SLOW_SERVER_FRACTION * len(servers)):
             return
+        fraction, reference = self._get_medians(member, cause)
         reason = (
             f"{_DESCRIPTIONS[cause]} {fraction:.0%} of the time, "
             f"against {reference:.0%} on comparable servers"
         )
-        cause = "cpu" if is_cpu_suspect else cause
         self._cluster.events.emit(SlowServerDetected(member.peer.name, cause, reason))
         self._detections[member.slot].append(cause)
         self._cluster.membership.exclude_server(member, cause)
@@ -127,16 +145,14 @@ def _count_senders(placement: Placement) -> Counter[int]:
     return counts
 
 
-def _find_exceeded_reference(
+def _compute_reference(
     member: Member,
     cause: SlowCause,
     fractions: dict[Member, float],
     placement: Placement,
     sender_counts: Counter[int],
-) -> float | None:
-    """Return the fraction of comparable servers, if that of `member` is far above it."""
-    if fractions[member] < _MIN_FRACTIONS[cause]:
-        return None
+) -> float:
+    """Return the fraction that comparable servers would have with the work of `member`."""
     shard_counts, index = Counter(peer.index for peer in placement.shard_servers), member.peer.index
     scaled = {
         other: fraction
@@ -150,9 +166,9 @@ def _find_exceeded_reference(
         if other is not member and (shard_counts[other.peer.index] or not shard_counts[index])
     }
     if not scaled:
-        return None
+        return math.inf
     reference = statistics.median(scaled.values())
     local = [value for other, value in scaled.items() if other.peer.site == member.peer.site]
     if cause == "link" and local:
         reference = max(reference, statistics.median(local))
-    return reference if fractions[member] > _MIN_RATIO * reference else None
+    return reference
