@@ -28,7 +28,8 @@ from ltps.coordinator.errors import (
     format_names,
 )
 from ltps.coordinator.leadership import Leadership
-from ltps.coordinator.membership import Member, Membership
+from ltps.coordinator.member import Member
+from ltps.coordinator.membership import Membership
 from ltps.coordinator.replicas import REPLICA_COUNT, get_active_stores
 from ltps.exchange.assignment import ExitCode
 

@@ -9,7 +9,7 @@ from ltps.control import messages
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.errors import format_names
 from ltps.coordinator.generation import RunningGeneration
-from ltps.coordinator.membership import Member
+from ltps.coordinator.member import Member
 from ltps.coordinator.replicas import ReplicaSet
 from ltps.logs.control_events import CheckpointDelayed, CheckpointSaved, CheckpointStarted
 

@@ -3,7 +3,8 @@
 from ltps.control.clock import ActiveClock
 from ltps.coordinator.catalog import Catalog
 from ltps.coordinator.leadership import Leadership
-from ltps.coordinator.membership import Member, Membership
+from ltps.coordinator.member import Member
+from ltps.coordinator.membership import Membership
 from ltps.coordinator.placement import Connectivity
 from ltps.coordinator.replicas import REPLICA_COUNT
 from ltps.coordinator.rollbacks import RollbackHistory
@@ -45,7 +46,7 @@ class Cluster:
         for member in self.servers:
             member.keeps_replicas = not (has_enough_stores and member in excluded)
         self.catalog.merge_reports(self.servers)
-        connected_servers = self.membership.get_connected_servers()
+        connected_servers = list(filter(self.membership.detector.is_connected, self.servers))
         self.membership.set_majority_contact(self.catalog.has_majority(connected_servers))
         self.connectivity.update_paths(self.servers, self.catalog.generation)
 

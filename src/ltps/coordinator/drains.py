@@ -5,7 +5,7 @@ from ltps.coordinator.checkpoints import CheckpointScheduler
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.errors import format_names
 from ltps.coordinator.generation import RunningGeneration
-from ltps.coordinator.membership import Member
+from ltps.coordinator.member import Member
 from ltps.logs.control_events import DrainStarted, ServerDrained
 
 

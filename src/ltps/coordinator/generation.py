@@ -7,7 +7,7 @@ from ltps.control.peer_list import DeltaEncoder, PeerList
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.errors import JobError, format_names
 from ltps.coordinator.hung_scripts import HungScriptDetector
-from ltps.coordinator.membership import Member
+from ltps.coordinator.member import Member
 from ltps.coordinator.readers import ReaderTracker
 from ltps.exchange.assignment import ExitCode
 from ltps.link.interfaces import Peer, PeerId
@@ -290,8 +290,10 @@ class RunningGeneration:
             self._membership.members.get(peer.peer_id),
             self._cluster.connectivity,
         )
-        if self._membership.is_lost(peer.peer_id):
-            self._evict_peer(peer, "no contact with the coordinator within the failure timeout")
+        if self._membership.is_lost(peer.peer_id) and (
+            member or not self._membership.is_incomplete()
+        ):
+            self._evict_peer(peer, _NO_CONTACT)
         elif (
             member
             and connectivity.is_settled
@@ -312,9 +314,11 @@ class RunningGeneration:
 
     def _admit_workers(self, workers: PeerList) -> None:
         """Add the ready workers to `workers`."""
-        for member in self._cluster.get_ready_workers(self.servers):
-            if member.peer.peer_id not in workers and self.readers.reclaim_partition(
-                member.peer.index, self.get_step_range()[0]
+        for member in self._membership.get_members("worker"):
+            if (
+                member.peer.peer_id not in workers
+                and self._cluster.connectivity.can_join(member, self.servers)
+                and self.readers.reclaim_partition(member.peer.index, self.get_step_range()[0])
             ):
                 workers[member.peer.peer_id] = member.peer
                 self._finish_steps.pop(member.peer.index, None)

@@ -2,7 +2,7 @@
 
 from ltps.config.schema import JobConfig
 from ltps.control.clock import ActiveClock, get_hang_timeout
-from ltps.coordinator.membership import Member
+from ltps.coordinator.member import Member
 from ltps.link.interfaces import PeerId
 
 

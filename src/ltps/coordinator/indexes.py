@@ -1,31 +1,48 @@
 """Assigns cluster-wide indexes that stay the same when a process or the job restarts."""
 
 import itertools
+from collections import defaultdict
 from collections.abc import Callable
 
 from ltps.config.schema import ClusterSection
 from ltps.control.messages import Slot
 from ltps.coordinator.leadership import IndexRecord
+from ltps.link.interfaces import Role
 
 
 class IndexTable:
     def __init__(self, cluster: ClusterSection, records: list[IndexRecord]) -> None:
         self._cluster = cluster
-        self.records = [
-            record
-            for record in records
-            if record.slot.role != "worker" or record.index < cluster.worker_count
-        ]
-        """Replaced, never modified, on a change."""
+        self._by_slot: dict[Slot, IndexRecord] = {}
+        self._by_role: dict[Role, dict[int, IndexRecord]] = defaultdict(dict)
+        self._unused_indexes: dict[str, list[int]] = defaultdict(list)
+        """By site: its block of worker indexes, descending. Used ones are dropped lazily."""
+        self._persistent_records: list[IndexRecord] | None = None
+        for index, site in reversed(list(enumerate(self.get_partition_sites()))):
+            self._unused_indexes[site].append(index)
+        for record in records:
+            if record.slot.role != "worker" or record.index < cluster.worker_count:
+                self.assign_index(record.slot, record.index, record.site)
+
+    def get_persistent_records(self) -> list[IndexRecord]:
+        """Return the records of servers and workers. The list is replaced, never modified."""
+        if self._persistent_records is None:
+            records = self._by_slot.values()
+            self._persistent_records = [item for item in records if item.slot.role != "launcher"]
+        return self._persistent_records
 
     def find_index(self, slot: Slot) -> int | None:
-        return next((record.index for record in self.records if record.slot == slot), None)
+        return record.index if (record := self._by_slot.get(slot)) else None
 
     def choose_index(
         self, slot: Slot, site: str, can_reassign: Callable[[IndexRecord], bool]
     ) -> int | None:
         """Return an index for a new slot, preferably one of `site`, or None if all are in use."""
-        records = {record.index: record for record in self.records if record.slot.role == slot.role}
+        records, unused = self._by_role[slot.role], self._unused_indexes[site]
+        while slot.role == "worker" and unused:
+            if unused[-1] not in records:
+                return unused[-1]
+            unused.pop()
         indexes = (
             index
             for index in (
@@ -40,18 +57,17 @@ class IndexTable:
 
     def assign_index(self, slot: Slot, index: int, site: str) -> None:
         assigned = IndexRecord(slot, index, site)
-        if assigned not in self.records:
-            others = [
-                record
-                for record in self.records
-                if record.slot != slot and (record.slot.role, record.index) != (slot.role, index)
-            ]
-            self.records = [*others, assigned]
+        records, previous = self._by_role[slot.role], self._by_slot.get(slot)
+        if previous == assigned:
+            return
+        for replaced in filter(None, {previous, records.get(index)}):
+            del records[replaced.index], self._by_slot[replaced.slot]
+        records[index] = self._by_slot[slot] = assigned
+        self._persistent_records = None
 
     def get_partition_sites(self) -> list[str]:
         count, names = self._cluster.worker_count, self._cluster.sites
         sites = [names[index * len(names) // count] for index in range(count)]
-        for record in self.records:
-            if record.slot.role == "worker":
-                sites[record.index] = record.site
+        for record in self._by_role["worker"].values():
+            sites[record.index] = record.site
         return sites

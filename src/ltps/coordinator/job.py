@@ -19,7 +19,7 @@ from ltps.coordinator.drains import DrainTracker
 from ltps.coordinator.errors import JobError, MetadataPendingError, RecoveryBlockedError
 from ltps.coordinator.generation import RunningGeneration
 from ltps.coordinator.leadership import Leadership
-from ltps.coordinator.membership import Member
+from ltps.coordinator.member import Member
 from ltps.coordinator.placement_changes import PlacementController
 from ltps.coordinator.recovery import RecoveryAttempt
 from ltps.coordinator.replicas import list_replicas, sort_replicas
@@ -113,8 +113,8 @@ class JobController:
             self.may_exit = self._shutdown.announce_outcome(self.job_outcome)
         if self._scripts.has_requests():
             self._scripts.serve_requests(self._list_script_workers())
-        metadata, records = self._leadership.metadata, self._membership.indexes.records
-        indexes = [record for record in records if record.slot.role != "launcher"]
+        metadata = self._leadership.metadata
+        indexes = self._membership.indexes.get_persistent_records()
         if metadata.indexes != indexes:
             self._leadership.metadata = msgspec.structs.replace(metadata, indexes=indexes)
 

@@ -1,82 +1,23 @@
-"""The registered processes and the failure detector.
+"""The registered processes.
 
 A member that is silent is only *unresponsive*, and may come back. *Eviction* is permanent: it
 applies to a process that has exited or been replaced, and to a worker that left a generation.
 """
 
-import math
-from collections import deque
-from dataclasses import dataclass, field
-
-from ltps.checkpoint.format import CheckpointId
 from ltps.control import messages
-from ltps.control.clock import HEARTBEATS_PER_TIMEOUT, ActiveClock
-from ltps.control.peer_list import DeltaEncoder, PeerList
+from ltps.control.clock import ActiveClock
+from ltps.control.peer_list import DeltaEncoder
 from ltps.control.placement_messages import ExcludeServer
-from ltps.control.probing import get_probe_count
 from ltps.control.session import MAX_FENCED_COUNT
+from ltps.coordinator.failure_detector import FailureDetector
 from ltps.coordinator.indexes import IndexTable
 from ltps.coordinator.leadership import IndexRecord
-from ltps.coordinator.overflow_meter import OverflowMeter
+from ltps.coordinator.member import Member
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.link.interfaces import Message, NodeContext, Peer, PeerId, Role
 from ltps.logs.control_events import NodeJoined, NodeLost
 
-_SILENCE_TIMEOUT_COUNT = 1 + 3 / HEARTBEATS_PER_TIMEOUT
-"""A pause just below the failure timeout is preceded and followed by a heartbeat interval."""
-_ECHO_TIMEOUT_COUNT = 2
 _REMOVAL_TIMEOUT_COUNT = 5
-_PROBE_DELAY_TICK_COUNT = 4
-_PROBE_BUDGET = 4096
-"""Per tick."""
-
-
-@dataclass(eq=False)
-class Member:
-    """One session of one process. Times are readings of the ActiveClock."""
-
-    peer: Peer
-    registration: messages.Register
-    registration_time: float
-    last_heard: float
-    last_echo: float
-    responsive_since: float
-    chunk_size: int
-    is_responsive: bool = True
-    heartbeat: messages.Heartbeat | None = None
-    report_time: float = -math.inf
-    """`heartbeat` was sent after this time."""
-    round_trip_s: float = 0
-    is_script_waiting: bool = False
-    load_reports: deque[messages.LoadReport] = field(default_factory=lambda: deque(maxlen=256))
-    generation: int = 0
-    """The generation whose placement the member has."""
-    known_placement: messages.Placement | None = None
-    known_peers: PeerList | None = None
-    known_workers: PeerList | None = None
-    declaration: messages.ModelDeclared | None = None
-    finish: messages.WorkerFinished | None = None
-    exclusion: messages.Exclusion | None = None
-    keeps_replicas: bool = True
-    """False for a server that is leaving or has a slow disk, if enough others remain."""
-    stores: list[messages.StoreReport] = field(default_factory=list)
-    corrupt_replicas: set[tuple[CheckpointId, str, str]] = field(default_factory=set)
-
-    @property
-    def slot(self) -> messages.Slot:
-        return self.registration.slot
-
-    def add_replica(self, checkpoint_id: CheckpointId, part: str, store_id: str | None) -> None:
-        """Record an intact part that the server has written since its last report."""
-        for report in self.stores:
-            if report.store_id == store_id:
-                report.parts.append((checkpoint_id, [part]))
-                self.corrupt_replicas.discard((checkpoint_id, part, store_id))
-
-    def get_steps(self, generation: int) -> tuple[int, int] | None:
-        if self.heartbeat and self.heartbeat.generation == generation:
-            return self.heartbeat.steps
-        return None
 
 
 class Membership:
@@ -84,6 +25,7 @@ class Membership:
         self, context: NodeContext, clock: ActiveClock, indexes: list[IndexRecord]
     ) -> None:
         self.members: dict[PeerId, Member] = {}
+        self.detector = FailureDetector(context.network, clock, self.members)
         self.eviction_reasons: dict[PeerId, str] = {}
         self.indexes = IndexTable(context.config.cluster, indexes)
         self.has_job_started = False
@@ -93,14 +35,15 @@ class Membership:
         self._context = context
         self._network = context.network
         self._clock = clock
-        self._overflow_meter = OverflowMeter(context.network, clock)
-        self._start_time = self._newest_echo = self._probe_time = clock.now
+        self._settings = messages.get_shared_settings(context.config)
+        self._start_time = clock.now
         self._is_successor = False
         """Whether an earlier leader started or ended the job."""
         self._contact_since: float | None = None
         self._first_worker: messages.Register | None = None
         self._waiting: dict[PeerId, messages.Register] = {}
         self._by_role: dict[Role, dict[int, Member]] = {"server": {}, "worker": {}, "launcher": {}}
+        self._by_slot: dict[messages.Slot, Member] = {}
         self._exited: dict[PeerId, float] = {}
         """When each presumably dead process was last heard."""
         self._fenced_slots: dict[messages.Slot, PeerId] = {}
@@ -122,16 +65,8 @@ class Membership:
 
     def is_incomplete(self) -> bool:
         """Return whether running processes may not yet have found this leader."""
-        return self._is_successor and not self._clock.has_elapsed(self._start_time)
-
-    def get_connected_servers(self) -> list[Member]:
-        """Return the servers that show, sooner than a timeout would, that the network works."""
-        return [
-            member
-            for member in self.get_members("server")
-            if not self._clock.has_elapsed(member.last_heard, _SILENCE_TIMEOUT_COUNT / 2)
-            and not self._clock.has_elapsed(member.last_echo, _ECHO_TIMEOUT_COUNT / 2)
-        ]
+        idle_s = self._clock.get_idle_tick_count("launcher") * self._clock.tick_interval_s
+        return self._is_successor and not self._clock.has_elapsed(self._start_time + idle_s)
 
     def set_majority_contact(self, has_contact: bool) -> None:
         if not has_contact:
@@ -141,7 +76,7 @@ class Membership:
 
     def _describe_mismatch(self, registration: messages.Register) -> str | None:
         host = f"host {registration.slot.host_id}"
-        for key, value in messages.get_shared_settings(self._context.config).items():
+        for key, value in self._settings.items():
             if (actual := registration.settings.get(key)) != value:
                 return f"{key} is {actual!r} on {host}, but {value!r} on the coordinator"
         for name, digest in registration.source_digests.items():
@@ -171,45 +106,14 @@ class Membership:
             self._waiting[source] = registration
 
     def handle_heartbeat(self, source: PeerId, heartbeat: messages.Heartbeat, term: int) -> None:
-        now = self._clock.now
         if source in self._exited:
-            self._exited[source] = now
-        member = self.members.get(source)
-        if member is None or (member.heartbeat and heartbeat.sequence <= member.heartbeat.sequence):
-            return
-        if self._clock.has_elapsed(member.last_heard, _SILENCE_TIMEOUT_COUNT / 2):
-            member.responsive_since = now
-        member.heartbeat, member.last_heard = heartbeat, now
-        member.chunk_size = heartbeat.chunk_size
-        if heartbeat.load:
-            member.load_reports.append(heartbeat.load)
-        member.is_script_waiting = heartbeat.is_script_waiting
-        if heartbeat.term == term:
-            member.report_time = heartbeat.leader_time
-            delay_s = (
-                now - heartbeat.leader_time - self._clock.get_heartbeat_period(member.peer.role)
-            )
-            member.round_trip_s = min(member.round_trip_s, max(delay_s, 0))
-            member.last_echo = max(member.last_echo, heartbeat.leader_time)
-            self._newest_echo = max(self._newest_echo, heartbeat.leader_time)
-
-    def handle_probe(self, source: PeerId, probe: messages.SessionProbe) -> None:
-        if member := self.members.get(source):
-            member.last_heard = self._clock.now
-            member.last_echo = max(member.last_echo, probe.leader_time)
-            member.round_trip_s = self._clock.now - probe.leader_time
-
-    def handle_blocked_workers(self, report: messages.WorkersBlocked) -> None:
-        """Count the launcher's report as a heartbeat of each worker that it names."""
-        for peer_id in report.peer_ids:
-            if (member := self.members.get(peer_id)) and member.is_responsive:
-                member.last_heard = member.last_echo = self._clock.now
-                member.is_script_waiting = False
+            self._exited[source] = self._clock.now
+        self.detector.handle_heartbeat(source, heartbeat, term)
 
     def handle_child_exit(self, report: messages.ChildExited) -> None:
         if report.slot.role == "coordinator":
             return
-        member = self._find_member(report.slot)
+        member = self._by_slot.get(report.slot)
         peer_id = report.peer_id
         # A report without an incarnation may have been overtaken by the restarted process.
         if peer_id is None and member and self._clock.has_elapsed(member.registration_time, 0.5):
@@ -243,10 +147,11 @@ class Membership:
 
     def update_members(self, should_log: bool) -> None:
         """Apply timeouts, admit waiting processes and send the changes of the peer lists."""
-        self._discount_overflow()
-        for member in self.members.values():
-            self._update_responsiveness(member, should_log)
-        self._probe_silent_members()
+        for member, reason in self.detector.update_responsiveness().items():
+            if reason is None:
+                self._log_join(member)
+            elif should_log and member.peer.role != "launcher":
+                self._context.events.emit(NodeLost(member.peer.name, reason))
         self._waiting = {
             peer_id: registration
             for peer_id, registration in self._waiting.items()
@@ -261,56 +166,6 @@ class Membership:
 
     def _is_detector_reliable(self) -> bool:
         return self._contact_since is not None and self._clock.has_elapsed(self._contact_since)
-
-    def _discount_overflow(self) -> None:
-        """Heartbeats that this coordinator's socket dropped are no evidence of a failure."""
-        if overflow_s := self._overflow_meter.measure_overflow_time():
-            for member in self.members.values():
-                if member.is_responsive:
-                    member.last_heard = min(member.last_heard + overflow_s, self._clock.now)
-                    member.last_echo = min(member.last_echo + overflow_s, self._clock.now)
-
-    def _probe_silent_members(self) -> None:
-        clock = self._clock
-        if clock.now - self._probe_time < 0.9 * clock.tick_interval_s:
-            return
-        self._probe_time = clock.now
-        silent: dict[PeerId, float] = {}
-        for role, members in self._by_role.items():
-            period_s = clock.get_heartbeat_period(role)
-            min_time = clock.now - period_s - _PROBE_DELAY_TICK_COUNT * clock.tick_interval_s
-            for member in members.values():
-                # A heartbeat echoes the reply to the previous one.
-                delay_s = min_time - min(member.last_heard, member.last_echo + period_s)
-                if delay_s > 0 and member.is_responsive:
-                    # More probes would only lengthen the queue that delays a congested path.
-                    delay_s -= 2 * member.round_trip_s
-                    silent[member.peer.peer_id] = 1 + 2 * delay_s / clock.tick_interval_s
-        probe = messages.SessionProbe(clock.now)
-        # The answers would add to an overload, during which silence is discounted anyway.
-        budget = 0 if self._overflow_meter.is_overloaded else _PROBE_BUDGET
-        for peer_id, tick_count in silent.items():
-            for _ in range(get_probe_count(tick_count, budget, len(silent))):
-                self._network.send_unreliable(peer_id, probe)
-
-    def _update_responsiveness(self, member: Member, should_log: bool) -> None:
-        timeout_s = self._clock.failure_timeout_s
-        idle_s = self._clock.get_idle_tick_count(member.peer.role) * self._clock.tick_interval_s
-        silence_s = self._clock.now - member.last_heard - idle_s
-        is_silent = silence_s > _SILENCE_TIMEOUT_COUNT * timeout_s
-        # If all echoes are old, this coordinator is backlogged or cannot send.
-        echo_age_s = self._newest_echo - member.last_echo - idle_s
-        lacks_echo = echo_age_s > _ECHO_TIMEOUT_COUNT * timeout_s
-        if member.is_responsive != (is_silent or lacks_echo):
-            return
-        member.is_responsive = not member.is_responsive
-        member.responsive_since = self._clock.now
-        if member.is_responsive:
-            self._log_join(member)
-        elif should_log and member.peer.role != "launcher":
-            cause = "sent no heartbeat" if is_silent else "received nothing from the coordinator"
-            reason = f"{cause} within cluster.failure_timeout_s={timeout_s:g}"
-            self._context.events.emit(NodeLost(member.peer.name, reason))
 
     def _admit_process(self, source: PeerId, registration: messages.Register) -> bool:
         """Return False if the process must wait for an index."""
@@ -342,7 +197,7 @@ class Membership:
             member.stores, member.exclusion = status.stores, status.exclusion
             member.generation = status.placement.generation if status.placement else 0
             self.server_change_time = now
-        self.members[source] = self._by_role[slot.role][index] = member
+        self.members[source] = self._by_role[slot.role][index] = self._by_slot[slot] = member
         self.indexes.assign_index(slot, index, registration.site)
         self._network.add_peer(peer)
         self.send_message(member, messages.Registered(registration.session_number, peer))
@@ -352,7 +207,7 @@ class Membership:
     def _replace_members(self, source: PeerId, slot: messages.Slot, holder: Member | None) -> None:
         if source in self.members:
             self._remove_member(self.members[source])
-        if predecessor := self._find_member(slot):
+        if predecessor := self._by_slot.get(slot):
             self.evict_process(predecessor.peer.peer_id, "the process was restarted")
         if fenced_id := self._fenced_slots.pop(slot, None):
             self._exited[fenced_id] = self._clock.now
@@ -377,10 +232,6 @@ class Membership:
 
         return self.indexes.choose_index(registration.slot, registration.site, can_reassign)
 
-    def _find_member(self, slot: messages.Slot) -> Member | None:
-        members = self._by_role[slot.role].values()
-        return next((member for member in members if member.slot == slot), None)
-
     def _evict_exited(self, peer_id: PeerId, reason: str) -> None:
         self.evict_process(peer_id, reason)
         self._exited[peer_id] = self._clock.now
@@ -389,7 +240,7 @@ class Membership:
         if member.peer.role == "server" and member.is_responsive:
             self.server_change_time = self._clock.now
         member.is_responsive = False
-        del self.members[member.peer.peer_id]
+        del self.members[member.peer.peer_id], self._by_slot[member.slot]
         del self._by_role[member.peer.role][member.peer.index]
 
     def _log_join(self, member: Member) -> None:

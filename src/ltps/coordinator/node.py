@@ -12,7 +12,7 @@ from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.link.interfaces import ChunkBatch, Message, NodeContext, Peer, PeerId
 
 _MIN_UPDATE_INTERVAL_S = 0.002
-_UPDATE_INTERVAL_PER_MEMBER_S = 50e-6
+_UPDATE_INTERVAL_PER_MEMBER_S = 25e-6
 """An update takes time linear in the member count, so larger clusters batch more messages."""
 _MAX_EVICTION_REASON_LENGTH = 100
 _MAX_METADATA_ERROR_LENGTH = 200
@@ -72,9 +72,9 @@ class Coordinator:
             self._clock.advance(now)
         membership = job.cluster.membership
         if isinstance(message, messages.SessionProbe):
-            membership.handle_probe(source, message)
+            membership.detector.handle_probe(source, message)
         elif isinstance(message, messages.WorkersBlocked):
-            membership.handle_blocked_workers(message)
+            membership.detector.handle_blocked_workers(message)
         elif not isinstance(message, messages.Heartbeat):
             job.handle_message(source, message)
             self._has_input = True

@@ -8,7 +8,8 @@ from ltps.control.clock import ActiveClock
 from ltps.control.messages import Slot
 from ltps.control.reachability import UNREACHABLE_TIMEOUT_COUNT
 from ltps.coordinator.errors import format_names
-from ltps.coordinator.membership import Member, Membership
+from ltps.coordinator.member import Member
+from ltps.coordinator.membership import Membership
 from ltps.coordinator.replicas import REPLICA_COUNT, Stores
 
 

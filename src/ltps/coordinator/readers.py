@@ -12,7 +12,7 @@ from ltps.control.messages import Placement
 from ltps.control.reader_messages import PartitionsAssigned, ReaderStatus
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.errors import format_names
-from ltps.coordinator.membership import Member
+from ltps.coordinator.member import Member
 from ltps.logs.training_events import ReadersChanged
 
 

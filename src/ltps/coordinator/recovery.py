@@ -16,7 +16,7 @@ from ltps.control import messages
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.errors import JobError, RecoveryBlockedError, format_names
 from ltps.coordinator.generation import RunningGeneration
-from ltps.coordinator.membership import Member
+from ltps.coordinator.member import Member
 from ltps.coordinator.placement import place_shards, select_servers
 from ltps.coordinator.replicas import (
     REPLICA_COUNT,

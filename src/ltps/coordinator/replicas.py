@@ -7,7 +7,8 @@ from ltps.checkpoint.format import CheckpointId, PartInfo
 from ltps.checkpoint.replication import PartLocation, Replica
 from ltps.control import messages
 from ltps.control.clock import ActiveClock
-from ltps.coordinator.membership import Member, Membership
+from ltps.coordinator.member import Member
+from ltps.coordinator.membership import Membership
 
 REPLICA_COUNT = 2
 

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from ltps.control import script_messages as messages
 from ltps.coordinator.cluster import Cluster
-from ltps.coordinator.membership import Member
+from ltps.coordinator.member import Member
 from ltps.link.interfaces import Message
 from ltps.logs.training_events import MetricsLogged
 

@@ -3,7 +3,7 @@
 from ltps.control import messages
 from ltps.control.session import EXPORTING_EXIT_CODES
 from ltps.coordinator.cluster import Cluster
-from ltps.coordinator.membership import Member
+from ltps.coordinator.member import Member
 from ltps.exchange.assignment import Outcome
 from ltps.link.interfaces import PeerId
 

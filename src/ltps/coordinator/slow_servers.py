@@ -11,7 +11,7 @@ from collections import Counter, defaultdict, deque
 
 from ltps.control.messages import LoadReport, Placement, Slot, SlowCause
 from ltps.coordinator.cluster import Cluster
-from ltps.coordinator.membership import Member
+from ltps.coordinator.member import Member
 from ltps.logs.control_events import SlowServerDetected
 
 _WINDOW_TIMEOUT_COUNT = 1 / 3

@@ -7,7 +7,7 @@ from ltps.checkpoint.warm_start.plan import get_patch_name
 from ltps.control.warm_start_messages import InspectWarmStart, WarmStartInspected
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.errors import JobError, RecoveryBlockedError
-from ltps.coordinator.membership import Member
+from ltps.coordinator.member import Member
 from ltps.exchange.assignment import ExitCode
 
 

@@ -99,6 +99,10 @@ class DatagramSocket:
                 self._delayed = grow_delay_queue(self._delayed)
         return input_time
 
+    def set_quiet_interval(self, interval_s: float) -> None:
+        """Let light input from many peers wait this long: a wake-up costs more than a datagram."""
+        self._loop_state["quiet_interval"] = interval_s
+
     def get_rejected_count(self) -> int:
         return int(self._receiver.buffers[0][socket_reader.REJECTED_COUNT])
 

@@ -26,6 +26,7 @@ _MAX_WAIT_S = 0.25
 _LINGER_S = 0.3
 _LINGER_POLL_INTERVAL_S = 0.002
 _MIN_IO_THREAD_CPU_COUNT = 3
+_COORDINATOR_BATCH_INTERVAL_S = 0.02
 _GIL_SWITCH_INTERVAL_S = 0.0005
 """Python's default of 5 ms would delay every acknowledgment while the script runs bytecode."""
 
@@ -146,3 +147,5 @@ class EventLoop:
         self._has_chosen_threads = True
         if identity.role == "server" and len(os.sched_getaffinity(0)) >= _MIN_IO_THREAD_CPU_COUNT:
             self._socket.start_threads()
+        elif identity.role == "coordinator":
+            self._socket.set_quiet_interval(_COORDINATOR_BATCH_INTERVAL_S)

@@ -44,6 +44,7 @@ _MAX_UNSENT_COUNT = 768
 _BACKLOG_CHECK_INTERVAL_S = 0.001
 _BATCH_INTERVAL_PER_PEER_S = 20e-6
 _MAX_BATCH_INTERVAL_S = 0.0005
+_MAX_QUIET_BURST_COUNT = 64
 _MAX_HOLD_S = 0.004
 """How long chunks wait for the rest of their transfer, which saves the node a call per quantum."""
 
@@ -54,6 +55,9 @@ class LoopState(Record):
     ready_time: float
     """When the work that ended the last wait became due."""
     busy_time: float
+    quiet_interval: float
+    """Replaces `_MAX_BATCH_INTERVAL_S` while traffic is light, in a process off the step path."""
+    input_count: int
 
 
 @jitable
@@ -121,11 +125,14 @@ def run_link(
             link_timer = min(link_timer, now + _BACKLOG_CHECK_INTERVAL_S)
         # With many peers, a minimum interval between reads makes their batches larger.
         excess_count = max(shared.pool.peer_count - UNDELAYED_PEER_COUNT, 0)
-        interval = min(excess_count * _BATCH_INTERVAL_PER_PEER_S, _MAX_BATCH_INTERVAL_S)
+        is_quiet = max(burst_count, state.input_count) < _MAX_QUIET_BURST_COUNT
+        max_interval = max(_MAX_BATCH_INTERVAL_S, state.quiet_interval * is_quiet)
+        interval = min(excess_count * _BATCH_INTERVAL_PER_PEER_S, max_interval)
         deadline, wait_time = min(min(timer, link_timer), delivery_time), read_time()
         pause_end = min(state.input_time + interval * (not has_waiting_senders), deadline)
         burst_count, is_woken = receive_bursts(receiver, pause_end, deadline, held_row_count)
         state.input_time = now = read_time()
+        state.input_count = burst_count
         state.busy_time += wait_time - (state.ready_time or wait_time)
         for index in range(burst_count):
             deadline = min(deadline, receiver.batch.headers[index].arrival_time)

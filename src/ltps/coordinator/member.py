@@ -1,0 +1,58 @@
+"""What a coordinator knows about one registered process."""
+
+import math
+from collections import deque
+from dataclasses import dataclass, field
+
+from ltps.checkpoint.format import CheckpointId
+from ltps.control import messages
+from ltps.control.peer_list import PeerList
+from ltps.link.interfaces import Peer
+
+
+@dataclass(eq=False)
+class Member:
+    """One session of one process. Times are readings of the ActiveClock."""
+
+    peer: Peer
+    registration: messages.Register
+    registration_time: float
+    last_heard: float
+    last_echo: float
+    responsive_since: float
+    chunk_size: int
+    is_responsive: bool = True
+    heartbeat: messages.Heartbeat | None = None
+    report_time: float = -math.inf
+    """`heartbeat` was sent after this time."""
+    round_trip_s: float = 0
+    is_script_waiting: bool = False
+    load_reports: deque[messages.LoadReport] = field(default_factory=lambda: deque(maxlen=256))
+    generation: int = 0
+    """The generation whose placement the member has."""
+    known_placement: messages.Placement | None = None
+    known_peers: PeerList | None = None
+    known_workers: PeerList | None = None
+    declaration: messages.ModelDeclared | None = None
+    finish: messages.WorkerFinished | None = None
+    exclusion: messages.Exclusion | None = None
+    keeps_replicas: bool = True
+    """False for a server that is leaving or has a slow disk, if enough others remain."""
+    stores: list[messages.StoreReport] = field(default_factory=list)
+    corrupt_replicas: set[tuple[CheckpointId, str, str]] = field(default_factory=set)
+
+    @property
+    def slot(self) -> messages.Slot:
+        return self.registration.slot
+
+    def add_replica(self, checkpoint_id: CheckpointId, part: str, store_id: str | None) -> None:
+        """Record an intact part that the server has written since its last report."""
+        for report in self.stores:
+            if report.store_id == store_id:
+                report.parts.append((checkpoint_id, [part]))
+                self.corrupt_replicas.discard((checkpoint_id, part, store_id))
+
+    def get_steps(self, generation: int) -> tuple[int, int] | None:
+        if self.heartbeat and self.heartbeat.generation == generation:
+            return self.heartbeat.steps
+        return None
