@@ -30,7 +30,7 @@ CONDITIONS = st.builds(
 )
 OPERATIONS = st.tuples(
     st.permutations(range(3)),
-    st.sampled_from(["message", "chunks", "cancelled_chunks", "block"]),
+    st.sampled_from(["message", "chunks", "chunks", "block"]),
     st.sampled_from(Priority),
     st.sampled_from([0, 1, 2, 7, 40, 300]),
     st.sampled_from([0, 0.001, 0.05, 2]),
@@ -54,7 +54,7 @@ def test_everything_reliable_arrives_and_traffic_then_stops(conditions, operatio
             message = NumberedMessage(number, network.random.randbytes(size * size))
             endpoint.send_message(peer_id, message, priority)
             messages.append(((source, destination, priority), message))
-        elif kind == "chunks":
+        else:
             unsent_numbers.add(number)
             endpoint.send_chunks(
                 peer_id,
@@ -65,12 +65,6 @@ def test_everything_reliable_arrives_and_traffic_then_stops(conditions, operatio
                 on_sent=lambda n=number: unsent_numbers.remove(n),
             )
             chunks.append((destination, batch))
-        else:
-            transfer = endpoint.send_chunks(
-                peer_id, batch, priority, repair=True, protect=number % 3 > 0
-            )
-            network.run_for(pause_s)
-            transfer.cancel()
         network.run_for(pause_s)
     network.run_for(120)
 
@@ -117,22 +111,8 @@ def test_a_message_from_on_sent_follows_the_chunks():
     assert receiver.node.chunks == list_chunks(chunks)
 
 
-def test_cancel_stops_a_transfer_and_its_callback():
-    network = VirtualNetwork(Conditions(loss=0.2))
-    sender, receiver = network.add_pair()
-    transfer = sender.endpoint.send_chunks(
-        receiver.peer.peer_id, create_chunks(5000), Priority.ROWS, repair=True, on_sent=pytest.fail
-    )
-    assert network.run_until(lambda: len(receiver.node.chunks) > 100)
-    transfer.cancel()
-    transfer.cancel()
-    sent_count = network.sent_count
-    network.run_for(5)
-    assert network.sent_count - sent_count < 30
-
-
 @pytest.mark.parametrize("is_message", [True, False])
-def test_a_lost_tail_is_repaired_although_the_next_transfer_is_cancelled(is_message):
+def test_a_lost_tail_is_repaired_although_its_status_is_lost_too(is_message):
     network = VirtualNetwork()
     sender, receiver = network.add_pair()
     endpoint, peer_id = sender.endpoint, receiver.peer.peer_id
@@ -142,10 +122,8 @@ def test_a_lost_tail_is_repaired_although_the_next_transfer_is_cancelled(is_mess
         endpoint.send_message(peer_id, NumberedMessage(1, bytes(2000)), Priority.ROWS)
     else:
         endpoint.send_chunks(peer_id, create_chunks(1), Priority.ROWS, repair=True)
-    transfer = endpoint.send_chunks(peer_id, create_chunks(50), Priority.ROWS)
     endpoint.poll(network.scheduler.now)
-    assert endpoint.take_bursts()  # The pacer's first quantum is lost.
-    transfer.cancel()
+    assert endpoint.take_bursts()
     assert network.run_until(lambda: len(receiver.node.messages + receiver.node.chunks) >= 2)
 
 
@@ -182,12 +160,13 @@ def test_workers_behind_a_relay_take_no_share_of_the_receive_capacity():
     assert endpoint.peer_count == 200
     for peer in peers[200:]:
         endpoint.add_peer(peer)
+        endpoint.send_chunks(peer.peer_id, create_chunks(1), Priority.PARAMETERS)
     assert endpoint.peer_count == 171
     endpoint.send_chunks(peers[0].peer_id, create_chunks(1), Priority.PARAMETERS)
     assert endpoint.peer_count == 172
-    for peer in peers[200:]:
+    for peer in (peers[0], *peers[200:]):
         endpoint.remove_peer(peer.peer_id)
-    assert endpoint.peer_count == 200
+    assert endpoint.peer_count == 199
 
 
 def test_misuse_raises():

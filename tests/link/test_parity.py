@@ -126,6 +126,19 @@ def test_repaired_transfers_rarely_need_a_round_trip(count):
     assert late_count <= 5
 
 
+@pytest.mark.parametrize("delay_s", [0.02, 0.2, 2])
+def test_a_late_datagram_does_not_repeat_a_recovered_chunk(delay_s):
+    network, sender, receiver = create_pair(0.2, duplication=0.5, duplicate_delay_s=delay_s)
+    chunks = create_chunks(1500)
+    for start in range(0, len(chunks), 5):
+        batch = chunks[start : start + 5]
+        sender.endpoint.send_chunks(receiver.peer.peer_id, batch, Priority.GRADIENTS, protect=True)
+        network.run_for(0.01)
+    network.run_for(delay_s)
+    assert receiver.node.recovered_count > 100
+    assert len(receiver.node.chunks) == len(set(receiver.node.chunks))
+
+
 def test_group_numbers_wrap_around():
     network, sender, receiver = create_pair(0.2)
     sender.endpoint.tables.connections["sent_group_count"] = 2**32 - 3

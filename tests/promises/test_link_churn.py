@@ -6,6 +6,7 @@ To run other seeds: `PROMISE_SEEDS="$(seq 100 139)" pytest tests/promises -k lin
 import functools
 import math
 import random
+import weakref
 from collections import Counter, defaultdict
 
 import numpy as np
@@ -19,14 +20,13 @@ from tests.promises.record import SEEDS
 
 
 class ChurningNode(Recorder):
-    """Also sends, cancels and replaces peers from inside the endpoint's callbacks."""
+    """Also sends and replaces peers from inside the endpoint's callbacks."""
 
     def __init__(self, cluster: "ChurningCluster", process: VirtualProcess) -> None:
         super().__init__()
         self._cluster, self._process = cluster, process
         self.messages_by_channel = defaultdict(list)
         self.chunk_counts = Counter()
-        self.transfers = []
 
     def handle_message(self, source, message, now):
         self.messages_by_channel[source, message.number].append(message.data)
@@ -43,8 +43,7 @@ class ChurningCluster:
         self.sent_messages = defaultdict(list)
         self.sent_chunks = {}
         """By transfer: source, destination, chunks and `repair`."""
-        self.cancelled_transfers, self.unsent_transfers = set(), set()
-        self._buffers = {}
+        self.unsent_transfers = set()
 
     def _add_process(self) -> VirtualProcess:
         process = self.network.add_process(self.random.choice("aabcde"), create_config())
@@ -64,36 +63,32 @@ class ChurningCluster:
             message = NumberedMessage(int(priority), data)
             source.endpoint.send_message(destination.peer.peer_id, message, priority)
             self.sent_messages[source, destination, priority].append(data)
-        elif draw < 0.9:
+        elif draw < 0.99:
             self._send_chunks(source, destination, priority)
-        elif draw < 0.99 and source.node.transfers:
-            # Includes finished transfers, whose index another transfer has by now.
-            transfer = self.random.choice(source.node.transfers[-30:])
-            transfer.cancel()
-            self.cancelled_transfers.add(transfer)
-            self.unsent_transfers.discard(transfer)
-        elif draw >= 0.99 and destination not in self.processes[:2]:
+        elif destination not in self.processes[:2]:
             self._replace_process(destination)
 
     def _send_chunks(self, source, destination, priority) -> None:
         count, repair = self.random.choice([0, 1, 3, 10, 60]), self.random.random() < 0.6
         generator = np.random.default_rng(self.random.getrandbits(64))
         batch = ChunkBatch(
-            generator.integers(0, 256, (count, 1400), np.uint8),
+            generator.integers(0, 256, (count, 1400), np.uint8).view(),
             generator.integers(20, 1401, count, np.int32),
         )
+
+        transfer = len(self.sent_chunks)
 
         def handle_sent():
             self.unsent_transfers.remove(transfer)
             self.run_nested_operation(source)
 
-        transfer = source.endpoint.send_chunks(
-            destination.peer.peer_id, batch, priority, repair=repair, on_sent=handle_sent
-        )
+        options = {"repair": repair, "protect": self.random.random() < 0.5}
+        peer_id = destination.peer.peer_id
+        source.endpoint.send_chunks(peer_id, batch, priority, on_sent=handle_sent, **options)
         self.sent_chunks[transfer] = source, destination, list_chunks(batch), repair
         self.unsent_transfers.add(transfer)
-        source.node.transfers.append(transfer)
-        self._buffers[transfer] = batch.payloads
+        # A kernel that still reads a released buffer delivers a chunk that was never sent.
+        weakref.finalize(batch.payloads, batch.payloads.base.fill, 0)
 
     def _replace_process(self, process: VirtualProcess) -> None:
         """The old process keeps sending for a while, as one that was paused and evicted does."""
@@ -105,11 +100,6 @@ class ChurningCluster:
                 remove_peer = functools.partial(process.endpoint.remove_peer, other.peer.peer_id)
                 self.network.scheduler.call_later(1, remove_peer)
         self.processes.append(self._add_process())
-
-    def overwrite_released_buffers(self) -> None:
-        """A kernel that still reads such a buffer then delivers a chunk that was never sent."""
-        for transfer in [transfer for transfer in self._buffers if not transfer.memory]:
-            self._buffers.pop(transfer)[:] = 0
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -133,7 +123,6 @@ def test_churn_loses_and_repeats_nothing(seed, process_count):
             cluster.run_operation(source)
         choose(cluster.processes).block(choose([0, 0.03, 1]))
         network.run_for(choose([0.001, 0.02, 0.3]))
-        cluster.overwrite_released_buffers()
     conditions.loss = 0.1
     network.run_for(120)
 
@@ -147,7 +136,7 @@ def test_churn_loses_and_repeats_nothing(seed, process_count):
             destination.node.chunk_counts.pop((source.peer.peer_id, chunk), 0) for chunk in chunks
         ]
         assert repair or max(counts, default=0) <= 1
-        if {source, destination} <= survivors and transfer not in cluster.cancelled_transfers:
+        if {source, destination} <= survivors:
             assert transfer not in cluster.unsent_transfers
             assert not repair or all(counts)
     sent_count = network.sent_count

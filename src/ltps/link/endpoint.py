@@ -5,9 +5,7 @@ kernels from `transport.io_kernel`. Python runs only per message, transfer and b
 """
 
 import math
-from collections import Counter, defaultdict
 from collections.abc import Callable
-from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -22,7 +20,7 @@ from ltps.link.burst import (
     get_row_size,
 )
 from ltps.link.compilation import NULL
-from ltps.link.credit import INCAST_PEER_COUNT, configure_pool
+from ltps.link.credit import configure_pool
 from ltps.link.frames import ACK_IMMEDIATE, FRAME_TYPE_SIZE, TRAILER_SIZE, UNRELIABLE_FRAME
 from ltps.link.interfaces import (
     Address,
@@ -32,41 +30,17 @@ from ltps.link.interfaces import (
     Peer,
     PeerId,
     Priority,
-    Transfer,
 )
 from ltps.link.message_codec import ProtocolError, decode_message, encode_message
-from ltps.link.paths import UNKNOWN_SITE, PathTable
-from ltps.link.stream import ReceiveStream, encode_record
+from ltps.link.paths import PathTable
+from ltps.link.remotes import Remote, SenderCounter
+from ltps.link.stream import encode_record
 from ltps.link.transfers import TransferTable
 from ltps.logs.base import EventSink
 from ltps.logs.link_events import PathMtuReduced, PeerUnresponsive, TransportCounters
 
 STOCK_RECEIVE_CAPACITY = 184
 """Datagrams of 1,500 bytes that a socket holds with Linux's default `net.core.rmem_max`."""
-
-
-@dataclass(slots=True)
-class _Remote:
-    """The part of a connection's state that kernels do not use."""
-
-    peer_id: PeerId
-    address: Address
-    peer: Peer | None = None
-    has_contact: bool = False
-    has_chunks: bool = False
-    is_closed: bool = False
-    unverified_message: bytes | None = None
-    streams: dict[int, ReceiveStream] = field(default_factory=lambda: defaultdict(ReceiveStream))
-
-    def get_name(self) -> str:
-        return self.peer.name if self.peer else f"{self.address[0]}:{self.address[1]}"
-
-    def get_class(self) -> str:
-        role = self.peer.role if self.peer else ""
-        return role if role == "relay" or (role == "worker" and not self.has_chunks) else "other"
-
-    def get_site(self) -> str:
-        return self.peer.site if self.peer else UNKNOWN_SITE
 
 
 class Endpoint:
@@ -101,15 +75,14 @@ class Endpoint:
         self.input_batch = BurstBatch(self._max_payload_size)
         self.delivery_batch = BurstBatch(self._max_payload_size, 2 * MAX_BATCH_SIZE)
         self.output_batch = BurstBatch(self._max_payload_size)
-        self._remotes: list[_Remote] = []
+        self._remotes: list[Remote] = []
         self._indices: dict[PeerId, int] = {}
         self._discovery_indices: dict[Address, int] = {}
         self._removed_addresses: dict[PeerId, Address | None] = {}
         """Never pruned. A second connection to an incarnation would have the same key and start
         again at packet number 1, which reuses nonces and accepts replayed datagrams."""
         self._recovered_count = 0
-        self._peer_counts: Counter[str] = Counter()
-        self._contact_counts: Counter[str] = Counter()
+        self._senders = SenderCounter()
         self._close_connection(self._create_connection(UNKNOWN_PEER_ID, ("0.0.0.0", 0)))  # NULL
         self._update_peer_count()
 
@@ -200,13 +173,13 @@ class Endpoint:
         repair: bool = False,
         protect: bool = False,
         on_sent: Callable[[], None] | None = None,
-    ) -> Transfer:
+    ) -> None:
         index = self._find_connection(peer_id)
-        if index and not (remote := self._remotes[index]).has_chunks:
+        if index and not (remote := self._remotes[index]).was_sent_chunks:
             self._count_peer(remote, -1)
-            remote.has_chunks = True
+            remote.was_sent_chunks = True
             self._count_peer(remote, 1)
-        return self._transfers.add_chunks(index, chunks, priority, repair, protect, on_sent)
+        self._transfers.add_chunks(index, chunks, priority, repair, protect, on_sent)
 
     def receive_batch(self, node: Node, now: float) -> None:
         """Process the authenticated datagrams of `input_batch`."""
@@ -322,7 +295,7 @@ class Endpoint:
         connection.max_peer_count = cluster.worker_count + cluster.get_server_count()
         # The loss rate starts at 5%, so that the first statuses are sent twice.
         connection.loss.packet_count, connection.loss.lost_count = 20, 1
-        self._remotes.append(_Remote(peer_id, address))
+        self._remotes.append(Remote(peer_id, address))
         self.destinations.append((peer_id, address))
         self.revision += 1
         return len(self._remotes) - 1
@@ -330,24 +303,17 @@ class Endpoint:
     def _close_connection(self, index: int) -> None:
         self._remotes[index].is_closed = True
         self._remotes[index].streams.clear()
-        tables.discard_transfers(self.tables.arrays, (index, NULL))
+        tables.close_connection(self.tables.arrays, (index,))
 
-    def _count_peer(self, remote: _Remote, change: int) -> int:
+    def _count_peer(self, remote: Remote, change: int) -> int:
         """Call with -1 before `remote` changes, and with 1 after. Return the index of its path."""
-        self._peer_counts[remote.get_class()] += change
-        self._contact_counts[remote.get_class()] += change * remote.has_contact
+        self._senders.count_remote(remote, change)
         if change > 0 or remote.is_closed:
             self._update_peer_count()
         return self._paths.count_peer(remote.get_site(), change)
 
     def _update_peer_count(self) -> None:
-        counts = self._peer_counts
-        # A worker behind a relay exchanges only control messages.
-        classes = ("relay", "other") if counts["relay"] else ("worker", "other")
-        # Peers that have been silent so far count only where they could cause incast.
-        count = sum(counts[name] for name in classes)
-        if count <= INCAST_PEER_COUNT:
-            count = max(sum(self._contact_counts[name] for name in classes), 1)
+        count = self._senders.get_sender_count()
         if count != self.peer_count:
             self.peer_count, is_enabled = count, self._config.transport.congestion_control
             capacities = self._receive_capacity, self._ring_capacity
@@ -379,7 +345,7 @@ class Endpoint:
         connection.is_unverified = not connection.history.received_count
         state.request_acknowledgment(connection, ACK_IMMEDIATE)
 
-    def _handle_first_contact(self, remote: _Remote, node: Node, now: float) -> None:
+    def _handle_first_contact(self, remote: Remote, node: Node, now: float) -> None:
         self._count_peer(remote, -1)
         remote.has_contact = True
         self._count_peer(remote, 1)
@@ -388,7 +354,7 @@ class Endpoint:
             self._deliver_record(remote, data, False, node, now)
 
     def _deliver_record(
-        self, remote: _Remote, data: bytes | bytearray, is_chunk: bool, node: Node, now: float
+        self, remote: Remote, data: bytes | bytearray, is_chunk: bool, node: Node, now: float
     ) -> None:
         if remote.is_closed:
             return

@@ -124,13 +124,17 @@ def read_status(data: Bytes, offset: int, end: int, values: Words) -> tuple[Stat
 
 
 @jitable
-def pack_trailer(group_number: int, length: int, point: int, chunk_count: int) -> int:
-    return group_number & _GROUP_NUMBER_MASK | length << 32 | point << 48 | chunk_count << 56
+def pack_trailer(
+    group_number: int, length: int, point: int, is_repaired: bool, chunk_count: int
+) -> int:
+    upper_bits = length | point << 16 | is_repaired << 23 | chunk_count << 24
+    return group_number & _GROUP_NUMBER_MASK | upper_bits << 32
 
 
 @jitable
-def unpack_trailer(trailer: int) -> tuple[int, int, int, int]:
-    return trailer & _GROUP_NUMBER_MASK, trailer >> 32 & 0xFFFF, trailer >> 48 & 0xFF, trailer >> 56
+def unpack_trailer(trailer: int) -> tuple[int, int, int, bool, int]:
+    length, point, is_repaired = trailer >> 32 & 0xFFFF, trailer >> 48 & 0x7F, trailer >> 55 & 1
+    return trailer & _GROUP_NUMBER_MASK, length, point, is_repaired != 0, trailer >> 56
 
 
 @jitable

@@ -72,11 +72,6 @@ class ChunkBatch:
         return ChunkBatch(self.payloads[selection], self.lengths[selection], self.is_recovered)
 
 
-class Transfer(Protocol):
-    def cancel(self) -> None:
-        """Stop sending and repairing. Idempotent; a pending `on_sent` is never called."""
-
-
 class Network(Protocol):
     """Queues outgoing traffic. No method blocks or calls back into the node."""
 
@@ -126,12 +121,12 @@ class Network(Protocol):
         repair: bool = False,
         protect: bool = False,
         on_sent: Callable[[], None] | None = None,
-    ) -> Transfer:
+    ) -> None:
         """Send one paced datagram per chunk, in order. `chunks` is shared and never modified.
 
-        With `repair`, a chunk that acknowledgments show as lost is sent again until the transfer
-        is cancelled. `on_sent` is called once every chunk has been sent for the first time; a
-        message that it sends leaves after those chunks. Chunks may arrive more than once.
+        With `repair`, a chunk that acknowledgments show as lost is sent again until the peer
+        is removed. `on_sent` is called once every chunk has been sent for the first time; a
+        message that it sends leaves after those chunks. Only repaired chunks may arrive twice.
 
         With `protect`, parity datagrams follow the chunks on a lossy path, and `on_sent` is called
         after them. The receiver recovers lost chunks from them without a round trip.

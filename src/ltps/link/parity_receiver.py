@@ -21,17 +21,19 @@ from ltps.link.symbols import (
 )
 from ltps.tensors.memory import get_pointer, memmove
 
+_MASK_SIZE = 64
+
 
 @jitable
 def _recover_chunks(link: Link, group: ReceivedGroup) -> bool:
     """Append the missing chunks to the recovered rows. Return whether the group is complete."""
     shared, is_prepared = link.shared, False
+    if FIRST_RECOVERED_ROW + shared.batch_recovered_count + group.chunk_count > FIRST_RECEIVED_ROW:
+        return False
     for point in range(group.chunk_count):
         if group.delivered_mask >> point & 1:
             continue
         row = FIRST_RECOVERED_ROW + shared.batch_recovered_count
-        if row == FIRST_RECEIVED_ROW:
-            return False
         if not is_prepared:
             prepare_interpolation(shared.decoder, group.known)
             is_prepared = True
@@ -48,17 +50,19 @@ def _recover_chunks(link: Link, group: ReceivedGroup) -> bool:
 def _add_symbol(link: Link, connection: Connection, pointer: int, size: int) -> bool:
     """Handle the `size` bytes before a trailer. Return whether they are an undelivered chunk."""
     trailer = read_word(link, pointer + size, TRAILER_SIZE) if size >= 0 else 0
-    number, length, point, chunk_count = unpack_trailer(trailer)
+    number, length, point, is_repaired, chunk_count = unpack_trailer(trailer)
     is_chunk = point < MAX_GROUP_SIZE
     if not (point if is_chunk else 0) < chunk_count <= MAX_GROUP_SIZE:
         link.shared.rejected_count += 1
         return False
     age = subtract_group_numbers(connection.largest_group_number, number)
+    if age >= _MASK_SIZE:
+        return is_chunk and is_repaired  # It may have been recovered, and others arrive only once.
     if age >= GROUP_WINDOW_SIZE:
-        return is_chunk
+        return is_chunk and not connection.complete_group_mask >> age & 1
     if age < 0:
-        mask = connection.complete_group_mask << min(-age, GROUP_WINDOW_SIZE)
-        connection.complete_group_mask = mask & (1 << GROUP_WINDOW_SIZE) - 1
+        mask = connection.complete_group_mask
+        connection.complete_group_mask = mask << -age if -age < _MASK_SIZE else 0
         connection.largest_group_number, age = number, 0
     group = connection.groups[number % GROUP_WINDOW_SIZE]
     known = group.known

@@ -1,13 +1,13 @@
 """Divides a protected transfer into groups, chooses their parity counts and writes the parity.
 
 Each group's span of chunks is followed by a span of parity. Parity j of group g is the item
-`chunk_count + g * MAX_PARITY_COUNT + j` of the transfer, so it is paced, credited and cancelled
-like a chunk.
+`chunk_count + g * MAX_PARITY_COUNT + j` of the transfer, so it is paced and credited like
+a chunk.
 """
 
 import math
 
-from ltps.link.compilation import jitable
+from ltps.link.compilation import NULL, jitable
 from ltps.link.erasure_code import (
     MAX_GROUP_SIZE,
     MAX_PARITY_COUNT,
@@ -15,7 +15,8 @@ from ltps.link.erasure_code import (
     prepare_interpolation,
 )
 from ltps.link.frames import TRAILER_SIZE, pack_trailer
-from ltps.link.send_queue import create_span, enqueue_span
+from ltps.link.scheduler import QUEUE_COUNT
+from ltps.link.send_queue import count_datagrams, create_span, enqueue_span
 from ltps.link.state import (
     CHUNKS_REPAIRED,
     Connection,
@@ -33,12 +34,20 @@ _MAX_RESIDUAL_LOSS_RATE = 0.01
 """The expected fraction of chunks that a transfer without `repair` loses."""
 _MAX_LOSS_RATE = 0.3
 """Higher rates come from outages and overload, against which parity is useless."""
+_WAKE_UP_DELAY_S = 0.0005
+"""What the wake-ups of both event loops add to a round of retransmission."""
 
 
 @jitable
-def choose_parity_count(chunk_count: int, loss_rate: float, is_repaired: bool) -> int:
-    """Return the smallest count that meets the target if losses are independent."""
+def choose_parity_count(
+    chunk_count: int, loss_rate: float, is_repaired: bool, round_count: float
+) -> int:
+    """Return the smallest count that meets the target if losses are independent.
+
+    `round_count` rounds of retransmission cost no time.
+    """
     loss_rate = min(loss_rate, _MAX_LOSS_RATE)
+    unrepaired_fraction = math.pow(loss_rate, round_count)
     # The number of losses before `chunk_count` arrivals has a negative binomial distribution.
     probability, failure_probability = math.pow(1 - loss_rate, chunk_count), 1.0
     for count in range(MAX_PARITY_COUNT):
@@ -46,7 +55,7 @@ def choose_parity_count(chunk_count: int, loss_rate: float, is_repaired: bool) -
         if not is_repaired and loss_rate * failure_probability <= _MAX_RESIDUAL_LOSS_RATE:
             return count
         failure_probability -= probability
-        if is_repaired and failure_probability <= _MAX_REPAIR_PROBABILITY:
+        if is_repaired and failure_probability * unrepaired_fraction <= _MAX_REPAIR_PROBABILITY:
             return count
         probability *= loss_rate * (chunk_count + count) / (count + 1)
     return MAX_PARITY_COUNT
@@ -61,7 +70,7 @@ def enqueue_groups(link: Link, connection: Connection, transfer_index: int) -> b
     protected_count = min(chunk_count, MAX_GROUP_SIZE) if is_repaired else chunk_count
     group_size = (protected_count - 1) // ((protected_count - 1) // MAX_GROUP_SIZE + 1) + 1
     loss_rate = estimate_send_loss_rate(connection, link.paths[connection.path_index])
-    parity_count = choose_parity_count(group_size, loss_rate, is_repaired)
+    parity_count = choose_parity_count(group_size, loss_rate, is_repaired, 0.0)
     if not parity_count:
         return False
     transfer.first_protected, transfer.group_size = chunk_count - protected_count, group_size
@@ -78,14 +87,30 @@ def enqueue_groups(link: Link, connection: Connection, transfer_index: int) -> b
 
 
 @jitable
-def resize_parity(link: Link, connection: Connection, spans: SpanList) -> None:
-    """Fit the parity at the head of `spans` to the chunks that are still unacknowledged."""
+def _count_free_rounds(link: Link, connection: Connection, priority: int) -> float:
+    """Return how many repairs fit in the time that the site's other peers still take."""
+    scheduler, count = link.paths[connection.path_index].send_scheduler, 0
+    previous, index = NULL, scheduler.heads[priority]
+    while index != previous:
+        count += count_datagrams(link.connections[index], priority)
+        previous, index = index, link.successors[index * QUEUE_COUNT + priority]
+    repair_time = connection.probe.smoothed_rtt + connection.probe.host_delay + _WAKE_UP_DELAY_S
+    return count * link.shared.max_payload_size / scheduler.rate / repair_time
+
+
+@jitable
+def resize_parity(link: Link, connection: Connection, spans: SpanList) -> bool:
+    """Fit the parity at the head of `spans` to the unacknowledged chunks. Return False for none."""
     span = link.spans[spans.head]
-    chunk_count = min(link.transfers[span.transfer_index].span_count - 1, MAX_GROUP_SIZE)
+    transfer = link.transfers[span.transfer_index]
     loss_rate = estimate_send_loss_rate(connection, link.paths[connection.path_index])
-    stop = span.start + max(choose_parity_count(chunk_count, loss_rate, True), 1)
-    spans.item_count += stop - span.stop
-    span.stop = stop
+    round_count = _count_free_rounds(link, connection, transfer.priority)
+    chunk_count = min(transfer.span_count - 1, MAX_GROUP_SIZE)
+    count = choose_parity_count(chunk_count, loss_rate, True, round_count)
+    if count:
+        spans.item_count += span.start + count - span.stop
+        span.stop = span.start + count
+    return count > 0
 
 
 @jitable
@@ -129,6 +154,10 @@ def write_protection(link: Link, transfer_index: int, item: int, pointer: int, s
         size, length = encoder.max_length, link.symbols[PARITY_ROW, -1]
         memmove(pointer, get_pointer(link.symbols[PARITY_ROW]), size)
     scratch = link.shared.scratch
-    scratch[0] = pack_trailer(transfer.first_group_number + group_index, length, point, count)
+    number, is_repaired = (
+        transfer.first_group_number + group_index,
+        transfer.mode == CHUNKS_REPAIRED,
+    )
+    scratch[0] = pack_trailer(number, length, point, is_repaired, count)
     memmove(pointer + size, get_pointer(scratch), TRAILER_SIZE)
     return size + TRAILER_SIZE

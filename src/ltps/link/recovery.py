@@ -7,7 +7,6 @@ from ltps.link.frames import ACK_IMMEDIATE, Status, is_group_complete
 from ltps.link.probe_timer import get_reordering_window, record_timeout
 from ltps.link.send_queue import append_span, enqueue_span, free_span, remove_span
 from ltps.link.state import (
-    CHUNKS_ONCE,
     PEER_UNRESPONSIVE,
     Connection,
     Link,
@@ -78,8 +77,7 @@ def handle_timeouts(link: Link, connection: Connection, input_time: float) -> No
             remove_span(link, connection.sent_spans, predecessor)
             connection.repairable_count -= int(not span.is_in_status)
             needs_probe |= span.is_in_status and span.last_number >= probe.awaited_number
-            # This mode also stands for a cancelled transfer and for no transfer.
-            if link.transfers[span.transfer_index].mode == CHUNKS_ONCE:
+            if span.transfer_index == NULL:
                 free_span(link, index)
             else:
                 enqueue_span(link, connection, index)

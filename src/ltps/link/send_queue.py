@@ -72,14 +72,9 @@ def remove_span(link: Link, spans: SpanList, predecessor: int) -> int:
 
 
 @jitable
-def discard_spans(link: Link, spans: SpanList, transfer_index: int) -> None:
-    """Free the spans of one transfer, or all of them if `transfer_index` is `NULL`."""
-    for _ in range(spans.span_count):
-        index = remove_span(link, spans, NULL)
-        if transfer_index and link.spans[index].transfer_index != transfer_index:
-            append_span(link, spans, index)
-        else:
-            free_span(link, index)
+def discard_spans(link: Link, spans: SpanList) -> None:
+    while spans.head:
+        free_span(link, remove_span(link, spans, NULL))
 
 
 @jitable

@@ -95,7 +95,9 @@ def _choose_copy_count(connection: Connection, path: Path, now: float) -> int:
         # More copies outlast a burst of loss. On a clean path the peer is probably just busy.
         doubling_s = _LOSSY_DOUBLING_S if loss_rate > 0.002 else _CLEAN_DOUBLING_S
         exponent = min((now - probe.wait_start_time) / doubling_s, float(MAX_COPY_COUNT))
-        max_count = min(_PROBE_DATAGRAM_BUDGET // connection.max_peer_count, MAX_COPY_COUNT)
+        # Bursts of loss hit a few peers at a time, so the budget for a stall does not bound them.
+        max_count = max(_PROBE_DATAGRAM_BUDGET // connection.max_peer_count, count * count)
+        max_count = min(max_count, MAX_COPY_COUNT)
         count = max(count, min(int(2.0**exponent), max_count))
     return max(count, connection.requested_copy_count)
 
@@ -133,7 +135,8 @@ def _build_status(
         int(history.peak_queue_delay * 1e6),
         int(estimate_host_delay(history, peer_count) * 1e6),
         int(now - history.reordering_time < REORDERING_MEMORY_S),
-        connection.largest_group_number << GROUP_WINDOW_SIZE | connection.complete_group_mask,
+        connection.largest_group_number << GROUP_WINDOW_SIZE
+        | connection.complete_group_mask & (1 << GROUP_WINDOW_SIZE) - 1,
         get_bitmap_size(history),
     )
 

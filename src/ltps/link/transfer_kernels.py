@@ -7,7 +7,7 @@ from ltps.link.credit import release_account, set_balanced
 from ltps.link.frames import GROUP_WINDOW_SIZE, PRIORITY_COUNT
 from ltps.link.parity_sender import enqueue_groups
 from ltps.link.send_queue import append_span, create_span, discard_spans, enqueue_span
-from ltps.link.state import CHUNKS_ONCE, STREAM, Link, request_flush
+from ltps.link.state import STREAM, Link, request_flush
 from ltps.link.symbols import free_rows
 
 
@@ -50,19 +50,16 @@ def add_transfer(
 
 
 @jitable
-def discard_transfers(link: Link, connection_index: int, transfer_index: int) -> None:
-    """Cancel one transfer of chunks, or with `NULL` all transfers, and close the connection."""
+def close_connection(link: Link, connection_index: int) -> None:
     connection = link.connections[connection_index]
-    link.transfers[transfer_index].mode = CHUNKS_ONCE
     for priority in range(PRIORITY_COUNT):
         queue = connection.queues[priority]
         for spans in (queue.lost_segments, queue.segments, queue.lost_chunks, queue.chunks):
-            discard_spans(link, spans, transfer_index)
-    if transfer_index == NULL:
-        for spans in (connection.sent_spans, connection.unreliable_spans):
-            discard_spans(link, spans, transfer_index)
-        for index in range(GROUP_WINDOW_SIZE):
-            free_rows(link, connection.groups[index].known)
-        connection.is_closed, connection.probe.expiry_time = True, math.inf
-        release_account(link.shared.pool, connection.account)
-        set_balanced(link.shared.pool, connection.account, False)
+            discard_spans(link, spans)
+    for spans in (connection.sent_spans, connection.unreliable_spans):
+        discard_spans(link, spans)
+    for index in range(GROUP_WINDOW_SIZE):
+        free_rows(link, connection.groups[index].known)
+    connection.is_closed, connection.probe.expiry_time = True, math.inf
+    release_account(link.shared.pool, connection.account)
+    set_balanced(link.shared.pool, connection.account, False)

@@ -7,12 +7,12 @@ import numpy as np
 from numba import njit, typeof, types
 from numpy.typing import NDArray
 
-from ltps.link.compilation import NULL, Bytes
+from ltps.link.compilation import Bytes
 from ltps.link.erasure_code import MAX_GROUP_SIZE
 from ltps.link.interfaces import ChunkBatch
 from ltps.link.state import CHUNKS_ONCE, CHUNKS_REPAIRED, STREAM
 from ltps.link.stream import encode_record
-from ltps.link.tables import LinkTables, add_transfer, discard_transfers
+from ltps.link.tables import LinkTables, add_transfer
 from ltps.tensors.memory import get_pointer
 
 SentCallback = Callable[[], None] | None
@@ -39,30 +39,22 @@ def _describe_bytes(data: bytes) -> tuple[int, int, int, int]:
 
 
 class OutgoingTransfer:
-    """Implements `Transfer`. `index` is `NULL` while no kernel refers to the memory."""
+    """Kernels refer to `memory` by pointer."""
 
-    __slots__ = ("_tables", "connection_index", "index", "memory", "mode", "on_sent", "priority")
+    __slots__ = ("connection_index", "memory", "mode", "on_sent", "priority")
 
     def __init__(
         self,
-        tables: LinkTables,
         connection_index: int,
         priority: int,
         mode: int,
         on_sent: SentCallback,
     ) -> None:
-        self._tables = tables
         self.connection_index = connection_index
         self.priority = priority
         self.mode = mode
         self.on_sent = on_sent
-        self.index = NULL
         self.memory: tuple[Any, ...] = ()
-
-    def cancel(self) -> None:
-        self.on_sent = None
-        if self.index:
-            discard_transfers(self._tables.arrays, (self.connection_index, self.index))
 
     def notify_sent(self) -> None:
         on_sent, self.on_sent = self.on_sent, None
@@ -88,7 +80,7 @@ class TransferTable:
         on_sent: SentCallback,
     ) -> OutgoingTransfer:
         mode = CHUNKS_REPAIRED if repair else CHUNKS_ONCE
-        transfer = OutgoingTransfer(self._tables, connection_index, priority, mode, on_sent)
+        transfer = OutgoingTransfer(connection_index, priority, mode, on_sent)
         if connection_index and len(chunks.lengths):
             transfer.memory = chunks.payloads, chunks.lengths
             source = _describe_chunks(*transfer.memory)
@@ -108,7 +100,7 @@ class TransferTable:
         mode: int,
         on_sent: SentCallback = None,
     ) -> None:
-        transfer = OutgoingTransfer(self._tables, connection_index, priority, mode, on_sent)
+        transfer = OutgoingTransfer(connection_index, priority, mode, on_sent)
         transfer.memory = (data,)
         self._enqueue_transfer(transfer, _describe_bytes(data))
 
@@ -124,8 +116,7 @@ class TransferTable:
         self.add_bytes(transfer.connection_index, data, transfer.priority, STREAM, on_sent)
 
     def release_transfer(self, index: int) -> None:
-        transfer = self.transfers.pop(index)
-        transfer.index, transfer.memory = NULL, ()
+        del self.transfers[index]
         self._free_indices.append(index)
 
     def _enqueue_transfer(
@@ -137,7 +128,7 @@ class TransferTable:
         else:
             index = len(self.transfers) + 1
             tables.reserve_transfer(index)
-        self.transfers[index], transfer.index = transfer, index
+        self.transfers[index] = transfer
         has_callback = transfer.on_sent is not None
         fields = index, transfer.connection_index, transfer.priority, transfer.mode
         tables.reserve_spans(add_transfer(tables.arrays, (*fields, has_callback, protect, source)))

@@ -130,7 +130,7 @@ def write_segments(
 def _send_chunk(
     link: Link, batch: BatchArrays, connection: Connection, queue: SendQueue, copy_count: int
 ) -> bool:
-    """Send the queue's next chunk. Return False if it must move to the stream instead."""
+    """Send the next chunk or parity. Return False if it moved to the stream or was unnecessary."""
     shared = link.shared
     spans = queue.lost_chunks
     if not spans.head:
@@ -148,10 +148,15 @@ def _send_chunk(
         return False
     row_pointer = get_pointer(batch.data) + shared.output_row_count * batch.row_size
     memmove(row_pointer, transfer.data_pointer + span.start * transfer.row_size, size)
+    if (
+        is_repaired
+        and span.start == transfer.chunk_count
+        and not resize_parity(link, connection, spans)
+    ):
+        free_span(link, _take_items(link, spans, span.stop - span.start))
+        return False
     if is_protected:
         size = write_protection(link, span.transfer_index, span.start, row_pointer, size)
-    if is_repaired and span.start == transfer.chunk_count:
-        resize_parity(link, connection, spans)
     index = _take_items(link, spans, 1)
     if is_repaired and not is_parity:
         track_span(link, connection, index, copy_count, False)
@@ -173,9 +178,6 @@ def send_queued(
     path, queue = link.paths[connection.path_index], connection.queues[priority]
     queued_count = count_datagrams(connection, priority)
     count = min(min(quantum, queued_count), connection.credit_limit - connection.sent_count)
-    if not queued_count and connection.repairable_count:
-        # The rest of the queue was cancelled, so the previous quantum was its tail.
-        request_acknowledgment(connection, ACK_IMMEDIATE_AFTER_LOSS)
     if count <= 0:
         return 0
     # Repeat a short tail on a lossy path: losing it would cost a whole round trip.
