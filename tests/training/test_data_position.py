@@ -36,7 +36,11 @@ def run_job_with_kill(jobs, loop_style, node):
     job.signal_node(node)
     assert status.target_step_count == (STEP_COUNT if loop_style == "single_loop" else None)
     job.wait_for_exit()
-    expected_rate_sum = sum(DECAY**step for step in range(job.get_status()["saved_step"]))
+    closed_steps = {event["step"]: event for event in job.read_events("step_closed", shard=0)}
+    assert list(closed_steps) == list(range(STEP_COUNT))
+    expected_rate_sum = sum(
+        DECAY**step * event["worker_count"] / 2 for step, event in closed_steps.items()
+    )
     assert job.load_model()["rate_sum"] == pytest.approx(expected_rate_sum, rel=1e-5)
     return job
 
@@ -65,15 +69,16 @@ def test_restarted_worker_continues_at_the_current_step(jobs, loop_style):
     assert len(new_steps) == STEP_COUNT - new_steps[0]
     (skipped,) = job.read_events("batches_skipped")
     assert skipped["first_step"] + skipped["step_count"] == new_steps[0]
+    assert skipped["step_count"] <= 2  # Training waited for the new process.
+    assert job.load_model()["counts.weight"].max() == EPOCH_COUNT / 2
     assert job.get_report()["skipped_batch_count"] == skipped["step_count"]
 
 
 @pytest.mark.parametrize("loop_style", LOOP_STYLES)
-def test_finished_workers_leave_the_mean_and_are_not_missing(jobs, loop_style):
+def test_finished_workers_change_no_weight_and_are_not_missing(jobs, loop_style):
     job = start_counting_job(jobs, loop_style, [4, 0, 12])
     job.wait_for_exit()
-    # Worker 0's three epochs coincide with worker 2's first, so those items have weight 1/2.
-    assert job.load_model()["counts.weight"].ravel().tolist() == [1.5] * 4 + [2.5] * 12
+    assert job.load_model()["counts.weight"].ravel().tolist() == [EPOCH_COUNT / 3] * 16
     closed_steps = job.read_events("step_closed", shard=0)
     assert [event["missing_fraction"] for event in closed_steps] == [0] * 18
 

@@ -28,19 +28,9 @@ EPOCH_SCRIPT = """
     trainer.log_metrics({"epoch_count": len(state["epochs"])})
 """
 LATE_RESTART = """
-        # The second process of worker 0 joins once worker 2 has repeated 10 steps.
-        directory = trainer.config.job.script.parent
-        while trainer.worker_index == 0 and (directory / "continue").exists():
-            if (directory / "advanced").exists():
-                break
-            time.sleep(0.05)
-
-        def report_progress(*_):
-            if trainer.generation == 2 and trainer.step_index >= 10:
-                (directory / "advanced").touch()
-
-        model.register_forward_hook(report_progress)
-    """
+    has_rolled_back = ltps.torch.get_job_config().job.script.with_name("continue").exists()
+    time.sleep(2 * (has_rolled_back and ltps.torch.get_worker_index() == 0))
+    state = """
 LOOKUP_SCRIPT = """
     import time, torch, ltps
 
@@ -56,8 +46,7 @@ LOOKUP_SCRIPT = """
         trainer.log_metrics(dict(enumerate(model(ids))))
 """
 EPOCH_SETTINGS = {**EXACT_MODE, "cluster.worker_count": 3, "checkpoint.interval_s": 3600}
-# Worker 2 shares its first 6 steps with the others, and then has the full learning rate.
-EXPECTED_WEIGHTS = [222, 222, 6 + 3 * (14 + 200 + 2000)]
+EXPECTED_WEIGHTS = [222, 222, 2220]
 
 
 def run_job_with_rollback(jobs, script_kind, script=EPOCH_SCRIPT):
@@ -87,11 +76,9 @@ def test_script_that_cannot_run_twice_gets_a_new_process(jobs):
 
 
 def test_worker_that_restarts_late_after_a_rollback_loses_no_batch(jobs):
-    script = EPOCH_SCRIPT.replace("        batches = ", LATE_RESTART + "    batches = ")
+    script = EPOCH_SCRIPT.replace("\n    state = ", LATE_RESTART)
     job = run_job_with_rollback(jobs, "not_reentrant", script)
-    steps = job.read_events("worker_step", node="worker:0", generation=2)
-    assert steps[0]["step"] >= 10
-    assert len(steps) == 6
+    assert job.load_model()["weight"].ravel().tolist() == EXPECTED_WEIGHTS
     assert job.read_events("gradient_discarded", generation=2) == []
 
 

@@ -29,28 +29,34 @@ def build_reference():
     return model, optimizers, schedulers
 
 
-def compute_worker_gradients(model, partition, step, max_norm):
+def compute_worker_gradients(model, partition, step):
     model.zero_grad()
     feature_cases.compute_gradients(model, feature_cases.load_batch(partition, step))
-    gradients = {item: item.grad for item in model.parameters() if item.grad is not None}
-    if max_norm is None:
-        return gradients
-    norm = torch.cat([gradient.to_dense().flatten() for gradient in gradients.values()]).norm()
+    return {item: item.grad for item in model.parameters() if item.grad is not None}
+
+
+def clip_gradients(model, max_norm):
+    """`clip_grad_norm_`, which does not support sparse gradients."""
+    parameters = [item for item in model.parameters() if item.grad is not None]
+    norm = torch.nn.utils.get_total_norm([item.grad.to_dense() for item in parameters])
     assert norm > max_norm
-    return {parameter: gradient * (max_norm / norm) for parameter, gradient in gradients.items()}
+    for parameter in parameters:
+        parameter.grad = parameter.grad * (max_norm / (norm + 1e-6))
 
 
 def train_reference(max_norm):
     model, optimizers, schedulers = build_reference()
     for step in range(feature_cases.STEP_COUNT):
-        workers = [compute_worker_gradients(model, 0, step, max_norm)]
+        workers = [compute_worker_gradients(model, 0, step)]
         first_worker_buffers = {name: buffer.clone() for name, buffer in model.named_buffers()}
         for partition in range(1, WORKER_COUNT):
-            workers.append(compute_worker_gradients(model, partition, step, max_norm))
+            workers.append(compute_worker_gradients(model, partition, step))
         model.load_state_dict(first_worker_buffers, strict=False)
         for parameter in model.parameters():
             terms = [gradients[parameter] for gradients in workers if parameter in gradients]
             parameter.grad = sum(terms[1:], terms[0]) / WORKER_COUNT if terms else None
+        if max_norm:
+            clip_gradients(model, max_norm)
         for optimizer_or_scheduler in optimizers + schedulers:
             optimizer_or_scheduler.step()
     return model

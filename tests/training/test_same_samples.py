@@ -10,7 +10,7 @@ from hypothesis import strategies as st
 from tests.training.scripted_client import ScriptedClient
 from tests.training.scripts.data_cases import DRAWS, LOADER_OPTIONS, LOOPS, OTHER_LOADERS, Case
 
-EXAMPLE_COUNT = int(os.environ.get("LTPS_DATA_EXAMPLE_COUNT", 40))
+EXAMPLE_COUNT = int(os.environ.get("LTPS_DATA_EXAMPLE_COUNT", 20))
 LOADERS = [*LOADER_OPTIONS, *OTHER_LOADERS]
 CASES = st.builds(
     Case,

@@ -44,6 +44,8 @@ class LoopState:
         self._local_state = local_state
         self._reset_step = reset_step
         self._worker_index = client.wait_for_identity().index
+        self._rejoin_gap = client.config.sync.staleness_bound + 1
+        """The steps that a worker's next incarnation cannot take part in."""
         self._generators = GeneratorSet()
         self._initial_state: WorkerState | None = None
         """As of the start of the first loop."""
@@ -74,7 +76,10 @@ class LoopState:
         """Load the checkpoint of `start`, and owe the batches of the steps since then."""
         self.restore_states(start.restored_states, start.first_step)
         first_absent_step = max(start.first_absent_step, self.next_step)
-        if start.is_rejoining and start.step > first_absent_step:
+        gap = start.step - start.first_step
+        if start.is_rejoining and first_absent_step == start.first_step and gap <= self._rejoin_gap:
+            self.next_step += gap  # Training waited for this process, so no batch needs skipping.
+        elif start.is_rejoining and start.step > first_absent_step:
             count = start.step - first_absent_step
             self._client.events.emit(
                 BatchesSkipped(first_absent_step, count, start.generation, self._worker_index)

@@ -172,6 +172,8 @@ class Case:
                 if add_batch((items, [DRAWS[name]() for name in self.script_generators])):
                     step()
                 assert batch.tolist() == items
+                if self.loop == "break_after" and index == BATCH_LIMIT - 1:
+                    break
 
     def _count_batches(self, batches):
         if self.loop == "zip":

@@ -1,0 +1,192 @@
+"""Resumes with changed settings, and the limits of replaying and of reading ahead."""
+
+import itertools
+import math
+import weakref
+
+import pytest
+import torch
+from torch.utils.data import DataLoader, DistributedSampler
+
+import ltps
+from ltps.torch import loader_adapter
+from tests.training.scripted_client import ScriptedClient
+from tests.training.scripts.data_cases import ITEMS, Augmented, ChunkShuffler
+
+pytestmark = pytest.mark.usefixtures("frozen_heap")
+
+
+def open_trainer(**options):
+    model = torch.nn.Embedding(1, 1, sparse=True)
+    return ltps.torch.Trainer(model, torch.optim.SGD(model.parameters()), **options)
+
+
+def train_samples(client, build_loader, stop_step=None, epoch_count=1, **options):
+    """Return the trained samples, in order."""
+
+    def run_script():
+        with open_trainer(**options) as trainer:
+            for batch in trainer.iterate_batches(build_loader(), epoch_count):
+                client.next_record = batch.tolist()
+                torch.rand(3)  # As dropout does.
+                trainer.step()
+                if trainer.step_index + 1 == stop_step:
+                    break
+
+    return list(itertools.chain(*client.run_script(run_script).values()))
+
+
+@pytest.mark.parametrize(
+    ("build_loader", "sizes"),
+    [
+        (lambda size: DataLoader(ITEMS, size, shuffle=True), [4, 3, 5]),
+        (lambda size: DataLoader(ITEMS, size, shuffle=True, num_workers=1), [4, 3, 5]),
+        (lambda size: DataLoader(ChunkShuffler("random", 10), size), [4, 3, 5]),
+        (lambda size: torch.tensor(ITEMS).split(size), [4, 2, 3]),
+    ],
+)
+def test_resume_with_another_batch_size_reads_each_sample_once(build_loader, sizes):
+    client, sizes = ScriptedClient({2: "step_count", 4: "preemption", 5: "rollback"}), iter(sizes)
+    assert sorted(train_samples(client, lambda: build_loader(next(sizes)))) == list(ITEMS)
+
+
+@pytest.mark.parametrize("option", ["batch_size", "num_workers"])
+def test_change_that_a_stream_cannot_follow_is_refused(option):
+    values = iter([2, 1])
+
+    def build_loader():
+        options = {"batch_size": 2, "num_workers": 2, option: next(values)}
+        return DataLoader(ChunkShuffler("random", 10), **options)
+
+    with pytest.raises(ValueError, match=f"{option}=1; finish that epoch with {option}=2"):
+        train_samples(ScriptedClient({3: "step_count"}), build_loader)
+
+
+@pytest.mark.parametrize("new_count", [1, 3])
+def test_resume_with_another_worker_count_reads_each_sample_once(new_count):
+    def train_partition(index, count, state=None, stop_step=None):
+        client = ScriptedClient({}, index, count, state)
+        loader = DataLoader(range(48), 3, sampler=DistributedSampler(range(48), count, index))
+        samples.extend(train_samples(client, lambda: loader, stop_step))
+        return client.saved_state
+
+    samples = []
+    states = [train_partition(index, 2, stop_step=2) for index in range(2)]
+    for index in range(new_count):
+        train_partition(index, new_count, states[index % 2])
+    assert sorted(samples) == list(range(48))
+
+
+class ShuffleBuffer(torch.utils.data.IterableDataset):
+    def __iter__(self):
+        items = list(range(60))
+        while items:
+            yield items.pop(int(torch.randint(len(items), ())))
+
+
+def test_stream_that_shares_a_generator_beyond_its_log_reads_each_sample_once():
+    faults = {
+        10: "preemption",
+        17: "step_count",
+        30: "checkpoint",
+        40: "rollback",
+        45: "step_count",
+    }
+    client = ScriptedClient(faults, worker_count=512)
+    assert sorted(train_samples(client, lambda: DataLoader(ShuffleBuffer()))) == list(range(60))
+    assert len(client.saved_state.trainer_state) < 150_000
+
+
+def test_loader_processes_that_skip_indices_repeat_no_random_number(monkeypatch):
+    monkeypatch.setattr(loader_adapter, "MAX_RELOAD_BATCH_COUNT", 0)
+    client = ScriptedClient({4: "step_count", 16: "preemption"})
+    options = {"num_workers": 1, "persistent_workers": True, "shuffle": True}
+
+    def build_loader():
+        torch.manual_seed(0)
+        return DataLoader(Augmented("random"), 2, **options)
+
+    samples = train_samples(client, build_loader, epoch_count=2)
+    assert sorted(sample % 100 for sample in samples) == sorted([*ITEMS, *ITEMS])
+    assert len({sample // 100 for sample in samples}) == len(samples)
+
+
+def test_restore_and_lag_load_no_batch_that_is_not_trained():
+    loaded = []
+
+    def collate(items):
+        loaded.extend(items)
+        return torch.tensor(items)
+
+    client = ScriptedClient({5: "step_count", 10: "lag"})
+    samples = train_samples(client, lambda: DataLoader(ITEMS, collate_fn=collate))
+    assert loaded == samples == [*range(10), *range(12, len(ITEMS))]
+
+
+@pytest.mark.parametrize("ending", ["break", "islice"])
+def test_lagging_worker_ends_a_counting_loop_with_the_others(ending):
+    client = ScriptedClient({2: "lag", 8: "lag"})
+
+    def run_script():
+        with open_trainer() as trainer:
+            for _ in range(2):
+                batches = trainer.iterate_batches(range(100))
+                for index, batch in enumerate(itertools.islice(batches, 10 + (ending == "break"))):
+                    client.next_record = batch
+                    trainer.step()
+                    if index == 9 and ending == "break":
+                        break
+
+    steps = client.run_script(run_script)
+    assert (max(steps), steps[19]) == (19, 9)
+
+
+def test_break_releases_the_iterator_and_the_batches_read_ahead():
+    events, references = [], []
+
+    class Stream:
+        def __iter__(self):
+            try:
+                yield from torch.zeros(3, 1, dtype=torch.int64)
+                raise OSError("the script never asks for this batch")
+            finally:
+                events.append("closed")
+
+    def get_ids(batch):
+        references.append(weakref.ref(batch))
+        return {"weight": batch}
+
+    def run_script():
+        with open_trainer(get_ids=get_ids) as trainer:
+            for step_count in (1, 3):
+                for _ in itertools.islice(trainer.iterate_batches(Stream()), step_count):
+                    trainer.step()
+                events.append(sum(reference() is not None for reference in references))
+
+    ScriptedClient({}).run_script(run_script)
+    assert (events, len(references)) == (["closed", 1] * 2, 6)
+
+
+def test_batch_that_holds_a_resource_is_not_read_ahead(tmp_path):
+    class Files:
+        def __iter__(self):
+            for _ in range(4):
+                with (tmp_path / "data").open("w") as file:
+                    yield {"file": file}
+
+    def run_script():
+        with open_trainer(get_ids=lambda batch: {}) as trainer:
+            for batch in trainer.iterate_batches(Files()):
+                trainer.step()
+                assert not batch["file"].closed
+
+    assert len(ScriptedClient({}).run_script(run_script)) == 4
+
+
+def test_empty_partition_ends_unlimited_epochs():
+    assert train_samples(ScriptedClient({}), list, epoch_count=math.inf) == []
+
+
+def test_generator_is_refused():
+    with pytest.raises(TypeError, match="generator cannot be read again"):
+        train_samples(ScriptedClient({}), lambda: (item for item in ITEMS))
