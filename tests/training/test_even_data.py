@@ -22,9 +22,9 @@ PAUSE_SCRIPT = """
         for rows in torch.arange(80 * index, 80 * index + 80).split(40):
             for row in trainer.iterate_batches(rows):
                 ((model.mean - index).square() - model(row)).sum().backward()
-                if trainer.step_index >= 20:
+                if trainer.step_index >= 37:
                     marker.touch()
-                while sys.argv[1] == "in_epoch" and row == 5 and not marker.exists():
+                while sys.argv[1] == "in_epoch" and row == 22 and not marker.exists():
                     time.sleep(0.01)
                 time.sleep(0.02 * (index > 0))
                 trainer.step()

@@ -188,6 +188,7 @@ class LoaderAdapter:
     def open_pass(self, cursor: Cursor) -> Iterator[Any]:
         """Start a pass at batch 0 from the current state, as `iter(loader)` would."""
         self.log = RandomLog(self.generators, {}, self._max_log_entry_count)
+        self.log.logs_first_read = self._is_persistent  # New processes would draw a seed first.
         return self._create_iterator(cursor)
 
     def replay_pass(self, cursor: Cursor) -> Iterator[Any] | None:

@@ -13,6 +13,7 @@ from ltps.torch.loader_source import LoaderSource
 from ltps.torch.local_state import LocalState
 from ltps.torch.loop_counters import END_OF_COUNT, LoopCounters
 from ltps.torch.random_state import GeneratorSet, States
+from ltps.torch.serialization import decode_value
 from ltps.worker.client import WorkerClient
 from ltps.worker.node import StepStart
 
@@ -90,7 +91,7 @@ class LoopState:
         is_own, state = self._worker_index in states, self._select_state(states)
         self._state_before_skipping, self.is_skipping, self.next_step = None, False, 0
         self._reset_step()
-        if state is None or not (state.step or (is_own and state.trainer_state)):
+        if state is None or not (state.step or (is_own and _has_position(state))):
             if not (self.generation and self._initial_state):
                 return
             is_own, state = True, self._initial_state
@@ -161,3 +162,8 @@ class LoopState:
 
     def _select_state(self, states: Mapping[int, WorkerState]) -> WorkerState | None:
         return states.get(self._worker_index) or (states[min(states)] if states else None)
+
+
+def _has_position(state: WorkerState) -> bool:
+    """The state that a job starts with precedes the script's first loop, and has none."""
+    return bool(state.trainer_state and decode_value(state.trainer_state)["trainer"]["position"])

@@ -106,6 +106,7 @@ class RandomLog:
             and other code drew from. Replaced, never modified in place. Once `max_entry_count` is
             reached, the iterator continues on private streams, which need no entries.
         is_replaying: Whether reads take their states from `entries`.
+        logs_first_read: Set if a replay may reach the first read with other states.
     """
 
     def __init__(
@@ -113,6 +114,7 @@ class RandomLog:
     ) -> None:
         self.entries = entries
         self.is_replaying = False
+        self.logs_first_read = False
         self._generators = generators
         self._max_entry_count = max_entry_count
         self._read_count = 0
@@ -132,7 +134,8 @@ class RandomLog:
             return next(iterator)
         before = generators.get_states()
         self._replay_states = self._replay_states or before
-        shared = select_changed(before, self._replay_states)
+        is_logged = self.logs_first_read and index == 0
+        shared = before if is_logged else select_changed(before, self._replay_states)
         if len(self.entries) >= self._max_entry_count:
             return self._read_with_private_streams(iterator, index, list(shared))
         item = next(iterator)
