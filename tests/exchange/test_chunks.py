@@ -4,137 +4,113 @@ import torch
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from ltps.exchange import chunks as chunk_format
-from ltps.exchange.chunks import ChunkCollector, ChunkKind, ChunkParser, MessageKey
-from ltps.exchange.gradient import GradientPart, encode_gradient, sum_chunks
-from ltps.exchange.worker_gradient import Gradient, split_gradient
-from ltps.tensors.codec import BF16, FP32, INT4, INT8, encode_records, find_finite_rows
-from ltps.tensors.layout import Layout
-from ltps.tensors.model import ModelSpec, ParameterSpec
-
-KEY = MessageKey(ChunkKind.GRADIENT, generation=70_000, shard=300, message_id=100_000)
+from ltps.exchange.chunk_collector import ChunkCollector
+from ltps.exchange.chunk_writer import Bucket, ChunkWriter
+from ltps.exchange.chunks import ChunkKind, MessageKey, concatenate_chunks
+from ltps.exchange.stripes import ANY_ID
+from ltps.link.interfaces import ChunkBatch
+from ltps.tensors.codec import ADAPTIVE, BF16, FP32, INT4, INT8, INT16, ZERO, find_finite_rows
+from tests.exchange.support import GENERATION, create_context, decode_chunks
 
 
-def create_parser(row_count, width):
-    table = ParameterSpec("table", (row_count, width), None, is_table=True)
-    return ChunkParser(Layout(ModelSpec((table,), ()), 1), KEY.generation)
+def encode_rows(context, ids, values, encoding, seed=0, kind=ChunkKind.GRADIENT):
+    writer = ChunkWriter(context, kind, [Bucket(300, 100_000, 0, 7, encoding, encoding)], seed)
+    writer.add_blocks(np.ones_like(ids), ids, np.zeros_like(ids), values, np.arange(len(ids)))
+    return writer.build_messages()[0]
 
 
-def pack_values(ids, values, encoding, chunk_size=1400):
-    records = encode_records(values, np.arange(len(ids)), encoding)
-    return chunk_format.pack_chunks(KEY, 1, encoding, ids, records, 7, chunk_size)
-
-
-def decode_values(chunks, width):
-    ids = chunk_format.read_ids(chunks)
-    values = np.zeros((len(ids), width), np.float32)
-    chunk_format.add_values(chunks.payloads, 1.0, values, np.arange(len(ids)))
-    return ids, values
+def round_values(values, encoding, seed=0):
+    context = create_context(*values.shape)
+    chunks = encode_rows(context, np.arange(len(values)), values, encoding, seed)
+    _, ids, decoded = decode_chunks(context, chunks)
+    return decoded[ids.argsort(), : values.shape[1]]
 
 
 @settings(deadline=None)
 @given(
-    ids=st.sets(st.integers(0, 300) | st.integers(0, 2**32 - 1), max_size=200),
+    ids=st.lists(st.integers(0, 300) | st.integers(-(2**63), 2**63 - 1), min_size=1, max_size=200),
     width=st.integers(1, 64),
     chunk_size=st.integers(400, 9000),
-    encoding=st.sampled_from([FP32, BF16, INT8, INT4]),
+    encoding=st.sampled_from([FP32, BF16, INT16, INT8, INT4]),
 )
-def test_chunks_round_trip(ids, width, chunk_size, encoding):
-    ids = np.array(sorted(ids), np.int64)
+def test_chunks_round_trip_with_any_int64_ids(ids, width, chunk_size, encoding):
+    context, ids = create_context(width=width, chunk_size=chunk_size), np.array(ids, np.int64)
+    context.stripes.row_counts[1] = ANY_ID
     values = np.random.default_rng(0).standard_normal((len(ids), width), np.float32)
-    packed = pack_values(ids, values, encoding, chunk_size)
-    [(key, chunks)] = create_parser(2**32, width).split_runs(packed)
-    decoded_ids, decoded = decode_values(chunks, width)
-    assert key == KEY
+    [(key, chunks)] = context.split_runs(encode_rows(context, ids, values, encoding))
+    _, decoded_ids, decoded = decode_chunks(context, chunks)
+    assert key == MessageKey(ChunkKind.GRADIENT, GENERATION, 300, 100_000)
     assert chunks.lengths.max() <= chunk_size
     assert np.array_equal(decoded_ids, ids)
-    if divisor := {INT8: 251, INT4: 13.8}.get(encoding):
-        assert (abs(decoded - values) <= abs(values).max(axis=1, keepdims=True) / divisor).all()
+    if divisor := {INT16: 64_000, INT8: 251, INT4: 13.8}.get(encoding):
+        limits = abs(values).max(axis=1, keepdims=True) / divisor
+        assert (abs(decoded[:, :width] - values) <= limits).all()
     else:
         dtype = torch.float32 if encoding == FP32 else torch.bfloat16
-        assert np.array_equal(decoded, torch.from_numpy(values).to(dtype).float().numpy())
+        assert np.array_equal(
+            decoded[:, :width], torch.from_numpy(values).to(dtype).float().numpy()
+        )
 
 
 def test_parser_passes_only_chunks_that_are_safe_to_decode():
-    generator = np.random.default_rng(0)
-    parser = create_parser(5000, 8)
-    valid_count = total_count = 0
-    for _ in range(3000):
-        ids = np.unique(generator.integers(0, 5000, 200))
-        chunks = pack_values(ids, np.ones((len(ids), 8), np.float32), BF16, 200)
-        indices = np.arange(len(chunks))
-        offsets = generator.integers(-12, chunk_format.HEADER_SIZE, len(chunks)) % chunks.lengths
-        chunks.payloads[indices, offsets] = generator.integers(0, 256, len(chunks))
-        chunks.lengths[0] = generator.integers(-5, 300)
-        total_count += len(chunks)
-        for _, run in parser.split_runs(chunks):
-            decoded_ids, _ = decode_values(run, 8)
-            assert decoded_ids.min() >= 0 and decoded_ids.max() < 5000
-            valid_count += len(run)
-    assert 0.2 < valid_count / total_count < 0.8
+    context, generator = create_context(), np.random.default_rng(0)
+    ids = np.sort(generator.choice(5000, 60, replace=False))
+    original = encode_rows(context, ids, np.ones((60, 8), np.float32), INT8)
+    accepted_count = 0
+    for _ in range(5000):
+        chunks = ChunkBatch(original.payloads.copy(), original.lengths.copy())
+        chunks.payloads[0, generator.integers(chunks.lengths[0], size=2)] = generator.integers(256)
+        if generator.random() < 0.1:
+            chunks.lengths[0] = generator.integers(-5, 2000)
+        for _, run in context.split_runs(chunks):
+            accepted_count += 1
+            stripes, decoded_ids, _ = decode_chunks(context, run)
+            assert ((stripes == 1) & (decoded_ids >= 0) & (decoded_ids < 5000)).all()
+    assert 500 < accepted_count < 4500
 
 
-def test_collector_keeps_each_chunk_once():
-    chunks = pack_values(np.arange(3000), np.ones((3000, 64), np.float32), BF16)
+@pytest.mark.parametrize("row_id", [-1, 5000, 2**40, -(2**63)])
+@pytest.mark.parametrize("kind", list(ChunkKind))
+def test_parser_drops_an_id_outside_its_table(kind, row_id):
+    context, values = create_context(), np.ones((2, 8), np.float32)
+    chunks = encode_rows(context, np.array([3, row_id]), values, ZERO, kind=kind)
+    assert list(context.split_runs(chunks)) == []
+
+
+def test_collector_keeps_one_copy_and_counts_first_transmissions():
+    context = create_context(width=64)
+    chunks = encode_rows(context, np.arange(4000), np.ones((4000, 64), np.float32), FP32)
     collector = ChunkCollector()
-    assert collector.add_chunks(chunks[np.array([299, 3, 3, 299])]) == 2
-    assert collector.add_chunks(chunks[1:]) == 297
-    assert collector.get_received_mask(300).tolist() == [False] + [True] * 299
-    [part] = sum_chunks([(batch, 1.0) for batch in collector.batches], [64, 64], by_origin=False)
-    assert np.array_equal(part.ids, np.arange(10, 3000))
-    assert (part.values == 1).all()
-
-
-def test_residual_ages_only_the_blocks_that_contain_it():
-    fresh = GradientPart(1, 9, np.arange(6), np.ones((6, 4), np.float32))
-    residual = GradientPart(1, 7, np.array([2, 8]), np.full((2, 4), 2, np.float32))
-    gradient = encode_gradient(
-        KEY, [fresh, residual], [], lambda _: FP32, 1400, np.random.default_rng(0)
-    )
-    parts = sum_chunks([(gradient.chunks, 1.0)], [64, 4], by_origin=True)
-    sums = {p.origin_step: dict(zip(p.ids, p.values[:, 0], strict=True)) for p in parts}
-    assert sums == {7: {2: 3, 8: 2}, 9: {0: 1, 1: 1, 3: 1, 4: 1, 5: 1}}
-
-
-@pytest.mark.parametrize(("encoding", "tolerance"), [(INT8, 0.01), (INT4, 0.1)])
-def test_rounding_error_is_carried_forward(encoding, tolerance):
-    values = np.array([[1, 0.001]], np.float32)  # Alone, 0.001 always rounds to zero.
-    total, errors = np.zeros((1, 2)), []
-    for step in range(1000):
-        part = GradientPart(1, step, np.array([5]), values)
-        gradient = encode_gradient(
-            KEY, [part], errors, lambda _: encoding, 1400, np.random.default_rng(0)
-        )
-        errors = [error for error, _ in gradient.rounding_errors]
-        total += decode_values(gradient.chunks, 2)[1]
-    assert total[0] == pytest.approx([1000, 1], abs=tolerance)
-
-
-def test_values_that_would_overflow_optimizer_state_are_not_finite():
-    values = np.array([[1, -1e18], [np.nan, 0], [0, -np.inf], [1e20, 0]], np.float32)
-    assert find_finite_rows(values).tolist() == [True, False, False, False]
-
-
-def test_split_gradient_gives_each_row_to_its_shard():
-    layout = Layout(ModelSpec((ParameterSpec("table", (90, 70), None, is_table=True),), ()), 3)
-    ids = np.arange(0, 90, 2)
-    values = np.tile(ids[:, None], 70).astype(np.float32)
-    sharded = split_gradient(layout, Gradient(ids[:0], values[:0], {"table": (ids, values)}), 0)
-    found_ids = []
-    for shard, [part] in enumerate(sharded.parts_by_shard):
-        local_rows, rows = layout.segments[1].join_blocks(part.ids, part.values)
-        assert (rows == layout.get_global_rows(shard, local_rows)[:, None]).all()
-        found_ids += rows[:, 0].tolist()
-    assert sorted(found_ids) == ids.tolist()
+    assert len(collector.add_chunks(ChunkBatch(chunks.payloads[:3], chunks.lengths[:3], True))) == 3
+    assert len(collector.add_chunks(chunks[np.array([2, 700, 700, 5])])) == 2
+    assert collector.first_transmission_count == 3
+    assert np.flatnonzero(collector.get_received_mask(len(chunks))).tolist() == [0, 1, 2, 5, 700]
+    assert len(decode_chunks(context, concatenate_chunks(collector.batches))[1]) == 25
 
 
 def test_stochastic_int4_is_unbiased_and_keeps_the_largest_value():
-    block = np.array([1.002, -0.5, 0.03, 0.0], np.float32)
-    ids = np.arange(20_000)
-    records = encode_records(np.tile(block, (len(ids), 1)), ids, INT4, seed=12345)
-    key = MessageKey(ChunkKind.GRADIENT, 1, 0, 0)
-    chunks = chunk_format.pack_chunks(key, 1, INT4, ids, records, 0, 1400)
-    decoded = np.zeros((len(ids), len(block)), np.float32)
-    chunk_format.add_values(chunks.payloads, 1.0, decoded, ids)
-    np.testing.assert_allclose(decoded[:, 0], block[0], rtol=2**-7)
-    np.testing.assert_allclose(decoded.mean(0, dtype=np.float64), block, atol=3e-4)
+    values = np.tile(np.float32([1.003, 0.01, -0.05, 0.3, 0]), (5000, 1))
+    decoded = round_values(values, INT4, seed=12345)
+    assert decoded.mean(axis=0) == pytest.approx(values[0], abs=1e-3)
+    assert abs(decoded[:, 0] - 1.003).max() < 0.01
+
+
+@pytest.mark.parametrize("encoding", [INT4, INT8])
+@pytest.mark.parametrize("width", [4, 16, 64])
+def test_dominant_column_does_not_erase_the_others(encoding, width):
+    values = np.random.default_rng(0).uniform(0.5, 1, (100, width)).astype(np.float32)
+    values[:, 0] = 100
+    assert abs(round_values(values, encoding | ADAPTIVE) - values).max() < 0.002
+
+
+def test_adaptive_encoding_spends_no_bits_on_normal_or_sparse_blocks():
+    context, ids = create_context(width=64), np.arange(1000)
+    values = np.random.default_rng(0).standard_normal((1000, 64), np.float32)
+    values[::2, 16:] = 0
+    sizes = [encode_rows(context, ids, values, INT4 | flag).lengths.sum() for flag in (0, ADAPTIVE)]
+    assert sizes[1] < 1.02 * sizes[0]
+
+
+def test_values_that_would_overflow_an_optimizer_are_not_finite():
+    values = np.float32([[1, 1e18], [np.nan, 0], [0, -np.inf], [-2e18, 0]])
+    assert find_finite_rows(values).tolist() == [True, False, False, False]

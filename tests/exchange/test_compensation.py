@@ -38,6 +38,7 @@ def test_each_row_is_counted_once_or_logged_as_discarded(jobs, aggregation, loss
         "cluster.sites": ["a", "b", "c"],
         "sync.aggregation": aggregation,
         "sync.loss_limit": loss_limit,
+        "transport.error_correction": False,
     }
     faults = {"drop": 0.2, "duplicate": 0.2, "duplicate_delay_ms": 200, "reorder": 0.2}
     job = jobs.run_job(jobs.write_job(COUNTING_SCRIPT, settings), faults=[faults])
@@ -70,6 +71,7 @@ def test_drops_on_one_worker_move_the_optimum_only_without_compensation(
         "cluster.worker_count": 3,
         "cluster.shard_count": 1,
         "sync.compensation": compensation,
+        "transport.error_correction": False,
     }
     job = jobs.run_job(
         jobs.write_job(OPTIMUM_SCRIPT, settings), faults=[{"source": "worker:0", "drop": 0.25}]

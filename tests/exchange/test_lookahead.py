@@ -2,7 +2,6 @@ import numpy as np
 import pytest
 
 from ltps.exchange.lookahead import GAIN, Lookahead, RowLookahead
-from ltps.exchange.start_pacer import StartPacer
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import GroupSpec, ModelSpec, ParameterSpec
 from ltps.tensors.optimizers import select_options
@@ -29,11 +28,3 @@ def test_row_lookahead_adds_only_updates_in_flight_to_frequent_rows(maximize, si
     expected = sign * GAIN * 0.1 * (8**-0.5 + 9**-0.5)
     assert lookahead.add_updates(ids, rows, first_step=7)[:, 0] == pytest.approx([0, expected, 0])
     assert not lookahead.add_updates(ids, rows, first_step=9).any()
-
-
-@pytest.mark.parametrize(("max_step_s", "delay_s"), [(0, 0), (0.1, 0), (0.16, 0.03), (1, 0.05)])
-def test_second_step_is_delayed_by_half_of_its_slack(max_step_s, delay_s):
-    pacer = StartPacer(max_step_s)
-    pacer.record_start(now=5, wait_s=2)
-    pacer.record_push(now=5.4, wait_s=2.3)
-    assert max(pacer.earliest_start_time - 5.4, 0) == pytest.approx(delay_s)

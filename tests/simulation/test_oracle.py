@@ -9,7 +9,7 @@ import pytest
 
 from ltps.coordinator.catalog import Catalog
 from ltps.exchange import gradient_sender as sender
-from ltps.exchange.row_cache import RowCache
+from ltps.exchange.row_forwarder import RowForwarder
 from ltps.exchange.worker_exchange import WorkerExchange
 from ltps.link.transport.faults_file import FaultRule
 from ltps.server import restore
@@ -18,7 +18,14 @@ from ltps.simulation.disk import OpenFile, ProcessKilled, SimulatedDisk
 from ltps.simulation.metadata import SimulatedMetadataStore
 
 SCENARIO = Scenario(
-    config=create_config({"job.step_count": 50, "sync.staleness_bound": 1, "sync.loss_limit": 0.4}),
+    config=create_config(
+        {
+            "job.step_count": 50,
+            "sync.staleness_bound": 1,
+            "sync.loss_limit": 0.4,
+            "transport.error_correction": False,
+        }
+    ),
     rules=[FaultRule(drop=0.2)],
     faults=[Fault("power_loss", "*", trigger_event="checkpoint_saved")],
 )
@@ -43,22 +50,26 @@ def test_carrying_accepted_chunks_counts_them_twice(monkeypatch):
     handle_receipt = sender.GradientSender.handle_receipt
 
     def handle_empty_receipt(self, receipt):
-        handle_receipt(self, msgspec.structs.replace(receipt, bitmap=bytes(len(receipt.bitmap))))
+        handle_receipt(
+            self, msgspec.structs.replace(receipt, missing_indices=list(range(receipt.chunk_count)))
+        )
 
     monkeypatch.setattr(sender.GradientSender, "handle_receipt", handle_empty_receipt)
     assert_violation("no worker has an unapplied increment")
 
 
 def test_unlogged_discard_is_found(monkeypatch):
-    monkeypatch.setattr(sender, "log_discard", lambda *arguments, **options: None)
+    monkeypatch.setattr(sender, "log_discarded_chunks", lambda *arguments, **options: None)
     assert_violation("nor logged as discarded")
 
 
 def test_stale_cached_rows_are_found(monkeypatch):
-    read_blocks = RowCache.read_blocks
-    monkeypatch.setattr(
-        RowCache, "read_blocks", lambda self, ids, _, *rest: read_blocks(self, ids, 0, *rest)
-    )
+    add_request = RowForwarder.add_request
+
+    def add_request_for_any_version(self, request, *arguments):
+        add_request(self, request._replace(min_version=0), *arguments)
+
+    monkeypatch.setattr(RowForwarder, "add_request", add_request_for_any_version)
     assert_violation("of segment 2, whose values match no version")
 
 

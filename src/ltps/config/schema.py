@@ -113,6 +113,7 @@ class SyncSection(Section):
     """Hides the exchange behind the next computation. Off, because it multiplies the error of SGD
     and RMSprop; turn it on for an Adam job after comparing its quality (journal/exchange.md)."""
     prefetch_depth: int = Field(default=1, ge=0, le=4)
+    min_hot_row_count: int = Field(default=1024, ge=0)
     stale_hot_rows: bool = False
     """Takes every table row off the critical path. Off, because it costs SGD tables 4%; turn it on
     for Adagrad tables with uniform ids on slow links (journal/exchange.md)."""

@@ -1,7 +1,7 @@
 """Encodes blocks straight into the chunks of many messages, in one pass over the values."""
 
 import itertools
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numba import njit
@@ -13,10 +13,12 @@ from ltps.exchange.chunks import (
     GENERATION,
     HEADER_SIZE,
     KIND,
+    LOCATION_SHIFT,
     MAX_KEY_SIZE,
     MESSAGE_ID,
     OLDEST_STEP,
     SHARD,
+    TAG_ENCODING_MASK,
     TAG_HAS_STRIPE,
     TAG_ID_SIZE_SHIFT,
     Lengths,
@@ -38,6 +40,7 @@ from ltps.tensors.layout import MAX_BLOCK_WIDTH, Ids, Values
 from ltps.tensors.memory import NO_ALLOCATION, get_pointer, memmove
 
 NO_VALUES: Values = np.empty((0, 0), np.float32)
+_NO_BYTES: Bytes = np.empty(0, np.uint8)
 _MAX_RECORD_SIZE = MAX_KEY_SIZE + 4 * MAX_BLOCK_WIDTH
 # Columns of a bucket's state, after the fields of `Bucket`; and of a chunk's state.
 _SHARD, _MESSAGE_ID, _FLAGS, _STEP, _DENSE_ENCODING, _ROW_ENCODING, _CHUNK, _STRIPE, _ID = range(9)
@@ -89,7 +92,7 @@ def _write_key(data: Bytes, offset: int, state: Ids, stripe: int, block_id: int)
 
 @njit(
     "UniTuple(i8, 2)(u1[:, ::1], i8[:, ::1], i8, i8[:, ::1], i8, i8[::1], i8[::1], i8[::1],"
-    " f4[:, ::1], i8[::1], i8[::1], i8[::1], f4[:, ::1], i8, b1, f4[::1], i8)",
+    " f4[:, ::1], u1[::1], i8[::1], i8[::1], i8[::1], f4[:, ::1], i8, b1, f4[::1], i8)",
     cache=True,
     nogil=True,
     **NO_ALLOCATION,
@@ -104,6 +107,7 @@ def _write_records(
     ids: Ids,
     buckets: Ids,
     values: Values,
+    source: Bytes,
     rows: Ids,
     columns: Ids,
     widths: Ids,
@@ -126,7 +130,11 @@ def _write_records(
         offset = _write_key(pool[chunk], tag_offset, state, stripe, block_id)
         encoded = pool[chunk][offset:]
         encoding = state[_DENSE_ENCODING if stripe == DENSE_STRIPE else _ROW_ENCODING]
-        if encoding != ZERO:
+        if len(source):
+            encoding, pointer = rows[index] & TAG_ENCODING_MASK, get_pointer(source)
+            pointer += rows[index] >> LOCATION_SHIFT
+            memmove(get_pointer(encoded), pointer, get_encoded_size(encoding, width))
+        elif encoding != ZERO:
             block = values[rows[index]][columns[stripe] : columns[stripe] + width]
             has_feedback = stripe == DENSE_STRIPE and len(reference) > 0
             phase, previous = (seed + index * MAX_BLOCK_WIDTH if seed else 0), block
@@ -226,21 +234,40 @@ class ChunkWriter:
         stripes: Ids,
         ids: Ids,
         buckets: Ids,
-        values: Values = NO_VALUES,
+        values: np.ndarray = NO_VALUES,
         rows: Ids | None = None,
         feedback: Feedback = NO_FEEDBACK,
     ) -> None:
-        """Encode `values[rows[i]]` for `buckets[i]`. `values` holds blocks, or whole rows."""
+        """Encode `values[rows[i]]` for `buckets[i]`. `values` holds blocks, or whole rows.
+
+        If `values` holds bytes, `rows` are the locations of encoded blocks, which are copied.
+        """
         layout = self._context.stripes
+        values, data = (NO_VALUES, values) if values.ndim == 1 else (values, _NO_BYTES)
         columns = layout.columns if values.shape[1] > MAX_BLOCK_WIDTH else 0 * layout.columns
-        source = values, ids if rows is None else rows, columns, layout.widths
+        source: tuple[Any, ...] = (
+            values,
+            data,
+            ids if rows is None else rows,
+            columns,
+            layout.widths,
+        )
         scratch, start = np.empty(MAX_BLOCK_WIDTH, np.float32), 0
         while start < len(ids):
             self._reserve_chunks(len(ids) - start)
             state = self._pool, self._chunk_states, self._chunk_count, self._bucket_states
-            start, self._chunk_count = _write_records(
-                *state, start, stripes, ids, buckets, *source, *feedback, scratch, self._seed
+            arguments: Any = (
+                *state,
+                start,
+                stripes,
+                ids,
+                buckets,
+                *source,
+                *feedback,
+                scratch,
+                self._seed,
             )
+            start, self._chunk_count = _write_records(*arguments)
         self._seed += self._seed and len(ids) * MAX_BLOCK_WIDTH
 
     def _reserve_chunks(self, block_count: int) -> None:

@@ -41,6 +41,8 @@ TAG_ENCODING_MASK = 7
 TAG_ID_SIZE_SHIFT = 3
 TAG_HAS_STRIPE = 128
 MAX_KEY_SIZE = 11
+LOCATION_SHIFT = 3
+"""The *location* of an encoded block in a buffer is `offset << LOCATION_SHIFT | encoding`."""
 
 ALL_SHARDS = -1
 """The shard of the traffic between a worker and its relay."""
@@ -81,7 +83,7 @@ def write_integer(data: Bytes, field: Field, value: int) -> None:
 
 
 @njit(**INLINED)
-def _read_key(data: Bytes, offset: int, stripe: int, block_id: int) -> tuple[int, int, int, int]:
+def read_key(data: Bytes, offset: int, stripe: int, block_id: int) -> tuple[int, int, int, int]:
     """Return the offset of a record's values, its encoding, its stripe and its id."""
     tag = int(np.int64(data[np.uint64(offset)]))
     offset += 1
@@ -123,7 +125,7 @@ def read_keys(payloads: Bytes, widths: Ids, step_factor: int) -> tuple[Ids, Ids]
         data, offset, stripe, block_id = payloads[chunk], HEADER_SIZE, 0, 0
         first_group = step_factor * read_integer(data, OLDEST_STEP)
         for _ in range(read_integer(data, BLOCK_COUNT)):
-            offset, encoding, stripe, block_id = _read_key(data, offset, stripe, block_id)
+            offset, encoding, stripe, block_id = read_key(data, offset, stripe, block_id)
             groups[index], ids[index] = first_group + stripe, block_id
             offset += get_encoded_size(encoding, widths[stripe])
             index += 1
@@ -137,7 +139,7 @@ def add_values(payloads: Bytes, widths: Ids, scale: float, target: Values, posit
     for chunk in range(len(payloads)):
         data, offset, stripe = payloads[chunk], HEADER_SIZE, 0
         for _ in range(read_integer(data, BLOCK_COUNT)):
-            offset, encoding, stripe, _ = _read_key(data, offset, stripe, 0)
+            offset, encoding, stripe, _ = read_key(data, offset, stripe, 0)
             if positions[index] >= 0:
                 block = target[positions[index]][: widths[stripe]]
                 add_block(data[offset:], encoding, np.float32(scale), block)
@@ -158,7 +160,7 @@ def _is_valid(data: Bytes, length: int, widths: Ids, row_counts: Ids) -> bool:
         id_size = int(np.int64(data[offset])) >> TAG_ID_SIZE_SHIFT & 15
         if id_size > 8 or offset + id_size + 2 * (data[offset] >= TAG_HAS_STRIPE) >= length:
             return False
-        offset, encoding, stripe, block_id = _read_key(data, offset, stripe, block_id)
+        offset, encoding, stripe, block_id = read_key(data, offset, stripe, block_id)
         if encoding > FP32 or stripe >= stripe_count:
             return False
         if row_counts[stripe] != ANY_ID and not 0 <= block_id < row_counts[stripe]:

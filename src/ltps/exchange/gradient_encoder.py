@@ -1,5 +1,6 @@
 """Divides gradients among shards and traffic classes, and encodes them."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
@@ -19,10 +20,11 @@ from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
 
 @dataclass(frozen=True)
 class EncodedGradient:
-    """A worker's gradient. Both lists are by shard, and have no chunks unless it is finite."""
+    """A worker's gradient. Chunks are listed by shard; there are none unless it is finite."""
 
     critical: list[ChunkBatch]
-    cold: list[ChunkBatch]
+    encode_cold: Callable[[], list[ChunkBatch]]
+    """Reads the arrays of the `Gradient`, so it is valid only until the next step starts."""
     segments: list[int]
     non_finite_block_count: int = 0
 
@@ -62,10 +64,11 @@ class GradientEncoder:
         origins, stripes = table.groups // ORIGIN_FACTOR, table.groups & ORIGIN_FACTOR - 1
         steps = range(origins.min(), origins.max() + 1) if table.count else range(1)
         writer = self._create_writer(steps, flags)
-        shards = locate_shards(self._context, self._shards, table.ids)
+        ids = table.ids.copy()
+        shards = locate_shards(self._context, self._shards, ids)
         buckets = shards if len(steps) == 1 else shards * len(steps) + origins - steps.start
         positions = np.arange(table.count)
-        writer.add_blocks(stripes, table.ids, buckets, table.values, positions, self._feedback)
+        writer.add_blocks(stripes, ids, buckets, table.values, positions, self._feedback)
         return writer.build_messages(len(steps))
 
     def encode_gradient(
@@ -84,15 +87,22 @@ class GradientEncoder:
             count = sum(
                 len(ids) * layout.segments[i].blocks_per_row for i, (ids, _) in rows.items()
             )
-            return EncodedGradient(critical.build_messages(), cold.build_messages(), [], count)
+            return EncodedGradient(critical.build_messages(), cold.build_messages, [], count)
+        cold_indices = {}
         for segment, (ids, values) in rows.items():
             if segment == DENSE_SEGMENT:
                 self._add_dense_rows(critical, ids, values)
             else:
                 is_hot = detector.find_hot_rows(segment, ids)
                 self._add_table_rows(critical, segment, ids, values, is_hot.nonzero()[0])
-                self._add_table_rows(cold, segment, ids, values, (~is_hot).nonzero()[0])
-        return EncodedGradient(critical.build_messages(), cold.build_messages(), sorted(rows))
+                cold_indices[segment] = (~is_hot).nonzero()[0]
+
+        def encode_cold() -> list[ChunkBatch]:
+            for segment, indices in cold_indices.items():
+                self._add_table_rows(cold, segment, *rows[segment], indices)
+            return cold.build_messages()
+
+        return EncodedGradient(critical.build_messages(), encode_cold, sorted(rows))
 
     def _add_dense_rows(self, writer: ChunkWriter, ids: Ids, values: Values) -> None:
         if not np.array_equal(ids, self._dense_keys[1]):

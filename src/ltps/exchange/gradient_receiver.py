@@ -143,6 +143,10 @@ class GradientReceiver:
             ):
                 self._timer.postpone_expiry(now, RELAY_GRACE_FRACTION)
 
+    def get_marker_time(self) -> float:
+        """Return when the next message ends."""
+        return self._inbox.get_timer()
+
     def get_timer(self) -> float:
         if self._has_changed:
             interval_s = EVALUATION_INTERVAL_PER_SENDER_S * sum(map(len, self._expected.values()))

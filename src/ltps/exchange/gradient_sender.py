@@ -234,8 +234,7 @@ class GradientSender:
             chunks = concatenate_chunks(message.batches)[np.array(request.chunk_indices)]
             chunks.payloads[:, FLAGS[0]] |= RETRANSMITTED
             self._account.retransmitted_chunk_count += len(chunks)
-            # The open step waits for these chunks, so they precede the gradients of later steps.
-            self._context.outbox.add_chunks(self._receiver, chunks, Priority.PARAMETERS)
+            self._context.outbox.add_chunks(self._receiver, chunks, Priority.GRADIENTS)
 
     def handle_receipt(self, receipt: Receipt) -> None:
         context, account = self._context, self._account

@@ -1,7 +1,8 @@
 """Decides which table rows must be current, from their frequency in this worker's own batches.
 
 A row is *cold* only if it is clearly less frequent than its table's most frequent rows. A table
-without such rows, whose ids are uniform or all rare, is therefore wholly hot.
+without such rows, whose ids are uniform or all rare, is therefore wholly hot. So is a model
+that uses so few rows that a delay would save no time.
 """
 
 import numpy as np
@@ -40,6 +41,7 @@ class HotRowDetector:
         self._sync = sync
         self._counts = np.zeros(1 << _SLOT_BIT_COUNT, np.uint8)
         self._step_count = 1
+        self._row_counts: dict[int, int] = {}
         self._cold_counts: dict[int, float] = {}
         """By segment: the highest count of a cold row."""
 
@@ -53,10 +55,16 @@ class HotRowDetector:
         """Count rows that a step uses. Its first rows of a table set the table's threshold."""
         counts = _add_counts(self._counts, segment, ids, 1)
         if is_first and len(ids):
+            counts.sort(kind="stable")
+            self._row_counts[segment] = len(ids)
+            cold_fraction = 1 - self._sync.min_hot_row_count / sum(self._row_counts.values())
+            max_count = (
+                int(counts[int(cold_fraction * (len(ids) - 1))]) - 1 if cold_fraction > 0 else -1
+            )
             rank = max(len(ids) - 2 - int(TOP_ROW_FRACTION * len(ids)), 0)
-            top_count = min(int(np.partition(counts, rank)[rank]), self._step_count)
-            margin = NOISE_FRACTION * self._step_count
-            self._cold_counts[segment] = HOT_FRACTION * top_count - margin
+            threshold = HOT_FRACTION * min(int(counts[rank]), self._step_count)
+            threshold -= NOISE_FRACTION * self._step_count
+            self._cold_counts[segment] = min(threshold, max_count)
 
     def find_hot_rows(self, segment: int, ids: Ids) -> NDArray[np.bool_]:
         """Safe on the script's thread."""

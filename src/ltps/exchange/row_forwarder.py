@@ -8,12 +8,12 @@ import numpy as np
 from ltps.exchange.chunks import PREFETCH
 from ltps.exchange.context import DataContext
 from ltps.exchange.row_requests import ReplyWriter, RowRequest
-from ltps.exchange.row_set import RowSet
+from ltps.exchange.row_set import LOCATION, VERSION, RowSet
 from ltps.exchange.upstream import Upstream
 from ltps.link.interfaces import PeerId
 from ltps.tensors.layout import Ids
 
-MERGE_FRACTION = 0.08
+MERGE_FRACTION = 0.15
 """Of a step: how long a prefetch waits for those of the other clients."""
 MAX_CACHED_BLOCK_COUNT = 1 << 19
 """Bounds the memory that lookups within one version, as in a validation pass, can take."""
@@ -84,8 +84,10 @@ class RowForwarder:
         rows = cache.rows
         ready = [read for read in cache.reads if read[2] <= rows.arrived_count]
         del cache.reads[: len(ready)]
-        requests, positions = [read[0] for read in ready], [read[1] for read in ready]
-        versions = (int(rows.versions.take(item).min(initial=2**31)) for item in positions)
+        requests = [read[0] for read in ready]
+        entries = [rows.entries.take(read[1], axis=0) for read in ready]
+        versions = (int(item[:, VERSION].min(initial=2**31)) for item in entries)
         writer = ReplyWriter(self._context, self._shard, requests, versions)
-        writer.add_blocks(slice(None), rows.values, np.concatenate(positions))
+        locations = np.concatenate([item[:, LOCATION] for item in entries])
+        writer.add_blocks(slice(None), rows.data, locations)
         writer.send_replies()

@@ -17,7 +17,7 @@ from ltps.exchange.chunks import (
 )
 from ltps.exchange.context import DataContext
 from ltps.link.interfaces import ChunkBatch, Peer, Priority
-from ltps.tensors.layout import Ids, Values
+from ltps.tensors.layout import Ids
 
 BACKGROUND = COLD | PREFETCH
 
@@ -62,8 +62,8 @@ class ReplyWriter:
         self.ids = np.concatenate([request.ids for request in requests])
         self._buckets = np.arange(len(requests)).repeat([len(item.ids) for item in requests])
 
-    def add_blocks(self, indices: Ids | slice, values: Values, rows: Ids) -> None:
-        """Answer the keys at `indices` with `values[rows]`."""
+    def add_blocks(self, indices: Ids | slice, values: np.ndarray, rows: Ids) -> None:
+        """Answer the keys at `indices` as in `ChunkWriter.add_blocks`."""
         keys = self.stripes[indices], self.ids[indices], self._buckets[indices]
         self._writer.add_blocks(*keys, values, rows)
 

@@ -135,6 +135,10 @@ class ServerExchange:
     def get_steps(self) -> dict[int, int]:
         return {index: shard.version for index, shard in self._shards.items()}
 
+    def is_updating(self, shard: int) -> bool:
+        """Return whether `states[shard]` has yet to reach its version in rows that nobody reads."""
+        return self._shards[shard].incomplete_update is not None
+
     def request_snapshot(self, step: int, on_reached: SnapshotCallback) -> bool:
         """Call `on_reached` as each shard reaches `step`. Return False if one is past it."""
         if any(version > step for version in self.get_steps().values()):

@@ -11,19 +11,20 @@ from ltps.exchange.client_table import RejoinHistory
 from ltps.exchange.closed_step import ClosedStep
 from ltps.exchange.context import DataContext
 from ltps.exchange.dense_copy import DenseCopy
-from ltps.exchange.discards import log_discarded_blocks
 from ltps.exchange.gradient_norms import GradientNorms, compute_norm
-from ltps.exchange.messages import EndMarker, PartialNorm
+from ltps.exchange.messages import PartialNorm
 from ltps.exchange.row_requests import BACKGROUND, ReplyWriter, RowRequest
 from ltps.exchange.service import Service
+from ltps.exchange.shard_update import ShardUpdate
 from ltps.link.interfaces import Peer
-from ltps.tensors.codec import find_finite_rows
-from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
+from ltps.tensors.layout import DENSE_SEGMENT
 from ltps.tensors.model import Hyperparameters
 from ltps.tensors.shard_state import ShardState
 
 MAX_BLOCK_COUNT_PER_POLL = 8192
-"""Of background replies, since the pacer sends nothing while they are encoded."""
+"""Of background work, since the pacer sends nothing meanwhile."""
+MAX_UPDATE_DELAY_S = 0.03
+"""How long cold rows wait for the critical traffic to leave, unless something reads them."""
 FREEZE_POLL_INTERVAL_S = 0.05
 
 SnapshotCallback = Callable[[int, ShardState], None]
@@ -64,8 +65,11 @@ class Shard:
             self.service.clients.set_clients(frozen.aggregators, ())
         self._row_requests: list[RowRequest] = []
         self._has_new_requests = False
-        self._unapplied: tuple[EndMarker, dict[int, tuple[Ids, Values]]] | None = None
-        """A closed step's averaged gradient by segment, until its norm is known."""
+        self._unapplied: ShardUpdate | None = None
+        """A closed step, until its norm is known."""
+        self.incomplete_update: ShardUpdate | None = None
+        """The update to the current version, until its cold rows are applied."""
+        self._completion_time = math.inf
         self._snapshot_request: tuple[int, SnapshotCallback] | None = None
         self._on_frozen: Callable[[bytes], None] | None = None
         self._is_frozen = False
@@ -84,6 +88,7 @@ class Shard:
     def _serve_snapshot_request(self) -> None:
         if self._snapshot_request and self._snapshot_request[0] == self.version:
             on_reached, self._snapshot_request = self._snapshot_request[1], None
+            self._continue_update(None)
             on_reached(self._shard, self._state)
 
     def request_freeze(self, on_frozen: Callable[[bytes], None] | None) -> None:
@@ -93,6 +98,7 @@ class Shard:
     def _serve_freeze_request(self) -> None:
         if self._on_frozen and not self.service.receiver.has_accepted_messages:
             on_frozen, self._on_frozen, self._is_frozen = self._on_frozen, None, True
+            self._continue_update(None)
             clients, dense = self.service.clients, self._dense.values.tobytes()
             frozen = FrozenShard(
                 self.version,
@@ -106,56 +112,58 @@ class Shard:
     def poll(self, now: float) -> float:
         """Apply one step or serve some rows. Return `now` if more work may be pending."""
         receiver, timer = self.service.receiver, math.inf
+        if self.incomplete_update:
+            due_time = min(self._completion_time, receiver.get_marker_time())
+            if due_time > now and not self._has_new_requests:
+                return due_time
+            self._continue_update(MAX_BLOCK_COUNT_PER_POLL // 2)
+            return now
         if self._on_frozen and not self._unapplied and receiver.is_overdue(now):
             self._serve_freeze_request()
         if not (self._is_frozen or self._unapplied):
             if closed := receiver.poll(now):
-                self._average_gradient(closed)
+                self._prepare_update(closed)
             timer = min(
                 receiver.get_timer(), now + FREEZE_POLL_INTERVAL_S if self._on_frozen else timer
             )
-        if self._unapplied and self._apply_step(*self._unapplied):
-            timer = now
+        if self._unapplied and self._apply_step(self._unapplied):
+            timer, self._completion_time = now, now + MAX_UPDATE_DELAY_S
         self._norms.report_unclipped_steps(self._shard, self.version)
         if self._has_new_requests:
             self._serve_rows()
         return now if self._has_new_requests else timer
 
-    def _average_gradient(self, closed: ClosedStep) -> None:
-        context, marker, table = self._context, closed.marker, closed.gradient.critical
-        blocks = table.values[: table.count]
-        blocks /= np.float32(context.config.cluster.worker_count)
-        is_finite = find_finite_rows(blocks)
-        if not is_finite.all():
-            keys = table.groups[~is_finite], table.ids[~is_finite]
-            log_discarded_blocks(context, self._shard, marker.step, keys, "non_finite", False)
-        positions = dict.fromkeys(marker.segments, np.empty(0, np.int64))
-        positions.update(context.stripes.group_blocks(table.groups))
-        rows = {
-            segment: context.stripes.join_blocks(segment, table, indices[is_finite[indices]])
-            for segment, indices in sorted(positions.items())
-        }
-        self._unapplied = marker, rows
+    def _prepare_update(self, closed: ClosedStep) -> None:
+        marker = closed.marker
+        if marker.hyperparameters:
+            self._hyperparameters = msgspec.msgpack.decode(marker.hyperparameters)
+        requests = None if marker.norm_limit or marker.is_flush else self._row_requests
+        self._unapplied = update = ShardUpdate(
+            self._context, self._state, closed, self._hyperparameters, requests
+        )
         if marker.norm_limit:
-            norm = compute_norm([values for _, values in rows.values()], marker.norm_limit[1])
+            arrays = [values for _, values in update.critical_rows.values()]
+            norm = compute_norm(arrays, marker.norm_limit[1])
             self._norms.report_norm(PartialNorm(self._shard, marker.step, norm))
 
-    def _apply_step(self, marker: EndMarker, rows: dict[int, tuple[Ids, Values]]) -> bool:
+    def _continue_update(self, max_count: int | None) -> None:
+        if update := self.incomplete_update:
+            update.apply_remaining_rows(max_count)
+            self.incomplete_update = None if update.is_complete else update
+
+    def _apply_step(self, update: ShardUpdate) -> bool:
+        marker = update.marker
         scale = self._norms.get_scale(marker.step, *marker.norm_limit) if marker.norm_limit else 1
         if scale is None:
             return False
-        if marker.hyperparameters:
-            self._hyperparameters = msgspec.msgpack.decode(marker.hyperparameters)
         sync, published = self._context.config.sync, self._state.parameters[DENSE_SEGMENT]
         age = sync.get_pipeline_depth() if sync.extrapolation and not marker.is_flush else 0
         previous = published.copy() if age else published
-        for segment, (ids, gradient) in rows.items():
-            if scale < 1:
-                gradient *= np.float32(scale)
-            self._state.apply_rows(segment, ids, gradient, self._hyperparameters, marker.step)
+        update.apply_rows(update.critical_rows, scale)
         if age:  # Workers use this version `age` steps from now.
             published = published + age * (published - previous)
         self.version, self._unapplied, self._has_new_requests = marker.step + 1, None, True
+        self.incomplete_update = None if update.is_complete else update
         # A version that may be the last is exact, because scripts keep it.
         is_exact = marker.is_flush and (
             marker.step > self._context.first_step

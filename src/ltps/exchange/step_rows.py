@@ -11,8 +11,7 @@ from ltps.exchange.chunks import COLD, PREFETCH
 from ltps.exchange.context import DataContext
 from ltps.exchange.hot_rows import HotRowDetector
 from ltps.exchange.row_requests import BACKGROUND
-from ltps.exchange.row_set import RowSet
-from ltps.exchange.stripes import Stripes
+from ltps.exchange.row_set import VERSION, RowSet
 from ltps.exchange.upstream import Upstream
 from ltps.tensors.id_probe import ABSENT
 from ltps.tensors.layout import Ids, Values
@@ -22,7 +21,6 @@ from ltps.tensors.layout import Ids, Values
 class Lookup:
     """Some rows of one table. Another thread may gather them, since arrived rows never change."""
 
-    stripes: Stripes
     rows: RowSet
     segment: int
     ids: Ids
@@ -33,11 +31,11 @@ class Lookup:
         """Return the rows, or None if any is pending or `ids` differ from the requested ones."""
         if self.rows.arrived_count < self.stop_position or not np.array_equal(ids, self.ids):
             return None
-        return self.stripes.gather_rows(self.segment, self.rows.values, self.positions)
+        return self.rows.decode_rows(self.segment, self.positions)
 
     def get_versions(self) -> Ids:
         """Return the version of each row."""
-        return self.rows.versions.take(self.positions[: len(self.ids)])
+        return self.rows.entries[self.positions[: len(self.ids)], VERSION]
 
 
 @dataclass
@@ -80,7 +78,7 @@ class StepRows:
     def _insert_rows(self, rows: RowSet, segment: int, ids: Ids) -> Lookup:
         stripes, block_ids = self._context.stripes.list_keys(segment, ids)
         positions = rows.insert_keys(block_ids, stripes)
-        return Lookup(self._context.stripes, rows, segment, ids, positions, rows.count)
+        return Lookup(rows, segment, ids, positions, rows.count)
 
     def request_final_rows(self, table: str, ids: Ids, version: int) -> Lookup:
         rows = self._upstream.create_row_set(0)
@@ -135,5 +133,8 @@ class StepRows:
         self._steps = {key: item for key, item in self._steps.items() if key > step}
         if state is None:
             return None
-        self._previous, versions = state.rows, state.rows.versions[: state.rows.arrived_count]
+        self._previous, versions = (
+            state.rows,
+            state.rows.entries[: state.rows.arrived_count, VERSION],
+        )
         return int(versions.min()) if len(versions) else None

@@ -8,6 +8,7 @@ from ltps.exchange.context import DataContext
 from ltps.exchange.stripes import BlockTable
 from ltps.link.interfaces import ChunkBatch
 from ltps.tensors.codec import Bytes
+from ltps.tensors.layout import Ids
 
 ORIGIN_FACTOR = 1 << 16
 """A sum that is forwarded has the group `origin step * ORIGIN_FACTOR + stripe`."""
@@ -28,7 +29,10 @@ def _classify_chunks(
 
 
 class StepSum:
-    """A shard has only `critical`. A hop that forwards the sum can defer what is cold or late."""
+    """A hop that forwards the sum can defer what is cold or late.
+
+    A shard sums everything in `critical`, and `critical_positions` are the blocks that are neither.
+    """
 
     def __init__(
         self, context: DataContext, step: int, is_forwarded: bool, previous: "StepSum | None"
@@ -36,12 +40,13 @@ class StepSum:
         self._widths = context.stripes.widths
         self._step = step
         self._origin_factor = ORIGIN_FACTOR * is_forwarded
-        self._min_origin_step = step + 1
+        self._min_origin_step = step + 1 if is_forwarded else 0
         while is_forwarded and context.can_defer(self._min_origin_step - 1, step):
             self._min_origin_step -= 1
         self._capacities: list[int] = previous._capacities if previous else [0, 0]
         self.critical, self._background = map(BlockTable, self._capacities)
         self._unsummed: list[tuple[Bytes, float]] = []
+        self.critical_positions: list[Ids] = []
         self.oldest_origin_step: int | None = None
         self.batches: dict[int, ChunkBatch] = {}
         """Everything that was added, by object id."""
@@ -52,6 +57,10 @@ class StepSum:
         mask, count, oldest_step = _classify_chunks(payloads, self._step, self._min_origin_step)
         if self.oldest_origin_step is None or oldest_step < self.oldest_origin_step:
             self.oldest_origin_step = oldest_step
+        if not self._origin_factor:
+            positions = self._add_payloads(self.critical, payloads, scale)
+            self.critical_positions += [positions] * (count < len(payloads))
+            return
         if count < len(payloads):
             self._add_payloads(self.critical, payloads[~mask] if count else payloads, scale)
         if count:
@@ -69,8 +78,9 @@ class StepSum:
         self._unsummed = []
         return self._background
 
-    def _add_payloads(self, table: BlockTable, payloads: Bytes, scale: float) -> None:
+    def _add_payloads(self, table: BlockTable, payloads: Bytes, scale: float) -> Ids:
         groups, ids = read_keys(payloads, self._widths, self._origin_factor)
         positions = table.insert_keys(ids, groups)
         add_values(payloads, self._widths, scale, table.values, positions)
         self._capacities[table is self._background] = table.capacity
+        return positions

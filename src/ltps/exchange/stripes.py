@@ -8,7 +8,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from ltps.tensors.id_index import IdIndex
+from ltps.tensors.id_index import IdIndex, extend_array
 from ltps.tensors.layout import MAX_BLOCK_WIDTH, Ids, Layout, Values
 
 DENSE_STRIPE = 0
@@ -29,7 +29,7 @@ class Stripes:
                 width = min(segment.block_width, segment.row_width - column)
                 fields.append((index, column, width, row_count))
         self.segments, self.columns, self.widths, self.row_counts = np.array(fields).T.copy()
-        self._row_widths = [segment.row_width for segment in layout.segments]
+        self.row_widths = [segment.row_width for segment in layout.segments]
 
     def list_keys(self, segment: int, ids: Ids) -> tuple[Ids, Ids]:
         """Return the stripe and the id of each block of the rows `ids`, stripe by stripe."""
@@ -46,22 +46,16 @@ class Stripes:
                 yield segment, order[start : start + count]
             start += count
 
-    def gather_rows(self, segment: int, blocks: Values, positions: Ids) -> Values:
-        """Return whole rows. `positions` index `blocks` in the order of `list_keys`."""
-        stripes = self.by_segment[segment]
-        if self._row_widths[segment] == MAX_BLOCK_WIDTH:
-            return blocks.take(positions, axis=0, mode="clip")
-        parts = zip(stripes, positions.reshape(len(stripes), -1), strict=True)
-        return np.hstack([blocks[indices, : self.widths[stripe]] for stripe, indices in parts])
-
     def join_blocks(self, segment: int, table: "BlockTable", positions: Ids) -> tuple[Ids, Values]:
         """Return the rows that contain the blocks at `positions`; their other blocks are zero."""
-        ids, stripes = table.ids.take(positions), self.by_segment[segment]
+        ids, stripes = table.ids[positions], self.by_segment[segment]
+        if self.row_widths[segment] == MAX_BLOCK_WIDTH:
+            return ids, table.values.take(positions, axis=0, mode="clip")
         if len(stripes) == 1:
-            return ids, self.gather_rows(segment, table.values, positions)
+            return ids, table.values[positions, : self.row_widths[segment]]
         rows = IdIndex(len(ids))
-        row_indices, block_stripes = rows.insert_keys(ids), table.groups.take(positions)
-        values = np.zeros((rows.count, self._row_widths[segment]), np.float32)
+        row_indices, block_stripes = rows.insert_keys(ids), table.groups[positions]
+        values = np.zeros((rows.count, self.row_widths[segment]), np.float32)
         for stripe in stripes:
             mask, column, width = block_stripes == stripe, self.columns[stripe], self.widths[stripe]
             values[row_indices[mask], column : column + width] = table.values[
@@ -81,8 +75,6 @@ class BlockTable(IdIndex):
         start = self.count
         positions = super().insert_keys(ids, groups)
         if self.count > len(self.values):
-            values = np.empty((self.capacity, MAX_BLOCK_WIDTH), np.float32)
-            values[:start] = self.values[:start]
-            self.values = values
+            self.values = extend_array(self.values[:start], self.capacity)
         self.values[start : self.count] = 0
         return positions

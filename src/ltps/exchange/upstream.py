@@ -194,7 +194,7 @@ class Upstream:
 
     def create_row_set(self, capacity: int) -> RowSet:
         """Replies reach the set for as long as the caller keeps it."""
-        row_set = RowSet(next(self._context.row_set_ids) % 2**32, capacity)
+        row_set = RowSet(next(self._context.row_set_ids) % 2**32, capacity, self._context.stripes)
         self._row_sets[row_set.set_id] = row_set
         return row_set
 
@@ -202,10 +202,10 @@ class Upstream:
         """Pull the blocks at `positions` once their shards have `min_version`."""
         if not len(positions):
             return
-        context, ids = self._context, row_set.ids.take(positions)
+        context, ids = self._context, row_set.ids[positions]
         buckets = [Bucket(shard, row_set.set_id, flags, min_version) for shard in self._shards]
         writer = ChunkWriter(context, ChunkKind.ROW_REQUEST, buckets)
-        stripes = row_set.groups.take(positions)
+        stripes = row_set.groups[positions]
         writer.add_blocks(stripes, ids, locate_shards(context, self._shards, ids))
         requests = writer.build_messages()
         priority = Priority.ROWS if flags & PREFETCH else Priority.PARAMETERS
@@ -217,7 +217,7 @@ class Upstream:
 
     def handle_rows(self, key: MessageKey, chunks: ChunkBatch) -> None:
         if row_set := self._row_sets.get(key.message_id):
-            row_set.add_chunks(chunks, self._context.stripes.widths)
+            row_set.add_chunks(chunks)
 
     def close_account(self, reason: DiscardReason, logged_shard: int | None) -> None:
         for sender in self.senders:

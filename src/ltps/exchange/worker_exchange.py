@@ -44,6 +44,8 @@ class WorkerExchange:
         is_corrected = sync.extrapolation and sync.get_pipeline_depth()
         self._lookahead = Lookahead(context.layout) if is_corrected else None
         self._last_dense_gradient: tuple[Ids, Values] | None = None
+        self._unencoded: EncodedGradient | None = None
+        """The last pushed gradient, until its deferred cold rows are encoded."""
         self._push_time: float | None = None
         self._fallback_time = math.inf
         self._stale_step_count = 0.0
@@ -74,6 +76,13 @@ class WorkerExchange:
         for reply in self.context.open_bundle(source, message):
             if isinstance(reply, Reply):
                 self._upstream.handle_reply(source, reply)
+        if self._unencoded and not self._has_unsent_chunks(self.step):
+            self._defer_cold_rows()
+
+    def _defer_cold_rows(self) -> None:
+        gradient, self._unencoded = self._unencoded, None
+        if gradient:
+            self._upstream.defer_chunks(gradient.encode_cold())
 
     def handle_chunks(self, chunks: ChunkBatch) -> None:
         for key, run in self.context.split_runs(chunks):
@@ -145,6 +154,7 @@ class WorkerExchange:
         """Write the dense parameters, start the background traffic, and return prefetched rows."""
         self.read_dense(dense)
         self._row_version = self._dense_version
+        self._defer_cold_rows()
         self._upstream.send_backlog(self.step)
         return self._rows.copy_lookups(self.step)
 
@@ -205,10 +215,10 @@ class WorkerExchange:
             or context.relay
             or not context.can_defer(step, step + 1)
         ):
-            upstream.send_message(marker, gradient.critical, gradient.cold)
+            upstream.send_message(marker, gradient.critical, gradient.encode_cold())
         else:
             upstream.send_message(marker, gradient.critical)
-            upstream.defer_chunks(gradient.cold)
+            self._unencoded = gradient
         if is_last:
             self.leave()
         if self._lookahead:
@@ -252,6 +262,7 @@ class WorkerExchange:
         """Tell every hop that this worker pushes no further step."""
         if self._upstream.next_step is not None and self._upstream.stop_step is None:
             self._stop_step = self.step
+            self._defer_cold_rows()
             self._upstream.announce_leave(self.step)
 
     @property
@@ -264,4 +275,5 @@ class WorkerExchange:
         )
 
     def close(self, reason: DiscardReason) -> None:
+        self._defer_cold_rows()
         self._upstream.close_account(reason, None)

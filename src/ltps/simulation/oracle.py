@@ -126,6 +126,10 @@ class Oracle:
                 self.checkpoints.check_moved_state(number, version, plane.states[shard])
             if (previous_version := generation.versions.get(shard)) == version:
                 continue
+            for history in generation.histories.values():
+                history.record_version(plane.states[shard], version)
+            if plane.is_updating(shard):
+                continue
             generation.versions[shard], state = version, plane.states[shard]
             if previous_version is None:
                 self.checkpoints.check_restored_state(number, version, state)
@@ -135,8 +139,6 @@ class Oracle:
                 )
             self.checkpoints.record_state(number, version, state)
             generation.counters.observe_state(state, generation.closed_steps.get(shard))
-            for history in generation.histories.values():
-                history.record_version(state, version)
 
     def record_read(self, worker: Peer, start: StepStart) -> None:
         self._get_generation(start.generation).batches.record_read(worker, start.step)

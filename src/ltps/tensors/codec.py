@@ -112,7 +112,7 @@ def encode_block(block: Values, encoding: int, phase: int, data: Bytes) -> int:
     if encoding & ADAPTIVE:
         encoding, limit = encoding - ADAPTIVE, np.float32(magnitude / _DOMINANCE_RATIO)
         while encoding < INT16 and _is_dominated(block, limit):
-            encoding, limit = encoding + 1, np.float32(limit / 16)
+            encoding, limit = encoding + 1, np.float32(limit / 3)
     if encoding == INT4 and phase:
         # The magnitude is rounded stochastically too, so the largest value keeps the top level.
         _write_uint16(data, 0, (largest_bits + (phase * 0x6A09E667 >> 16 & 0xFFFF)) >> 16)

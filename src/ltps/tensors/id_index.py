@@ -15,15 +15,14 @@ _GROUP_STRIDE = 0x3C79AC492BA7B653
 
 
 @njit(
-    "i8(i4[::1], i8[::1], i8[::1], i8, i8[:], i8[:], i8[::1], b1)",
+    "i8(i4[::1], i8[:, ::1], i8, i8[:], i8[:], i8[::1], b1)",
     cache=True,
     nogil=True,
     **NO_ALLOCATION,
 )
 def _look_up_keys(
     slots: NDArray[np.int32],
-    stored_groups: Ids,
-    stored_ids: Ids,
+    keys: Ids,
     count: int,
     groups: Ids,
     ids: Ids,
@@ -35,39 +34,43 @@ def _look_up_keys(
         group, key_id = groups[min(index, len(groups) - 1)], ids[index]
         slot = get_home_slot(slots, key_id + group * _GROUP_STRIDE)
         position = slots[slot]
-        while position != ABSENT and (
-            stored_ids[position] != key_id or stored_groups[position] != group
-        ):
+        while position != ABSENT and (keys[position, 0] != key_id or keys[position, 1] != group):
             slot = slot + 1 & mask
             position = slots[slot]
         if position == ABSENT and inserts:
             slots[slot] = position = count
-            stored_groups[count], stored_ids[count] = group, key_id
+            keys[count, 0], keys[count, 1] = key_id, group
             count += 1
         positions[index] = position
     return count
 
 
+def extend_array(array: np.ndarray, length: int) -> np.ndarray:
+    """Return a copy of `array` with uninitialized entries up to `length`."""
+    extended = np.empty((length, *array.shape[1:]), array.dtype)
+    extended[: len(array)] = array
+    return extended
+
+
 class IdIndex:
     def __init__(self, capacity: int = 0) -> None:
         self.count = 0
-        self._groups: Ids = np.empty(capacity, np.int64)
-        self._ids: Ids = np.empty(capacity, np.int64)
-        self._slots = np.full(2 << capacity.bit_length(), ABSENT, np.int32)
+        self._keys: Ids = np.empty((capacity, 2), np.int64)
+        self._slots = np.full(1 << (3 * capacity // 2).bit_length(), ABSENT, np.int32)
 
     @property
     def groups(self) -> Ids:
         """By position."""
-        return self._groups[: self.count]
+        return self._keys[: self.count, 1]
 
     @property
     def ids(self) -> Ids:
         """By position."""
-        return self._ids[: self.count]
+        return self._keys[: self.count, 0]
 
     @property
     def capacity(self) -> int:
-        return len(self._ids)
+        return len(self._keys)
 
     def find_positions(self, ids: Ids, groups: Ids | int = 0) -> Ids:
         """Return the position of each key, or ABSENT."""
@@ -85,6 +88,6 @@ class IdIndex:
         positions = np.empty(len(ids), np.int64)
         groups = groups if isinstance(groups, np.ndarray) else np.array([groups])
         self.count = _look_up_keys(
-            self._slots, self._groups, self._ids, self.count, groups, ids, positions, inserts
+            self._slots, self._keys, self.count, groups, ids, positions, inserts
         )
         return positions

@@ -90,13 +90,14 @@ def apply_update(
     gradient: Values,
     *,
     is_table: bool,
+    is_continuation: bool = False,
 ) -> None:
     """Update `rows` in place. The caller has checked the bounds and allocated the slots."""
     options = {**_DEFAULTS[kind], **options}
     # SGD counts the updates of its momentum buffer, because the first one is not dampened.
     increment = int(kind != "sgd" or options["momentum"] != 0)
     if is_table:
-        update_counts += increment
+        update_counts += 0 if is_continuation else increment
         counts = update_counts.repeat(len(rows))
     else:
         counts = update_counts[rows] + increment

@@ -81,15 +81,31 @@ class ShardState:
         values, rows = table.rows.columns[PARAMETERS], table.rows.find_rows(ids)
         return read_dynamic_rows(table.initializer, table.options.seed, ids, values, rows)
 
+    def can_split_step(self, segment: int, hyperparameters: Hyperparameters) -> bool:
+        """Return whether `apply_rows` takes continuations: no row's update depends on another's."""
+        table = self.dynamic_tables.get(segment)
+        if table and (table.options.expiry_step_count or table.options.max_row_count):
+            return False
+        groups = (hyperparameters[index] for index, _ in self.group_rows[segment])
+        return segment != DENSE_SEGMENT and not any(group.get("momentum") for group in groups)
+
     def apply_rows(
-        self, segment: int, ids: Ids, gradient: Values, hyperparameters: Hyperparameters, step: int
+        self,
+        segment: int,
+        ids: Ids,
+        gradient: Values,
+        hyperparameters: Hyperparameters,
+        step: int,
+        is_continuation: bool = False,
     ) -> None:
         """Run optimizer step `step` on the rows with global `ids` (unique, in any order).
 
-        Call it at most once per segment and step. Frozen rows are ignored.
+        A continuation adds other rows to the segment's previous call. Frozen rows are ignored.
         """
         if (table := self.dynamic_tables.get(segment)) is None:
-            self._update_rows(segment, self._locate_rows(segment, ids), gradient, hyperparameters)
+            self._update_rows(
+                segment, self._locate_rows(segment, ids), gradient, hyperparameters, is_continuation
+            )
         elif self.group_rows[segment]:
             rows, new_indices = table.use_ids(ids, step)
             if len(new_indices):
@@ -99,8 +115,9 @@ class ShardState:
                 )
             if not (is_stored := rows != ABSENT).all():
                 rows, gradient = rows[is_stored], gradient[is_stored]
-            self._update_rows(segment, rows, gradient, hyperparameters)
-            table.end_step(step)
+            self._update_rows(segment, rows, gradient, hyperparameters, is_continuation)
+            if not is_continuation:
+                table.end_step(step)
 
     def apply_gradient(
         self, segment: int, local_rows: Ids, gradient: Values, hyperparameters: Hyperparameters
@@ -153,7 +170,12 @@ class ShardState:
         return compute_local_rows(ids, padded_row_count, shard_count)
 
     def _update_rows(
-        self, segment: int, rows: Ids, gradient: Values, hyperparameters: Hyperparameters
+        self,
+        segment: int,
+        rows: Ids,
+        gradient: Values,
+        hyperparameters: Hyperparameters,
+        is_continuation: bool,
     ) -> None:
         store, groups = self._segment_stores[segment], self.group_rows[segment]
         if gradient.shape != (shape := (len(rows), self.layout.segments[segment].row_width)):
@@ -184,6 +206,7 @@ class ShardState:
                 rows[slice(*bounds)],
                 gradient[slice(*bounds)],
                 is_table=table is not None,
+                is_continuation=is_continuation,
             )
 
     def _add_moving_rows(self, segment: int, rows: Ids, gradient: Values) -> tuple[Ids, Values]:

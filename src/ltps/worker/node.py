@@ -218,7 +218,7 @@ class WorkerNode:
         """Encode `gradient` for `push_gradient`. Safe on the caller's thread."""
         if plane := self._get_caller_data_plane():
             return plane.encode_gradient(gradient, self._caller_step)
-        return EncodedGradient([], [], [])
+        return EncodedGradient([], list, [])
 
     def push_gradient(
         self,
