@@ -19,6 +19,8 @@ NOISE_FRACTION = 0.125
 """Of the counted steps: the margin by which a cold row's count is below the threshold."""
 TOP_ROW_FRACTION = 0.01
 """A padding or default id alone does not make the other rows cold."""
+WARM_UP_STEP_COUNT = 3
+"""So few steps cannot reveal a long tail. They assume one, in order to meet the deadline."""
 MAX_STEP_COUNT = 64
 """All counts are halved when they cover this many steps."""
 _SLOT_BIT_COUNT = 21
@@ -55,16 +57,19 @@ class HotRowDetector:
         """Count rows that a step uses. Its first rows of a table set the table's threshold."""
         counts = _add_counts(self._counts, segment, ids, 1)
         if is_first and len(ids):
-            counts.sort(kind="stable")
             self._row_counts[segment] = len(ids)
-            cold_fraction = 1 - self._sync.min_hot_row_count / sum(self._row_counts.values())
-            max_count = (
-                int(counts[int(cold_fraction * (len(ids) - 1))]) - 1 if cold_fraction > 0 else -1
-            )
-            rank = max(len(ids) - 2 - int(TOP_ROW_FRACTION * len(ids)), 0)
-            threshold = HOT_FRACTION * min(int(counts[rank]), self._step_count)
-            threshold -= NOISE_FRACTION * self._step_count
-            self._cold_counts[segment] = min(threshold, max_count)
+            self._cold_counts[segment] = self._compute_cold_count(np.sort(counts, kind="stable"))
+
+    def _compute_cold_count(self, sorted_counts: NDArray[np.uint8]) -> float:
+        last_rank, step_count = len(sorted_counts) - 1, self._step_count
+        cold_fraction = 1 - self._sync.min_hot_row_count / sum(self._row_counts.values())
+        if cold_fraction <= 0:
+            return -1
+        if step_count <= WARM_UP_STEP_COUNT:
+            return 1
+        top_count = int(sorted_counts[max(last_rank - 1 - int(TOP_ROW_FRACTION * last_rank), 0)])
+        threshold = HOT_FRACTION * min(top_count, step_count) - NOISE_FRACTION * (step_count + 2)
+        return min(threshold, int(sorted_counts[int(cold_fraction * last_rank)]) - 1)
 
     def find_hot_rows(self, segment: int, ids: Ids) -> NDArray[np.bool_]:
         """Safe on the script's thread."""
