@@ -42,7 +42,7 @@ def count_unpredicted_pulls(select_ids):
     replica = ModelReplica(model, ModelSpec(tuple(specs), ()), pull_rows)
     for size in (16, 16, 16, 4, 30, 1):
         replica.reset_step()
-        replica.request_predicted_rows(batch := generate_batch(size), requested.__setitem__)
+        requested = replica.announce_predicted_ids(batch := generate_batch(size))
         counts.append(0)
         for index, table in enumerate(model):
             ids = select_ids(batch, index)

@@ -23,6 +23,8 @@ SQUARE_DECAY = 0.999
 MAX_LEARNING_RATE_MULTIPLE = 2.0
 MIN_ROW_FREQUENCY = 0.75
 """The fraction of a worker's gradients that must contain a table row for it to be corrected."""
+_DYNAMIC_ROW_SLOT_COUNT = 1_048_573
+"""A prime, so that an id's slot depends on all of its bits."""
 MAX_ROW_SLOT_COUNT = 2**18
 """Rows share their statistics modulo this count, so memory does not grow with the table."""
 
@@ -100,7 +102,8 @@ class RowLookahead:
         self._group_index = group_index
         self._staleness_bound = staleness_bound
         self._gradient_count = 0
-        self._row_counts = np.zeros(min(row_count, MAX_ROW_SLOT_COUNT), np.int32)
+        slot_count = min(row_count, MAX_ROW_SLOT_COUNT) or _DYNAMIC_ROW_SLOT_COUNT
+        self._row_counts = np.zeros(slot_count, np.int32)
         self._averages = np.zeros((len(self._row_counts), 2))
         self._updates: dict[int, tuple[Ids, Values]] = {}
 

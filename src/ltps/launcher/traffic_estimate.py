@@ -95,6 +95,9 @@ class _DryRunClient(WorkerClient):
     def prefetch_rows(self, step: int, table: str, ids: Ids) -> None:
         pass
 
+    def request_current_rows(self, step: int, ids_by_table: dict[str, Ids]) -> None:
+        pass
+
     def pull_rows(self, table: str, ids: Ids) -> Values:
         segment = self._layout.segments[self._layout.table_segments[table]]
         return np.zeros((len(ids), segment.row_width), np.float32)

@@ -49,14 +49,14 @@ class ModelReplica:
         self._predictor = IdPredictor(self.tables.values())
         self.clear_gradients()
 
-    def request_predicted_rows(
-        self, batch: object, prefetch_rows: Callable[[str, Ids], None]
-    ) -> None:
-        """Request at once, for all tables, the rows that `batch` is predicted to look up."""
+    def announce_predicted_ids(self, batch: object) -> dict[str, Ids]:
+        """Return, by table, the ids that `batch` is predicted to look up; request their rows."""
+        predictions = {}
         for table, ids in self._predictor.predict_ids(batch).items():
             if len(ids):
-                prefetch_rows(table.name, ids)
+                predictions[table.name] = ids
                 table.announce_ids(ids)
+        return predictions
 
     def bind_snapshot(self, layout: Layout, snapshot: Values) -> None:
         self._dense = DenseParameters(self._dense_parameters, layout, snapshot)

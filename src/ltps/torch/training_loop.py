@@ -1,6 +1,5 @@
 """The steps of a worker: starts each, pushes its gradient, and follows rollbacks."""
 
-import functools
 import itertools
 import math
 from collections.abc import Generator, Hashable, Iterable
@@ -200,8 +199,8 @@ class TrainingLoop:
                     return
             elif batch := batches.take_batch(self.step_index):
                 self.partition_index = batch.partition
-                prefetch_rows = functools.partial(self._client.prefetch_rows, self.step_index)
-                self._replica.request_predicted_rows(batch.value, prefetch_rows)
+                if predicted_ids := self._replica.announce_predicted_ids(batch.value):
+                    self._client.request_current_rows(self.step_index, predicted_ids)
                 yield batch.value
                 del batch
             elif self._is_last_loop:

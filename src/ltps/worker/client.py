@@ -12,6 +12,7 @@ import numpy as np
 from ltps.config.schema import DataScope
 from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
 from ltps.exchange.lookahead import RowLookahead, create_row_lookaheads
+from ltps.exchange.step_rows import Lookup
 from ltps.exchange.worker_gradient import Gradient
 from ltps.link.interfaces import Peer
 from ltps.tensors.layout import Ids, Layout, Values
@@ -58,6 +59,7 @@ class WorkerClient:
         self._repeats_start = False
         self._start: StepStart | None = None
         self._row_lookaheads: dict[str, RowLookahead] = {}
+        self._requested_rows: dict[str, Lookup | None] = {}
         self.config = node.context.config
         self.events = node.context.events
 
@@ -132,7 +134,7 @@ class WorkerClient:
         if self._repeats_start:
             self._repeats_start = False
             return self._start
-        self.is_restarting = False
+        self.is_restarting, self._requested_rows = False, {}
         self._start = self._run_operation(lambda set_result, _: self._node.begin_step(set_result))
         if self._start and self._start.is_restore:
             self._row_lookaheads = create_row_lookaheads(self._layout.model, self.config.sync)
@@ -148,6 +150,16 @@ class WorkerClient:
         """Start pulling the rows with ascending `ids` for a future `step`."""
         self._loop.call_soon(lambda _: self._node.prefetch_rows(step, table, ids))
 
+    def request_current_rows(self, step: int, ids_by_table: dict[str, Ids]) -> None:
+        """Start pulling rows of the current `step`, with one request per shard for all tables."""
+        lookups = self._requested_rows = {}
+
+        def request_rows(now: float) -> None:
+            for table, ids in ids_by_table.items():
+                lookups[table] = self._node.prefetch_rows(step, table, ids)
+
+        self._loop.call_soon(request_rows)
+
     @script_clock.exclude_time()
     def pull_rows(self, table: str, ids: Ids) -> Values:
         """Return the rows with ascending `ids` for the current step, for reading only."""
@@ -155,6 +167,8 @@ class WorkerClient:
         # The node's thread is busy sending the previous gradient, so avoid waiting for it.
         values = rows.gather_rows(ids) if rows else None
         is_prefetched = values is not None
+        if values is None and (requested_rows := self._requested_rows.get(table)):
+            values = requested_rows.gather_rows(ids)
         if values is None:
             values = self._run_operation(
                 lambda set_result, _: self._node.pull_rows(table, ids, set_result)
