@@ -1,0 +1,97 @@
+"""The workloads and conditions of the suite. `tune` selects every learning rate in this file."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from fnmatch import fnmatchcase
+
+from benchmarks.quality_suite import dense_tasks as dense
+from benchmarks.quality_suite import held_out_tasks as held_out
+from benchmarks.quality_suite import table_tasks as table
+from benchmarks.quality_suite.workload import Workload
+
+SEEDS = (0, 1, 2)
+DEFAULT_WORKER_COUNT = 6
+
+_PRECISE_MLP = Workload(dense.PreciseMlp, 3000, ("adam", 0.064))
+_ETA = Workload(table.Eta, 800, tables=("adagrad", 0.4))
+_RANKER = Workload(table.Ranker, 600, ("adam", 0.004), ("rowwise_adagrad", 0.2))
+TUNING_WORKLOADS = {
+    "mlp:sgd": Workload(dense.Mlp, 400, ("sgd", 0.8)),
+    "mlp:momentum": Workload(dense.Mlp, 400, ("momentum", 0.8)),
+    "mlp:rmsprop": Workload(dense.Mlp, 400, ("rmsprop", 0.008)),
+    "mlp:adagrad": Workload(dense.Mlp, 400, ("adagrad", 0.1)),
+    "precise_mlp:adam": _PRECISE_MLP,
+    "warm_precise_mlp:adam": Workload(
+        dense.PreciseMlp, 400, ("adam", 0.0016), pretraining=_PRECISE_MLP
+    ),
+    "unscaled_mlp:adam": Workload(dense.UnscaledMlp, 800, ("adam", 0.064)),
+    "unscaled_linear:adam": Workload(dense.UnscaledLinear, 500, ("adam", 0.016)),
+    "transformer:adamw": Workload(dense.Transformer, 300, ("adamw", 0.032)),
+    "clicks:sgd": Workload(table.Clicks, 400, ("adam", 0.004), ("sgd", 256.0)),
+    "clicks:momentum": Workload(table.Clicks, 400, ("momentum", 0.2), ("momentum", 32.0)),
+    "long_tail_clicks:adagrad": Workload(
+        table.LongTailClicks, 400, ("adam", 0.004), ("adagrad", 0.8)
+    ),
+    "factorization:adagrad": Workload(table.Factorization, 600, tables=("adagrad", 0.2)),
+    "eta:adagrad": _ETA,
+    "warm_eta:adagrad": Workload(table.Eta, 400, tables=("adagrad", 0.005), pretraining=_ETA),
+    "skewed_eta:adagrad": Workload(table.SkewedEta, 800, tables=("adagrad", 0.8)),
+    "skewed_eta:sparse_adam": Workload(table.SkewedEta, 800, tables=("sparse_adam", 0.04)),
+    "rare_eta:sgd": Workload(table.RareEta, 600, tables=("sgd", 16.0)),
+    "ranker:rowwise_adagrad": _RANKER,
+    "warm_ranker:adagrad": Workload(
+        table.Ranker, 400, ("adam", 0.0001), ("adagrad", 0.08), _RANKER
+    ),
+}
+
+_AUTOENCODER = Workload(held_out.Autoencoder, 1500, ("adamw", 0.064))
+_LONG_RATINGS = Workload(held_out.Ratings, 3000, tables=("sparse_adam", 0.16))
+HELD_OUT_WORKLOADS = {
+    "convnet:nesterov": Workload(held_out.ConvNet, 300, ("nesterov", 0.2)),
+    "gru:rmsprop": Workload(held_out.Gru, 400, ("rmsprop", 0.016)),
+    "fares:adam": Workload(held_out.Fares, 500, ("adam", 0.032)),
+    "autoencoder:adamw": _AUTOENCODER,
+    "warm_autoencoder:adagrad": Workload(
+        held_out.Autoencoder, 400, ("adagrad", 0.001), pretraining=_AUTOENCODER
+    ),
+    "ratings:sparse_adam": Workload(held_out.Ratings, 800, tables=("sparse_adam", 0.16)),
+    "warm_ratings:adagrad": Workload(
+        held_out.Ratings, 400, tables=("adagrad", 0.02), pretraining=_LONG_RATINGS
+    ),
+    "dlrm:sgd": Workload(held_out.Dlrm, 300, ("sgd", 0.8), ("sgd", 64.0)),
+    "retrieval:momentum": Workload(held_out.Retrieval, 400, tables=("momentum", 4.0)),
+    "rare_accounts:rowwise_adagrad": Workload(
+        held_out.RareAccounts, 500, ("adam", 0.128), ("rowwise_adagrad", 0.2)
+    ),
+}
+WORKLOADS = TUNING_WORKLOADS | HELD_OUT_WORKLOADS
+SPLITS = {"tuning": TUNING_WORKLOADS, "held-out": HELD_OUT_WORKLOADS, "all": WORKLOADS}
+
+
+@dataclass(frozen=True)
+class Condition:
+    workload_patterns: tuple[str, ...]
+    """The workloads that the suite runs under this condition; all of them would cost too much."""
+    fault_rules: str = ""
+    worker_count: int = DEFAULT_WORKER_COUNT
+    core_count: int = 3
+    """The share of `--core-count` that one run takes."""
+
+
+_LOSS = "{drop = 0.1}"
+# 2% loss, and 20% in runs of 4 datagrams for 1 s in every 4 s, since a job lasts only seconds.
+_BURSTS = (
+    "{drop = 0.02}, {drop = 0.184, burst_length = 4, start_s = 1, duration_s = 1, period_s = 4}"
+)
+CONDITIONS = {
+    "no-loss": Condition(
+        ("mlp:momentum", "unscaled_linear:*", "warm_eta:*", "fares:*", "warm_ratings:*")
+    ),
+    "loss-10": Condition(("*",), _LOSS),
+    "bursts": Condition(("mlp:momentum", "clicks:sgd", "warm_eta:*", "gru:*"), _BURSTS),
+    "96-workers": Condition(("clicks:sgd", "dlrm:*"), _LOSS, 96, 16),
+}
+
+
+def match_name(name: str, patterns: Sequence[str]) -> bool:
+    return any(fnmatchcase(name, pattern) for pattern in patterns)

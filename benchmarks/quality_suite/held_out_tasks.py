@@ -1,0 +1,236 @@
+"""Tasks whose ltps results must not inform any design decision or constant of ltps."""
+
+import torch
+from numpy.random import Generator
+from torch import Tensor, nn
+
+from benchmarks.quality_suite.task import (
+    Batch,
+    BinaryTask,
+    RegressionTask,
+    Task,
+    build_mlp,
+    build_table,
+    get_site_masks,
+    sample_binary_labels,
+    sample_classes,
+    sample_normal,
+    sample_skewed_ids,
+    sample_uniform_ids,
+)
+
+
+class ConvNet(Task):
+    """Finds one of 8 patterns at a random offset in noise. The metric is cross entropy."""
+
+    batch_size = 192
+
+    def build_teacher(self, generator: Generator) -> None:
+        self.patterns = nn.functional.pad(sample_normal(generator, 8, 2, 7), (0, 17))
+
+    def build_model(self) -> nn.Module:
+        return nn.Sequential(
+            nn.Conv1d(2, 24, 5, padding=2, padding_mode="circular"),
+            nn.GroupNorm(4, 24),
+            nn.GELU(),
+            nn.Conv1d(24, 24, 5, padding=2, padding_mode="circular"),
+            nn.GELU(),
+            nn.AdaptiveAvgPool1d(1),
+            nn.Flatten(),
+            nn.Linear(24, 8),
+        )
+
+    def sample_examples(self, generator: Generator, count: int, site_index: int) -> Batch:
+        labels = sample_uniform_ids(generator, 8, count)
+        positions = (torch.arange(24) + sample_uniform_ids(generator, 24, count, 1, 1)) % 24
+        signals = self.patterns[labels].take_along_dim(positions, 2)
+        return {"signals": signals + 0.7 * sample_normal(generator, count, 2, 24), "labels": labels}
+
+    def compute_losses(self, model: nn.Module, batch: Batch) -> Tensor:
+        logits = model(batch["signals"])
+        return nn.functional.cross_entropy(logits, batch["labels"], reduction="none")
+
+
+class Gru(RegressionTask):
+    """Predicts the state of a nonlinear dynamical system after 6 inputs."""
+
+    batch_size = 192
+
+    def build_teacher(self, generator: Generator) -> None:
+        self.transition = 0.3 * sample_normal(generator, 6, 6)
+
+    def build_model(self) -> nn.Module:
+        return nn.ModuleDict({"gru": nn.GRU(6, 32, batch_first=True), "head": nn.Linear(32, 6)})
+
+    def sample_examples(self, generator: Generator, count: int, site_index: int) -> Batch:
+        features, state = sample_normal(generator, count, 6, 6), torch.zeros(count, 6)
+        for inputs in features.unbind(1):
+            state = (state @ self.transition + 0.5 * inputs).tanh()
+        return {"features": features, "labels": state + 0.05 * sample_normal(generator, count, 6)}
+
+    def predict_labels(self, model: nn.Module, batch: Batch) -> Tensor:
+        return model["head"](model["gru"](batch["features"])[0][:, -1])
+
+
+class Autoencoder(RegressionTask):
+    """A linear autoencoder reconstructs 48 readings of rank 6, with noise of 0.01."""
+
+    def build_teacher(self, generator: Generator) -> None:
+        self.mixing = sample_normal(generator, 6, 48) / 6**0.5
+
+    def apply_drift(self, generator: Generator) -> None:
+        self.mixing += 0.004 * sample_normal(generator, 6, 48)
+
+    def build_model(self) -> nn.Module:
+        return nn.Sequential(nn.Linear(48, 6), nn.Linear(6, 48))
+
+    def sample_examples(self, generator: Generator, count: int, site_index: int) -> Batch:
+        readings = sample_normal(generator, count, 6) @ self.mixing
+        readings += 0.01 * sample_normal(generator, count, 48)
+        return {"features": readings, "labels": readings}
+
+
+class Fares(RegressionTask):
+    """Tabular regression on raw features: 3 heavy-tailed amounts and 29 sparse indicators."""
+
+    def build_teacher(self, generator: Generator) -> None:
+        self.effects = 0.5 * sample_normal(generator, 29)
+
+    def build_model(self) -> nn.Module:
+        return nn.Sequential(nn.Linear(32, 48), nn.ELU(), nn.Linear(48, 1))
+
+    def sample_examples(self, generator: Generator, count: int, site_index: int) -> Batch:
+        amounts = (0.6 * sample_normal(generator, count, 3) + 0.2 * site_index).exp()
+        indicators = (sample_normal(generator, count, 29) > 1.3).float()
+        labels = amounts.mean(1) + indicators @ self.effects + 0.1 * sample_normal(generator, count)
+        return {
+            "features": torch.cat([amounts * torch.tensor([30.0, 8.0, 1.0]), indicators], 1),
+            "site_indices": torch.full((count,), site_index),
+            "labels": labels[:, None],
+        }
+
+    def get_slice_masks(self, batch: Batch) -> dict[str, Tensor]:
+        return get_site_masks(batch)
+
+
+class Ratings(RegressionTask):
+    """Factorization with uniform users and skewed films. Column 0 is a dominant bias."""
+
+    batch_size, table_names = 1_536, ("users", "films")
+
+    def build_teacher(self, generator: Generator) -> None:
+        scales = torch.tensor([2.0] + [0.25] * 7)
+        self.users, self.films = scales * sample_normal(generator, 2, 1_000, 8)
+
+    def apply_drift(self, generator: Generator) -> None:
+        self.films += 0.03 * sample_normal(generator, 1_000, 8)
+
+    def build_model(self) -> nn.Module:
+        return nn.ModuleDict({name: build_table(1_000, 8, 0.05) for name in self.table_names})
+
+    @staticmethod
+    def combine_rows(users: Tensor, films: Tensor) -> Tensor:
+        return users[:, 0] + films[:, 0] + (users * films)[:, 1:].sum(1)
+
+    def sample_examples(self, generator: Generator, count: int, site_index: int) -> Batch:
+        users = sample_uniform_ids(generator, 1_000, count)
+        films = sample_skewed_ids(generator, 1_000, count)
+        labels = self.combine_rows(self.users[users], self.films[films])
+        labels += 0.05 * sample_normal(generator, count)
+        return {"users": users, "films": films, "labels": labels}
+
+    def predict_labels(self, model: nn.Module, batch: Batch) -> Tensor:
+        return self.combine_rows(*(model[name](batch[name]) for name in self.table_names))
+
+    def get_slice_masks(self, batch: Batch) -> dict[str, Tensor]:
+        return {"rare": batch["films"] >= 300}
+
+
+class Dlrm(BinaryTask):
+    """Dot-product interactions of dense features and 3 tables whose frequent ids differ by site."""
+
+    batch_size, table_names = 768, ("devices", "publishers", "campaigns")
+    row_counts = (12, 300, 6_000)
+
+    def build_teacher(self, generator: Generator) -> None:
+        self.tables = [sample_normal(generator, row_count, 2) for row_count in self.row_counts]
+
+    def build_model(self) -> nn.Module:
+        tables = {
+            name: build_table(row_count, 12, 0.1)
+            for name, row_count in zip(self.table_names, self.row_counts, strict=True)
+        }
+        return nn.ModuleDict(tables | {"bottom": build_mlp(6, 24, 12), "top": build_mlp(28, 48, 1)})
+
+    def sample_examples(self, generator: Generator, count: int, site_index: int) -> Batch:
+        features = sample_normal(generator, count, 6)
+        batch = {"features": features, "site_indices": torch.full((count,), site_index)}
+        logits = features[:, 0].clone()
+        for name, table in zip(self.table_names, self.tables, strict=True):
+            ranks = sample_skewed_ids(generator, len(table), count)
+            batch[name] = (ranks + site_index * len(table) // 3) % len(table)
+            rows = table[batch[name]]
+            logits += rows[:, 0] + rows[:, 1] * features[:, 1]
+        return batch | {"labels": sample_binary_labels(generator, logits)}
+
+    def predict_logits(self, model: nn.Module, batch: Batch) -> Tensor:
+        dense = model["bottom"](batch["features"])
+        vectors = torch.stack([dense, *(model[name](batch[name]) for name in self.table_names)], 1)
+        return model["top"](torch.cat([dense, (vectors @ vectors.mT).flatten(1)], 1))[:, 0]
+
+    def get_slice_masks(self, batch: Batch) -> dict[str, Tensor]:
+        return {"rare": batch["campaigns"] % 2_000 >= 500, **get_site_masks(batch)}
+
+
+class Retrieval(Task):
+    """A two-tower model with rows of 80 values picks 1 of 6 documents for a skewed query.
+
+    The metric is cross entropy.
+    """
+
+    table_names = ("queries", "documents")
+
+    def build_teacher(self, generator: Generator) -> None:
+        self.queries, self.documents = 1.3 * sample_normal(generator, 2, 600, 4)
+
+    def build_model(self) -> nn.Module:
+        return nn.ModuleDict({name: build_table(600, 80, 0.02) for name in self.table_names})
+
+    def sample_examples(self, generator: Generator, count: int, site_index: int) -> Batch:
+        queries = sample_skewed_ids(generator, 600, count, 1)
+        documents = sample_uniform_ids(generator, 600, count, 6)
+        logits = (self.queries[queries] * self.documents[documents]).sum(2)
+        labels = sample_classes(generator, logits)
+        return {"queries": queries, "documents": documents, "labels": labels}
+
+    def compute_losses(self, model: nn.Module, batch: Batch) -> Tensor:
+        queries, documents = (model[name](batch[name]) for name in self.table_names)
+        logits = (queries * documents).sum(2)
+        return nn.functional.cross_entropy(logits, batch["labels"], reduction="none")
+
+    def get_slice_masks(self, batch: Batch) -> dict[str, Tensor]:
+        return {"rare": batch["queries"][:, 0] >= 200}
+
+
+class RareAccounts(RegressionTask):
+    """A tower reads the row of an account that occurs in 4% of the steps."""
+
+    batch_size, table_names = 768, ("accounts",)
+
+    def build_teacher(self, generator: Generator) -> None:
+        self.levels = sample_normal(generator, 20_000, 1)
+
+    def build_model(self) -> nn.Module:
+        tower = nn.Sequential(nn.Linear(10, 32), nn.Tanh(), nn.Linear(32, 1))
+        return nn.ModuleDict({"accounts": build_table(20_000, 8, 0.01), "tower": tower})
+
+    def sample_examples(self, generator: Generator, count: int, site_index: int) -> Batch:
+        accounts = sample_uniform_ids(generator, 20_000, count)
+        features = sample_normal(generator, count, 2)
+        labels = self.levels[accounts] + features[:, :1].sin()
+        labels += 0.1 * sample_normal(generator, count, 1)
+        return {"accounts": accounts, "features": features, "labels": labels}
+
+    def predict_labels(self, model: nn.Module, batch: Batch) -> Tensor:
+        rows = model["accounts"](batch["accounts"])
+        return model["tower"](torch.cat([rows, batch["features"]], 1))

@@ -1,0 +1,134 @@
+"""Runs ltps jobs and their PyTorch references."""
+
+import dataclasses
+import itertools
+import json
+import resource
+import shutil
+import subprocess
+import tempfile
+from collections.abc import Iterable, Iterator
+from concurrent.futures import as_completed
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from benchmarks import jobs
+from benchmarks.quality_suite import reference
+from benchmarks.quality_suite.catalog import CONDITIONS, WORKLOADS
+from benchmarks.quality_suite.options import create_process_pool
+from benchmarks.quality_suite.task import SITES, Metrics
+from benchmarks.quality_suite.workload import Workload
+
+LONG_TIMEOUT_SETTINGS = ("sync.step_deadline_ms=10000", "cluster.failure_timeout_s=60")
+"""Keep a process that waits for a core from counting as late or lost."""
+JOB_TIMEOUT_S = 3600
+_REPORT_KEYS = (
+    "verdict",
+    "skipped_batch_count",
+    "gradient_discarded_fraction",
+    "dense_staleness_counts",
+    "row_staleness_counts",
+    "inter_site_bytes_per_step",
+    "fault_counts",
+)
+
+
+@dataclass(frozen=True)
+class Run:
+    workload: str
+    condition: str
+    seed: int
+
+
+@dataclass(frozen=True)
+class RunOptions:
+    output_directory: Path
+    cache_directory: Path
+    settings: tuple[str, ...] = ()
+    step_count: int | None = None
+    """Replaces each workload's step count, for which its learning rates are tuned."""
+
+
+@dataclass
+class RunResult:
+    run: Run
+    pytorch_metrics: Metrics
+    ltps_metrics: Metrics | None = None
+    error: str | None = None
+    """Why the job failed, or its verdict if that is not `good`."""
+    cpu_s: float = 0.0
+    report: dict[str, Any] = field(default_factory=dict)
+
+
+def _write_job_file(path: Path, run: Run, workload: Workload, options: RunOptions) -> None:
+    values = {
+        "job.script": Path(__file__).resolve().with_name("train.py"),
+        "job.arguments": [run.workload],
+        "job.seed": run.seed,
+        "job.step_count": workload.step_count,
+        "cluster.worker_count": CONDITIONS[run.condition].worker_count,
+        "cluster.shard_count": len(SITES),
+        "cluster.sites": SITES,
+    }
+    if initial_state := reference.train_initial_state(options.cache_directory, workload, run.seed):
+        values["job.initial_state"] = initial_state
+    with path.open("w", encoding="utf-8") as file:
+        for key, value in values.items():
+            print(key, "=", json.dumps(value, default=str, ensure_ascii=False), file=file)
+
+
+def _get_cpu_s() -> float:
+    usages = map(resource.getrusage, (resource.RUSAGE_SELF, resource.RUSAGE_CHILDREN))
+    return sum(usage.ru_utime + usage.ru_stime for usage in usages)
+
+
+def execute_run(run: Run, options: RunOptions) -> RunResult:
+    """Train with PyTorch and with ltps. The job's directory is kept only after an error."""
+    start_cpu_s = _get_cpu_s()
+    workload, condition = WORKLOADS[run.workload], CONDITIONS[run.condition]
+    workload = dataclasses.replace(workload, step_count=options.step_count or workload.step_count)
+    reference_path = reference.train_reference(
+        options.cache_directory, workload, run.seed, condition.worker_count
+    )
+    result = RunResult(run, reference.evaluate_model_file(workload, reference_path))
+    prefix = f"{run.workload}-{run.condition}-{run.seed}-".replace(":", "-")
+    directory = Path(tempfile.mkdtemp(prefix=prefix, dir=options.output_directory))
+    job_file, job_directory = directory / "job.toml", directory / "output"
+    job_directory.mkdir()
+    _write_job_file(job_file, run, workload, options)
+    try:
+        with jobs.start_local_job(
+            str(job_file), job_directory, options.settings, condition.fault_rules, run.seed
+        ) as job:
+            job.wait(JOB_TIMEOUT_S)
+            job.wait_for_success()
+    except (RuntimeError, subprocess.TimeoutExpired) as error:
+        result.error = str(error)
+    else:
+        report = jobs.query_job("report", job_directory)
+        result.report = {key: report[key] for key in _REPORT_KEYS}
+        model_path = job_directory / "model.safetensors"
+        result.ltps_metrics = reference.evaluate_model_file(workload, model_path)
+        if report["verdict"]["level"] == "good":
+            shutil.rmtree(directory)
+        else:
+            result.error = f"the verdict of {job_directory} is {report['verdict']}"
+    result.cpu_s = _get_cpu_s() - start_cpu_s
+    return result
+
+
+def execute_runs(runs: Iterable[Run], options: RunOptions, core_count: int) -> Iterator[RunResult]:
+    """Yield results as they complete. Runs of one size execute together, the small ones first."""
+
+    def get_core_count(run: Run) -> int:
+        return CONDITIONS[run.condition].core_count
+
+    options.output_directory.mkdir(parents=True, exist_ok=True)
+    for cores_per_run, group in itertools.groupby(sorted(runs, key=get_core_count), get_core_count):
+        pool = create_process_pool(core_count // cores_per_run)
+        try:
+            for future in as_completed([pool.submit(execute_run, run, options) for run in group]):
+                yield future.result()
+        finally:
+            pool.shutdown(cancel_futures=True)

@@ -1,0 +1,76 @@
+"""A workload: a task with its optimizers, learning rates, schedule and batches."""
+
+import functools
+from dataclasses import dataclass
+
+import numpy as np
+import torch
+from torch import nn, optim
+from torch.optim.lr_scheduler import LambdaLR
+
+from benchmarks.quality_suite.task import SITES, Batch, Task
+from ltps.torch import RowwiseAdagrad
+
+OPTIMIZERS = {
+    "sgd": optim.SGD,
+    "momentum": functools.partial(optim.SGD, momentum=0.9),
+    "nesterov": functools.partial(optim.SGD, momentum=0.9, nesterov=True, weight_decay=1e-4),
+    "adagrad": optim.Adagrad,
+    "rowwise_adagrad": RowwiseAdagrad,
+    "adam": optim.Adam,
+    "adamw": functools.partial(optim.AdamW, weight_decay=0.05),
+    "sparse_adam": optim.SparseAdam,
+    "rmsprop": optim.RMSprop,
+}
+
+
+@dataclass(frozen=True)
+class Workload:
+    task_class: type[Task]
+    step_count: int
+    dense: tuple[str, float] | None = None
+    """The key in OPTIMIZERS and the peak learning rate for dense parameters."""
+    tables: tuple[str, float] | None = None
+    """The same for tables."""
+    pretraining: "Workload | None" = None
+    """Makes this a warm start: from that workload's PyTorch model, on drifted labels."""
+
+    @functools.cached_property
+    def task(self) -> Task:
+        return self.task_class(has_drift=self.pretraining is not None)
+
+    def build_model(self, seed: int) -> nn.Module:
+        torch.manual_seed(seed)
+        return self.task.build_model()
+
+    def build_optimizers(self, model: nn.Module) -> tuple[list[optim.Optimizer], list[LambdaLR]]:
+        dense, tables = [], []
+        for name, parameter in model.named_parameters():
+            is_table = name.removesuffix(".weight") in self.task.table_names
+            (tables if is_table else dense).append(parameter)
+        optimizers = [
+            OPTIMIZERS[choice[0]](parameters, lr=choice[1])
+            for choice, parameters in ((self.dense, dense), (self.tables, tables))
+            if parameters
+        ]
+        return optimizers, [LambdaLR(item, self.compute_rate_factor) for item in optimizers]
+
+    def compute_rate_factor(self, step: int) -> float:
+        """Warm up for 5% of the steps, and decay linearly to 0 over the last half."""
+        warm_up, decay = (step + 1) / (0.05 * self.step_count), 2 * (1 - step / self.step_count)
+        return max(0.0, min(warm_up, 1.0, decay))
+
+    def load_batch(self, seed: int, worker_count: int, partition_index: int, step: int) -> Batch:
+        return self.task.sample_examples(
+            np.random.default_rng([2, seed, step, partition_index]),
+            self.task.batch_size // worker_count,
+            get_site_index(partition_index, worker_count),
+        )
+
+    def get_ids(self, batch: Batch) -> Batch:
+        return {f"{name}.weight": batch[name] for name in self.task.table_names}
+
+
+def get_site_index(worker_index: int, worker_count: int) -> int:
+    """Return the site in which `ltps run` starts the worker."""
+    return worker_index * len(SITES) // worker_count
