@@ -56,13 +56,24 @@ class StepHistory(msgspec.Struct):
                 ranked = sorted(self.long_steps.items(), key=lambda item: item[1])
                 self.long_steps = dict(ranked[MAX_LONG_STEP_COUNT // 4 :])
 
+    def _is_superseded(self, generation: int, time: float) -> bool:
+        """A server that was paused or cut off can close a step after the rollback."""
+        return any(n > generation and s.first_time < time for n, s in self.generations.items())
+
+    def get_end_time(self, generation: int, usual_s: float) -> float:
+        span = self.generations[generation]
+        if not self._is_superseded(generation, span.last_time):
+            return span.last_time
+        duration_s, _ = self.long_steps.get((generation, span.stop_step - 1), (usual_s, 0))
+        return span.last_time - duration_s + usual_s
+
     def find_delays(self, usual_s: float) -> list[list[float]]:
         """Return the start time, end time and lost seconds of each run of long steps."""
         runs: list[list[float]] = []
         for start, end in sorted(
             (end - duration_s, end)
-            for duration_s, end in self.long_steps.values()
-            if duration_s > LONG_STEP_FACTOR * usual_s
+            for (generation, _), (duration_s, end) in self.long_steps.items()
+            if duration_s > LONG_STEP_FACTOR * usual_s and not self._is_superseded(generation, end)
         ):
             if runs and start <= runs[-1][1] + usual_s / 2:
                 # One delay can appear in consecutive steps on different shards.
@@ -95,12 +106,13 @@ def assign_costs(incidents: list[Incident], history: StepHistory, usual_s: float
     for restore in incidents:
         if restore.generation is None or restore.generation not in numbers[1:]:
             continue
-        previous = history.generations[numbers[numbers.index(restore.generation) - 1]]
+        number = numbers[numbers.index(restore.generation) - 1]
+        previous, end_time = history.generations[number], history.get_end_time(number, usual_s)
         span = history.generations[restore.generation]
-        for incident in select_incidents(previous.last_time, span.first_time):
+        for incident in select_incidents(end_time, span.first_time):
             incident.lost_time_s = incident.lost_time_s or None
         restore.recomputed_step_count = max(0, previous.stop_step - span.first_step)
-        downtime_s = max(0.0, span.first_time - previous.last_time - usual_s)
+        downtime_s = max(0.0, span.first_time - end_time - usual_s)
         restore.lost_time_s = round(downtime_s + restore.recomputed_step_count * usual_s, 2)
     return incidents
 

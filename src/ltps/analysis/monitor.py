@@ -1,6 +1,5 @@
 """Follows a running job's logs and publishes its progress, warnings and metrics."""
 
-import math
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -28,13 +27,11 @@ from ltps.analysis.summary_file import read_saved_summary, replace_file, save_su
 from ltps.analysis.text import escape_control_characters
 from ltps.config.schema import JobConfig
 from ltps.exchange.assignment import ExitCode
-from ltps.logs.event_log import EventFollower
+from ltps.logs.event_log import EventFollower, Record
 
 if TYPE_CHECKING:
     from ltps.analysis.tensorboard import ScalarWriter
 
-MAX_READ_DURATION_S = 0.25
-"""Limits one poll, so that a backlog of events does not make the status file stale."""
 MAX_TASK_CPU_SHARE = 0.01
 """A periodic task runs less often when it would take more than this share of the time."""
 
@@ -68,7 +65,7 @@ class JobMonitor:
         self._summary = read_saved_summary(output_directory)
         self._follower = EventFollower(output_directory, after=self._summary.get_positions())
         self._on_traceback = None  # The existing events belong to earlier runs.
-        self._read_events(math.inf)
+        self._observe_records(self._follower.iterate_to_end())
         self._on_traceback = on_traceback
         self._summary.begin_run()
         self._summary.config = config.model_dump(mode="json")
@@ -90,7 +87,7 @@ class JobMonitor:
         self._publish_status()
 
     def poll(self) -> None:
-        self._read_events(MAX_READ_DURATION_S)
+        self._observe_records(self._follower.iterate_records())
         self._report_changes()
         for name, min_interval_s, max_interval_s, task in (
             ("bias", 1.0, 60.0, self._update_findings),
@@ -107,7 +104,7 @@ class JobMonitor:
 
     def close(self) -> None:
         """Read the remaining events and print the final summary."""
-        self._read_events(math.inf)
+        self._observe_records(self._follower.iterate_to_end())
         if self._live:
             self._live.stop()
         self._report_changes()
@@ -128,13 +125,11 @@ class JobMonitor:
             with self._warn_on_error("write TensorBoard scalars"):
                 self._scalar_writer.close()
 
-    def _read_events(self, max_duration_s: float) -> None:
-        deadline = time.monotonic() + max_duration_s
-        while time.monotonic() < deadline and (records := self._follower.poll()):
-            for record in records:
-                self._summary.observe(record)
-                if self._on_traceback and (text := record.get("traceback")):
-                    self._on_traceback(record["node"], escape_control_characters(text, "\n\t"))
+    def _observe_records(self, records: Iterator[Record]) -> None:
+        for record in records:
+            self._summary.observe(record)
+            if self._on_traceback and (text := record.get("traceback")):
+                self._on_traceback(record["node"], escape_control_characters(text, "\n\t"))
 
     @contextmanager
     def _warn_on_error(self, action: str) -> Iterator[None]:

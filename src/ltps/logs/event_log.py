@@ -131,6 +131,10 @@ class EventFollower:
 
         Coordinators come first, then the logs whose last returned record is oldest.
         """
+        return list(self.iterate_records())
+
+    def iterate_records(self) -> Iterator[Record]:
+        """Yield the records of one `poll`. Those that die young cost no garbage collection."""
         for name in list_logs(self._output_directory):
             if name not in self._readers:
                 self._readers[name] = SegmentReader(
@@ -138,16 +142,24 @@ class EventFollower:
                     self._after.get(name.partition("-")[2], -1),
                 )
                 self._last_times[name] = 0.0
-        records: list[Record] = []
+        record_count = 0
         for name in sorted(self._readers, key=self._get_priority):
-            while len(records) < MAX_BATCH_RECORD_COUNT:
+            while record_count < MAX_BATCH_RECORD_COUNT:
                 lines = self._readers[name].read_lines()
                 if new_records := _decode_lines(lines):
                     self._last_times[name] = new_records[-1].get("time", 0.0)
-                    records += new_records
+                    record_count += len(new_records)
+                    yield from new_records
                 if not lines or (new_records and not name.startswith("coordinator")):
                     break
-        return records
+
+    def iterate_to_end(self) -> Iterator[Record]:
+        has_records = True
+        while has_records:
+            has_records = False
+            for record in self.iterate_records():
+                has_records = True
+                yield record
 
     def _get_priority(self, name: str) -> tuple[bool, float]:
         return not name.startswith("coordinator"), self._last_times[name]
@@ -165,6 +177,4 @@ def _decode_lines(lines: list[bytes]) -> list[Record]:
 
 def read_events(output_directory: Path, after: Mapping[str, int] | None = None) -> Iterator[Record]:
     """Yield the records written so far, in the order of `EventFollower.poll`."""
-    follower = EventFollower(output_directory, after)
-    while records := follower.poll():
-        yield from records
+    return EventFollower(output_directory, after).iterate_to_end()
