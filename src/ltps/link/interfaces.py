@@ -49,8 +49,9 @@ class Priority(enum.IntEnum):
     """Send order across all peers that share a bottleneck; the lowest value goes first."""
 
     CONTROL = 0
-    PARAMETERS = 1
-    GRADIENTS = 2
+    GRADIENTS = 1
+    """A late gradient delays all parameters of its shard."""
+    PARAMETERS = 2
     ROWS = 3
     DEFERRED_GRADIENTS = 4
     BULK = 5

@@ -143,9 +143,10 @@ class EventLoop:
         return timer
 
     def _choose_threads(self, identity: Peer) -> None:
-        """Offload a server's I/O. A worker computes in another thread already."""
+        """Offload a server's or relay's I/O. A worker computes in another thread already."""
         self._has_chosen_threads = True
-        if identity.role == "server" and len(os.sched_getaffinity(0)) >= _MIN_IO_THREAD_CPU_COUNT:
+        has_enough_cpus = len(os.sched_getaffinity(0)) >= _MIN_IO_THREAD_CPU_COUNT
+        if identity.role in ("server", "relay") and has_enough_cpus:
             self._socket.start_threads()
         elif identity.role == "coordinator":
             self._socket.set_quiet_interval(_COORDINATOR_BATCH_INTERVAL_S)
