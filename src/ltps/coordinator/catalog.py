@@ -147,6 +147,7 @@ class Catalog:
                 "the newest saved checkpoint cannot be determined: too many stores are empty, "
                 "unreadable or have a corrupt manifest" + self.describe_store_errors()
             )
+            reason += f"; it is {newest_id} or a later one" if manifest else ""
             if absent:
                 raise RecoveryBlockedError(f"{reason} (missing: {names})", ExitCode.CHECKPOINT_LOST)
             raise JobError(ExitCode.CHECKPOINT_LOST, reason)

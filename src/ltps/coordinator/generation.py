@@ -49,7 +49,7 @@ class RunningGeneration:
 
     def send_first_assignment(self, servers: list[Member], workers: list[Member]) -> None:
         self.is_adopted, self.is_placement_known = False, True
-        self.readers.start_generation()
+        self.readers.start_generation(member.peer.index for member in workers)
         self.servers = list(dict.fromkeys(servers))
         self._workers = DeltaEncoder({member.peer.peer_id: member.peer for member in workers})
         self._initial_workers = set(self.workers)

@@ -38,8 +38,11 @@ class ReaderTracker:
         self._fence_step: int | None = None
         """Follows the last step that any evicted worker may have trained; None until known."""
 
-    def start_generation(self) -> None:
+    def start_generation(self, workers: Iterable[int]) -> None:
+        """Nobody has read the partitions that lack one of the first `workers`."""
         self._substituted.clear()
+        self._absent = set(range(len(self._sites))).difference(workers)
+        self._fence_step = self._logged.step
 
     def handle_status(self, member: Member, status: ReaderStatus) -> None:
         if status.generation == self._assigned.generation:
@@ -86,6 +89,8 @@ class ReaderTracker:
         )
         is_waiting = self._exceeds_limit(unread)
         self._log_change(steps[0], unread, is_waiting)
+        if self._fence_step is None:  # Many short steps could pass before a substitution begins.
+            is_waiting |= self._exceeds_limit(sorted(absent - substitutions.keys()))
         self._send_assignment(workers.values(), substitutions, is_waiting)
 
     def find_unread_partitions(self, readers: Iterable[int]) -> list[int]:
@@ -135,6 +140,7 @@ class ReaderTracker:
             for partition in sorted(self._absent - self._returning)
             if self._get_scope(partition) in scopes
             and (first_step := self._assigned.substitutions.get(partition, self._fence_step))
+            is not None
         }
 
     def _exceeds_limit(self, unread: list[int]) -> bool:
