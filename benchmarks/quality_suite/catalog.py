@@ -32,11 +32,13 @@ TUNING_WORKLOADS = {
     "long_tail_clicks:adagrad": Workload(
         table.LongTailClicks, 400, ("adam", 0.004), ("adagrad", 0.8)
     ),
+    "large_clicks:sgd": Workload(table.LargeClicks, 250, ("adam", 0.008), ("sgd", 1024.0)),
     "factorization:adagrad": Workload(table.Factorization, 600, tables=("adagrad", 0.2)),
     "eta:adagrad": _ETA,
     "warm_eta:adagrad": Workload(table.Eta, 400, tables=("adagrad", 0.005), pretraining=_ETA),
     "skewed_eta:adagrad": Workload(table.SkewedEta, 800, tables=("adagrad", 0.8)),
     "skewed_eta:sparse_adam": Workload(table.SkewedEta, 800, tables=("sparse_adam", 0.04)),
+    "large_eta:adagrad": Workload(table.LargeEta, 500, tables=("adagrad", 0.8)),
     "rare_eta:sgd": Workload(table.RareEta, 600, tables=("sgd", 16.0)),
     "ranker:rowwise_adagrad": _RANKER,
     "warm_ranker:adagrad": Workload(
@@ -58,6 +60,7 @@ HELD_OUT_WORKLOADS = {
     "warm_ratings:adagrad": Workload(
         held_out.Ratings, 400, tables=("adagrad", 0.02), pretraining=_LONG_RATINGS
     ),
+    "reviews:adagrad": Workload(held_out.Reviews, 400, ("adam", 0.004), ("adagrad", 0.1)),
     "dlrm:sgd": Workload(held_out.Dlrm, 300, ("sgd", 0.8), ("sgd", 64.0)),
     "retrieval:momentum": Workload(held_out.Retrieval, 400, tables=("momentum", 4.0)),
     "rare_accounts:rowwise_adagrad": Workload(

@@ -212,6 +212,34 @@ class Retrieval(Task):
         return {"rare": batch["queries"][:, 0] >= 200}
 
 
+class Reviews(RegressionTask):
+    """A bag of 24 skewed words predicts 2 scores through a linear layer, with noise of 0.1.
+
+    Each of 6 workers uses about 5,000 distinct rows per step, most of them cold.
+    """
+
+    batch_size, table_names = 3_840, ("words",)
+
+    def build_teacher(self, generator: Generator) -> None:
+        self.scores = 0.2 * sample_normal(generator, 30_000, 2)
+
+    def build_model(self) -> nn.Module:
+        words = nn.EmbeddingBag(30_000, 4, mode="sum", sparse=True)
+        nn.init.normal_(words.weight, std=0.01)
+        return nn.ModuleDict({"words": words, "head": nn.Linear(4, 2)})
+
+    def sample_examples(self, generator: Generator, count: int, site_index: int) -> Batch:
+        words = sample_skewed_ids(generator, 30_000, count, 24)
+        labels = self.scores[words].sum(1) + 0.1 * sample_normal(generator, count, 2)
+        return {"words": words, "labels": labels}
+
+    def predict_labels(self, model: nn.Module, batch: Batch) -> Tensor:
+        return model["head"](model["words"](batch["words"]))
+
+    def get_slice_masks(self, batch: Batch) -> dict[str, Tensor]:
+        return {"rare": batch["words"].amax(1) >= 27_000}
+
+
 class RareAccounts(RegressionTask):
     """A tower reads the row of an account that occurs in 4% of the steps."""
 

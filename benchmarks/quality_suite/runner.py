@@ -25,6 +25,7 @@ LONG_TIMEOUT_SETTINGS = ("sync.step_deadline_ms=10000", "cluster.failure_timeout
 JOB_TIMEOUT_S = 3600
 _REPORT_KEYS = (
     "verdict",
+    "step_time_ms",
     "skipped_batch_count",
     "gradient_discarded_fraction",
     "dense_staleness_counts",

@@ -61,6 +61,12 @@ class LongTailClicks(Clicks):
     row_count = 30_000
 
 
+class LargeClicks(Clicks):
+    """Each of 6 workers uses about 4,500 distinct rows per step, most of them cold."""
+
+    batch_size, row_count = 18_432, 200_000
+
+
 class Factorization(RegressionTask):
     """Rank-16 matrix factorization with uniform ids, unit signal and label noise of 0.03."""
 
@@ -121,6 +127,12 @@ class SkewedEta(Eta):
 
     def get_slice_masks(self, batch: Batch) -> dict[str, Tensor]:
         return {"rare": batch["segments"].amax(1) >= 0.8 * self.row_count}
+
+
+class LargeEta(SkewedEta):
+    """Each of 6 workers uses about 5,400 distinct rows per step, most of them cold."""
+
+    batch_size, row_count, width = 12_288, 30_000, 6
 
 
 class RareEta(Eta):
