@@ -236,7 +236,7 @@ class Endpoint:
         output, has_called_back = self.output_batch, False
         while True:
             next_time, output.burst_count, count, _, is_due = tables.fill_batch(
-                self.tables.arrays, (output.arrays, now, now, True, 0.0)
+                self.tables.arrays, (output.arrays, now, now, 0, 0.0)
             )
             for kind, index, start, stop, _, _ in self.tables.list_notifications(count):
                 self._handle_notification(kind, index, start, stop)
@@ -308,9 +308,11 @@ class Endpoint:
     def _count_peer(self, remote: Remote, change: int) -> int:
         """Call with -1 before `remote` changes, and with 1 after. Return the index of its path."""
         self._senders.count_remote(remote, change)
+        path_index = self._paths.find_path(remote.get_site())
         if change > 0 or remote.is_closed:
+            self._paths.set_peer_counts(self._senders.get_site_count)
             self._update_peer_count()
-        return self._paths.count_peer(remote.get_site(), change)
+        return path_index
 
     def _update_peer_count(self) -> None:
         count = self._senders.get_sender_count()

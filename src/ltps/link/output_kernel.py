@@ -4,9 +4,11 @@ import math
 
 from ltps.link.burst import BatchArrays
 from ltps.link.compilation import jitable
+from ltps.link.frames import CRITICAL_PRIORITIES, PRIORITY_COUNT
 from ltps.link.grants import schedule_grant, serve_grants
 from ltps.link.recovery import get_recovery_timer, handle_timeouts
 from ltps.link.scheduler import (
+    Scheduler,
     charge_bytes,
     pop_item,
     select_priority,
@@ -29,6 +31,18 @@ from ltps.link.transmitter import (
 
 _MAX_DATA_ROW_COUNT = 512
 """No quantum starts beyond this row, which leaves room for statuses."""
+_MAX_CRITICAL_BACKLOG, _MAX_BACKGROUND_BACKLOG = 768, 192
+_RING_CHECK_INTERVAL_S = 0.0005
+
+
+@jitable
+def _has_ring_room(link: Link, scheduler: Scheduler, unsent_count: int) -> bool:
+    """The send ring is FIFO, so background data in it would delay markers and critical data."""
+    backlog = unsent_count + link.shared.output_row_count
+    for priority in range(PRIORITY_COUNT):
+        if scheduler.heads[priority] and CRITICAL_PRIORITIES >> priority:
+            return backlog < _MAX_CRITICAL_BACKLOG
+    return backlog < _MAX_BACKGROUND_BACKLOG and not link.shared.has_due_callback
 
 
 @jitable
@@ -37,7 +51,7 @@ def fill_batch(
     batch: BatchArrays,
     now: float,
     input_time: float,
-    can_send: bool,
+    unsent_count: int,
     output_delay: float,
 ) -> tuple[float, int, int, bool, bool]:
     """Append to `batch`, or start at its first row if the output was taken.
@@ -45,6 +59,9 @@ def fill_batch(
     Return the time of the next call; the numbers of bursts and notifications; whether
     senders wait for credit; and whether to call again after the notifications. Statuses wait for
     that call, so that they carry the messages that `on_sent` callbacks queue.
+
+    Timeouts after `input_time`, when the socket was last read, wait for the next call. The send
+    ring holds `unsent_count` datagrams; `output_delay`, the oldest one's age, extends timeouts.
     """
     shared, connections = link.shared, link.connections
     shared.has_due_callback, shared.output_delay = False, output_delay
@@ -60,7 +77,7 @@ def fill_batch(
     next_time, has_flushed = now, True
     while has_flushed:  # A flush hands long messages to the pacer.
         next_time, has_flushed = grant_time, False
-        for index in range(len(link.paths) if can_send else 0):
+        for index in range(len(link.paths)):
             scheduler = link.paths[index].send_scheduler
             if not scheduler.item_count:
                 continue
@@ -68,6 +85,9 @@ def fill_batch(
             while select_priority(scheduler, now):
                 if shared.output_row_count >= _MAX_DATA_ROW_COUNT or not has_output_room(link):
                     next_time = now
+                    break
+                if not _has_ring_room(link, scheduler, unsent_count):
+                    next_time = min(next_time, now + _RING_CHECK_INTERVAL_S * (unsent_count > 0))
                     break
                 connection = connections[pop_item(scheduler, link.successors)]
                 size = send_queued(link, batch, connection, scheduler.priority, quantum, now)

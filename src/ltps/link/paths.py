@@ -1,6 +1,7 @@
 """Creates and configures one `Path` per destination site."""
 
 import math
+from collections.abc import Callable
 
 from ltps.config.schema import JobConfig
 from ltps.link.congestion import create_controller
@@ -22,7 +23,7 @@ class PathTable:
         self._tables = tables
         self._local_site: str | None = None
         self._indices: dict[str, int] = {}
-        self.count_peer(UNKNOWN_SITE, 0)  # A new connection has path index 0.
+        self.find_path(UNKNOWN_SITE)  # A new connection has path index 0.
 
     def set_local_site(self, local_site: str) -> None:
         if local_site != self._local_site:
@@ -30,12 +31,14 @@ class PathTable:
             for site, index in self._indices.items():
                 self._configure_inter_site_path(site, self._tables.paths[index])
 
-    def count_peer(self, site: str, change: int) -> int:
-        """Add `change` to the number of peers in `site`, and return the index of its path."""
+    def find_path(self, site: str) -> int:
+        """Return the index of the path to `site`, which is created if necessary."""
         if site not in self._indices:
             self._create_path(site)
-        self._tables.paths["peer_count"][self._indices[site]] += change
         return self._indices[site]
+
+    def set_peer_counts(self, get_count: Callable[[str], int]) -> None:
+        self._tables.paths["peer_count"] = list(map(get_count, self._indices))
 
     def read_counter(self, name: str) -> dict[str, int]:
         values = self._tables.paths[name].tolist()

@@ -35,19 +35,25 @@ class SenderCounter:
     """
 
     def __init__(self) -> None:
-        self._known_counts: Counter[str] = Counter()
+        self._site_counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
         self._contact_counts: Counter[str] = Counter()
 
     def count_remote(self, remote: Remote, change: int) -> None:
         name = "other"
         if remote.peer and remote.peer.role in ("worker", "relay"):
             name = "client" if remote.was_sent_chunks else "indirect"
-        self._known_counts[name] += change
+        self._site_counts[name][remote.get_site()] += change
         self._contact_counts[name] += change * remote.has_contact
 
+    def get_site_count(self, site: str) -> int:
+        return sum(self._site_counts[name][site] for name in self._list_sender_classes())
+
     def get_sender_count(self) -> int:
-        names = "other", "client" if self._known_counts["client"] else "indirect"
+        names = self._list_sender_classes()
         # Peers that have been silent so far count only where they could cause incast.
-        if (count := sum(self._known_counts[name] for name in names)) > INCAST_PEER_COUNT:
+        if (count := sum(self._site_counts[name].total() for name in names)) > INCAST_PEER_COUNT:
             return count
         return max(sum(self._contact_counts[name] for name in names), 1)
+
+    def _list_sender_classes(self) -> tuple[str, str]:
+        return "other", "client" if self._site_counts["client"].total() else "indirect"

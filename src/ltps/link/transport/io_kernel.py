@@ -39,9 +39,6 @@ from ltps.link.transport.routes import RouteTable
 
 # Why `run_link` returned.
 NODE_DUE, CALLBACK_DUE, SOURCES_UNKNOWN, DELAY_QUEUE_FULL = range(4)
-_MAX_UNSENT_COUNT = 768
-"""While the sender thread is this many datagrams behind, data stays in its priority queue."""
-_BACKLOG_CHECK_INTERVAL_S = 0.001
 _BATCH_INTERVAL_PER_PEER_S = 20e-6
 _MAX_BATCH_INTERVAL_S = 0.0005
 _MAX_QUIET_BURST_COUNT = 64
@@ -107,9 +104,8 @@ def run_link(
             reason = DELAY_QUEUE_FULL
             break
         unsent_count, output_delay = measure_backlog(ring, now)
-        can_send = unsent_count < _MAX_UNSENT_COUNT
         link_timer, burst_count, shared.notification_count, has_waiting_senders, is_due = (
-            fill_batch(link, output, now, state.input_time, can_send, output_delay)
+            fill_batch(link, output, now, state.input_time, unsent_count, output_delay)
         )
         release_delayed(ring, delayed, now)
         stage_batch(ring, routes, faults, delayed, output, burst_count, now)
@@ -121,8 +117,6 @@ def run_link(
             break
 
         link_timer = min(link_timer, get_release_time(delayed))
-        if not can_send:
-            link_timer = min(link_timer, now + _BACKLOG_CHECK_INTERVAL_S)
         # With many peers, a minimum interval between reads makes their batches larger.
         excess_count = max(shared.pool.peer_count - UNDELAYED_PEER_COUNT, 0)
         is_quiet = max(burst_count, state.input_count) < _MAX_QUIET_BURST_COUNT
