@@ -4,6 +4,7 @@ import io
 import json
 import shutil
 import socket
+from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -15,7 +16,7 @@ from ltps.analysis.report import build_report
 from ltps.analysis.series import DurationHistogram
 from ltps.analysis.status import read_status
 from ltps.analysis.summary import JobSummary
-from ltps.analysis.summary_file import SUMMARY_FILE_NAME, load_summary
+from ltps.analysis.summary_file import SUMMARY_FILE_NAME, load_summary, read_saved_summary
 from ltps.config.schema import MetricsSection
 from tests.analysis.synthetic_job import (
     SyntheticJob,
@@ -51,6 +52,32 @@ def test_report_json_has_the_documented_fields(tmp_path):
     assert report["verdict"]["level"] == "failed"
     assert "promise 3 (Deadline) was violated" in report["verdict"]["problems"][0]
     assert run_ltps("report", tmp_path).stdout.startswith("failed: Finished 200 steps")
+
+
+@pytest.mark.parametrize("has_summary", [True, False])
+def test_output_directory_of_the_first_release_gives_the_same_report(tmp_path, has_summary):
+    directory = shutil.copytree(Path(__file__).with_name("first_release"), tmp_path / "output")
+    assert read_saved_summary(directory).get_step() == 6
+    if not has_summary:
+        (directory / SUMMARY_FILE_NAME).unlink()
+    run_ltps("verify", directory)
+    report = json.loads(run_ltps("report", directory, "--json").stdout)
+    for key, expected in json.loads((directory / "report.json").read_text()).items():
+        if key == "verdict":
+            assert report[key].items() >= expected.items()
+        else:
+            assert report[key] == (pytest.approx(expected) if "step_time" in key else expected)
+    assert [site["trained_count"] for site in report["site_batches"]] == [6, 6]
+
+
+def test_report_names_the_best_checkpoint(tmp_path):
+    write_logs(tmp_path, SyntheticJob(step_count=40).generate_records())
+    (tmp_path / "best").mkdir()
+    (tmp_path / "best" / "metrics.json").write_text('{"step": 20, "metrics": {"ndcg": 0.5}}')
+    best = json.loads(run_ltps("report", tmp_path, "--json").stdout)["best_checkpoint"]
+    assert best == {"step": 20, "metrics": {"ndcg": 0.5}, "path": str(tmp_path / "best")}
+    run_ltps("report", tmp_path)
+    assert "step 20 (ndcg 0.5)" in (tmp_path / "report.html").read_text()
 
 
 def test_status_lists_the_nodes(tmp_path):

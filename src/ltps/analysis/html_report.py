@@ -43,6 +43,7 @@ def render_html(
         max_link_count=figures.MAX_HEAT_MAP_LINK_COUNT,
         describe_last_nodes=terminal.describe_last_nodes,
         describe_evaluated_step=terminal.describe_evaluated_step,
+        format_metrics=terminal.format_metrics,
         format_cost=terminal.format_cost,
         plotly_source=Markup(get_plotlyjs()),
         evaluation_figures=figures.plot_evaluations(summary),

@@ -41,6 +41,12 @@ class Evaluation(msgspec.Struct):
     values: dict[str, float | None]
 
 
+class BestCheckpointReport(msgspec.Struct):
+    step: int
+    metrics: dict[str, float | None]
+    path: str = ""
+
+
 class RoleUsage(msgspec.Struct):
     cpu_s: float = 0.0
     """The sum over the role's processes."""
@@ -93,6 +99,7 @@ class JobReport(msgspec.Struct):
     site_batches: list[BatchCounts]
     notices: list[str]
     model_path: str | None = None
+    best_checkpoint: BestCheckpointReport | None = None
 
 
 def build_report(

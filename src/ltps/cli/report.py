@@ -1,17 +1,18 @@
 """`ltps report`."""
 
+import contextlib
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from ltps.analysis.report import build_report
+from ltps.analysis.report import BestCheckpointReport, JobReport, build_report
 from ltps.analysis.status import has_live_process
 from ltps.analysis.summary_file import load_summary
 from ltps.analysis.verification import verify_records
 from ltps.cli.log_commands import JsonOption, OutputDirectoryArgument, print_json, print_line
 from ltps.config.loading import ConfigError
-from ltps.launcher.directories import MODEL_FILE_NAME
+from ltps.launcher.directories import BEST_LINK_NAME, BEST_METRICS_FILE_NAME, MODEL_FILE_NAME
 from ltps.logs.event_log import read_events
 
 
@@ -27,10 +28,7 @@ def write_report(
     summary = load_summary(output_directory)
     verification = verify_records(read_events(output_directory)) if verify else None
     report = build_report(summary, has_live_process(summary), verification)
-    model_path = output_directory.resolve() / MODEL_FILE_NAME
-    # Only a finished job exports a model; any other file is from an earlier run.
-    if report.state == "finished" and model_path.exists():
-        report.model_path = str(model_path)
+    _add_model_paths(report, output_directory.resolve())
     if as_json:
         print_json(report)
         return
@@ -43,3 +41,13 @@ def write_report(
     output_file.write_text(page, encoding="utf-8")
     print_line(f"{report.verdict.level}: {report.verdict.headline}")
     print_line(f"wrote {output_file}")
+
+
+def _add_model_paths(report: JobReport, output_directory: Path) -> None:
+    # Only a finished job exports a model; any other file is from an earlier run.
+    if report.state == "finished" and (output_directory / MODEL_FILE_NAME).exists():
+        report.model_path = str(output_directory / MODEL_FILE_NAME)
+    with contextlib.suppress(FileNotFoundError):
+        content = (output_directory / BEST_LINK_NAME / BEST_METRICS_FILE_NAME).read_bytes()
+        report.best_checkpoint = best = msgspec.json.decode(content, type=BestCheckpointReport)
+        best.path = str(output_directory / BEST_LINK_NAME)
