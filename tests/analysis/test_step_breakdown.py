@@ -82,7 +82,10 @@ def test_cost_of_a_failure_is_the_time_by_which_it_delays_the_last_step(fault):
         run_scenario(Scenario(1, create_config(SETTINGS), WORKLOAD, faults=faults))
         for faults in ([], [fault])
     ]
-    end_times = [max((r["step"], r["time"]) for r in result.get_records("step_closed"))[1] for result in results]
+    end_times = [
+        max((r["step"], r["time"]) for r in result.get_records("step_closed"))[1]
+        for result in results
+    ]
     summary = summarize_records(results[1].records)
     report = build_report(summary, is_alive=False)
     assert fault.target in report.incidents[0].description

@@ -4,6 +4,7 @@ import contextlib
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
 
 from ltps.analysis.report import BestCheckpointReport, JobReport, build_report

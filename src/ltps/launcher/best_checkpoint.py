@@ -13,14 +13,11 @@ from ltps.checkpoint.export import BEST_DIRECTORY_PREFIX
 from ltps.checkpoint.format import CheckpointError
 from ltps.control.script_messages import CheckpointScored
 from ltps.coordinator.launcher_session import CoordinatorClient
-from ltps.launcher.directories import MODEL_FILE_NAME
+from ltps.launcher.directories import BEST_LINK_NAME, BEST_METRICS_FILE_NAME, MODEL_FILE_NAME
 from ltps.launcher.launch import Launch
 from ltps.launcher.model_export import copy_from_servers, copy_from_stores, export_from_stores
 from ltps.launcher.output import print_error
 from ltps.link.transport.event_loop import EventLoop
-
-BEST_LINK_NAME = "best"
-_METRICS_FILE_NAME = "metrics.json"
 
 
 class BestCheckpoint:
@@ -35,7 +32,7 @@ class BestCheckpoint:
         name = self._config.best_metric
         if name is None or not math.isfinite(values.get(name, math.nan)):
             return False
-        path = self._link / _METRICS_FILE_NAME
+        path = self._link / BEST_METRICS_FILE_NAME
         best = json.loads(path.read_text())["metrics"].get(name) if path.exists() else None
         sign = 1 if self._config.best_mode == "max" else -1
         return best is None or sign * values[name] > sign * best
@@ -51,7 +48,7 @@ class BestCheckpoint:
         target = self._link.with_name(f"{BEST_DIRECTORY_PREFIX}{step}-{os.urandom(4).hex()}")
         shutil.move(source_directory, target)
         metrics = {name: item if math.isfinite(item) else None for name, item in values.items()}
-        (target / _METRICS_FILE_NAME).write_text(json.dumps({"step": step, "metrics": metrics}))
+        (target / BEST_METRICS_FILE_NAME).write_text(json.dumps({"step": step, "metrics": metrics}))
         _sync_paths(*target.rglob("*"), target)
         previous = self._link.resolve() if self._link.is_symlink() else None
         (new_link := target.with_suffix(".link")).symlink_to(target.name)
