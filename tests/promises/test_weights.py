@@ -23,7 +23,7 @@ def test_deferred_rows_keep_their_weight_when_other_workers_finish(jobs):
     job = jobs.run_job(jobs.write_job(script, THREE_SITES))
     weight = job.load_model()["weight"]
     np.testing.assert_allclose(weight[: 6 * 30], 1, rtol=1e-5)
-    assert weight.max() < 1 + 1e-5
+    np.testing.assert_allclose(weight[6 * 30 :], 0.5, rtol=1e-5)
 
 
 def test_small_columns_of_infrequent_rows_get_their_gradient(jobs):

@@ -63,6 +63,7 @@ class ScriptedClient:
         self._start = StepStart(
             *(self._generation, self._step, None, False, states, needs_state, {}),
             first_step=self._first_step,
+            first_absent_step=max(self.steps, default=-1) + 1,
             is_rejoining=is_rejoining,
         )
 

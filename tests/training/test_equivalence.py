@@ -5,7 +5,7 @@ import torch
 from safetensors.torch import load_file
 
 from ltps.tensors.initializers import generate_parameter
-from ltps.tensors.model import ParameterSpec
+from ltps.tensors.model import ParameterSpec, get_plain_name
 from tests.training.scripts import feature_cases
 from tests.training.settings import EXACT_MODE
 
@@ -75,7 +75,9 @@ def test_every_feature_and_optimizer_matches_pytorch(jobs, max_norm, sites):
     model = train_reference(max_norm)
     job.wait_for_exit()
 
-    exported = load_file(job.output_directory / "model.safetensors")
+    keys = {get_plain_name(key): key for key in model.state_dict()}
+    tensors = load_file(job.output_directory / "model.safetensors")
+    exported = {keys[name]: tensor for name, tensor in tensors.items()}
     errors = {
         name: (exported[name] - expected).abs().max().item()
         for name, expected in model.state_dict().items()

@@ -1,0 +1,60 @@
+# The same data as PyTorch
+
+Release 0.1.0 could train a batch twice, overweight one, or finish without a site, and call the run good.
+
+## A lagging worker
+
+One of 16 DataLoader workers paused once and trained its backlog alone at the end: a fitted mean of 7.5
+became 2.7.
+
+| Option | Result |
+|---|---|
+| Divide by the worker count, keep the backlog | About 7.0 with SGD (calculated). Adam normalizes the divisor away |
+| Drop the backlog at the end of the epoch | Needs the length, and always drops the newest records of time-ordered data |
+| **Skip the batches of the missed steps at once** | 7.50, largest batch weight 1.00 |
+
+Skipping alone would cost a worker that validates the start of each of its epochs, so the first step of
+a loop waits for all workers. A stream that reads slower than the others step never catches up; the loss
+limit bounds the share of such workers, and their batches are counted as skipped.
+
+## Rotation
+
+Live workers took consecutive partitions by their rank among the live, so two views of the membership
+gave two workers one batch. A fixed rotation of all workers would need no agreement, but gives up data
+locality in every healthy step. Now each (partition, step) has one possible substitute, whoever is
+absent. That leaves the race with the partition's own worker, which the coordinator orders: substitution
+starts after the last step that the evicted process can have trained, and its successor is admitted once
+the shards have passed every step for which a substitute was chosen.
+
+A rejoining worker counts as a reader only from its first push, because replaying a stream can take long.
+
+## Random state
+
+The loader and the script share the global generators, so any reordering of reads changes both. Seeding
+the loader separately, as 0.1.0 did, gave all workers the same batches from a `WeightedRandomSampler`.
+Reads now happen when PyTorch's would, and ahead only while the two draw from different generators.
+
+A replay lacks the script's draws between reads. Storing their number would need a search in the Mersenne
+Twister's sequence. Storing each state costs 5 kB a batch, 360 MB for a night's epoch of one worker. The
+log of states is therefore bounded, and the source then moves to a private stream.
+
+The comparison with plain PyTorch found four faults in the first version:
+
+- After a resume, a dataset that shuffles once per file was read ahead, since it had not drawn yet.
+- Loading the state of torchdata's loader after a `break` continued the pass that PyTorch restarts.
+- New persistent processes drew a seed before the sampler's, which changed the order of the epoch.
+- Worker 0 restored the state that it had joined with, and lost what the script had set since.
+
+## Loops that count
+
+`enumerate` restarts at 0 after a resume, so `if index == 50: break` trained extra batches. Yielding the
+consumed batches again handles any counter, but repeats hours of forward and backward passes. Writing to
+the counter's memory depends on CPython's layout. Instead, the iterator finds its standard wrappers with
+`gc.get_referrers` and passes placeholders through them. That cannot pass through a running generator,
+and cannot see a counter variable.
+
+## Saving without the script
+
+A checkpoint at version `t` needs each worker's state from before step `t`, which the forward pass has
+changed by the time anyone asks. So the Trainer copies the state before and after each step, and encodes
+a copy only on demand.
