@@ -8,6 +8,7 @@ One process per host writes synthetic events and ships them over loopback, as a 
 import argparse
 import contextlib
 import functools
+import gzip
 import io
 import multiprocessing
 import os
@@ -44,8 +45,6 @@ WARM_UP_S = 10
 SERVER_COUNT = WORKER_HOST_COUNT = 64
 WORKERS_PER_HOST = 8
 STEPS_PER_COUNTER_EVENT = 5
-# A short run then includes the compression that a night's run spreads over its segments.
-segments.SEGMENT_BYTES = 2**15
 
 
 def create_closed_step(hop: str, shard: int, step: int, sites: list[str]) -> Event:
@@ -140,6 +139,16 @@ def read_cpu_times() -> dict[str, float]:
     }
 
 
+def measure_rotation_time(output_directory: Path) -> float:
+    """Return the CPU time that rotating the collected lines takes, which a short run omits."""
+    data = b"".join(path.read_bytes() for path in output_directory.glob("logs/*/*.jsonl"))
+    path, start_time = output_directory / "segment.gz", time.thread_time()
+    for start in range(0, len(data), segments.SEGMENT_BYTES):
+        segments._write_compressed(path, data[start : start + segments.SEGMENT_BYTES])
+        gzip.decompress(path.read_bytes())  # As the monitor does for the segment's last lines.
+    return time.thread_time() - start_time
+
+
 def measure_collection(root: Path, duration_s: float) -> None:
     context, output_directory = multiprocessing.get_context("fork"), root / "output"
     peers, step_count = context.SimpleQueue(), round((WARM_UP_S + duration_s) / STEP_S)
@@ -174,8 +183,10 @@ def measure_collection(root: Path, duration_s: float) -> None:
     observed_count = sum(sequence + 1 for sequence in positions.values()) - 2
     print(f"{written_count / step_count / STEP_S:,.0f} events/s")
     print(f"the monitor observed {observed_count:,} of {written_count:,} events")
-    for name in before:
-        print(f"{name}: {(after[name] - before[name]) / duration_s:.3f} cores")
+    cores = {name: (after[name] - before[name]) / duration_s for name in before}
+    cores["rotation"] = measure_rotation_time(output_directory) / (step_count * STEP_S)
+    cores["total"] = cores.pop("total") + cores["rotation"]
+    print("cores:", ", ".join(f"{name} {value:.3f}" for name, value in cores.items()))
 
 
 def main() -> None:

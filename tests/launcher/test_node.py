@@ -61,6 +61,7 @@ def test_results_are_collected_without_a_shared_filesystem(jobs, tmp_path):
     nodes = coordinator.get_status()["nodes"]
     assert sorted(node["role"] for node in nodes) == [
         "coordinator",
+        "relay",
         *["server"] * 2,
         *["worker"] * 2,
     ]

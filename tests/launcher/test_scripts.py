@@ -72,3 +72,10 @@ def test_restarts_after_exceptions_are_bounded(jobs, tmp_path, failure_count):
     assert (tmp_path / "failures").stat().st_size == failure_count
     assert len(job.read_events("process_started", node="worker:1")) == 3
     assert len(job.read_events("process_started", node="worker:0")) == 1
+
+
+def test_worker_that_keeps_crashing_ends_the_job_after_a_checkpoint(jobs):
+    script = create_script(in_step="if trainer.worker_index and batch >= 5: os._exit(9)")
+    job = jobs.run_job(jobs.write_job(script, ENDLESS_SETTINGS), ExitCode.FAILED)
+    assert "keeps crashing: exited with code 9" in job.read_output()
+    assert job.read_events("checkpoint_saved")[-1]["step"] >= 5

@@ -18,7 +18,7 @@ from ltps.logs.segments import SEGMENT_BYTES, SegmentReader, SegmentWriter
 
 BATCH_INTERVAL_S = 0.5
 MAX_BATCH_INTERVAL_S = 2.0
-MAX_BATCHES_PER_S = 80
+MAX_BATCHES_PER_S = 60
 """A batch costs the collector more than its lines, so many hosts send less often."""
 SILENCE_TIMEOUT_S = 5.0
 """At the end of a job, neither side waits for a peer that has been silent for this long."""

@@ -1,6 +1,7 @@
 """The launcher's terminal output. A closed terminal or pipe does not end the job."""
 
 import contextlib
+import gc
 import sys
 import threading
 import time
@@ -18,6 +19,7 @@ MONITOR_INTERVAL_S = 0.25
 MAX_MONITOR_INTERVAL_S = 2.0
 MONITOR_CPU_SHARE = 0.05
 """A poll has a fixed cost per log, so a monitor that exceeds this share polls less often."""
+MONITOR_GC_THRESHOLD = 100_000
 MAX_TRACEBACK_COUNT = 20
 
 
@@ -71,6 +73,9 @@ def run_monitor(
     # tensorboardX would import PyTorch, which costs seconds and is not needed for scalars.
     sys.modules.setdefault("torch", None)  # type: ignore[arg-type]
     monitor = JobMonitor(config, output_directory, _DetachableConsole(), tracebacks.print_traceback)
+    # A batch of records otherwise triggers collections that traverse all of Numba's objects.
+    gc.freeze()
+    gc.set_threshold(MONITOR_GC_THRESHOLD)
     stopped = threading.Event()
     reported_errors: set[type[Exception]] = set()
 

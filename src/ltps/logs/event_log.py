@@ -21,6 +21,7 @@ FLUSH_INTERVAL_S = 0.2
 MAX_BATCH_RECORD_COUNT = 50_000
 _MAX_PENDING_LINE_COUNT = 100_000
 _DEFAULT_MAX_BYTES = LogsSection().get_max_bytes()
+_DECODER = msgspec.json.Decoder()
 
 Record = dict[str, Any]
 
@@ -169,7 +170,7 @@ def _decode_lines(lines: list[bytes]) -> list[Record]:
     records = []
     for line in lines:
         try:
-            records.append(msgspec.json.decode(line))
+            records.append(_DECODER.decode(line))
         except (msgspec.DecodeError, UnicodeDecodeError):
             continue  # A corrupt line appears as a gap in `sequence`.
     return records

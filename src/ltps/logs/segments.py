@@ -149,6 +149,8 @@ class SegmentWriter:
         self._max_bytes = max_bytes
         self._segment: int | None = None
         self._size = 0
+        # A collector would otherwise compress the logs of all workers at the same time.
+        self._segment_bytes = SEGMENT_BYTES - zlib.crc32(bytes(directory)) % (SEGMENT_BYTES // 8)
         self.last_sequence = -1
         if segments := _list_segments(directory):
             start = segments[-1][0]
@@ -179,7 +181,7 @@ class SegmentWriter:
             self.last_sequence = parse_sequence(lines[line_count - 1])
 
     def rotate_if_full(self) -> None:
-        if self._segment is None or self._size < SEGMENT_BYTES:
+        if self._segment is None or self._size < self._segment_bytes:
             return
         path = _get_path(self._directory, self._segment, _ACTIVE)
         _write_compressed(_get_path(self._directory, self._segment, _COMPRESSED), path.read_bytes())
