@@ -25,8 +25,6 @@ from ltps.logs.exchange_events import DiscardReason, GradientForwarded, Hop
 
 FORWARDED_RANGE_CHUNK_COUNT = 128
 """Dense chunks are forwarded in ranges of this many, and when they complete a version."""
-MAX_FORWARDING_DELAY_S = 0.02
-"""A late shard must not hold up the others' versions at a relay."""
 
 
 class Aggregator:
@@ -43,7 +41,7 @@ class Aggregator:
         self._early_subscriptions: list[Subscribe] = []
         self._unforwarded_dense: list[ChunkBatch] = []
         self._unforwarded_count = 0
-        self._publish_time = math.inf
+        self._has_due_dense = False
         self._dense_version = -1
         self._deferred: StepSum | None = None
         self._is_backlog_due = self._has_sent_backlog = False
@@ -105,18 +103,15 @@ class Aggregator:
             self._is_backlog_due |= self._dense_version + depth >= service.receiver.open_step
 
     def _forward_dense(self, key: MessageKey, chunks: ChunkBatch) -> None:
-        if not (new_chunks := self.upstream.dense.add_chunks(key, chunks)):
-            return
-        self._unforwarded_dense.append(new_chunks)
-        self._unforwarded_count += len(new_chunks)
-        version = self.upstream.dense.get_oldest_version()
-        if version > self._dense_version or self._unforwarded_count >= FORWARDED_RANGE_CHUNK_COUNT:
-            self._dense_version = version
-            self._publish_dense()
+        if new_chunks := self.upstream.dense.add_chunks(key, chunks):
+            self._unforwarded_dense.append(new_chunks)
+            self._unforwarded_count += len(new_chunks)
+            self._has_due_dense |= self._unforwarded_count >= FORWARDED_RANGE_CHUNK_COUNT
+            self._has_due_dense |= self.upstream.dense.versions[key.shard] >= key.message_id
 
     def _publish_dense(self) -> None:
         batches, self._unforwarded_dense, self._unforwarded_count = self._unforwarded_dense, [], 0
-        self._publish_time = math.inf
+        self._has_due_dense, self._dense_version = False, self.upstream.dense.get_oldest_version()
         if self.service:
             self.service.publisher.publish_chunks(self._dense_version, concatenate_chunks(batches))
             # Without clients, the next hop's open step gets an empty message.
@@ -124,16 +119,14 @@ class Aggregator:
 
     def poll(self, now: float) -> float:
         """Do at most one long task. Return `now` if more work may be pending."""
+        if self._has_due_dense:
+            self._publish_dense()
         if self.service is None:
             return math.inf
         if closed := self.service.receiver.poll(now):
             self._forward_step(closed, now)
             return now
-        if self._unforwarded_dense:
-            self._publish_time = min(self._publish_time, now + MAX_FORWARDING_DELAY_S)
-            if self._publish_time <= now:
-                self._publish_dense()
-        timer = min(self._rows.poll(now), self.service.receiver.get_timer(), self._publish_time)
+        timer = min(self._rows.poll(now), self.service.receiver.get_timer())
         if self._is_backlog_due and not self._has_sent_backlog:
             self._has_sent_backlog = True
             self._encode_deferred_sum()

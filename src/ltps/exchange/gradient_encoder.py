@@ -56,7 +56,7 @@ class GradientEncoder:
             buckets += [
                 Bucket(shard, 0, flags, step, encodings.dense, rows) for step in origin_steps
             ]
-        seed = 1 + int(self._generator.random() * 2**32)
+        seed = 0 if context.relay else 1 + int(self._generator.random() * 2**32)
         return ChunkWriter(context, ChunkKind.GRADIENT, buckets, seed)
 
     def encode_sum(self, table: BlockTable, flags: int) -> list[ChunkBatch]:

@@ -244,7 +244,7 @@ class GradientReceiver:
             context.generation,
             self._shard,
             step,
-            interval_ms=self._timer.record_close(now),
+            interval_ms=self._timer.record_close(now, not any(site.absent for site in sites)),
             missing_fraction=round(
                 sum(site.lost + site.absent for site in sites) / expected_count, 5
             ),

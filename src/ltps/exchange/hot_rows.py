@@ -19,7 +19,7 @@ NOISE_FRACTION = 0.125
 """Of the counted steps: the margin by which a cold row's count is below the threshold."""
 TOP_ROW_FRACTION = 0.01
 """A padding or default id alone does not make the other rows cold."""
-WARM_UP_STEP_COUNT = 3
+WARM_UP_STEP_COUNT = 7
 """So few steps cannot reveal a long tail. They assume one, in order to meet the deadline."""
 MAX_STEP_COUNT = 64
 """All counts are halved when they cover this many steps."""
@@ -66,7 +66,7 @@ class HotRowDetector:
         if cold_fraction <= 0:
             return -1
         if step_count <= WARM_UP_STEP_COUNT:
-            return 1
+            return max(1, 0.75 * step_count)
         top_count = int(sorted_counts[max(last_rank - 1 - int(TOP_ROW_FRACTION * last_rank), 0)])
         threshold = HOT_FRACTION * min(top_count, step_count) - NOISE_FRACTION * (step_count + 2)
         return min(threshold, int(sorted_counts[int(cold_fraction * last_rank)]) - 1)

@@ -8,6 +8,8 @@ from ltps.exchange.chunks import concatenate_chunks
 from ltps.exchange.messages import AnyMessage, Bundle
 from ltps.link.interfaces import ChunkBatch, Network, PeerId, Priority
 
+MAX_COPIED_CHUNK_COUNT = 256
+"""A larger batch costs more to copy than to send as a transfer of its own."""
 Callback = Callable[[], None]
 
 
@@ -47,20 +49,20 @@ class Outbox:
         transfers = list(self._transfers.items())
         self._transfers.clear()
         for (peer_id, priority, repair), (batches, callbacks) in transfers:
-            chunks = concatenate_chunks(batches)
             if peer_id == self._network.peer_id:
-                self.local_items.append(chunks)
+                self.local_items += batches
                 self._run_callbacks(callbacks)
                 continue
-            self._network.send_chunks(
-                peer_id,
-                chunks,
-                priority,
-                repair=repair,
-                # Retransmission needs fewer bytes than parity, and a prefetch has time for it.
-                protect=self._uses_parity and priority != Priority.ROWS,
-                on_sent=functools.partial(self._run_callbacks, callbacks) if callbacks else None,
-            )
+            if len(batches) > 1 and sum(map(len, batches)) <= MAX_COPIED_CHUNK_COUNT * len(batches):
+                batches = [concatenate_chunks(batches)]
+            on_sent = functools.partial(self._run_callbacks, callbacks) if callbacks else None
+            # Retransmission needs fewer bytes than parity, and a prefetch has time for it.
+            protect = self._uses_parity and priority != Priority.ROWS
+            for chunks in batches:
+                callback = on_sent if chunks is batches[-1] else None
+                self._network.send_chunks(
+                    peer_id, chunks, priority, repair=repair, protect=protect, on_sent=callback
+                )
 
     def _send_bundles(self) -> None:
         for peer_id, messages in self._messages.items():

@@ -2,11 +2,14 @@
 
 import math
 import statistics
+from collections import deque
 
 from ltps.config.schema import JobConfig
 
 DEADLINE_FRACTION = 0.7
 """The rest of the deadline is left for retransmission, the next hop and the pull."""
+MAX_DEADLINE_FRACTION = 0.85
+"""Up to this, the timeout lies halfway between an undisturbed step and the deadline."""
 WARM_UP_STEP_COUNT = 20
 WARM_UP_MEDIAN_FACTOR = 3
 MIN_AUTOMATIC_TIMEOUT_S = 0.25
@@ -19,7 +22,8 @@ class StepTimer:
         self.expiry_time = math.inf
         self._first_step_timeout_s = max(self.timeout_s, config.cluster.failure_timeout_s)
         self._close_time: float | None = None
-        self._warm_up_intervals: list[float] = []
+        self._deadline_s = (deadline_ms or 0) / 1000
+        self._intervals_s: deque[float] = deque(maxlen=WARM_UP_STEP_COUNT)
 
     def record_message(self, now: float) -> None:
         """Start the first step's timer, which is longer because workers start unevenly."""
@@ -35,13 +39,18 @@ class StepTimer:
         timeout_s = self.timeout_s if self.timeout_s < math.inf else MIN_AUTOMATIC_TIMEOUT_S
         return self._close_time is None or now > self._close_time + 2 * timeout_s
 
-    def record_close(self, now: float) -> float | None:
+    def record_close(self, now: float, has_all_senders: bool) -> float | None:
         """Restart the timer. Return the milliseconds since the previous close, if there is one."""
         interval_s = None if self._close_time is None else now - self._close_time
-        if interval_s is not None and self.timeout_s == math.inf:
-            self._warm_up_intervals.append(interval_s)
-            if len(self._warm_up_intervals) == WARM_UP_STEP_COUNT:
-                median_s = statistics.median(self._warm_up_intervals)
+        if interval_s is not None and self._deadline_s and has_all_senders:
+            self._intervals_s.append(interval_s)
+            fraction = (min(self._intervals_s) / self._deadline_s + 1) / 2
+            fraction = min(max(fraction, DEADLINE_FRACTION), MAX_DEADLINE_FRACTION)
+            self.timeout_s = fraction * self._deadline_s
+        elif interval_s is not None and self.timeout_s == math.inf:
+            self._intervals_s.append(interval_s)
+            if len(self._intervals_s) == WARM_UP_STEP_COUNT:
+                median_s = statistics.median(self._intervals_s)
                 self.timeout_s = max(WARM_UP_MEDIAN_FACTOR * median_s, MIN_AUTOMATIC_TIMEOUT_S)
         self._close_time = now
         self.expiry_time = now + self.timeout_s

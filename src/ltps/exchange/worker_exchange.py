@@ -23,7 +23,7 @@ from ltps.logs.exchange_events import DiscardReason, GradientDiscarded, StepsSki
 from ltps.tensors.layout import Ids, Values
 from ltps.tensors.model import Hyperparameters
 
-FALLBACK_DEADLINE_FRACTION = 0.85
+FALLBACK_DEADLINE_FRACTION = 0.9
 """A worker uses a shard's previous version if its step would exceed this part of the deadline."""
 MAX_STALE_FRACTION = 0.02
 """Of all steps, beyond a burst of `staleness_bound` steps."""

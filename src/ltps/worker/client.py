@@ -209,6 +209,8 @@ class WorkerClient:
                 script_s=self.script_clock.pop_elapsed_time(),
             )
         )
+        # Until the loop has sent the gradient, the script's Python code would delay it.
+        self._run_operation(lambda set_result, _: self._loop.call_soon(set_result))
         for table, (ids, values) in gradient.tables.items() if encoded.is_finite else ():
             if self._start and (lookahead := self._row_lookaheads.get(table)):
                 lookahead.record_gradient(self._start.step, ids, values, hyperparameters)

@@ -17,6 +17,7 @@ from ltps.link.interfaces import ChunkBatch, PeerId
 
 RING_SIZE = 8 << 20
 MAX_RECORD_SIZE = RING_SIZE // 4
+_MAP_FLAGS = mmap.MAP_SHARED | mmap.MAP_POPULATE
 _ALIGNMENT = 64
 _RECORD_HEADER = struct.Struct("<qq")
 """The chunk count and the row size; 0 and the size for a message; or 0 and 0 for a skip."""
@@ -50,13 +51,13 @@ class SharedMemoryChannel:
         self._connection = connection
         with open(os.memfd_create("ltps-ring"), "wb") as file:
             file.truncate(RING_SIZE)
-            self._output = mmap.mmap(file.fileno(), RING_SIZE)
+            self._output = mmap.mmap(file.fileno(), RING_SIZE, _MAP_FLAGS)
             socket.send_fds(connection, [local_id], [file.fileno()])
         self.peer_id, descriptors, _, _ = socket.recv_fds(connection, len(local_id), 1)
         if not descriptors:
             raise ConnectionError("the process at the socket's other end has exited")
         with open(descriptors[0], "rb") as file:
-            self._input = mmap.mmap(file.fileno(), RING_SIZE)
+            self._input = mmap.mmap(file.fileno(), RING_SIZE, _MAP_FLAGS)
         self._queue: deque[tuple[bytes | ChunkBatch, SentCallback]] = deque()
         self._write_position = self._read_position = self._announced_position = 0
         self._needs_announcement = False
