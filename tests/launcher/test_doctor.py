@@ -6,7 +6,8 @@ import os
 
 import pytest
 
-from ltps.launcher import cgroups, diagnostics
+from ltps import cgroups
+from ltps.launcher import diagnostics
 from ltps.launcher.directories import is_job_running, lock_output_directory
 from tests.launcher.scripts import create_script
 from tests.support.jobs import run_ltps

@@ -10,7 +10,7 @@ from ltps.checkpoint.export import export_checkpoint, find_newest_checkpoint
 from ltps.checkpoint.format import CorruptDataError, encode_record
 from ltps.checkpoint.parts import encode_shard_part, load_shard_part
 from ltps.logs.table_events import DynamicTableChanged, ModelNotice
-from ltps.tensors import keyed_store, memory_limit
+from ltps.tensors import keyed_store
 from ltps.tensors.dynamic_table import CANDIDATES_PER_ROW
 from ltps.tensors.keyed_store import KeyedRowStore
 from ltps.tensors.model import Initializer
@@ -230,8 +230,8 @@ def test_table_stops_growing_before_its_cgroup_is_full(tmp_path, monkeypatch):
     }
     for name, text in files.items():
         (tmp_path / name).write_text(text)
-    monkeypatch.setattr(memory_limit, "_CGROUP_LIST", tmp_path / "list")
-    monkeypatch.setattr(memory_limit, "_CGROUP_ROOT", tmp_path)
+    monkeypatch.setattr("ltps.cgroups.CGROUP_LIST", tmp_path / "list")
+    monkeypatch.setattr("ltps.cgroups.CGROUP_ROOT", tmp_path)
     [state] = create_states(1, create_dynamic_model(SGD_GROUP))
     for step, ids in enumerate(np.arange(300_000).reshape(-1, 10_000)):
         subtract_one([state], ids, step)

@@ -13,8 +13,8 @@ from typing import Literal, NamedTuple
 import numpy as np
 import psutil
 
+from ltps import cgroups
 from ltps.config.schema import JobConfig
-from ltps.launcher import cgroups
 from ltps.launcher.addresses import find_source_host
 from ltps.launcher.connection import NULL_SINK
 from ltps.launcher.path_probe import PathMeasurement, PathProber

@@ -8,7 +8,7 @@ import shutil
 import signal
 import tempfile
 
-from ltps.launcher.cgroups import read_core_limit
+from ltps.cgroups import read_core_limit
 
 _PR_SET_PDEATHSIG = 1
 _PR_SET_NAME = 15

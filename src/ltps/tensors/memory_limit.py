@@ -1,13 +1,12 @@
 """The memory that this process may use, within the host's size and its cgroups' limits."""
 
 from collections.abc import Iterator
-from pathlib import Path
 from typing import NamedTuple
 
 import psutil
 
-_CGROUP_LIST = Path("/proc/self/cgroup")
-_CGROUP_ROOT = Path("/sys/fs/cgroup")
+from ltps.cgroups import list_cgroup_directories
+
 _CGROUP_NAMES = {
     "": ("memory.max", "memory.current", ("active_file", "inactive_file")),
     "memory": (
@@ -31,13 +30,8 @@ def read_memory_limit() -> MemoryLimit:
 
 
 def _read_cgroup_limits() -> Iterator[MemoryLimit]:
-    for line in _CGROUP_LIST.read_text().splitlines() if _CGROUP_LIST.exists() else ():
-        _, controller, path = line.split(":", 2)
-        if controller not in _CGROUP_NAMES:
-            continue
-        limit_file, usage_file, cache_counters = _CGROUP_NAMES[controller]
-        for cgroup in (Path(path), *Path(path).parents):
-            directory = _CGROUP_ROOT / controller / cgroup.relative_to("/")
+    for directory in list_cgroup_directories("memory"):
+        for limit_file, usage_file, cache_counters in _CGROUP_NAMES.values():
             try:
                 limit = int((directory / limit_file).read_text())
                 usage = int((directory / usage_file).read_text())

@@ -10,18 +10,23 @@ CGROUP_LIST = Path("/proc/self/cgroup")
 CGROUP_ROOT = Path("/sys/fs/cgroup")
 
 
-def _read_limits(controller: str, *file_names: str) -> Iterator[list[int]]:
-    """Yield the numbers in `file_names` for each enclosing cgroup that sets a limit."""
+def list_cgroup_directories(controller: str) -> Iterator[Path]:
+    """Yield the directory of this process's cgroup and of each enclosing one."""
     for line in CGROUP_LIST.read_text().splitlines() if CGROUP_LIST.exists() else ():
         _, controllers, path = line.split(":", 2)
         if controllers and controller not in controllers.split(","):
             continue
         for cgroup in Path(path), *Path(path).parents:
-            directory = CGROUP_ROOT / controllers / cgroup.relative_to("/")
-            with contextlib.suppress(OSError, ValueError):  # Not mounted, or the limit is "max".
-                text = " ".join((directory / name).read_text() for name in file_names)
-                if min(numbers := list(map(int, text.split()))) > 0:
-                    yield numbers
+            yield CGROUP_ROOT / controllers / cgroup.relative_to("/")
+
+
+def _read_limits(controller: str, *file_names: str) -> Iterator[list[int]]:
+    """Yield the numbers in `file_names` for each enclosing cgroup that sets a limit."""
+    for directory in list_cgroup_directories(controller):
+        with contextlib.suppress(OSError, ValueError):  # Not mounted, or the limit is "max".
+            text = " ".join((directory / name).read_text() for name in file_names)
+            if min(numbers := list(map(int, text.split()))) > 0:
+                yield numbers
 
 
 def read_core_limit() -> float:
