@@ -72,7 +72,7 @@ def test_growth_indexes_a_bounded_number_of_rows_per_insertion(monkeypatch):
     monkeypatch.setattr(keyed_store, "_index_rows", count_rows)
     for ids in np.arange(200_000).reshape(-1, 100):
         store.insert_ids(ids, 0)
-    assert max(counts) <= 1600
+    assert max(counts) <= 800
     np.testing.assert_equal(store.find_rows(np.arange(200_000)), np.arange(200_000))
 
 

@@ -30,11 +30,11 @@ Slots = NDArray[np.int32]
 _FREE = MIN_STEP - 1
 """The last step of a row that holds no id."""
 _MIN_CAPACITY = 1024
-_REBUILD_LOAD = 0.6
-_MAX_LOAD = 0.75
-# These rates complete the next index before the load reaches 0.65.
-_CLEARED_SLOTS_PER_INSERTION = 256
-_INDEXED_ROWS_PER_INSERTION = 16
+_REBUILD_LOAD = 0.57
+_MAX_LOAD = 0.8
+# At these rates, the next index is cleared at a load of 0.6, and complete at 0.69.
+_CLEARED_SLOTS_PER_INSERTION = 64
+_INDEXED_ROWS_PER_INSERTION = 8
 _MIN_HUGE_PAGE_MAP_SIZE = 32 << 20
 _MEMORY_CHECK_INTERVAL_BYTES = 4 << 20
 _RESERVED_MEMORY_FRACTION = 0.05
@@ -176,7 +176,7 @@ class KeyedRowStore(RowStore):
         """Do the share of the index's growth that `insertion_count` insertions require."""
         id_count = self.id_count + insertion_count
         if id_count > _MAX_LOAD * len(self._slots):
-            # Only a batch of at least a sixth of the table, such as a checkpoint's, gets here.
+            # Only a batch of at least a seventh of the table, such as a checkpoint's, gets here.
             self._start_next_index(1 << int(id_count / _REBUILD_LOAD).bit_length())
             insertion_count = max(id_count, self.row_count)
         elif self._next_slots is None and id_count > _REBUILD_LOAD * len(self._slots):
@@ -241,8 +241,19 @@ def _find_rows(slots: Slots, ids: Ids, last_steps: Slots, min_step: int, queries
 
 @numba.njit("void(i4[::1], i8[::1], i8[::1])", cache=True, nogil=True)
 def _index_rows(slots: Slots, ids: Ids, rows: Ids) -> None:
+    """The ids are absent, so probing compares none. The first pass overlaps its cache misses."""
+    pending_rows, pending_count = np.empty_like(rows), 0
     for row in rows:
-        slots[find_slot(slots, ids, ids[row])] = row
+        slot = get_home_slot(slots, ids[row])
+        is_taken = slots[slot] != ABSENT
+        slots[slot] += (row - ABSENT) * (1 - is_taken)
+        pending_rows[pending_count] = row
+        pending_count += is_taken
+    for row in pending_rows[:pending_count]:
+        slot = get_home_slot(slots, ids[row])
+        while slots[slot] != ABSENT:
+            slot = (slot + 1) & (len(slots) - 1)
+        slots[slot] = row
 
 
 @numba.njit("void(i4[::1], i8[::1], i8[::1])", cache=True, nogil=True)
