@@ -92,8 +92,12 @@ def carry_accepted_chunks_forward(monkeypatch):
 
 
 def compute_without_waiting_for_parameters(monkeypatch):
-    monkeypatch.setattr(WorkerExchange, "_get_target_version", lambda self: 0)
-    monkeypatch.setattr(WorkerExchange, "_has_unsent_chunks", lambda self, step: False)
+    prepare_step = WorkerExchange.prepare_step
+    monkeypatch.setattr(
+        WorkerExchange,
+        "prepare_step",
+        lambda self, now: now if self.step else prepare_step(self, now),
+    )
 
 
 def close_a_step_late(monkeypatch):
@@ -209,7 +213,7 @@ def test_checker_fails_if_shards_ignore_what_aggregators_discard(monkeypatch):
 
     monkeypatch.setattr(sender.GradientSender, "queue_message", discard_sums)
     config = create_config({"job.step_count": 70, "transport.error_correction": False})
-    scenario = Scenario(seed=1, config=config, rules=[FaultRule(drop=0.1)])
+    scenario = Scenario(seed=1, config=config, workload=LOSSY.workload, rules=[FaultRule(drop=0.1)])
     promise = run_scenario(scenario).verification.promises[4]
     assert promise.status == "passed", promise.violations
 

@@ -16,7 +16,7 @@ SERVER_KILL = Fault("kill", "server:1", delay_s=0.4, trigger_event="checkpoint_s
 
 
 def run_job(settings, faults, straggler_probability=0.0):
-    config = create_config({"sync.loss_limit": 0.5} | settings)
+    config = create_config({"sync.loss_limit": 0.5, "transport.error_correction": False} | settings)
     workload = WorkloadOptions(straggler_probability=straggler_probability)
     result = run_scenario(Scenario(0, config, workload, [FaultRule(drop=0.25)], faults))
     assert not result.violations

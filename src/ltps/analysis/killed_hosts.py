@@ -3,7 +3,8 @@
 from collections import defaultdict
 
 from ltps.analysis.incidents import Incident
-from ltps.analysis.summary import JobSummary, ProcessSummary
+from ltps.analysis.node_summaries import ProcessSummary
+from ltps.analysis.summary import JobSummary
 
 MIN_SILENCE_S = 15.0
 """A live process logs every few seconds, but its log is shipped with a delay."""

@@ -72,17 +72,17 @@ class StepSeries(msgspec.Struct):
     is_sliding: bool = False
     keeps_maximum: bool = False
     """Combine values by maximum instead of by sum."""
-    buckets: dict[int, dict[str, list[float]]] = {}
+    buckets: dict[int, dict[str, tuple[float, ...]]] = {}
+    """Rows are tuples, which the garbage collector stops traversing."""
 
     def add_pair(self, step: int, name: str, first: float, second: float) -> None:
         bucket = self.buckets.get(step // self.bucket_width)
         if bucket is None:
             self._insert_row(step, name, (first, second))
         elif row := bucket.get(name):
-            row[0] += first
-            row[1] += second
+            bucket[name] = (row[0] + first, row[1] + second)
         else:
-            bucket[name] = [first, second]
+            bucket[name] = (first, second)
 
     def add_maximum(self, step: int, name: str, value: float) -> None:
         row = self.buckets.get(step // self.bucket_width, {}).get(name)
@@ -100,9 +100,9 @@ class StepSeries(msgspec.Struct):
     def _combine_row(self, index: int, name: str, values: Sequence[float]) -> None:
         bucket = self.buckets.setdefault(index, {})
         if (row := bucket.get(name)) is None:
-            bucket[name] = list(values)
+            bucket[name] = tuple(values)
         else:
-            bucket[name] = list(map(max if self.keeps_maximum else add, row, values))
+            bucket[name] = tuple(map(max if self.keeps_maximum else add, row, values))
 
     def _double_width(self) -> None:
         buckets, self.buckets = self.buckets, {}
@@ -131,12 +131,12 @@ class StepSeries(msgspec.Struct):
         names, array = self.to_array()
         return dict(zip(names, array.sum(axis=1).tolist(), strict=True))
 
-    def select_values(self, name: str, steps: range) -> list[list[float]]:
+    def select_values(self, name: str, steps: range) -> list[tuple[float, ...]]:
         """Return the row's vectors in the buckets from `steps.start` to `steps.stop`, inclusive."""
         indices = range(steps.start // self.bucket_width, steps.stop // self.bucket_width + 1)
         return [self.buckets[i][name] for i in indices if name in self.buckets.get(i, ())]
 
-    def select_last_value(self, name: str) -> list[list[float]]:
+    def select_last_value(self, name: str) -> list[tuple[float, ...]]:
         """Return a list of the row's newest vector, or an empty list."""
         return [bucket[name] for _, bucket in sorted(self.buckets.items()) if name in bucket][-1:]
 

@@ -105,7 +105,9 @@ def find_bias(summary: JobSummary, series: DeliverySeries) -> list[BiasFinding]:
     processes = summary.processes.values()
     node_sites = {process.header.node: process.header.site for process in processes}
     senders = {name for name in node_sites if name.startswith(("worker:", "relay:"))}
-    return detect_bias(series, node_sites, senders - summary.relayed_workers, summary.get_step())
+    for first, last in summary.relayed_ranges:
+        senders -= {f"worker:{index}" for index in range(first, last + 1)}
+    return detect_bias(series, node_sites, senders, summary.get_step())
 
 
 def count_batches(summary: JobSummary) -> list[BatchCounts]:

@@ -20,6 +20,7 @@ from ltps.analysis.delivery import (
 )
 from ltps.analysis.incidents import Incident, StepHistory, describe_incident
 from ltps.analysis.metric_summary import MetricSummary
+from ltps.analysis.node_summaries import ProcessSummary, ShardSummary
 from ltps.analysis.records import Header, get_script_ms, parse_node_index, parse_record
 from ltps.analysis.restore_discards import RestoreDiscards
 from ltps.analysis.series import DurationHistogram, StepSeries, StepSet, create_timeline
@@ -39,41 +40,6 @@ from ltps.logs.training_events import (
 MAX_INCIDENT_COUNT = 1000
 
 
-class ProcessSummary(msgspec.Struct):
-    """The latest state of one incarnation."""
-
-    header: Header
-    start_time: float
-    started: control_events.ProcessStarted | None = None
-    is_from_earlier_run: bool = False
-    generation: int = -1
-    step: int = 0
-    is_flushed: bool = False
-    """Whether a worker's `step` may have been its last."""
-    estimated_step_count: int = 0
-    script_failure: str | None = None
-    stalled_ms: float = 0.0
-    """The time for which a worker process did not run since its last step."""
-    accounts: dict[int, tuple[int, GradientAccount]] = {}
-    """(generation, account) by aggregated shard; a worker's key is -1."""
-    counters: TransportCounters | None = None
-    counters_step: int = 0
-    """The first step that the next `counters` cover."""
-
-
-class ShardSummary(msgspec.Struct):
-    version: tuple[int, int] = (-1, 0)
-    server: str = ""
-    closed_step_count: int = 0
-    empty_step_count: int = 0
-    """Steps that summed no gradient."""
-    expected_chunk_count: int = 0
-    missing_chunk_count: int = 0
-    """Before retransmission."""
-    end_to_end_missing_sum: float = 0.0
-    delayed_steps: StepSet = field(default_factory=StepSet)
-
-
 class JobSummary(MetricSummary, msgspec.Struct):
     config: dict[str, Any] = {}
     ended: control_events.JobEnded | None = None
@@ -90,7 +56,8 @@ class JobSummary(MetricSummary, msgspec.Struct):
     restore_steps: list[int] = []
     processes: dict[str, ProcessSummary] = {}
     lost_nodes: set[str] = set()
-    relayed_workers: set[str] = set()
+    relayed_ranges: set[tuple[int, int]] = set()
+    """Inclusive index ranges of the workers that push through a relay."""
     incidents: list[Incident] = []
     incident_count: int = 0
     shards: dict[int, ShardSummary] = {}
@@ -297,8 +264,8 @@ class JobSummary(MetricSummary, msgspec.Struct):
         process.generation, process.step = event.generation, event.step
         self.step_samples.add_closed_step(event)
         if event.hop == "relay":  # Its input is shared memory, which is no link.
-            for first, last in (item for group in event.messages for item in group.senders):
-                self.relayed_workers.update(f"worker:{i}" for i in range(first, last + 1))
+            for group in event.messages:
+                self.relayed_ranges.update(group.senders)
             return
         self.duplicate_chunk_count += event.duplicate_chunk_count
         self.refused_chunk_count += event.refused_chunk_count

@@ -1,0 +1,45 @@
+"""The parts of the job summary that exist once per process and per shard."""
+
+import msgspec
+from msgspec import field
+
+from ltps.analysis.records import Header
+from ltps.analysis.series import StepSet
+from ltps.logs import control_events
+from ltps.logs.exchange_events import GradientAccount
+from ltps.logs.link_events import TransportCounters
+
+
+class ProcessSummary(msgspec.Struct):
+    """The latest state of one incarnation."""
+
+    header: Header
+    start_time: float
+    started: control_events.ProcessStarted | None = None
+    is_from_earlier_run: bool = False
+    generation: int = -1
+    step: int = 0
+    is_flushed: bool = False
+    """Whether a worker's `step` may have been its last."""
+    estimated_step_count: int = 0
+    script_failure: str | None = None
+    stalled_ms: float = 0.0
+    """The time for which a worker process did not run since its last step."""
+    accounts: dict[int, tuple[int, GradientAccount]] = {}
+    """(generation, account) by aggregated shard; a worker's key is -1."""
+    counters: TransportCounters | None = None
+    counters_step: int = 0
+    """The first step that the next `counters` cover."""
+
+
+class ShardSummary(msgspec.Struct):
+    version: tuple[int, int] = (-1, 0)
+    server: str = ""
+    closed_step_count: int = 0
+    empty_step_count: int = 0
+    """Steps that summed no gradient."""
+    expected_chunk_count: int = 0
+    missing_chunk_count: int = 0
+    """Before retransmission."""
+    end_to_end_missing_sum: float = 0.0
+    delayed_steps: StepSet = field(default_factory=StepSet)
