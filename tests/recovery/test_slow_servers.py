@@ -10,12 +10,12 @@ from ltps.simulation.workload import WorkloadOptions
 SERVERS = [f"server:{index}" for index in range(4)]
 
 
-def start_simulation(*rules: FaultRule) -> Simulation:
+def start_simulation(*rules: FaultRule, step_count: int = 90) -> Simulation:
     settings = {
         "cluster.sites": ["a", "b"],
         "cluster.worker_count": 6,
         "cluster.shard_count": 4,
-        "job.step_count": 90,
+        "job.step_count": step_count,
         "sync.step_deadline_ms": None,
         "checkpoint.interval_s": 2,
     }
@@ -44,9 +44,8 @@ def assert_detections(simulation: Simulation, expected: list[tuple[str, str]]) -
     ]
     assert len(result.get_records("generation_started")) == 1
     assert result.violations == []
-    last_hops = {
-        record["node"] for record in result.get_records("step_closed") if record["step"] == 89
-    }
+    closed = result.get_records("step_closed")
+    last_hops = {record["node"] for record in closed if record["step"] == closed[-1]["step"]}
     assert last_hops == set(SERVERS).difference(name for name, _ in expected)
 
 
@@ -74,13 +73,14 @@ def test_slow_disk_is_named(monkeypatch):
 
 
 @pytest.mark.parametrize(
-    "rules",
+    ("rules", "step_count"),
     [
-        create_site_links(["a", "b"], 1, 32),
-        [FaultRule(source="site:b", rate_mbit=3, buffer_kb=64)],
-        [FaultRule(destination="server:1", drop=0.6, period_s=4, duration_s=1.5, start_s=1)],
+        (create_site_links(["a", "b"], 1, 32), 16),
+        ([FaultRule(source="site:b", rate_mbit=3, buffer_kb=64)], 24),
+        ([FaultRule(destination="server:1", drop=0.6, period_s=4, duration_s=1.5, start_s=1)], 90),
     ],
     ids=["site links", "whole site", "bursts"],
 )
-def test_shared_or_brief_slowdown_moves_nothing(rules):
-    assert_detections(start_simulation(*rules), [])
+def test_shared_or_brief_slowdown_moves_nothing(rules, step_count):
+    """On the slow links, each step fills one of the detector's 12 windows."""
+    assert_detections(start_simulation(*rules, step_count=step_count), [])

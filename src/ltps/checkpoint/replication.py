@@ -19,6 +19,7 @@ from ltps.link.interfaces import Executor, Message, Network, Peer, PeerId, Prior
 
 RANGE_SIZE = 256 << 10
 WINDOW_RANGE_COUNT = 16
+_MAX_TIMEOUT_FACTOR = 8
 STORAGE_ERRORS = (OSError, CheckpointError)
 
 
@@ -173,6 +174,9 @@ class PartExchange:
         self._on_corrupt = on_corrupt
         self._request_ids = itertools.count()
         self._attempts: dict[int, _Attempt] = {}
+        self._expired_ids: set[int] = set()
+        self._timeout_factor = 1
+        """Doubles whenever a range arrives after its timeout: the link was slow, not broken."""
 
     def start_download(self, download: Download) -> None:
         location = download.location
@@ -194,6 +198,7 @@ class PartExchange:
 
     def expire_downloads(self, elapsed_s: float, timeout_s: float) -> None:
         """Advance the timers by `elapsed_s`, and skip replicas that are silent for `timeout_s`."""
+        timeout_s *= self._timeout_factor
         for attempt in list(self._attempts.values()):
             if (
                 not attempt.unwritten_count
@@ -201,6 +206,7 @@ class PartExchange:
             ):
                 attempt.idle_s += elapsed_s
                 if attempt.idle_s > timeout_s and attempt.request_id in self._attempts:
+                    self._expired_ids.add(attempt.request_id)
                     self._try_next_replica(attempt, f"no data for {timeout_s:g} s")
 
     def handle_message(self, source: PeerId, message: Message) -> None:
@@ -208,6 +214,9 @@ class PartExchange:
             self._serve_range(source, message)
         elif isinstance(message, PartRangeReply) and message.request_id in self._attempts:
             self._receive_range(self._attempts[message.request_id], message)
+        elif isinstance(message, PartRangeReply) and message.request_id in self._expired_ids:
+            self._expired_ids.clear()
+            self._timeout_factor = min(2 * self._timeout_factor, _MAX_TIMEOUT_FACTOR)
 
     def _send(self, peer_id: PeerId, message: Message, priority: Priority) -> None:
         if peer_id == self._network.peer_id:
