@@ -22,7 +22,10 @@ from benchmarks.transport.traffic import (
     BULK_PROCESSES,
     FRAME_BITS,
     INCAST_PROCESSES,
+    NARROW_STEP_PROCESSES,
     SATURATING_PROCESSES,
+    WIDE_LINK_PROCESSES,
+    WIDE_STEP_PROCESSES,
     ProcessResult,
     ProcessSpec,
     Traffic,
@@ -30,6 +33,7 @@ from benchmarks.transport.traffic import (
     create_site_link_processes,
     summarize_rounds,
 )
+from ltps.link.interfaces import Priority
 from ltps.link.transport.datagram_socket import DEFAULT_BUFFER_SIZE
 
 Figures = dict[str, float]
@@ -70,15 +74,33 @@ def run_site_link(options: argparse.Namespace) -> Figures:
     testbed = create_testbed(options, 4, site_count=2, site_mbit=200)
     results, figures = measure_traffic(options, testbed, processes, 0.1)
     figures["bulk_mbit"] = compute_rate_mbit(results[5:], 0, options.duration_s)
-    return summarize_rounds(results, 0.1) | figures
+    return summarize_rounds(results) | figures
 
 
 def run_wide_site_link(options: argparse.Namespace) -> Figures:
     """21 servers send 30 MB per round to 21 others through a 1 Gbit/s link: 240 ms."""
-    processes = [ProcessSpec(0, tuple(range(21, 42)), 45)] * 21 + [ProcessSpec(1)] * 21
     testbed = create_testbed(options, 2, site_count=2, site_mbit=1000)
-    results, figures = measure_traffic(options, testbed, processes, 0.4)
-    return summarize_rounds(results, 0.4) | figures
+    results, figures = measure_traffic(options, testbed, WIDE_LINK_PROCESSES, 0.4)
+    return summarize_rounds(results) | figures
+
+
+def measure_steps(
+    options: argparse.Namespace, processes: list[ProcessSpec], site_mbit: int, period_s: float
+) -> Figures:
+    testbed = create_testbed(options, 2, site_count=2, site_mbit=site_mbit)
+    results, figures = measure_traffic(options, testbed, processes, period_s)
+    figures["background_p50_ms"] = summarize_rounds(results, Priority.ROWS)["round_p50_ms"]
+    return summarize_rounds(results) | figures
+
+
+def run_step(options: argparse.Namespace) -> Figures:
+    """Two servers on 200 Mbit/s send two critical bursts of 4.6 ms, then rows for 41 ms."""
+    return measure_steps(options, NARROW_STEP_PROCESSES, 200, 0.1)
+
+
+def run_wide_step(options: argparse.Namespace) -> Figures:
+    """21 servers on 2.5 Gbit/s send two critical bursts of 10.7 ms, then rows for 43 ms."""
+    return measure_steps(options, WIDE_STEP_PROCESSES, 2500, 0.2)
 
 
 def run_in_site(options: argparse.Namespace) -> Figures:
@@ -86,14 +108,14 @@ def run_in_site(options: argparse.Namespace) -> Figures:
     processes = [ProcessSpec(0, (1, 2), 1000), ProcessSpec(1), ProcessSpec(2)]
     testbed = create_testbed(options, 3, site_count=1)
     results, figures = measure_traffic(options, testbed, processes, 0.075)
-    return summarize_rounds(results, 0.075) | figures
+    return summarize_rounds(results) | figures
 
 
 def run_incast(options: argparse.Namespace) -> Figures:
     """512 processes send 48 KB each at the same moment to one behind a 1 Gbit/s port."""
     testbed = create_testbed(options, 33, site_count=3, host_mbit=1000)
     results, figures = measure_traffic(options, testbed, INCAST_PROCESSES, 0.4)
-    figures = summarize_rounds(results, 0.4) | figures
+    figures = summarize_rounds(results) | figures
     received_count = sum(count for _, count in results[0].arrivals)
     received_fraction = received_count / (512 * 34 * round(options.duration_s / 0.4))
     figures["chunk_loss_percent"] = 100 * (1 - received_fraction)
@@ -108,7 +130,7 @@ def run_exchange(options: argparse.Namespace) -> Figures:
     workers = [ProcessSpec(1 + index // 8, (0,), 100) for index in range(171)]
     testbed = create_testbed(options, 23, site_count=1, host_mbit=1000)
     results, figures = measure_traffic(options, testbed, [server, *workers], 0.4)
-    return summarize_rounds(results, 0.4) | figures
+    return summarize_rounds(results) | figures
 
 
 def run_capacity_change(options: argparse.Namespace) -> Figures:
@@ -170,6 +192,8 @@ def run_competing_tcp(options: argparse.Namespace) -> Figures:
 SCENARIOS = {
     "site-link": run_site_link,
     "wide-site-link": run_wide_site_link,
+    "step": run_step,
+    "wide-step": run_wide_step,
     "in-site": run_in_site,
     "incast": run_incast,
     "exchange": run_exchange,

@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -29,6 +29,17 @@ def create_config(sender_count: int = 1, **transport_options: Any) -> JobConfig:
 
 class EndOfRound(Message, frozen=True):
     round_index: int
+    priority: int
+    start_s: float
+    """When the transfer was due, relative to the start of round 0."""
+
+
+class Phase(NamedTuple):
+    """A transfer of `chunk_count` chunks to each destination, `offset_s` into every round."""
+
+    offset_s: float
+    priority: Priority
+    chunk_count: int
 
 
 @dataclass(frozen=True)
@@ -41,10 +52,12 @@ class ProcessSpec:
     priority: Priority = Priority.GRADIENTS
     blocking_s: float = 0.0
     """The event loop blocks for this long once per round, at a random time."""
+    later_phases: tuple[Phase, ...] = ()
 
 
 INCAST_PROCESSES = [ProcessSpec(0), *(ProcessSpec(1 + n % 32, (0,), 34) for n in range(512))]
 SATURATING_PROCESSES = [ProcessSpec(0, (2, 3), 500)] * 2 + [ProcessSpec(1)] * 2
+WIDE_LINK_PROCESSES = [ProcessSpec(0, tuple(range(21, 42)), 45)] * 21 + [ProcessSpec(1)] * 21
 BULK_PROCESSES = [ProcessSpec(0, (5,), 2000, Priority.BULK), ProcessSpec(1)]
 """To append to `create_site_link_processes`."""
 
@@ -54,6 +67,26 @@ def create_site_link_processes(blocking_s: float = 0.0) -> list[ProcessSpec]:
         ProcessSpec(host, (1 - host % 2, 3 - host % 2), 264, blocking_s=blocking_s)
         for host in range(4)
     ]
+
+
+def create_step_processes(
+    server_count: int, critical_count: int, background_count: int, hop_s: float
+) -> list[ProcessSpec]:
+    """Return the senders, then the receivers, of a synchronous step's traffic on one site link.
+
+    The counts are chunks per pair. Gradients, parameters and rows start `hop_s` apart.
+    """
+    phases = (
+        Phase(hop_s, Priority.PARAMETERS, critical_count),
+        Phase(2 * hop_s, Priority.ROWS, background_count),
+    )
+    destinations = tuple(range(server_count, 2 * server_count))
+    sender = ProcessSpec(0, destinations, critical_count, later_phases=phases)
+    return [sender] * server_count + [ProcessSpec(1)] * server_count
+
+
+NARROW_STEP_PROCESSES = create_step_processes(2, 19, 170, hop_s=0.012)
+WIDE_STEP_PROCESSES = create_step_processes(21, 5, 20, hop_s=0.025)
 
 
 @dataclass(frozen=True)
@@ -79,8 +112,10 @@ class ProcessResult:
 
     arrivals: list[tuple[float, int]] = field(default_factory=list)
     """(time, chunk count)"""
+    end_markers: list[tuple[EndOfRound, float]] = field(default_factory=list)
+    """(message, arrival time)"""
     round_ends: list[tuple[int, float]] = field(default_factory=list)
-    """(round index, arrival time) of each end-of-round message."""
+    """(round index, time), for nodes that time their own rounds."""
     sent_chunk_count: int = 0
     counters: TransportCounters | None = None
     usage: dict[str, float] = field(default_factory=dict)
@@ -108,7 +143,9 @@ class TrafficNode:
         self.block: Callable[[float], None] = lambda duration_s: None
         self.stop: Callable[[], None] = lambda: None
         self._traffic, self._spec, self._network = traffic, traffic.processes[index], network
-        count, size = self._spec.chunk_count, network.get_chunk_size()
+        first_phase = Phase(0, self._spec.priority, self._spec.chunk_count)
+        self._phases = (first_phase, *self._spec.later_phases)
+        count, size = max(phase.chunk_count for phase in self._phases), network.get_chunk_size()
         self._chunks = ChunkBatch(np.ones((count, size), np.uint8), np.full(count, size, np.int32))
         for peer in peers:
             network.add_peer(peer)
@@ -117,11 +154,11 @@ class TrafficNode:
         self._random.shuffle(self._destinations)
         self._start_time = start_time
         self._blocking_time = math.inf
-        self._round_index = 0
+        self._started_phase_count = 0
 
     def handle_message(self, source: PeerId, message: Message, now: float) -> None:
         if isinstance(message, EndOfRound):
-            self.result.round_ends.append((message.round_index, now - self._start_time))
+            self.result.end_markers.append((message, now - self._start_time))
 
     def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
         self.result.arrivals.append((now - self._start_time, len(chunks)))
@@ -131,33 +168,46 @@ class TrafficNode:
         if now >= self._blocking_time:
             self._blocking_time = math.inf
             self.block(self._spec.blocking_s)
-        if now >= self._start_time + self._round_index * period_s:
-            if self._round_index == self._traffic.round_count:
-                self.stop()
-                return math.inf
-            for peer_id in self._destinations:
-                self._send_round(peer_id, self._round_index)
-            self._round_index += 1
-            if self._spec.blocking_s:
-                self._blocking_time = now + self._random.uniform(0, period_s)
-        return min(self._start_time + self._round_index * period_s, self._blocking_time)
+        round_index, phase_index = divmod(self._started_phase_count, len(self._phases))
+        phase = self._phases[phase_index]
+        start_s = round_index * period_s + phase.offset_s
+        if now < self._start_time + start_s:
+            return min(self._start_time + start_s, self._blocking_time)
+        if round_index == self._traffic.round_count:
+            self.stop()
+            return math.inf
+        for peer_id in self._destinations:
+            self._send_phase(peer_id, phase, EndOfRound(round_index, phase.priority, start_s))
+        self._started_phase_count += 1
+        if self._spec.blocking_s and not phase_index:
+            self._blocking_time = now + self._random.uniform(0, period_s)
+        return self.poll(now)
 
-    def _send_round(self, peer_id: PeerId, round_index: int) -> None:
+    def _send_phase(self, peer_id: PeerId, phase: Phase, end: EndOfRound) -> None:
         def send_end() -> None:
-            self.result.sent_chunk_count += len(self._chunks)
-            if self._spec.priority != Priority.BULK:
-                self._network.send_message(peer_id, EndOfRound(round_index))
+            self.result.sent_chunk_count += phase.chunk_count
+            if phase.priority != Priority.BULK:
+                self._network.send_message(peer_id, end)
 
-        self._network.send_chunks(peer_id, self._chunks, self._spec.priority, on_sent=send_end)
+        chunks = self._chunks[: phase.chunk_count]
+        self._network.send_chunks(peer_id, chunks, phase.priority, on_sent=send_end)
 
 
-def summarize_rounds(results: list[ProcessResult], period_s: float) -> dict[str, float]:
-    """Time each round from its start to its last end-of-round message."""
+def measure_rounds_ms(
+    results: list[ProcessResult], priority: Priority = Priority.GRADIENTS
+) -> list[float]:
+    """Time each round's transfers of `priority`, from their start to their last end marker."""
     durations: defaultdict[int, float] = defaultdict(float)
-    for result in results:
-        for index, arrival_time in result.round_ends:
-            durations[index] = max(durations[index], arrival_time - index * period_s)
-    median, tail = np.percentile(list(durations.values()), (50, 99)) * 1e3
+    for end, arrival_s in (entry for result in results for entry in result.end_markers):
+        if end.priority == priority:
+            durations[end.round_index] = max(durations[end.round_index], arrival_s - end.start_s)
+    return [1e3 * durations[index] for index in sorted(durations)]
+
+
+def summarize_rounds(
+    results: list[ProcessResult], priority: Priority = Priority.GRADIENTS
+) -> dict[str, float]:
+    median, tail = np.percentile(measure_rounds_ms(results, priority), (50, 99))
     return {"round_p50_ms": float(median), "round_p99_ms": float(tail)}
 
 

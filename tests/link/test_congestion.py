@@ -5,11 +5,16 @@ import pytest
 from benchmarks.transport.traffic import (
     BULK_PROCESSES,
     INCAST_PROCESSES,
+    NARROW_STEP_PROCESSES,
     SATURATING_PROCESSES,
+    WIDE_LINK_PROCESSES,
+    WIDE_STEP_PROCESSES,
     ProcessSpec,
     Traffic,
     compute_rate_mbit,
+    create_config,
     create_site_link_processes,
+    measure_rounds_ms,
     summarize_rounds,
 )
 from ltps.link.interfaces import Priority
@@ -23,8 +28,8 @@ def test_bursts_fill_a_site_link_despite_random_loss(loss, receive_capacity):
     network = VirtualNetwork(Conditions(loss, site_mbit=200, receive_capacity=receive_capacity))
     results = network.start_traffic(Traffic(create_site_link_processes(), 0.1, 30), site_count=2)
     network.run_for(3)
-    assert sum(len(result.round_ends) for result in results) == 30 * 8
-    assert summarize_rounds(results, 0.1)["round_p50_ms"] < 64 / 0.9
+    assert sum(len(result.end_markers) for result in results) == 30 * 8
+    assert summarize_rounds(results)["round_p50_ms"] < 64 / 0.9
     assert network.get_overflow_fraction() < 0.005
 
 
@@ -72,8 +77,8 @@ def test_a_burst_of_random_loss_leaves_the_rate_high(seed):
     network.run_for(2)
     network.conditions.loss = 0.2
     network.run_for(4)
-    assert len(results[1].round_ends) == 50
-    assert summarize_rounds(results, 0.1)["round_p99_ms"] < 60
+    assert len(results[1].end_markers) == 50
+    assert summarize_rounds(results)["round_p99_ms"] < 60
 
 
 def test_many_senders_with_sparse_feedback_fill_a_site_link():
@@ -83,8 +88,56 @@ def test_many_senders_with_sparse_feedback_fill_a_site_link():
     network.run_for(1.2)  # The initial rates add up to twice the capacity.
     network.sent_count = network.overflow_count = 0
     network.run_for(1.8)
-    assert summarize_rounds(results, 0.4)["round_p50_ms"] < 240 / 0.75
+    assert summarize_rounds(results)["round_p50_ms"] < 240 / 0.75
     assert network.get_overflow_fraction() < 0.02
+
+
+@pytest.mark.parametrize("loss", [0, 0.1])
+def test_many_senders_find_the_rate_of_a_link_with_a_short_queue(loss):
+    network = VirtualNetwork(Conditions(loss, site_mbit=1000))
+    results = network.start_traffic(Traffic(WIDE_LINK_PROCESSES, 0.4, 4), site_count=2)
+    network.run_for(1.6)
+    assert summarize_rounds(results)["round_p50_ms"] < 240 / 0.85
+    assert network.get_overflow_fraction() < 0.02
+
+
+@pytest.mark.parametrize(
+    ("options", "max_overflow"), [({"queue_size": 64 << 10}, 0.03), ({"host_delay_s": 0.002}, 0.1)]
+)
+def test_loss_limits_the_rate_if_the_delay_does_not_reveal_the_queue(options, max_overflow):
+    network = VirtualNetwork(Conditions(0.02, site_mbit=1000, **options))
+    results = network.start_traffic(Traffic(WIDE_LINK_PROCESSES, 0.4, 8), site_count=2)
+    network.run_for(1.6)  # The initial rates add up to twice the capacity.
+    network.sent_count = network.overflow_count = 0
+    network.run_for(1.6)
+    assert summarize_rounds(results)["round_p50_ms"] < 240 / 0.7
+    assert network.get_overflow_fraction() < max_overflow
+
+
+@pytest.mark.parametrize("loss", [0, 0.1, 0.2])
+@pytest.mark.parametrize("sender_count", [1, 2])
+def test_a_critical_burst_takes_its_link_time_from_the_first_step(loss, sender_count):
+    network = VirtualNetwork(Conditions(loss, site_mbit=200))
+    processes = list(NARROW_STEP_PROCESSES)
+    if sender_count == 1:
+        processes[1] = ProcessSpec(0, (2, 3), 1, Priority.BULK)
+    results = network.start_traffic(Traffic(processes, 0.1, 30), site_count=2)
+    network.run_for(3)
+    link_ms = 2.3 * sender_count
+    # The first gradients also open the connections.
+    assert measure_rounds_ms(results, Priority.PARAMETERS)[0] < link_ms + 1.5
+    assert summarize_rounds(results)["round_p50_ms"] < link_ms + 1.5
+    assert summarize_rounds(results, Priority.ROWS)["round_p50_ms"] < 20.6 * sender_count / 0.9
+    assert network.overflow_count == 0
+
+
+def test_critical_bursts_of_many_senders_fill_a_fast_link_with_a_short_queue():
+    network = VirtualNetwork(Conditions(0.1, site_mbit=2500, port_mbit=400))
+    results = network.start_traffic(Traffic(WIDE_STEP_PROCESSES, 0.2, 7), site_count=2)
+    network.run_for(1.4)
+    assert summarize_rounds(results)["round_p50_ms"] < 10.7 / 0.8
+    assert summarize_rounds(results, Priority.ROWS)["round_p50_ms"] < 43 / 0.8
+    assert network.get_overflow_fraction() < 0.005
 
 
 def test_stalls_and_bursts_of_loss_leave_a_broadcast_fast():
@@ -94,7 +147,7 @@ def test_stalls_and_bursts_of_loss_leave_a_broadcast_fast():
     for loss in (0.02, 0.2, 0.02, 0.2):
         network.conditions.loss = loss
         network.run_for(3)
-    assert summarize_rounds(results, 0.4)["round_p50_ms"] < 100
+    assert summarize_rounds(results)["round_p50_ms"] < 100
 
 
 def test_host_delay_does_not_slow_the_grants_of_an_incast():
@@ -104,7 +157,7 @@ def test_host_delay_does_not_slow_the_grants_of_an_incast():
     processes = [ProcessSpec(0)] + [ProcessSpec(0, (0,), 20)] * 171
     results = network.start_traffic(Traffic(processes, 0.4, 40), site_count=1)
     network.run_for(16)
-    assert summarize_rounds(results, 0.4)["round_p50_ms"] < 100
+    assert summarize_rounds(results)["round_p50_ms"] < 100
 
 
 def test_senders_that_rotate_among_receivers_need_no_grants():
@@ -112,7 +165,7 @@ def test_senders_that_rotate_among_receivers_need_no_grants():
     processes = [ProcessSpec(0)] * 43 + [ProcessSpec(0, tuple(range(43)), 2)] * 171
     results = network.start_traffic(Traffic(processes, 0.4, 3), site_count=1)
     network.run_for(1.2)
-    assert summarize_rounds(results, 0.4)["round_p50_ms"] < 20
+    assert summarize_rounds(results)["round_p50_ms"] < 20
 
 
 def test_bulk_data_progresses_and_yields():
@@ -120,7 +173,7 @@ def test_bulk_data_progresses_and_yields():
     traffic = Traffic(create_site_link_processes() + BULK_PROCESSES, 0.1, 30)
     results = network.start_traffic(traffic, site_count=2)
     network.run_for(3)
-    assert summarize_rounds(results, 0.1)["round_p50_ms"] < 64 / 0.8
+    assert summarize_rounds(results)["round_p50_ms"] < 64 / 0.8
     assert compute_rate_mbit(results[5:], 0, 3) > 10
 
 
@@ -128,11 +181,45 @@ def test_bulk_data_is_capped_only_while_steps_run():
     network = VirtualNetwork()
     sender, receiver = network.add_pair()
     sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(1), Priority.GRADIENTS)
-    sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(20_000), Priority.BULK)
+    sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(50_000), Priority.BULK)
     network.run_for(0.5)
-    assert len(receiver.node.chunks) == pytest.approx(4000, 0.05)
-    network.run_for(0.7)
-    assert len(receiver.node.chunks) == 20_001
+    early_count = len(receiver.node.chunks)
+    network.run_for(0.45)
+    assert (len(receiver.node.chunks) - early_count) * 1488 / 0.45 == pytest.approx(32e6, 0.05)
+    network.run_for(0.6)
+    assert len(receiver.node.chunks) == 50_001
+
+
+@pytest.mark.parametrize("bulk_site", ["a", "b"])
+def test_bulk_data_to_any_site_pauses_during_an_exchange(bulk_site):
+    network = VirtualNetwork()
+    sender, receiver = network.add_pair(site_rate_mbit=100)
+    store = network.add_process(bulk_site, create_config())
+    sender.endpoint.add_peer(store.peer)
+    sender.endpoint.send_chunks(store.peer.peer_id, create_chunks(10_000), Priority.BULK)
+    sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(1), Priority.GRADIENTS)
+    network.run_for(0.1)
+    sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(300), Priority.GRADIENTS)
+    network.run_for(0.003)
+    bulk_count = len(store.node.chunks)
+    assert network.run_until(lambda: len(receiver.node.chunks) == 301, timeout_s=0.036)
+    assert 0 < len(store.node.chunks) == bulk_count
+    network.run_for(0.05)
+    assert len(store.node.chunks) > bulk_count
+
+
+def test_bulk_data_progresses_beside_continuous_critical_traffic():
+    network = VirtualNetwork(Conditions(site_mbit=200))
+    traffic = Traffic(SATURATING_PROCESSES, 0.1, 20)
+    network.start_traffic(traffic, site_count=2)
+    sender, receiver, completions = network.processes[0], network.processes[2], []
+    sender.endpoint.send_chunks(
+        receiver.peer.peer_id,
+        create_chunks(1000),
+        Priority.BULK,
+        on_sent=lambda: completions.append(True),
+    )
+    assert network.run_until(lambda: completions, timeout_s=1.5)
 
 
 def test_site_rate_cap():
@@ -150,7 +237,7 @@ def test_incast_of_512_senders(receive_capacity):
     network.run_for(4)
     received_count = sum(count for time, count in results[0].arrivals if time >= 0.8)
     assert 0.99 < received_count / (8 * 512 * 34) <= 1
-    assert summarize_rounds(results, 0.4)["round_p50_ms"] < 211 / 0.85
+    assert summarize_rounds(results)["round_p50_ms"] < 211 / 0.85
 
 
 def test_incast_collapses_without_credit_and_pacing():

@@ -9,6 +9,7 @@ from hypothesis import strategies as st
 
 from ltps.link.burst import PACKET_OVERHEAD, TIMESTAMP_MODULUS, Burst, Kind
 from ltps.link.frames import (
+    MAX_SITE_PACKET_COUNT,
     SEGMENT_OVERHEAD,
     SEGMENTS_FRAME,
     STATUS_FRAME,
@@ -52,7 +53,7 @@ SEGMENT = st.builds(
 SEGMENTS = st.lists(SEGMENT, max_size=2).map(b"".join) | st.just(bytes(900))
 STATUS_FIELDS = st.tuples(
     *(NUMBERS, st.integers(0, 4), st.integers(0, 33), *[NUMBERS] * 5, st.integers(0, 6)),
-    *(st.integers(0, 40), st.integers(0, 20), *[NUMBERS] * 7),
+    *(st.integers(0, 40), st.integers(0, 20), *[NUMBERS] * 8),
 )
 TRAILERS = st.tuples(
     st.sampled_from([0, 1, 9, 2**32 - 1]),
@@ -148,7 +149,9 @@ def test_frame_size_bounds():
         count,
         count,
         9000,
-        *[time_us] * 4,
+        *[time_us] * 2,
+        *[MAX_SITE_PACKET_COUNT] * 2,
+        time_us,
         1,
         2**40,
         256,

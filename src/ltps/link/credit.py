@@ -39,6 +39,7 @@ class CreditAccount(Record):
     consumed_count: int
     granted_count: int
     grant_time: float = -math.inf
+    grant_class: int
     demand_count: int
     reservation: int
     """The datagrams that this account currently holds of the pool."""
@@ -154,9 +155,9 @@ def grant_credit(
     """Return the number of datagrams granted, or `POOL_EXHAUSTED`."""
     standing_count = pool.balanced_count * (pool.balanced_allowance - pool.allowance)
     pool_size = max(min(pool.socket_count, pool.buffer_count - standing_count), 1)
-    if controller.has_overflowed:
+    if controller.ceiling.has_overflowed:
         # Senders that were late used their grants together, which pacing cannot prevent.
-        controller.has_overflowed = False
+        controller.ceiling.has_overflowed = False
         pool.window = max(
             _WINDOW_BACKOFF * min(pool.window, 2.0 * pool.reserved_count), _MIN_WINDOW
         )

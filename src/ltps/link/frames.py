@@ -23,6 +23,7 @@ SEGMENT_OVERHEAD = 11
 """Upper bound of the size of a segment's priority, stream offset and size."""
 STATUS_OVERHEAD = 86
 """Upper bound of the size of a status frame without its bitmap and segments."""
+MAX_SITE_PACKET_COUNT = 2**14 - 1
 _MAX_INTEGER_SIZE = 8
 TRAILER_SIZE = 8
 GROUP_WINDOW_SIZE = 8
@@ -54,8 +55,9 @@ class Status(NamedTuple):
     transit_us: int
     """`Burst.transit_us` of the newest datagram. Both directions add up to the network RTT."""
     queue_delay_us: int
-    peak_queue_delay_us: int
-    """The maximum since the previous acknowledgment."""
+    site_packet_count: int
+    site_lost_count: int
+    """Of all peers in the recipient's site, since the previous status."""
     host_delay_us: int
     """How long the recipient should expect its datagrams to wait in this process."""
     has_reordering: int

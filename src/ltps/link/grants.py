@@ -14,9 +14,9 @@ from ltps.link.credit import (
 from ltps.link.scheduler import (
     add_item,
     charge_bytes,
+    get_quantum,
     pop_item,
     select_priority,
-    start_service,
 )
 from ltps.link.state import Connection, Link, request_status
 
@@ -51,16 +51,17 @@ def serve_grants(link: Link, now: float) -> tuple[float, bool]:
         if not scheduler.item_count:
             continue
         scheduler.is_controlled = not pool.allowance
-        quantum = start_service(scheduler, now)
         while select_priority(scheduler, now):
             connection = link.connections[scheduler.heads[scheduler.priority]]
-            count = grant_credit(pool, connection.account, scheduler.controller, quantum, now)
+            controller = scheduler.controllers[scheduler.traffic_class]
+            connection.account.grant_class = scheduler.traffic_class
+            count = grant_credit(pool, connection.account, controller, get_quantum(scheduler), now)
             if count == POOL_EXHAUSTED:
-                scheduler.controller.limited_time = -math.inf
+                controller.limited_time = -math.inf
                 break
             pop_item(scheduler, link.successors)
             if not get_allowance(pool, connection.account):
-                charge_bytes(scheduler, count * scheduler.controller.mtu, now)
+                charge_bytes(scheduler, count * scheduler.mtu, now)
             if count:
                 schedule_grant(link, connection)
             if count or is_sender_blocked(connection.account):  # The allowance may have grown.

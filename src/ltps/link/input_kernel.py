@@ -5,7 +5,6 @@ from ltps.link.chunk_delivery import gather_chunks, hold_chunks
 from ltps.link.compilation import Bytes, jitable
 from ltps.link.congestion import add_delay_sample, add_loss_sample
 from ltps.link.credit import (
-    CreditPool,
     consume_credit,
     get_allowance,
     get_limit,
@@ -78,32 +77,35 @@ def _remove_replays(
 
 @jitable
 def _record_granted_arrival(
-    connection: Connection,
-    path: Path,
-    burst: BurstHeader,
-    advance: int,
-    send_time: float,
-    now: float,
+    connection: Connection, path: Path, burst: BurstHeader, advance: int, now: float
 ) -> None:
     """Feed the controller that paces grants."""
-    history, controller = connection.history, path.grant_scheduler.controller
+    account, delay = connection.account, connection.history.queue_delay
+    controller = path.grant_scheduler.controllers[account.grant_class]
     lost_count = advance - (burst.stop - burst.start)
-    grant_time = connection.account.grant_time
-    send_time = max(send_time, grant_time)
-    add_loss_sample(controller, history.peak_queue_delay, advance, lost_count, send_time)
-    send_time, min_rtt = (
-        min(grant_time, burst.arrival_time),
-        min(connection.probe.min_rtt, path.rtt),
+    send_time = min(account.grant_time, burst.arrival_time)
+    min_rtt = min(connection.probe.min_rtt, path.rtt)
+    add_loss_sample(
+        controller,
+        path.grant_scheduler.baseline_loss,
+        advance,
+        1,
+        advance,
+        lost_count,
+        send_time,
+        now,
     )
-    add_delay_sample(controller, history.queue_delay, send_time, min_rtt, now)
+    add_delay_sample(controller, delay, send_time, min_rtt, now)
 
 
 @jitable
-def _record_data(pool: CreditPool, connection: Connection, count: int, now: float) -> None:
+def _record_data(link: Link, connection: Connection, count: int, now: float) -> None:
     """Account for `count` data datagrams, and send feedback during a long transfer."""
-    account, history = connection.account, connection.history
+    pool, account, history = link.shared.pool, connection.account, connection.history
     consume_credit(pool, account, count)
-    if now - connection.data_time > _IDLE_TIMEOUT_S:
+    # A sender that rotates among many peers in another site needs feedback on every quantum.
+    is_inter_site = link.paths[connection.path_index].is_inter_site
+    if now - connection.data_time > _IDLE_TIMEOUT_S and not is_inter_site:
         connection.feedback_time = now
     connection.data_time = now
     allowance = get_allowance(pool, account)
@@ -191,7 +193,7 @@ def receive_batch(link: Link, batch: BatchArrays, burst_count: int, now: float) 
         if connection.is_closed:
             continue
         window = connection.discovery_window if burst.kind == DISCOVERY_KIND else history.window
-        previous_largest, previous_time = window.largest, history.arrival_time
+        previous_largest = window.largest
         lowest, highest, max_size = _remove_replays(batch, burst, window)
         shared.duplicate_count += stop - burst.stop
         count, advance = burst.stop - burst.start, window.largest - previous_largest
@@ -206,15 +208,17 @@ def receive_batch(link: Link, batch: BatchArrays, burst_count: int, now: float) 
             record_arrival(history, burst, lowest, highest, now)
             path = link.paths[connection.path_index]
             record_loss(connection, path, advance, advance - count)
+            path.receive_loss.packet_count += advance
+            path.receive_loss.lost_count += advance - count
             connection.has_unreported_loss |= advance > count
             connection.unanswered_count = 0
             if not get_allowance(shared.pool, account) and account.reservation:
-                _record_granted_arrival(connection, path, burst, advance, previous_time, now)
+                _record_granted_arrival(connection, path, burst, advance, now)
         if burst.kind == PROTECTED_KIND:
             receive_protected(link, batch, connection, burst)
             burst.kind = CHUNK_KIND
         if burst.kind == CHUNK_KIND:
-            _record_data(shared.pool, connection, advance, now)
+            _record_data(link, connection, advance, now)
             hold_chunks(link, connection, CHUNKS_RECEIVED, burst.start, burst.stop)
             shared.has_transfer_ended |= not advance  # Its closing status may have overtaken it.
         else:
@@ -253,7 +257,7 @@ def _handle_frames(
                 )
             target = _read_segments(link, index, data, offset, end, target)
     if data_count:
-        _record_data(link.shared.pool, connection, data_count, now)
+        _record_data(link, connection, data_count, now)
 
 
 @jitable

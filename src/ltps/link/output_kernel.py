@@ -10,9 +10,10 @@ from ltps.link.recovery import get_recovery_timer, handle_timeouts
 from ltps.link.scheduler import (
     Scheduler,
     charge_bytes,
+    get_quantum,
+    pause_bulk_data,
     pop_item,
     select_priority,
-    start_service,
 )
 from ltps.link.state import (
     MIN_FREE_SPAN_COUNT,
@@ -81,7 +82,6 @@ def fill_batch(
             scheduler = link.paths[index].send_scheduler
             if not scheduler.item_count:
                 continue
-            quantum = start_service(scheduler, now)
             while select_priority(scheduler, now):
                 if shared.output_row_count >= _MAX_DATA_ROW_COUNT or not has_output_room(link):
                     next_time = now
@@ -90,8 +90,12 @@ def fill_batch(
                     next_time = min(next_time, now + _RING_CHECK_INTERVAL_S * (unsent_count > 0))
                     break
                 connection = connections[pop_item(scheduler, link.successors)]
+                quantum, connection.send_class = get_quantum(scheduler), scheduler.traffic_class
                 size = send_queued(link, batch, connection, scheduler.priority, quantum, now)
                 charge_bytes(scheduler, size, now)
+                if CRITICAL_PRIORITIES >> scheduler.priority & 1:
+                    for path_index in range(len(link.paths)):
+                        pause_bulk_data(link.paths[path_index].send_scheduler, now)
             next_time = min(next_time, scheduler.resume_time)
         for index in range(0 if shared.has_due_callback else shared.connection_count):
             connection = connections[index]

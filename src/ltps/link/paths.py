@@ -4,17 +4,18 @@ import math
 from collections.abc import Callable
 
 from ltps.config.schema import JobConfig
-from ltps.link.congestion import create_controller
 from ltps.link.frames import PRIORITY_COUNT
+from ltps.link.scheduler import QUANTUM_S, Scheduler
 from ltps.link.state import Path
 from ltps.link.tables import LinkTables
 
 UNKNOWN_SITE = ""
-_INITIAL_LOCAL_RATE = 100e6
-_INITIAL_INTER_SITE_RATE = 12.5e6
-_LOCAL_STALL_FACTOR = 4.0
-_INTER_SITE_STALL_FACTOR = 1.5
-"""Lower, because many senders share that queue; see journal/message-cost.md."""
+_INITIAL_LOCAL_RATE = 80e6
+_INITIAL_INTER_SITE_RATE = 15e6
+_QUEUE_SIZES = (50_000, 33_000, 10_000)
+"""By traffic class: the bytes that all senders together keep in a bottleneck's queue."""
+_NOISE_FACTORS = (4.0, 3.5, 2.6)
+"""By traffic class. A lower target delay makes a class yield to other senders' traffic."""
 
 
 class PathTable:
@@ -48,10 +49,10 @@ class PathTable:
         index = self._indices[site] = self._tables.add_path()
         path: Path = self._tables.paths[index]
         transport = self._config.transport
-        for scheduler in (path.send_scheduler, path.grant_scheduler):
-            scheduler.controller = create_controller(
-                _INITIAL_LOCAL_RATE, transport.mtu, _LOCAL_STALL_FACTOR
-            )
+        path.send_scheduler.mtu = path.grant_scheduler.mtu = transport.mtu
+        _configure_controllers(path.send_scheduler, _INITIAL_LOCAL_RATE, sender_count=1)
+        site_count = len(self._config.cluster.sites)  # The grants to all sites share one port.
+        _configure_controllers(path.grant_scheduler, _INITIAL_LOCAL_RATE / site_count, site_count)
         path.send_scheduler.is_controlled = transport.congestion_control
         path.grant_scheduler.first_queue_index = PRIORITY_COUNT
         self._configure_inter_site_path(site, path)
@@ -60,15 +61,20 @@ class PathTable:
         if self._local_site is None or site in (self._local_site, UNKNOWN_SITE):
             return
         path.is_inter_site = True
-        mtu, sender_count = self._config.transport.mtu, _count_site_link_senders(self._config)
-        path.send_scheduler.controller = create_controller(
-            _INITIAL_INTER_SITE_RATE, mtu, _INTER_SITE_STALL_FACTOR, sender_count
-        )
-        path.grant_scheduler.controller = create_controller(
-            2 * _INITIAL_INTER_SITE_RATE, mtu, _INTER_SITE_STALL_FACTOR
-        )
+        sender_count = _count_site_link_senders(self._config)
+        _configure_controllers(path.send_scheduler, _INITIAL_INTER_SITE_RATE, sender_count)
         if rate_mbit := self._config.transport.site_rate_mbit:
             path.send_scheduler.max_rate = rate_mbit * 125e3 / sender_count
+
+
+def _configure_controllers(scheduler: Scheduler, initial_rate: float, sender_count: int) -> None:
+    """`sender_count` is the expected number of schedulers that share the bottleneck."""
+    for traffic_class, controller in enumerate(scheduler.controllers):
+        controller.start_rate = controller.base_rate = initial_rate
+        # The end of a quantum waits in the queue for its start.
+        controller.min_target_delay = QUANTUM_S / max(sender_count, 2)
+        controller.queue_size = _QUEUE_SIZES[traffic_class] / sender_count
+        controller.noise_factor = _NOISE_FACTORS[traffic_class]
 
 
 def _count_site_link_senders(config: JobConfig) -> int:

@@ -92,7 +92,6 @@ def estimate_delay(estimator: QueueDelayEstimator, transit_us: int, now: float) 
 class ReceiveHistory(Record):
     received_count: int
     queue_delay: float
-    peak_queue_delay: float
     arrival_time: float = -math.inf
     transit_us: int
     host_delay: float
@@ -126,7 +125,6 @@ def record_arrival(
     if not is_outlier:
         history.arrival_time = burst.arrival_time
         history.queue_delay = queue_delay
-        history.peak_queue_delay = max(history.peak_queue_delay, queue_delay)
         history.host_delay = now - burst.arrival_time
         history.transit_us = burst.transit_us
 
@@ -161,4 +159,3 @@ def write_bitmap(history: ReceiveHistory, data: Bytes, offset: int, size: int) -
         for index in range(_ACKNOWLEDGMENT_REPEAT_COUNT):
             numbers[index], largest = largest, numbers[index]
         history.previous_payload_size, history.payload_size = history.payload_size, 0
-        history.peak_queue_delay = 0.0

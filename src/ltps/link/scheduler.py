@@ -1,6 +1,6 @@
 """Paced service of the connections that share a bottleneck: by priority, then round-robin.
 
-A caller runs `start_service`, then `pop_item` and `charge_bytes` while `select_priority` allows.
+A caller runs `pop_item` and `charge_bytes` while `select_priority` allows.
 """
 
 import math
@@ -8,24 +8,32 @@ from typing import Annotated
 
 from ltps.link.compilation import NULL, Record, Words, jitable
 from ltps.link.congestion import (
+    HORIZON_S,
+    MIN_QUANTUM_COUNT,
     RateController,
-    get_max_burst_duration,
+    get_burst_size,
     get_rate,
-    is_queue_short,
+    restart_if_idle,
 )
-from ltps.link.frames import BULK_PRIORITY, PRIORITY_COUNT
+from ltps.link.frames import BULK_PRIORITY, CRITICAL_PRIORITIES, PRIORITY_COUNT
+from ltps.link.interfaces import Priority
+from ltps.link.rate_ceiling import LossCounter
 
+CLASS_COUNT = 3
+CRITICAL, BACKGROUND, BULK = range(CLASS_COUNT)
+"""Traffic classes. Each has its own rate, because each meets different senders in the network."""
 QUEUE_COUNT = 2 * PRIORITY_COUNT
 """Entries of `successors` per item: one per priority for sending, and one for granting."""
-_QUANTUM_S = 0.001
-_MIN_QUANTUM_COUNT = 4.0
-_MAX_QUANTUM_COUNT = 128.0
-_MIN_BULK_SHARE = 0.1
-_IDLE_BULK_SHARE = 0.35
-"""The share while this process has nothing else to send, but other hosts may."""
-_TRAINING_BULK_RATE = 12e6
+_FIRST_BACKGROUND_PRIORITY = int(Priority.ROWS)
+QUANTUM_S = 0.001
+_MAX_QUANTUM_COUNT = 128
+_MIN_BULK_SHARE = 0.15
+_TRAINING_BULK_RATE = 32e6
 """Bulk data costs the event loop CPU time, so it is capped while steps are running."""
-_TRAINING_TIMEOUT_S = 0.5
+_TRAINING_TIMEOUT_S = 1.0
+_EXCHANGE_GAP_S = 0.015
+"""Critical transfers that are closer than this belong to one exchange, which pauses bulk data."""
+_MAX_BULK_PAUSE_S = 0.1
 
 
 class Scheduler(Record):
@@ -33,24 +41,27 @@ class Scheduler(Record):
 
     item_count: int
     first_queue_index: int
-    priority: int
+    mtu: int
     is_controlled: bool = True
-    is_waiting: bool
     max_rate: float = math.inf
-    limited_duration: float
-    """Cumulative time that queued work waited for the pacer."""
-    resume_time: float
-    """When to start the next service, once `select_priority` has ended this one."""
+    priority: int
+    traffic_class: int
     rate: float
-    start_time: float
-    release_time: float = -math.inf
+    """`select_priority` sets these three."""
+    resume_time: float
+    """When to call `select_priority` again, once it has returned False."""
+    limited_duration: float
+    """Cumulative time that queued work, except bulk data, waited for the pacer."""
+    limited_end_time: float = -math.inf
     bulk_due_time: float = -math.inf
     bulk_release_time: float = -math.inf
-    bulk_idle_time: float = -math.inf
-    step_traffic_time: float = -math.inf
+    exchange_start_time: float = -math.inf
+    critical_time: float = -math.inf
+    baseline_loss: LossCounter
+    """The loss that no lower rate would prevent."""
     heads: Annotated[Words, int, PRIORITY_COUNT]
     tails: Annotated[Words, int, PRIORITY_COUNT]
-    controller: RateController
+    controllers: Annotated[list[RateController], RateController, CLASS_COUNT]
 
 
 @jitable
@@ -80,65 +91,84 @@ def pop_item(scheduler: Scheduler, successors: Words) -> int:
 
 
 @jitable
-def start_service(scheduler: Scheduler, now: float) -> int:
-    """Return the quantum in datagrams."""
-    controller = scheduler.controller
-    rate = get_rate(controller, now) if scheduler.is_controlled else math.inf
-    scheduler.rate = rate = min(rate, scheduler.max_rate)
-    scheduler.start_time = max(scheduler.release_time, now)
-    lateness = now - get_max_burst_duration(controller) - scheduler.release_time
-    # Only a late wake-up may catch up, not the end of an idle period.
-    if not scheduler.is_waiting:
-        scheduler.release_time = scheduler.start_time
-    elif lateness > 0:
-        scheduler.release_time += lateness
-        controller.unused_duration += lateness
-    scheduler.is_waiting, scheduler.resume_time = False, math.inf
-    return int(min(max(rate * _QUANTUM_S / controller.mtu, _MIN_QUANTUM_COUNT), _MAX_QUANTUM_COUNT))
-
-
-@jitable
 def select_priority(scheduler: Scheduler, now: float) -> bool:
     """Set the priority to serve next, and return whether it may be served now."""
+    scheduler.resume_time = math.inf
     if not scheduler.item_count:
         return False
     priority = 0
     while not scheduler.heads[priority]:
         priority += 1
-    if priority and scheduler.heads[BULK_PRIORITY] and now >= scheduler.bulk_due_time:
-        priority = BULK_PRIORITY
-    scheduler.priority = priority
-    if scheduler.release_time > now:
-        if scheduler.rate < scheduler.max_rate:
-            scheduler.controller.limited_time = now
-        if priority != BULK_PRIORITY:
-            scheduler.limited_duration += scheduler.release_time - scheduler.start_time
-        scheduler.is_waiting, scheduler.resume_time = True, scheduler.release_time
-    elif priority != BULK_PRIORITY:
-        return True
-    elif now < scheduler.bulk_release_time:
+    traffic_class = int(priority >= _FIRST_BACKGROUND_PRIORITY) + int(priority == BULK_PRIORITY)
+    controller = scheduler.controllers[traffic_class]
+    restart_if_idle(controller, now)
+    rate = get_rate(controller, now) if scheduler.is_controlled else math.inf
+    scheduler.rate, scheduler.traffic_class = min(rate, scheduler.max_rate), traffic_class
+    if CRITICAL_PRIORITIES >> priority & 1:
+        pause_bulk_data(scheduler, now)
+    is_bulk_due = now >= max(scheduler.bulk_due_time, scheduler.bulk_release_time)
+    takes_turn = priority > 0 and scheduler.heads[BULK_PRIORITY] != NULL and is_bulk_due
+    scheduler.priority = BULK_PRIORITY if takes_turn else priority
+    send_time = _get_send_time(scheduler)
+    if traffic_class == BULK and scheduler.bulk_release_time > max(send_time, now):
         scheduler.resume_time = scheduler.bulk_release_time
-    elif now < scheduler.bulk_idle_time and not is_queue_short(scheduler.controller):
-        scheduler.resume_time = scheduler.bulk_idle_time
-    else:
+        return False
+    if send_time <= now:
         return True
+    if rate < scheduler.max_rate:
+        controller.limited_time = send_time
+    if traffic_class != BULK and send_time > scheduler.limited_end_time:
+        scheduler.limited_duration += send_time - max(scheduler.limited_end_time, now - HORIZON_S)
+        scheduler.limited_end_time = send_time
+    scheduler.resume_time = send_time
     return False
 
 
 @jitable
+def _get_lead_time(scheduler: Scheduler) -> float:
+    """Return how far the class may run ahead of its rate: a short critical burst is not paced."""
+    if scheduler.traffic_class != CRITICAL or scheduler.max_rate < math.inf:
+        return 0.0
+    controller = scheduler.controllers[CRITICAL]
+    size = get_burst_size(controller) - get_quantum(scheduler) * scheduler.mtu
+    return max(size, 0.0) / controller.base_rate
+
+
+@jitable
+def _get_send_time(scheduler: Scheduler) -> float:
+    """A class also waits for the bytes of the classes before it."""
+    send_time = -math.inf
+    for index in range(scheduler.traffic_class + 1):
+        send_time = max(send_time, scheduler.controllers[index].release_time)
+    return send_time - _get_lead_time(scheduler)
+
+
+@jitable
+def get_quantum(scheduler: Scheduler) -> int:
+    """Return the number of datagrams that one item may send."""
+    count = scheduler.rate * QUANTUM_S / scheduler.mtu
+    return int(min(max(count, MIN_QUANTUM_COUNT), _MAX_QUANTUM_COUNT))
+
+
+@jitable
 def charge_bytes(scheduler: Scheduler, size: int, now: float) -> None:
-    duration = size / scheduler.rate
-    scheduler.release_time += duration
-    scheduler.controller.sent_size += size
+    controller, duration = scheduler.controllers[scheduler.traffic_class], size / scheduler.rate
+    # Only a late wake-up may catch up, not the end of an idle period.
+    lateness = max(HORIZON_S - _get_lead_time(scheduler), 0.0) * controller.is_backlogged
+    controller.release_time = max(controller.release_time, now - lateness) + duration
+    controller.is_backlogged = scheduler.heads[scheduler.priority] != NULL
     if scheduler.priority == BULK_PRIORITY:
-        earliest_time = now - 4 * _QUANTUM_S
-        if now < scheduler.step_traffic_time + _TRAINING_TIMEOUT_S:
-            scheduler.bulk_release_time = (
-                max(scheduler.bulk_release_time, earliest_time) + size / _TRAINING_BULK_RATE
-            )
-        scheduler.bulk_idle_time = (
-            max(scheduler.bulk_idle_time, earliest_time) + duration / _IDLE_BULK_SHARE
-        )
-        scheduler.bulk_due_time = max(now + duration / _MIN_BULK_SHARE, scheduler.bulk_release_time)
-    elif scheduler.priority:
-        scheduler.step_traffic_time = now
+        scheduler.bulk_due_time = now + duration / _MIN_BULK_SHARE
+        if now < scheduler.critical_time + _TRAINING_TIMEOUT_S:
+            release_time = max(scheduler.bulk_release_time, now - HORIZON_S)
+            scheduler.bulk_release_time = release_time + size / _TRAINING_BULK_RATE
+
+
+@jitable
+def pause_bulk_data(scheduler: Scheduler, now: float) -> None:
+    """Record that this process has sent critical traffic, to any site."""
+    if now > scheduler.critical_time + _EXCHANGE_GAP_S:
+        scheduler.exchange_start_time = now
+    scheduler.critical_time = now
+    end_time = min(now + _EXCHANGE_GAP_S, scheduler.exchange_start_time + _MAX_BULK_PAUSE_S)
+    scheduler.bulk_release_time = max(scheduler.bulk_release_time, end_time)

@@ -123,6 +123,8 @@ class Path(Record):
     lost_count: int
     loss: LossCounter
     send_loss: LossCounter
+    receive_loss: LossCounter
+    """Cumulative."""
     send_scheduler: Scheduler
     grant_scheduler: Scheduler
 
@@ -162,6 +164,8 @@ class Connection(Record):
     interval_min_rtt: float = math.inf
     """Since the counters were last collected."""
     send_time: float = -math.inf
+    send_class: int
+    """The traffic class whose controller paced the data that was sent last."""
     feedback_time: float = -math.inf
     data_time: float = -math.inf
     acknowledged_time: float = -math.inf
@@ -175,6 +179,8 @@ class Connection(Record):
     held_counts: Annotated[Words, int, 2]
     """The received and the recovered chunks that wait for `gather_chunks`."""
     delivery_rows: Annotated[Words, int, 2]
+    reported_loss: LossCounter
+    """`Path.receive_loss` at the last status."""
     sent_spans: SpanList
     unreliable_spans: SpanList
     probe: ProbeTimer

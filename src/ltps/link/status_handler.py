@@ -83,11 +83,22 @@ def record_feedback(
     # With many peers in the site, acknowledgments of data are enough samples.
     has_data = connection.send_time >= connection.acknowledged_time or lost_count < 0
     if has_data or path.is_inter_site or not connection.ack_delay:
-        controller, send_time = path.send_scheduler.controller, connection.send_time
-        peak_delay, delay = status.peak_queue_delay_us * 1e-6, status.queue_delay_us * 1e-6
-        add_loss_sample(controller, peak_delay, packet_count, lost_count, send_time)
-        send_time = min(send_time, burst.arrival_time - rtt)
-        add_delay_sample(controller, delay, send_time, connection.probe.min_rtt, now)
+        controller = path.send_scheduler.controllers[connection.send_class]
+        delay, min_rtt = status.queue_delay_us * 1e-6, connection.probe.min_rtt
+        send_time = min(connection.send_time, burst.arrival_time - rtt)
+        sender_count, site_count = max(status.site_peer_count, 1), status.site_packet_count
+        lost_count = min(status.site_lost_count, site_count)
+        add_loss_sample(
+            controller,
+            path.send_scheduler.baseline_loss,
+            packet_count,
+            sender_count,
+            site_count,
+            lost_count,
+            send_time,
+            now,
+        )
+        add_delay_sample(controller, delay, send_time, min_rtt, now)
     connection.acknowledged_time = burst.arrival_time - rtt - _ACK_TIMER_RESOLUTION_S
 
 

@@ -20,6 +20,7 @@ from ltps.link.frames import (
     GROUP_WINDOW_SIZE,
     MAX_COPY_COUNT,
     MAX_SEGMENT_COUNT,
+    MAX_SITE_PACKET_COUNT,
     PRIORITY_COUNT,
     STATUS_OVERHEAD,
     Status,
@@ -103,6 +104,20 @@ def _choose_copy_count(connection: Connection, path: Path, now: float) -> int:
 
 
 @jitable
+def _take_site_loss(connection: Connection, path: Path) -> tuple[int, int]:
+    """Return the path's packet and loss counts that the connection has not reported yet."""
+    total, reported = path.receive_loss, connection.reported_loss
+    packet_count = total.packet_count - reported.packet_count
+    lost_count = max(total.lost_count - reported.lost_count, 0.0)  # Reordering lowers the total.
+    reported.packet_count += packet_count
+    reported.lost_count += lost_count
+    if not 0 <= packet_count <= MAX_SITE_PACKET_COUNT:  # It was idle, or has changed its path.
+        reported.lost_count = total.lost_count
+        return 0, 0
+    return int(packet_count), int(min(lost_count, packet_count))
+
+
+@jitable
 def _build_status(
     connection: Connection,
     path: Path,
@@ -114,6 +129,7 @@ def _build_status(
 ) -> Status:
     history = connection.history
     connection.sent_serial += 1
+    site_packet_count, site_lost_count = _take_site_loss(connection, path)
     if not connection.probe.probe_count:
         # A lost acknowledgment costs only a probe, so it does without a critical status's copies.
         copy_count = _count_copies(estimate_loss_rate(connection, path))
@@ -132,7 +148,8 @@ def _build_status(
         max(history.payload_size, history.previous_payload_size),
         history.transit_us,
         int(history.queue_delay * 1e6),
-        int(history.peak_queue_delay * 1e6),
+        site_packet_count,
+        site_lost_count,
         int(estimate_host_delay(history, peer_count) * 1e6),
         int(now - history.reordering_time < REORDERING_MEMORY_S),
         connection.largest_group_number << GROUP_WINDOW_SIZE
