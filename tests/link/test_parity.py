@@ -90,7 +90,10 @@ def test_parity_stops_when_the_loss_does(repair):
 )
 def test_about_one_percent_stays_lost_and_counters_show_the_raw_loss(count, loss, max_overhead):
     network, sender, receiver = create_pair(loss)
-    chunks, kinds, transfer_count = create_chunks(count), intercept_data(network), 20_000 // count
+    chunks, kinds = create_chunks(count), intercept_data(network)
+    transfer_count = max(
+        20_000 // count, 200
+    )  # A transfer's groups share one estimate of the loss.
     received_count = 0
     for _ in range(transfer_count):
         received = send_protected(network, sender, receiver, chunks)
