@@ -275,9 +275,11 @@ class GradientReceiver:
 
     def _complete_sum(self, messages: list[SealedMessage]) -> None:
         """Make the sum that of `messages`. It is rebuilt if it has a part of any other message."""
-        is_rescaled = self._context.config.sync.get_compensation() == "rescale"
+        sync, max_scale = self._context.config.sync, 1.0
+        if sync.get_compensation() == "rescale":
+            max_scale = 1 / max(1 - sync.loss_limit, 1e-9)
         scaled_batches = {
-            id(batch): (batch, item.marker.chunk_count / item.accepted_count if is_rescaled else 1)
+            id(batch): (batch, min(item.marker.chunk_count / item.accepted_count, max_scale))
             for item in messages
             for batch in item.batches
         }

@@ -58,9 +58,13 @@ def enforce_loss_limit(status: SiteStatus, sync: SyncSection, inbox: Inbox) -> D
         return "absent_senders"
     cause: DelayCause | None = None
     if sync.get_compensation() == "rescale":
+        # Each message is scaled by itself, so the limit also bounds the weight of its batch.
         for message in status.messages:
-            if message.missing_count and not message.collector.chunk_count:
-                inbox.request_chunks(message, 0 if message.requested_indices else 1)
+            chunk_count = message.marker.chunk_count
+            limit = min(math.floor(sync.loss_limit * chunk_count), max(chunk_count - 1, 0))
+            if message.missing_count > limit:
+                unrequested_count = len(message.find_unrequested_indices())
+                inbox.request_chunks(message, max(unrequested_count - limit, 0))
                 cause = "loss"
     discarded_fractions = [message.marker.discarded_fraction for message in status.messages]
     if statistics.fmean(discarded_fractions) > sync.loss_limit and request_excess(
