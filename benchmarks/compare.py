@@ -20,6 +20,7 @@ from benchmarks.scenarios import CONDITIONS, SYSTEMS, System
 COLUMNS = (
     *("condition", "system", "seed", "step_count", "mean_ms", "p50_ms", "p99_ms", "max_ms"),
     *("inter_site_mb", "cpu_cores", "max_rss_mib", "deadline_misses", "retransmit_percent", "loss"),
+    *("wait_mean_ms", "wait_p99_ms"),
 )
 
 

@@ -19,6 +19,8 @@ _TABLE_COLUMNS = {
     "p50_ms": "p50",
     "p99_ms": "p99",
     "max_ms": "Maximum",
+    "wait_mean_ms": "Mean wait, ms",
+    "wait_p99_ms": "p99 wait",
     "deadline_misses": "Deadline misses",
     "inter_site_mb": "Inter-site MB per step",
     "cpu_cores": "Cores",

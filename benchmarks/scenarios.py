@@ -24,7 +24,7 @@ class Condition:
 
 @dataclass(frozen=True)
 class System:
-    program: Literal["ltps", "tcp", "gloo"]
+    program: Literal["ltps", "tcp", "gloo", "replay"]
     arguments: tuple[str, ...] = ()
     congestion_control: str = "cubic"
     is_kernel_tuned: bool = False
@@ -54,6 +54,11 @@ SYSTEMS = {
     "tcp-tuned": System("tcp", ("--row-age=2",), "bbr", is_kernel_tuned=True),
     # Needs the link rate: 16 connections share each 200 Mbit/s link of the reference job.
     "tcp-paced": System("tcp", ("--row-age=2", "--pacing-mbit=12"), "bbr", is_kernel_tuned=True),
+    "tcp-synchronous": System(
+        "tcp", ("--dense-age=0", "--row-age=2", "--pacing-mbit=12"), "bbr", is_kernel_tuned=True
+    ),
+    "tcp-replay": System("replay", (), "bbr", is_kernel_tuned=True),
+    "tcp-replay-cubic": System("replay", (), "cubic", is_kernel_tuned=True),
     "tcp-default": System("tcp", ("--dense-age=0", "--row-age=0")),
     "gloo": System("gloo"),
     **{

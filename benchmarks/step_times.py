@@ -29,6 +29,32 @@ def select_step_times(events: Iterable[dict]) -> StepTimes:
     return list(times_by_worker.values())
 
 
+def read_peer_waits_ms(output_directory: Path) -> list[float]:
+    return [
+        float(line)
+        for path in output_directory.glob("worker-*.waits")
+        for line in path.read_text().split()[WARMUP_STEP_COUNT:]
+    ]
+
+
+def select_waits_ms(events: Iterable[dict]) -> list[float]:
+    return [
+        event["wait_ms"]
+        for event in events
+        if event["event"] == "worker_step" and event["step"] >= WARMUP_STEP_COUNT
+    ]
+
+
+def summarize_waits(waits_ms: list[float]) -> dict[str, float]:
+    """Summarize the times between two computations, in which a worker waits for parameters."""
+    if not waits_ms:
+        return {}
+    return {
+        "wait_mean_ms": round(float(np.mean(waits_ms)), 1),
+        "wait_p99_ms": round(float(np.percentile(waits_ms, 99)), 1),
+    }
+
+
 def get_time_range(step_times: StepTimes) -> tuple[float, float]:
     times = [time for worker_times in step_times for time in worker_times.values()]
     return min(times), max(times)

@@ -133,11 +133,10 @@ class ShardedRanker:
         """Run the forward and backward pass, which also sets the gradients of `tower`."""
         tower.zero_grad()
         routes = embedding_bag(batch.positions, rows, mode="sum").requires_grad_()
-        compute_loss(tower(routes, batch.batch), batch.batch.relevance).backward()
+        self._padding.run_backward(compute_loss(tower(routes, batch.batch), batch.batch.relevance))
         gradients = np.zeros(rows.shape, np.float32)
         for positions in batch.positions.T.contiguous().numpy():
             add_rows(gradients, positions, routes.grad.contiguous().numpy())
-        self._padding.wait_for_end()
         return torch.from_numpy(gradients)
 
     def get_dense_gradient(self) -> torch.Tensor:

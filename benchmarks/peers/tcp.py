@@ -49,8 +49,12 @@ class TcpCluster:
     local_pacing_mbit: float
 
     def limit_pacing_rate(self, connection: socket.socket, is_local: bool) -> None:
-        if rate_mbit := self.local_pacing_mbit if is_local else self.pacing_mbit:
-            connection.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, int(rate_mbit * 125_000))
+        set_pacing_rate(connection, self.local_pacing_mbit if is_local else self.pacing_mbit)
+
+
+def set_pacing_rate(connection: socket.socket, rate_mbit: float) -> None:
+    if rate_mbit:
+        connection.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, int(rate_mbit * 125_000))
 
 
 def create_socket() -> socket.socket:
@@ -138,12 +142,11 @@ def run_server(
     return dense.values, table.values
 
 
-def _connect_server(cluster: TcpCluster, worker: Endpoint, server: Endpoint) -> socket.socket:
+def connect_socket(server: Endpoint) -> socket.socket:
     deadline = time.monotonic() + _CONNECT_TIMEOUT_S
     while time.monotonic() < deadline:
         connection = create_socket()
         if connection.connect_ex((server.address, server.port)) == 0:
-            cluster.limit_pacing_rate(connection, worker.site == server.site)
             return connection
         connection.close()
         time.sleep(0.1)
@@ -152,9 +155,9 @@ def _connect_server(cluster: TcpCluster, worker: Endpoint, server: Endpoint) -> 
 
 def run_worker(ranker: ShardedRanker, cluster: TcpCluster, worker: int) -> Iterator[int]:
     """Train, yielding each step once its gradient is sent."""
-    connections = [
-        _connect_server(cluster, cluster.workers[worker], server) for server in cluster.servers
-    ]
+    connections = list(map(connect_socket, cluster.servers))
+    for connection, server in zip(connections, cluster.servers, strict=True):
+        cluster.limit_pacing_rate(connection, server.site == cluster.workers[worker].site)
     shard_order = [(worker + offset) % len(connections) for offset in range(len(connections))]
     batches: deque[ShardedBatch] = deque()
     dense_replies: deque[torch.Tensor] = deque()

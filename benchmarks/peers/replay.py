@@ -1,0 +1,224 @@
+"""Replays the messages of ltps over TCP: the same sizes, dependencies and aggregators.
+
+Two processes have one connection for critical traffic and one for background traffic, so neither
+class blocks the other. Workers run the job's computation, but messages contain zeros and servers
+do no arithmetic. The replay therefore trains nothing, and is faster than a real system would be.
+"""
+
+import enum
+import selectors
+import socket
+import struct
+import time
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import torch
+
+from benchmarks.peers.ranker import ShardedRanker
+from benchmarks.peers.tcp import TcpCluster, connect_socket, create_socket, set_pacing_rate
+from ltps.workloads.model import TABLE_WIDTH
+
+_HEADER = struct.Struct("<iI")
+"""The index of a message's flow, or -1 for a message without content, and its step."""
+_GREETING = struct.Struct("<16s?")
+"""The client's name, and whether the connection is for critical traffic."""
+
+
+class Kind(enum.IntEnum):
+    """In the order in which a process sends the messages that are due together."""
+
+    CRITICAL_GRADIENT = 0
+    PARAMETERS = 1
+    """Dense deltas, hot rows and the receipt."""
+    ROW_REQUEST = 2
+    COLD_ROWS = 3
+    COLD_GRADIENT = 4
+
+
+class Flow(NamedTuple):
+    """One message per step, between processes with names such as "worker:0"."""
+
+    source: str
+    destination: str
+    shard: int
+    kind: Kind
+
+    @property
+    def is_critical(self) -> bool:
+        return self.kind <= Kind.PARAMETERS
+
+
+class Rule(NamedTuple):
+    """A server sends a step's `outputs` once it has that step's `inputs`."""
+
+    inputs: tuple[Flow, ...]
+    outputs: tuple[Flow, ...]
+
+
+class ReplayOptions(NamedTuple):
+    critical_pacing_mbit: float
+    """The maximum rate of each critical connection between sites; 0 is unlimited."""
+    trailer_count: int
+    """Small segments after each message. They reveal a lost tail without a timeout."""
+
+
+Sizes = dict[Flow, int]
+
+
+def format_sizes(sizes: Sizes) -> str:
+    return msgspec.json.encode(list(sizes.items())).decode()
+
+
+def load_sizes(path: Path) -> Sizes:
+    return dict(msgspec.json.decode(path.read_bytes(), type=list[tuple[Flow, int]]))
+
+
+def create_server_rules(flows: Iterable[Flow], name: str) -> list[Rule]:
+    inputs, outputs = defaultdict(tuple), defaultdict(tuple)
+    for flow in flows:
+        if name in (flow.source, flow.destination):
+            (inputs if flow.destination == name else outputs)[flow.shard, flow.kind] += (flow,)
+    rules = []
+    for shard in sorted({shard for shard, _ in inputs}):
+        requests = inputs[shard, Kind.ROW_REQUEST]
+        gradients = inputs[shard, Kind.CRITICAL_GRADIENT] + inputs[shard, Kind.COLD_GRADIENT]
+        if forwarded := outputs[shard, Kind.CRITICAL_GRADIENT]:  # This server is an aggregator.
+            background = outputs[shard, Kind.ROW_REQUEST] + outputs[shard, Kind.COLD_GRADIENT]
+            rules += [Rule(gradients, forwarded), Rule(requests, background)]
+            for kind in (Kind.PARAMETERS, Kind.COLD_ROWS):
+                rules.append(Rule(requests + inputs[shard, kind], outputs[shard, kind]))
+            continue
+        for kind, required in (Kind.PARAMETERS, gradients), (Kind.COLD_ROWS, ()):
+            for reply in outputs[shard, kind]:
+                request = tuple(flow for flow in requests if flow.source == reply.destination)
+                rules.append(Rule(request + required, (reply,)))
+    return rules
+
+
+class Connections:
+    """One process's connections. Socket buffers hold whole steps, so sending never blocks."""
+
+    def __init__(self, cluster: TcpCluster, sizes: Sizes, options: ReplayOptions, name: str):
+        self._sizes, self._flows, self._options = sizes, list(sizes), options
+        self._flow_indices = {flow: index for index, flow in enumerate(sizes)}
+        self._sockets: dict[tuple[str, bool], socket.socket] = {}
+        self._selector = selectors.DefaultSelector()
+        endpoints = {f"server:{index}": item for index, item in enumerate(cluster.servers)}
+        endpoints |= {f"worker:{index}": item for index, item in enumerate(cluster.workers)}
+        peers = {flow.destination for flow in sizes if flow.source == name}
+        keys = [(peer, is_critical) for peer in sorted(peers) for is_critical in (False, True)]
+        with create_socket() as listener:
+            if name.startswith("server"):
+                listener.bind(endpoints[name][:2])
+                listener.listen(len(keys))
+            for peer, is_critical in keys:  # The process with the greater name connects.
+                if peer < name:
+                    self._sockets[peer, is_critical] = connect_socket(endpoints[peer])
+                    self._sockets[peer, is_critical].send(
+                        _GREETING.pack(name.encode(), is_critical)
+                    )
+                else:
+                    connection = listener.accept()[0]
+                    client, flag = _GREETING.unpack(
+                        connection.recv(_GREETING.size, socket.MSG_WAITALL)
+                    )
+                    self._sockets[client.rstrip(b"\0").decode(), flag] = connection
+        for (peer, is_critical), connection in self._sockets.items():
+            self._selector.register(connection, selectors.EVENT_READ, bytearray())
+            is_local = endpoints[peer].site == endpoints[name].site
+            if not is_critical:
+                cluster.limit_pacing_rate(connection, is_local)
+            elif not is_local:
+                set_pacing_rate(connection, options.critical_pacing_mbit)
+
+    def send_messages(self, messages: Iterable[tuple[Flow, int]]) -> None:
+        """Send the message of each flow and step, with one write per connection."""
+        buffers: dict[socket.socket, bytearray] = defaultdict(bytearray)
+        for flow, step in sorted(messages, key=lambda message: message[0].kind):
+            buffer = buffers[self._sockets[flow.destination, flow.is_critical]]
+            buffer += _HEADER.pack(self._flow_indices[flow], step) + bytes(self._sizes[flow])
+        for connection, buffer in buffers.items():
+            connection.sendall(buffer, socket.MSG_EOR)
+            for _ in range(self._options.trailer_count):
+                connection.sendall(_HEADER.pack(-1, 0), socket.MSG_EOR)
+
+    def receive_messages(self) -> list[tuple[Flow, int]]:
+        """Wait for input, and return the flow and step of each message that it completes."""
+        messages = []
+        for key, _ in self._selector.select():
+            buffer, data = key.data, key.fileobj.recv(1 << 20)
+            if not data:
+                self._selector.unregister(key.fileobj)
+            buffer += data
+            while len(buffer) >= _HEADER.size:
+                index, step = _HEADER.unpack_from(buffer)
+                size = _HEADER.size + (self._sizes[self._flows[index]] if index >= 0 else 0)
+                if len(buffer) < size:
+                    break
+                del buffer[:size]
+                if index >= 0:
+                    messages.append((self._flows[index], step))
+        return messages
+
+    def close(self) -> None:
+        """Wait for the peers, because closing a socket with unread data resets the connection."""
+        for connection in self._sockets.values():
+            connection.shutdown(socket.SHUT_WR)
+        while self._selector.get_map():
+            self.receive_messages()
+
+
+def run_server(
+    cluster: TcpCluster, sizes: Sizes, options: ReplayOptions, index: int, step_count: int
+) -> None:
+    name = f"server:{index}"
+    connections, rules = (
+        Connections(cluster, sizes, options, name),
+        create_server_rules(sizes, name),
+    )
+    dependent_rules = defaultdict(list)
+    for rule_index, rule in enumerate(rules):
+        for flow in rule.inputs:
+            dependent_rules[flow].append(rule_index)
+    input_counts: Counter[tuple[int, int]] = Counter()
+    remaining_count = step_count * len(rules)
+    while remaining_count:
+        due_messages = []
+        for flow, step in connections.receive_messages():
+            for rule_index in dependent_rules[flow]:
+                input_counts[rule_index, step] += 1
+                if input_counts[rule_index, step] == len(rules[rule_index].inputs):
+                    del input_counts[rule_index, step]
+                    due_messages += [(output, step) for output in rules[rule_index].outputs]
+                    remaining_count -= 1
+        connections.send_messages(due_messages)
+    connections.close()
+
+
+def run_worker(
+    ranker: ShardedRanker, cluster: TcpCluster, sizes: Sizes, options: ReplayOptions, index: int
+) -> Iterator[float]:
+    """After each push, yield the seconds that the step had waited for parameters and rows."""
+    name = f"worker:{index}"
+    connections = Connections(cluster, sizes, options, name)
+    outputs = [flow for flow in sizes if flow.source == name]
+    input_count = sum(flow.destination == name for flow in sizes)
+    rows, wait_s = torch.empty(0), 0.0
+    for step in range(ranker.config.job.step_count):
+        batch = ranker.load_batch(index, step)
+        connections.send_messages((flow, step) for flow in outputs if not flow.is_critical)
+        if len(rows) < len(batch.keys):
+            rows = 0.01 * torch.randn(2 * len(batch.keys), TABLE_WIDTH)
+        ranker.compute_row_gradients(ranker.model.tower, batch, rows[: len(batch.keys)])
+        push_time = time.monotonic()
+        connections.send_messages((flow, step) for flow in outputs if flow.is_critical)
+        yield wait_s
+        remaining_count = input_count
+        while remaining_count:
+            remaining_count -= len(connections.receive_messages())
+        wait_s = time.monotonic() - push_time
+    connections.close()
