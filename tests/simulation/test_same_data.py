@@ -7,6 +7,7 @@ from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
 from ltps.simulation.scenario import create_site_links
 from ltps.simulation.workload import CountingWorkload
+from ltps.worker.control import WorkerControl
 from ltps.worker.node import WorkerNode
 
 SITE_OUTAGE = Scenario(
@@ -59,10 +60,5 @@ def test_overweighted_batch_is_found(monkeypatch):
 
 
 def test_training_without_a_site_is_found(monkeypatch):
-    declare_model = WorkerNode.declare_model
-
-    def declare_global_scope(self, model, initial_values, data_scope, *arguments):
-        return declare_model(self, model, initial_values, "global", *arguments)
-
-    monkeypatch.setattr(WorkerNode, "declare_model", declare_global_scope)
+    monkeypatch.setattr(WorkerControl, "is_waiting_for_readers", False)
     assert_violation(SITE_OUTAGE, "no batch of partitions [2] had a reader")

@@ -9,7 +9,9 @@ import torch
 from torch.utils.data import DataLoader, DistributedSampler
 
 import ltps
+from ltps.exchange.assignment import WorkerState
 from ltps.torch import loader_adapter
+from ltps.torch.serialization import encode_tensors, encode_value
 from tests.training.scripted_client import ScriptedClient
 from tests.training.scripts.data_cases import ITEMS, Augmented, ChunkShuffler
 
@@ -190,3 +192,24 @@ def test_empty_partition_ends_unlimited_epochs():
 def test_generator_is_refused():
     with pytest.raises(TypeError, match="generator cannot be read again"):
         train_samples(ScriptedClient({}), lambda: (item for item in ITEMS))
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [
+        ({}, [1, 7, 6, 4, 9, 2]),
+        ({"num_workers": 1, "persistent_workers": True}, [1, 3, 8, 7, 0, 6]),
+    ],
+)
+def test_position_of_release_0_1_continues_its_order(options, expected):
+    cursor = {"epoch": 0, "batch_index": 2, "generator_states": [], "source_state": None}
+    position = {"cursor": cursor, "batches_per_step": 1, "partition": (0, 1)}
+    values = {
+        "trainer": {"position": position, "divergence": {}},
+        "rng": torch.get_rng_state(),
+        "state": encode_value({}, "state"),
+    }
+    state = WorkerState(2, encode_tensors({}), encode_value(values, "checkpoint"))
+    client = ScriptedClient({}, saved_state=state)
+    samples = train_samples(client, lambda: DataLoader(range(10), 2, shuffle=True, **options))
+    assert samples == expected
