@@ -31,6 +31,7 @@ def test_draining_and_restarting_every_server_changes_no_bit_of_the_model(jobs):
     wait_for_placement(job, {0, 1, 2}, start)
     stop_job(job)
     assert len(job.read_events("generation_started")) == 1
+    assert all(len(set(item["shard_servers"])) > 1 for item in job.read_events("placement_changed"))
     assert job.read_events("gradient_discarded", reason="lost_server") == []
     assert_states_match_reference(job)
 

@@ -142,6 +142,11 @@ class PlacementController:
             key=lambda member: member.peer.index,
         )
         healthy = [member.peer for member in members if not member.exclusion]
+        if not self._failure_count and not set(healthy).issuperset(placement.shard_servers):
+            # Otherwise a rolling restart would pile all shards on the servers that it reaches last.
+            for member in members:
+                if member.heartbeat and member.heartbeat.has_reached_all_servers:
+                    self._probation_starts.pop(member.peer, None)
         unproven = self._probation_starts.keys() - set(placement.shard_servers)
         proven = [peer for peer in healthy if peer not in unproven]
         eligible = proven or healthy

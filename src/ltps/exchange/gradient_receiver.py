@@ -52,7 +52,7 @@ class GradientReceiver:
         """If set, it takes the chunks of late messages instead of the open step's sum."""
         self.senders: dict[PeerId, Sender] = {}
         self._inbox = Inbox(context, shard)
-        self._timer = StepTimer(context.config)
+        self._timer = StepTimer(context.config, hop != "relay" and first_step > context.first_step)
         self._link_monitors: dict[str, LinkMonitor] = defaultdict(
             lambda: LinkMonitor(context.config.sync.loss_limit)
         )

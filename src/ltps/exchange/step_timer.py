@@ -16,11 +16,14 @@ MIN_AUTOMATIC_TIMEOUT_S = 0.25
 
 
 class StepTimer:
-    def __init__(self, config: JobConfig) -> None:
+    def __init__(self, config: JobConfig, has_moved: bool = False) -> None:
+        """`has_moved`: the hop takes over from another one, so its senders are in step already."""
         deadline_ms = config.sync.step_deadline_ms
         self.timeout_s = DEADLINE_FRACTION * deadline_ms / 1000 if deadline_ms else math.inf
         self.expiry_time = math.inf
         self._first_step_timeout_s = max(self.timeout_s, config.cluster.failure_timeout_s)
+        if has_moved:  # The first message follows the computation, which has used the other half.
+            self._first_step_timeout_s = self.timeout_s / 2
         self._close_time: float | None = None
         self._deadline_s = (deadline_ms or 0) / 1000
         self._intervals_s: deque[float] = deque(maxlen=WARM_UP_STEP_COUNT)
