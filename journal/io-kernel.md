@@ -22,7 +22,7 @@ The guess that the interpreter dominated was wrong. On this virtual machine a wa
 In `reference` at 10% loss, `sendmmsg` had 13% of all CPU time, `ppoll` 2.7%, `recvmmsg` 2.4% and encryption 1%. What is left to save is datagrams and wake-ups.
 
 - Holding chunks until their transfer ends, for at most 4 ms, took a server from 64-73 to 51-53 iterations per step and its process from 138-148 to 122-126 CPU ms (two runs each, at different loads). Workers went from 35 to 31 iterations.
-- A trace showed markers and gradients waiting at their own sender. Gradients now precede parameters, and background data may put only 192 datagrams in the send ring instead of 768.
+- A trace showed gradients waiting 36 ms at their own sender. Gradients now precede parameters, and background data may put only 192 datagrams in the send ring instead of 768.
   A server divides its credit only among its clients, since an allowance of about 117 datagrams was less than one push. None of the three was measured alone.
 - Failed: delaying short transfers until `on_sent` had queued their markers, so that both leave in one GSO packet. With 256 receivers the sender took 25 CPU ms per round either way.
 
