@@ -45,7 +45,10 @@ def parse_arguments() -> argparse.Namespace:
         "--critical-pacing-mbit",
         type=float,
         default=0,
-        help="replay: per critical connection between sites; the other rates limit the background",
+        help="replay: critical traffic per remote peer; the other rates limit the background",
+    )
+    parser.add_argument(
+        "--stripe-count", type=int, default=1, help="replay: connections per peer and class"
     )
     parser.add_argument(
         "--trailer-count", type=int, default=0, help="replay: small segments after each message"
@@ -87,7 +90,9 @@ def run_process(
         parameters = ranker.dense[index], table.values
     elif arguments.peer == "replay":
         sizes = replay.load_sizes(arguments.sizes_file)
-        options = replay.ReplayOptions(arguments.critical_pacing_mbit, arguments.trailer_count)
+        options = replay.ReplayOptions(
+            arguments.critical_pacing_mbit, arguments.stripe_count, arguments.trailer_count
+        )
         if role == "worker":
             waits_s = replay.run_worker(ranker, cluster, sizes, options, index)
             record_steps(record_waits(waits_s, steps_path.with_suffix(".waits")), steps_path)

@@ -1,11 +1,13 @@
 """Replays the messages of ltps over TCP: the same sizes, dependencies and aggregators.
 
-Two processes have one connection for critical traffic and one for background traffic, so neither
+Two processes have separate connections for critical and for background traffic, so neither
 class blocks the other. Workers run the job's computation, but messages contain zeros and servers
 do no arithmetic. The replay therefore trains nothing, and is faster than a real system would be.
 """
 
 import enum
+import itertools
+import math
 import selectors
 import socket
 import struct
@@ -19,7 +21,13 @@ import msgspec
 import torch
 
 from benchmarks.peers.ranker import ShardedRanker
-from benchmarks.peers.tcp import TcpCluster, connect_socket, create_socket, set_pacing_rate
+from benchmarks.peers.tcp import (
+    Endpoint,
+    TcpCluster,
+    connect_socket,
+    create_socket,
+    set_pacing_rate,
+)
 from ltps.workloads.model import TABLE_WIDTH
 
 _HEADER = struct.Struct("<iI")
@@ -61,7 +69,9 @@ class Rule(NamedTuple):
 
 class ReplayOptions(NamedTuple):
     critical_pacing_mbit: float
-    """The maximum rate of each critical connection between sites; 0 is unlimited."""
+    """The maximum rate of the critical traffic to one peer in another site; 0 is unlimited."""
+    stripe_count: int
+    """Connections per peer and class. Each carries a part of every message."""
     trailer_count: int
     """Small segments after each message. They reveal a lost tail without a timeout."""
 
@@ -103,70 +113,82 @@ class Connections:
     """One process's connections. Socket buffers hold whole steps, so sending never blocks."""
 
     def __init__(self, cluster: TcpCluster, sizes: Sizes, options: ReplayOptions, name: str):
-        self._sizes, self._flows, self._options = sizes, list(sizes), options
+        self._flows, self._options = list(sizes), options
         self._flow_indices = {flow: index for index, flow in enumerate(sizes)}
-        self._sockets: dict[tuple[str, bool], socket.socket] = {}
+        self._stripe_sizes = [math.ceil(size / options.stripe_count) for size in sizes.values()]
+        self._stripe_counts: Counter[tuple[int, int]] = Counter()
+        self._sockets: dict[tuple[str, bool], list[socket.socket]] = defaultdict(list)
+        """By peer, and by whether they carry critical traffic."""
         self._selector = selectors.DefaultSelector()
         endpoints = {f"server:{index}": item for index, item in enumerate(cluster.servers)}
         endpoints |= {f"worker:{index}": item for index, item in enumerate(cluster.workers)}
-        peers = {flow.destination for flow in sizes if flow.source == name}
-        keys = [(peer, is_critical) for peer in sorted(peers) for is_critical in (False, True)]
+        self._connect_peers(endpoints, name)
+        for (peer, is_critical), connections in self._sockets.items():
+            rate_mbit = options.critical_pacing_mbit if is_critical else cluster.pacing_mbit
+            if endpoints[peer].site == endpoints[name].site:
+                rate_mbit = 0 if is_critical else cluster.local_pacing_mbit
+            for connection in connections:
+                set_pacing_rate(connection, rate_mbit / options.stripe_count)
+                self._selector.register(connection, selectors.EVENT_READ, bytearray())
+
+    def _connect_peers(self, endpoints: dict[str, Endpoint], name: str) -> None:
+        """The process with the greater name connects, and the other one accepts."""
+        peers = sorted({flow.destination for flow in self._flows if flow.source == name})
+        keys = list(itertools.product(peers, [False, True] * self._options.stripe_count))
         with create_socket() as listener:
             if name.startswith("server"):
-                listener.bind(endpoints[name][:2])
+                listener.bind((endpoints[name].address, endpoints[name].port))
                 listener.listen(len(keys))
-            for peer, is_critical in keys:  # The process with the greater name connects.
-                if peer < name:
-                    self._sockets[peer, is_critical] = connect_socket(endpoints[peer])
-                    self._sockets[peer, is_critical].send(
-                        _GREETING.pack(name.encode(), is_critical)
-                    )
+            for key in keys:
+                if key[0] < name:
+                    connection = connect_socket(endpoints[key[0]])
+                    connection.sendall(_GREETING.pack(name.encode(), key[1]))
+                    self._sockets[key].append(connection)
                 else:
                     connection = listener.accept()[0]
-                    client, flag = _GREETING.unpack(
-                        connection.recv(_GREETING.size, socket.MSG_WAITALL)
-                    )
-                    self._sockets[client.rstrip(b"\0").decode(), flag] = connection
-        for (peer, is_critical), connection in self._sockets.items():
-            self._selector.register(connection, selectors.EVENT_READ, bytearray())
-            is_local = endpoints[peer].site == endpoints[name].site
-            if not is_critical:
-                cluster.limit_pacing_rate(connection, is_local)
-            elif not is_local:
-                set_pacing_rate(connection, options.critical_pacing_mbit)
+                    greeting = connection.recv(_GREETING.size, socket.MSG_WAITALL)
+                    client, is_critical = _GREETING.unpack(greeting)
+                    self._sockets[client.rstrip(b"\0").decode(), is_critical].append(connection)
 
     def send_messages(self, messages: Iterable[tuple[Flow, int]]) -> None:
         """Send the message of each flow and step, with one write per connection."""
-        buffers: dict[socket.socket, bytearray] = defaultdict(bytearray)
+        stripes: dict[tuple[str, bool], bytearray] = defaultdict(bytearray)
         for flow, step in sorted(messages, key=lambda message: message[0].kind):
-            buffer = buffers[self._sockets[flow.destination, flow.is_critical]]
-            buffer += _HEADER.pack(self._flow_indices[flow], step) + bytes(self._sizes[flow])
-        for connection, buffer in buffers.items():
-            connection.sendall(buffer, socket.MSG_EOR)
-            for _ in range(self._options.trailer_count):
-                connection.sendall(_HEADER.pack(-1, 0), socket.MSG_EOR)
+            index = self._flow_indices[flow]
+            stripe = _HEADER.pack(index, step) + bytes(self._stripe_sizes[index])
+            stripes[flow.destination, flow.is_critical] += stripe
+        trailers = [_HEADER.pack(-1, 0)] * self._options.trailer_count
+        for key, stripe in stripes.items():
+            for connection, data in itertools.product(self._sockets[key], [stripe, *trailers]):
+                connection.sendall(data, socket.MSG_EOR)  # Keeps trailers in their own segments.
 
     def receive_messages(self) -> list[tuple[Flow, int]]:
         """Wait for input, and return the flow and step of each message that it completes."""
         messages = []
         for key, _ in self._selector.select():
-            buffer, data = key.data, key.fileobj.recv(1 << 20)
-            if not data:
+            if not (data := key.fileobj.recv(1 << 16)):
                 self._selector.unregister(key.fileobj)
-            buffer += data
-            while len(buffer) >= _HEADER.size:
-                index, step = _HEADER.unpack_from(buffer)
-                size = _HEADER.size + (self._sizes[self._flows[index]] if index >= 0 else 0)
-                if len(buffer) < size:
-                    break
-                del buffer[:size]
-                if index >= 0:
+            key.data.extend(data)
+            for index, step in self._take_stripes(key.data):
+                self._stripe_counts[index, step] += 1
+                if self._stripe_counts[index, step] == self._options.stripe_count:
+                    del self._stripe_counts[index, step]
                     messages.append((self._flows[index], step))
         return messages
 
+    def _take_stripes(self, buffer: bytearray) -> Iterator[tuple[int, int]]:
+        while len(buffer) >= _HEADER.size:
+            index, step = _HEADER.unpack_from(buffer)
+            size = _HEADER.size + (self._stripe_sizes[index] if index >= 0 else 0)
+            if len(buffer) < size:
+                return
+            del buffer[:size]
+            if index >= 0:
+                yield index, step
+
     def close(self) -> None:
         """Wait for the peers, because closing a socket with unread data resets the connection."""
-        for connection in self._sockets.values():
+        for connection in itertools.chain(*self._sockets.values()):
             connection.shutdown(socket.SHUT_WR)
         while self._selector.get_map():
             self.receive_messages()
