@@ -48,7 +48,7 @@ DELAYED_WORKER = Scenario(
 )
 SLOW_PULL = Scenario(
     seed=1,
-    config=create_config({"sync.staleness_bound": 1}),
+    config=create_config({"sync.staleness_bound": 0}),
     rules=[FaultRule(source="server:0", delay_ms=400, start_s=0.1, duration_s=0.5)],
 )
 SLOW_REPLICATION = Scenario(

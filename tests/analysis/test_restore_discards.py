@@ -15,9 +15,9 @@ from tests.analysis.synthetic_job import summarize_records
 SERVER_KILL = Fault("kill", "server:1", delay_s=0.4, trigger_event="checkpoint_saved")
 
 
-def run_job(settings, faults, straggler_probability=0.0):
+def run_job(settings, faults, **workload_options):
     config = create_config({"sync.loss_limit": 0.5, "transport.error_correction": False} | settings)
-    workload = WorkloadOptions(straggler_probability=straggler_probability)
+    workload = WorkloadOptions(**workload_options)
     result = run_scenario(Scenario(0, config, workload, [FaultRule(drop=0.25)], faults))
     assert not result.violations
     return result
@@ -52,7 +52,7 @@ def test_logged_amount_equals_the_increments_that_each_checkpoint_lacks(monkeypa
 
 @pytest.mark.parametrize("faults", [[], [SERVER_KILL]], ids=["no_restore", "restore"])
 def test_only_a_restore_discards_what_was_carried(faults):
-    result = run_job({"checkpoint.interval_s": 1}, faults)
+    result = run_job({"checkpoint.interval_s": 1}, faults, weight_row_count=600)
     restored_step = result.get_records("generation_started")[-1]["first_step"]
     carried = result.get_records("gradient_carried")
     assert {record["node"].partition(":")[0] for record in carried} == {"worker", "server"}

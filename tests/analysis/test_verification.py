@@ -295,6 +295,14 @@ def test_only_time_in_the_script_makes_a_worker_slow(script_ms, exit_code):
     assert log.verify_promises().exit_code == exit_code
 
 
+def test_workers_own_slowness_explains_only_its_own_miss():
+    log = EditableLog(worker_count=48)
+    log.find_worker_step().update(interval_ms=260, script_ms=180)
+    assert log.verify_promises().exit_code == 3
+    log.find_closed_step()["interval_ms"] = 210
+    assert log.verify_promises().exit_code == 1
+
+
 def test_first_steps_must_meet_the_deadline():
     log = EditableLog()
     for record in log.records:

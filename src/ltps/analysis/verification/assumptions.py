@@ -20,6 +20,7 @@ from ltps.analysis.verification.loss_statistics import (
 
 MAX_WORKER_WEIGHT = 2
 """The loss limit counts chunks, so a worker that delayed a step may weigh more than others."""
+SLOW_WORKERS = "slow, starting or absent workers"
 MAX_SERVER_HOP_COUNT = 3
 MIN_BUSY_DEADLINE_FRACTION = 0.25
 
@@ -88,7 +89,7 @@ class DeadlineMiss:
             return Diagnosis("violation", f"ltps blocked {busy_node} for {busy_ms:.0f} ms")
         if external_ms >= self._excess_ms:
             if worker_ms >= server_ms:
-                return Diagnosis("explained", f"slow, starting or absent workers: {workers}")
+                return Diagnosis("explained", f"{SLOW_WORKERS}: {workers}")
             paused_ms, node = pauses[-1]
             return Diagnosis(
                 "explained", f"paused server: {node} did not run for {paused_ms:.0f} ms"

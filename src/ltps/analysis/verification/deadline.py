@@ -1,10 +1,11 @@
 """Promise 3: every step meets the deadline, and what is missing is logged and compensated."""
 
+import math
 from collections import Counter, defaultdict
 
 from ltps.analysis.restore_discards import RestoreDiscards
 from ltps.analysis.text import format_names
-from ltps.analysis.verification.assumptions import DeadlineMiss
+from ltps.analysis.verification.assumptions import SLOW_WORKERS, DeadlineMiss, Diagnosis
 from ltps.analysis.verification.check import (
     FRACTION_TOLERANCE,
     PromiseCheck,
@@ -41,7 +42,8 @@ class DeadlineCheck(PromiseCheck):
         self._restore_discards = RestoreDiscards()
         self._has_deadline = False
         self._misses: dict[tuple[int, int], tuple[float, float, str]] = {}
-        """The longest step time, the deadline and the node, by generation and step."""
+        """By generation and step: the largest excess beyond a node's own delay, its step time,
+        and that node."""
         self._unhealthy_miss_counts: Counter[str] = Counter()
         self._last_steps: dict[tuple[ProcessLog, int, str, int], tuple[int, int]] = {}
         """The last closed step and the missing event count, by log, generation, hop and shard."""
@@ -92,17 +94,18 @@ class DeadlineCheck(PromiseCheck):
         if deadline_ms is None:
             return
         self._has_deadline = True
-        is_healthy = True
+        own_delay_ms = 0.0
         if isinstance(event, WorkerStep):
-            is_healthy = self._evidence.add_worker_step(log, event, deadline_ms)
+            own_delay_ms = self._evidence.add_worker_step(log, event, deadline_ms)
         else:
             self._evidence.add_closed_step(log, event)
             if event.hop != "shard":
                 return
         if event.interval_ms is None or event.interval_ms <= deadline_ms:
             return
-        if is_healthy:
-            key, miss = (event.generation, event.step), (event.interval_ms, deadline_ms, log.node)
+        if math.isfinite(own_delay_ms):
+            excess_ms = event.interval_ms - deadline_ms - own_delay_ms
+            key, miss = (event.generation, event.step), (excess_ms, event.interval_ms, log.node)
             self._misses[key] = max(self._misses.get(key, miss), miss)
         else:
             self._unhealthy_miss_counts[log.node] += 1
@@ -150,13 +153,16 @@ class DeadlineCheck(PromiseCheck):
     def check_across_logs(self) -> None:
         miss_counts: Counter[str] = Counter()
         examples = defaultdict(list)
-        for (generation, step), (interval_ms, deadline_ms, node) in sorted(self._misses.items()):
+        for (generation, step), (excess_ms, interval_ms, node) in sorted(self._misses.items()):
             miss = f"generation {generation}, step {step} took {interval_ms:.0f} ms on {node}"
-            evidence, excess_ms = self._evidence.generations[generation], interval_ms - deadline_ms
-            result, cause = DeadlineMiss(
-                self.history, evidence, (generation, step), excess_ms
-            ).find_cause()
+            result, cause = Diagnosis("explained", f"{SLOW_WORKERS}: {node} itself")
+            if excess_ms > 0:
+                evidence, version = self._evidence.generations[generation], (generation, step)
+                result, cause = DeadlineMiss(
+                    self.history, evidence, version, excess_ms
+                ).find_cause()
             if result == "violation":
+                deadline_ms = self.history.get_settings(generation).sync.step_deadline_ms
                 self.add_violation(f"{miss} (step_deadline_ms = {deadline_ms:g}): {cause}")
                 continue
             kind, _, details = cause.partition(": ")

@@ -105,8 +105,8 @@ class EvidenceCollector:
             participation.recent_step_count += 1
         return participation
 
-    def add_worker_step(self, log: ProcessLog, event: WorkerStep, deadline_ms: float) -> bool:
-        """Return whether the worker was healthy: neither its script nor a pause took too long."""
+    def add_worker_step(self, log: ProcessLog, event: WorkerStep, deadline_ms: float) -> float:
+        """Return the delay from the worker's own script or pause; infinity if it was unhealthy."""
         generation = self.generations[event.generation]
         participation, first_step = generation.participations[log], event.step
         if participation.missing_event_count == log.missing_event_count:
@@ -129,7 +129,7 @@ class EvidenceCollector:
             # The worker was as late for each of the steps that it skipped.
             for step in range(first_step + 1, event.step + 1):
                 generation.steps[step].delays += (Delay(log.node, max(excess_ms, paused_ms)),)
-        return max(script_ms, paused_ms) <= deadline_ms
+        return max(excess_ms, paused_ms) if max(script_ms, paused_ms) <= deadline_ms else math.inf
 
     def add_closed_step(self, log: ProcessLog, event: StepClosed) -> None:
         link_counts = self._add_step(log, event.generation, event.step).link_counts
