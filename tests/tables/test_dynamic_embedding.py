@@ -108,3 +108,28 @@ def test_overflow_raises_or_warns():
     with pytest.warns(UserWarning, match="evicts its least recently used rows"):
         train_table(table, OPTIMIZERS[1](table.parameters()), range(5))
     assert len(table.state_dict()["ids"]) == 60
+
+
+def test_copy_continues_with_the_optimizer_state_of_the_original():
+    table = build_table()
+    train_table(table, optimizer := OPTIMIZERS[1](table.parameters()), range(3))
+    new_optimizer = OPTIMIZERS[1](table.parameters())
+    copied_optimizer = OPTIMIZERS[1]((copied := copy.deepcopy(table)).parameters())
+    copied_optimizer.load_state_dict(copy.deepcopy(optimizer.state_dict()))
+    train_table(table, optimizer, [0])
+    train_table(copied, copied_optimizer, [0])
+    train_table(table, new_optimizer, [1])
+    train_table(torch.compile(copied, backend="eager"), OPTIMIZERS[1](copied.parameters()), [1])
+    assert_close(copied.state_dict(), table.state_dict())
+
+
+@pytest.mark.parametrize("build_optimizer", OPTIMIZERS)
+def test_steps_without_an_admitted_id_are_valid(build_optimizer):
+    table = DynamicEmbeddingBag(3, admission_use_count=3)
+    optimizer, row_counts = build_optimizer(table.parameters()), []
+    for ids in (IDS[:0], IDS[:1], IDS[:1], IDS[:2]):
+        optimizer.zero_grad(set_to_none=False)
+        table(ids, torch.tensor([0])).sum().backward()
+        row_counts.append(len(table.state_dict()["ids"]))
+        optimizer.step()
+    assert row_counts == [0, 0, 0, 1]

@@ -83,6 +83,17 @@ class DynamicModule(nn.Module):
     def extra_repr(self) -> str:
         return f"{self.embedding_dim}, {self.options}"
 
+    def __getstate__(self) -> dict[str, Any]:
+        if not isinstance(self.weight, RemoteWeight):
+            with torch.inference_mode(False):
+                self._local.sort_rows()  # A copy must match the optimizer's state_dict.
+        return super().__getstate__()
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        super().__setstate__(state)
+        if type(self.weight) is nn.Parameter and len(self.weight) != self._local.get_id_count():
+            raise RuntimeError("copy or pickle a dynamic table before its weight and its optimizer")
+
     @torch.compiler.disable
     def _resolve_ids(self, ids: Tensor) -> tuple[Tensor, Tensor, int | None]:
         """Return the `input`, `weight` and `padding_idx` of a lookup function."""

@@ -53,6 +53,9 @@ class LocalTable:
         self._optimizers: weakref.WeakSet[Optimizer] = weakref.WeakSet()
         """Those that have stepped since they were built or loaded."""
 
+    def get_id_count(self) -> int:
+        return self._table.rows.id_count
+
     def look_up_ids(self, ids: Ids) -> Tensor:
         """Return the rows of `ids` (unique). Only a backward pass through them stores any."""
         rows = self._table.rows.find_rows(ids)
@@ -168,8 +171,8 @@ class LocalTable:
 
 
 def _extend_rows(tensor: Tensor, row_count: int, value: float) -> Tensor:
-    if len(tensor) == row_count:
-        return tensor
+    if len(tensor) >= row_count:  # A new optimizer's state may predate the removal of spare rows.
+        return tensor[:row_count]
     return torch.cat([tensor, tensor.new_full((row_count - len(tensor), tensor.shape[1]), value)])
 
 
