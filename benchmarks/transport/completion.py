@@ -96,7 +96,8 @@ class HopNode:
         words = np.full((count, network.get_chunk_size() // 4), self._round_index, np.int32)
         words[:, 1] = np.arange(count)
         chunks = ChunkBatch(words.view(np.uint8), np.full(count, words[0].nbytes, np.int32))
-        marker, protect = EndOfRound(self._round_index), self._hop.protect
+        marker = EndOfRound(self._round_index, priority, self._round_index * PERIOD_S)
+        protect = self._hop.protect
         for peer in self._receivers:
             on_sent = functools.partial(network.send_message, peer.peer_id, marker, priority)
             network.send_chunks(
