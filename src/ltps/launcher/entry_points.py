@@ -68,6 +68,9 @@ class ProcessMain:
     def run(self) -> int:
         """Run the process and return its exit code."""
         runtime.configure_allocator()
+        if not self._launch.is_whole_cluster:
+            heap_sizes_mib = {"relay": 24 * self._launch.worker_count, "server": 64}
+            runtime.reserve_heap(heap_sizes_mib.get(self._spec.role, 0))
         niceness = runtime.compute_niceness(self._launch.worker_count + self._launch.server_count)
         os.nice({"worker": niceness, "server": niceness // 2}.get(self._spec.role, 0))
         run_role = {

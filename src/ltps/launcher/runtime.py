@@ -42,6 +42,12 @@ def configure_allocator() -> None:
         _libc.mallopt(_M_TOP_PAD, 64 << 20)
 
 
+def reserve_heap(size_mib: int) -> None:
+    """Take the heap's page faults now. On a new virtual machine they double the first step."""
+    blocks = [b"\1" * (8 << 20) for _ in range(min(size_mib, 192) // 8)]
+    del blocks
+
+
 def compute_niceness(process_count: int) -> int:
     """Return the niceness at which `process_count` processes weigh as much as two per core.
 
