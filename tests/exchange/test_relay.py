@@ -1,0 +1,125 @@
+"""Workers that share a relay, on real processes."""
+
+import signal
+
+import numpy as np
+import pytest
+
+from tests.support.jobs import wait_until
+
+# Every batch adds 1 to 20 rows of its own, to 4 hot rows, and to its own dense value.
+COUNTING_SCRIPT = """
+import sys, time, torch, ltps.torch
+
+config = ltps.torch.get_job_config()
+worker_count = config.cluster.worker_count
+batch_count = config.job.step_count * worker_count
+model = torch.nn.Embedding(20 * batch_count + 4, 70, sparse=True)
+torch.nn.init.zeros_(model.weight)
+model.counters = torch.nn.Parameter(torch.zeros(batch_count))
+
+def load_batch(partition, step):
+    index = step * worker_count + partition
+    return index, torch.cat([torch.arange(4), 4 + 20 * index + torch.arange(20)])
+
+optimizer = torch.optim.SGD(model.parameters(), lr=worker_count)
+with ltps.torch.Trainer(model, optimizer, get_ids=lambda batch: {"weight": batch[1]}) as trainer:
+    for index, ids in trainer.iterate_batches(load_batch):
+        (-model(ids).sum() - model.counters[index]).backward()
+        time.sleep(0.01)
+        trainer.step()
+"""
+SETTINGS = {
+    "job.step_count": 300,
+    "cluster.worker_count": 6,
+    "cluster.shard_count": 3,
+    "cluster.sites": ["a", "b"],
+    "sync.min_hot_row_count": 0,
+    "transport.host_relay": True,
+}
+FAULTS = [{"drop": 0.1, "duplicate": 0.05, "reorder": 0.05}]
+
+
+def get_batch_counts(job):
+    """Return how often each row and the dense value of each step and partition were applied."""
+    model = job.load_model()
+    counts = np.column_stack([model["weight"][4:].reshape(-1, 20 * 70), model["counters"]])
+    assert abs(counts - counts.round()).max() < 0.01
+    assert set(counts.round().ravel().tolist()) <= {0, 1}
+    return counts.round().reshape(-1, SETTINGS["cluster.worker_count"], counts.shape[1])
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [{}, {"sync.staleness_bound": 0, "sync.loss_limit": 0, "transport.encoding": "fp32"}],
+    ids=["defaults", "exact"],
+)
+def test_each_batch_is_applied_once_through_relays(jobs, settings):
+    settings = SETTINGS | settings | {"job.step_count": 80}
+    job = jobs.run_job(jobs.write_job(COUNTING_SCRIPT, settings), faults=FAULTS)
+    assert get_batch_counts(job).mean() >= (1 if "sync.loss_limit" in settings else 0.998)
+    events = [event for event in job.read_events("step_closed") if event["hop"] != "relay"]
+    roles = {group["sender_role"] for event in events for group in event["messages"]}
+    assert roles == {"relay", "server"}
+    job.verify_logs()
+
+
+@pytest.mark.parametrize("node", ["worker:1", "relay:3"])
+def test_killed_process_causes_no_rollback_and_no_double_count(jobs, node):
+    job = jobs.start_job(jobs.write_job(COUNTING_SCRIPT, SETTINGS), faults=FAULTS)
+    job.wait_for_step(20)
+    job.signal_node(node)
+    job.wait_for_exit()
+    counts = get_batch_counts(job)
+    assert counts[:15].mean() > 0.99 and counts.mean() > 0.49
+    assert len(job.read_events("generation_started")) == 1
+    assert len(job.read_events("node_lost")) >= (3 if node == "relay:3" else 1)
+    job.verify_logs()
+
+
+def test_paused_worker_does_not_hold_up_its_host(jobs):
+    settings = SETTINGS | {
+        "cluster.sites": ["a"],
+        "cluster.failure_timeout_s": 100,
+        "sync.loss_limit": 0.3,
+        "sync.step_deadline_ms": 500,
+    }
+    job = jobs.start_job(jobs.write_job(COUNTING_SCRIPT, settings))
+    job.wait_for_step(10)
+    job.signal_node("worker:2", signal.SIGSTOP)
+
+    def count_steps_without_worker():
+        events = job.read_events("step_closed", hop="shard", shard=0)
+        return sum(event["sites"][0]["absent_senders"] == ["worker:2"] for event in events)
+
+    wait_until(lambda: count_steps_without_worker() >= 20, timeout_s=60)
+    job.signal_node("worker:2", signal.SIGCONT)
+    job.wait_for_exit()
+    assert np.delete(get_batch_counts(job), 2, axis=1).mean() > 0.99
+    assert not job.read_events("node_lost")
+
+
+def test_relay_adds_a_late_worker_to_a_step_that_the_loss_limit_delays(jobs):
+    script = COUNTING_SCRIPT.replace("time.sleep(0.01)", "time.sleep(0.4 * (index % 50 == 49))")
+    settings = SETTINGS | {"job.step_count": 40, "sync.step_deadline_ms": 100, "sync.loss_limit": 0}
+    job = jobs.run_job(jobs.write_job(script, settings))
+    assert get_batch_counts(job).all()
+    for hop, is_expected in ("relay", True), ("aggregator", False), ("shard", False):
+        sites = [
+            site for event in job.read_events("step_closed", hop=hop) for site in event["sites"]
+        ]
+        assert any(site["absent"] for site in sites) == is_expected
+
+
+def test_gradient_larger_than_the_shared_ring(jobs):
+    script = """
+        import torch, ltps.torch
+
+        model = torch.nn.ParameterList([torch.zeros(5_000_000)])
+        with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), lr=1)) as trainer:
+            for weight in trainer.iterate_batches(lambda partition, step: 1 + 2 * partition):
+                (-weight * model[0].sum()).backward()
+                trainer.step()
+    """
+    job = jobs.run_job(jobs.write_job(script, {"job.step_count": 4, "transport.host_relay": True}))
+    assert abs(job.load_model()["0"] - 8).max() < 1e-3
