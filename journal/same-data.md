@@ -58,3 +58,7 @@ and cannot see a counter variable.
 A checkpoint at version `t` needs each worker's state from before step `t`, which the forward pass has
 changed by the time anyone asks. So the Trainer copies the state before and after each step, and encodes
 a copy only on demand.
+
+With 21 parameters and no network, the Trainer takes 0.5 ms of CPU time per step with a function, and
+1.1 ms with a DataLoader. About 0.4 ms of the latter are the two copies; comparing generator states is
+most of the rest.

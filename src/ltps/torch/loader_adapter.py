@@ -50,8 +50,11 @@ class Cursor:
 
 def estimate_length(loader: object) -> int:
     """Return the number of batches of a pass, or 0 if it is unknown."""
+    generators = GeneratorSet(find_generators(list_components(loader)))
     try:
-        return operator.length_hint(loader)
+        # A bucketing sampler may shuffle in order to count its batches.
+        with generators.substitute_states(generators.get_states()):
+            return operator.length_hint(loader)
     except NotImplementedError:
         return 0
 

@@ -71,6 +71,11 @@ class ChunkShuffler(IterableDataset):
             yield from sorted(chunk, key=lambda _: self.dataset.draw_number())
 
 
+class CountingShuffler(ChunkShuffler):
+    def __len__(self):
+        return sum(1 for _ in self)
+
+
 class InPlaceShuffler(IterableDataset):
     def __init__(self):
         self.files, self.epoch = [Path(str(item)) for item in ITEMS], 0
@@ -115,7 +120,10 @@ LOADER_OPTIONS = {
         "dataset": ITEMS,
         "sampler": WeightedRandomSampler(torch.ones(len(ITEMS)), 20, replacement=False),
     },
-    "chunk_sampler": lambda name: {"dataset": Augmented(name), "sampler": ChunkShuffler(name, 3)},
+    "chunk_sampler": lambda name: {
+        "dataset": Augmented(name),
+        "sampler": CountingShuffler(name, 7),
+    },
     "augmented": lambda name: {"dataset": Augmented(name), "shuffle": True},
     "chunk_dataset": lambda name: {"dataset": ChunkShuffler(name, 10)},
     "in_place": lambda _: {"dataset": InPlaceShuffler()},
