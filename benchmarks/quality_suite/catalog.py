@@ -32,13 +32,13 @@ TUNING_WORKLOADS = {
     "long_tail_clicks:adagrad": Workload(
         table.LongTailClicks, 400, ("adam", 0.004), ("adagrad", 0.8)
     ),
-    "large_clicks:sgd": Workload(table.LargeClicks, 250, ("adam", 0.008), ("sgd", 1024.0)),
+    "large_clicks:sgd": Workload(table.LargeClicks, 250, ("adam", 0.008), ("sgd", 4096.0)),
     "factorization:adagrad": Workload(table.Factorization, 600, tables=("adagrad", 0.2)),
     "eta:adagrad": _ETA,
     "warm_eta:adagrad": Workload(table.Eta, 400, tables=("adagrad", 0.005), pretraining=_ETA),
     "skewed_eta:adagrad": Workload(table.SkewedEta, 800, tables=("adagrad", 0.8)),
     "skewed_eta:sparse_adam": Workload(table.SkewedEta, 800, tables=("sparse_adam", 0.04)),
-    "large_eta:adagrad": Workload(table.LargeEta, 500, tables=("adagrad", 0.8)),
+    "large_eta:adagrad": Workload(table.LargeEta, 800, tables=("adagrad", 0.8)),
     "rare_eta:sgd": Workload(table.RareEta, 600, tables=("sgd", 16.0)),
     "ranker:rowwise_adagrad": _RANKER,
     "warm_ranker:adagrad": Workload(

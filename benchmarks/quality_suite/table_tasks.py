@@ -126,13 +126,19 @@ class SkewedEta(Eta):
     sample_ids = staticmethod(sample_skewed_ids)
 
     def get_slice_masks(self, batch: Batch) -> dict[str, Tensor]:
-        return {"rare": batch["segments"].amax(1) >= 0.8 * self.row_count}
+        return {"rare": (batch["segments"] % Eta.row_count).amax(1) >= 0.8 * Eta.row_count}
 
 
 class LargeEta(SkewedEta):
-    """Each of 6 workers uses about 5,400 distinct rows per step, most of them cold."""
+    """Ten cities like SkewedEta, so each of 6 workers uses about 4,000 distinct rows per step."""
 
-    batch_size, row_count, width = 12_288, 30_000, 6
+    city_count = 10
+    batch_size, row_count = city_count * Eta.batch_size, city_count * Eta.row_count
+
+    def sample_ids(self, generator: Generator, row_count: int, count: int, length: int) -> Tensor:
+        cities = sample_uniform_ids(generator, self.city_count, count, 1)
+        city_row_count = row_count // self.city_count
+        return cities * city_row_count + sample_skewed_ids(generator, city_row_count, count, length)
 
 
 class RareEta(Eta):
