@@ -64,3 +64,30 @@ Five of the first eleven appeared to go unnoticed. One was the limit above. The 
 produced their violation: for example, with three chunks per message every loss exceeds the limit and is
 retransmitted, so there was no residual to drop. Each test now requires the specific violation with
 the bug, and a pass without it.
+
+## A checker that excused everything
+
+With a server stopped for 700 ms in every 750, 49 of 60 steps missed and the result was "passed". So it
+was with a sleep or a busy loop in a shard or in `push_gradient`. There were four separate causes:
+
+| Cause | Change |
+|---|---|
+| An explained miss counted as a pass. | The status `missed` and exit code 3 |
+| A stall was elapsed time minus CPU time, which includes a sleep in a handler. | A stall needs the kernel's run queue delay, or a watchdog thread that stopped too. The rest is `busy_ms`. A SIGCONT handler was rejected: a cgroup freezer or a paused virtual machine sends none. |
+| A blocked server looks like an outage, loss and a slow path to its peers. | `busy_ms` that exceeds all external delays takes precedence over network evidence. |
+| A worker's computation was its interval minus its waits, which includes ltps. | `script_ms` is measured outside the calls of ltps. |
+
+Any slow step also excused a miss of any length within four steps, and a dead worker excused every later
+miss in a small site. Delays must now add up to the excess. A sleep of 60 ms in `push_gradient`, with
+250 ms of computation and a deadline of 300 ms, is a violation.
+
+The stricter rules raised three false alarms in the simulator, each of which needed a sum instead of a maximum:
+a lagging worker finishes its old step before the awaited one; a worker's own slow step adds to its
+wait for a straggler; and a slow uplink was rate limited for 72% of the time, but for a whole deadline per step.
+
+## Promise 7
+
+The coordinator's `readers_changed` events have the step of the latest heartbeats, which in a fast job is many
+steps old, so they cannot show that training went on while it should have waited. The checker uses the
+workers' pushes and the shards' worker counts instead. Before the mechanisms were fixed, it found repeated
+batches and unread partitions in the same seeds as the simulator's oracle, and a repeated batch in one more.

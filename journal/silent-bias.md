@@ -46,3 +46,12 @@ limits it to 5% of the time.
 Socket counters are logged every 2 s, which was every 90 steps in one test run, and each was assigned
 to a single step. Loss in steps 30-69 fell between two of them and was reported as network loss. Each
 event's counts are now spread over the steps that it covers.
+
+## Two wrong diagnoses
+
+- **Equal loss on all links between sites named every site.** The best third of the links was then the
+  lossless ones within sites. Links between sites are now compared with each other, if every site has some.
+- **A slow worker was reported as network loss.** Its late chunks count as lost, and it was left out when
+  its site's links were explained by their workers. Its script time now decides the cause.
+
+Both were seen once each in real runs whose logs were not kept; these are the mechanisms that reproduce them.

@@ -59,6 +59,13 @@ def test_slow_worker(baseline, monkeypatch):
     assert get_last_nodes(report)["aggregator"] == "worker:5"
 
 
+def test_throttled_server_is_the_only_server_that_is_named():
+    report = run_report(faults=[Fault("pause", "server:1", duration_s=0.06, delay_s=0.065)] * 80)
+    breakdown = report.step_breakdown
+    assert list(breakdown.stalled_nodes) == ["server:1"]
+    assert {last.node for last in breakdown.last_nodes if "server" in last.node} <= {"server:1"}
+
+
 def test_slow_link_between_servers(baseline):
     report = run_report(rules=[FaultRule(source="server:1", destination="server:2", delay_ms=60)])
     assert_increases(report, baseline, shard=60)

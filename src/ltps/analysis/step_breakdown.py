@@ -5,11 +5,12 @@ reach all hops at about the same time, so the longest such time of each hop plac
 close on one time axis, without comparing clocks.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
 
 import msgspec
 
+from ltps.analysis.series import divide_or_zero
 from ltps.logs.exchange_events import StepClosed, WorkerStep
 
 MAX_SAMPLE_COUNT = 200
@@ -17,6 +18,10 @@ RECENT_STEP_COUNT = 60
 MIN_LAST_NODE_FRACTION = 0.2
 MIN_PART_FRACTION = 0.1
 """The last node is named only if its part takes this much of the step."""
+MIN_LAST_SHARD_FRACTION = 0.75
+"""Higher, because a slow aggregator also makes the shards behind it the last."""
+MIN_STALLED_FRACTION = 0.25
+MAX_STALLED_NODE_COUNT = 3
 _HOPS = ("relay", "aggregator", "shard")
 
 
@@ -36,6 +41,8 @@ class StepSample(msgspec.Struct, array_like=True):
     """By hop: the longest time from a first message to a close, and that receiver's last sender."""
     last_shards: dict[int, int] = {}
     """The number of workers that waited last for each shard's parameters."""
+    stalls: dict[str, float] = {}
+    """By server or relay: the time for which it was paused, starved of CPU or blocked."""
 
 
 class LastNode(msgspec.Struct):
@@ -43,6 +50,7 @@ class LastNode(msgspec.Struct):
     """A hop, or "worker"."""
     node: str
     step_fraction: float
+    """Each step is weighted by the duration of the part that the node ended."""
 
 
 class StepBreakdown(msgspec.Struct):
@@ -51,6 +59,8 @@ class StepBreakdown(msgspec.Struct):
     """Means that add up to `step_time_ms`."""
     last_nodes: list[LastNode]
     """The node that each kind of receiver most often waited for last."""
+    stalled_nodes: dict[str, float]
+    """The fraction of the time, for each server or relay that stalled for much of it."""
 
 
 class StepSamples(msgspec.Struct):
@@ -82,6 +92,10 @@ class StepSamples(msgspec.Struct):
                 total_ms, count = sample.spreads.get(event.hop, (0.0, 0))
                 sample.spreads[event.hop] = (total_ms + first_ms - median_ms, count + 1)
                 sample.max_lag = max(sample.max_lag or 0, median_ms - (event.last_message_ms or 0))
+
+    def add_stall(self, generation: int, closed_step: int, node: str, duration_ms: float) -> None:
+        if sample := self._get_sample((generation, closed_step + 1)):
+            sample.stalls[node] = sample.stalls.get(node, 0.0) + duration_ms
 
     def _get_sample(self, key: tuple[int, int]) -> StepSample | None:
         if sample := self.samples.get(key):
@@ -116,23 +130,39 @@ def build_breakdown(
     if not samples:
         return None
     parts = dict.fromkeys(("computation", "push", "slow_workers", *_HOPS, "transfer"), 0.0)
-    last_counts: dict[str, Counter[str]] = {name: Counter() for name in (*_HOPS, "worker")}
+    last_times: dict[str, dict[str, float]] = {
+        key: defaultdict(float) for key in (*_HOPS, "worker")
+    }
+    stalled_ms: dict[str, float] = defaultdict(float)
     for sample in samples:
-        for name, duration_ms in _split_step(sample).items():
+        step_parts = _split_step(sample)
+        for name, duration_ms in step_parts.items():
             parts[name] += duration_ms / len(samples)
         for hop, (_, sender) in sample.closes.items():
-            last_counts[hop][sender] += 1
+            last_times[hop][sender] += step_parts[_get_delayed_part(hop, sender)]
         for shard, count in sample.last_shards.items():
-            last_counts["worker"][shard_servers.get(shard, f"shard {shard}")] += count
-    last_nodes = [
-        LastNode(receiver, node, count / counts.total())
-        for receiver, counts in last_counts.items()
-        for node, count in counts.most_common(1)
-        if count >= MIN_LAST_NODE_FRACTION * counts.total()
-        and parts[_get_delayed_part(receiver, node)] >= MIN_PART_FRACTION * sum(parts.values())
-    ]
-    parts = {name: round(ms, 2) for name, ms in parts.items() if last_counts.get(name, True)}
-    return StepBreakdown(round(sum(parts.values()), 2), parts, last_nodes)
+            server = shard_servers.get(shard, f"shard {shard}")
+            last_times["worker"][server] += count * step_parts["transfer"]
+        for node, duration_ms in sample.stalls.items():
+            stalled_ms[node] += duration_ms / len(samples)
+    step_ms = sum(parts.values())
+    stalled_nodes = {
+        node: round(min(1.0, duration_ms / step_ms), 3)
+        for node, duration_ms in Counter(stalled_ms).most_common(MAX_STALLED_NODE_COUNT)
+        if duration_ms > MIN_STALLED_FRACTION * step_ms
+    }
+    last_nodes = []
+    for receiver, times in last_times.items():
+        min_fraction = MIN_LAST_SHARD_FRACTION if receiver == "worker" else MIN_LAST_NODE_FRACTION
+        for node, duration_ms in Counter(times).most_common(1):
+            part = _get_delayed_part(receiver, node)
+            fraction = round(divide_or_zero(duration_ms, sum(times.values())), 3)
+            # A stalled server also makes the servers that wait for it late.
+            is_cause = not stalled_nodes or node in stalled_nodes or part == "slow_workers"
+            if is_cause and fraction >= min_fraction and parts[part] >= MIN_PART_FRACTION * step_ms:
+                last_nodes.append(LastNode(receiver, node, fraction))
+    parts = {name: round(ms, 2) for name, ms in parts.items() if last_times.get(name, True)}
+    return StepBreakdown(round(step_ms, 2), parts, last_nodes, stalled_nodes)
 
 
 def _get_delayed_part(receiver: str, sender: str) -> str:

@@ -182,6 +182,9 @@ class JobSummary(MetricSummary, msgspec.Struct):
                 process.script_failure = event.reason
             case ProcessStalled():
                 process.stalled_ms += event.duration_ms
+                if header.node.startswith(("server:", "relay:")) and process.generation >= 0:
+                    stall = (header.node, event.duration_ms + event.busy_ms)
+                    self.step_samples.add_stall(process.generation, process.step, *stall)
             case control_events.ProcessStarted():
                 process.started = event
             case _:

@@ -44,7 +44,10 @@ def format_cost(lost_time_s: float, recomputed_step_count: int) -> str:
 
 def describe_last_nodes(breakdown: StepBreakdown) -> list[str]:
     return [
-        f"{last.receiver}s waited last for {last.node} in {last.step_fraction:.0%} of the steps"
+        f"{node} was paused, starved of CPU or blocked for {fraction:.0%} of the time"
+        for node, fraction in breakdown.stalled_nodes.items()
+    ] + [
+        f"{last.receiver}s waited last for {last.node} ({last.step_fraction:.0%} of that wait)"
         for last in breakdown.last_nodes
     ]
 

@@ -60,8 +60,11 @@ class DeadlineMiss:
 
     def _sum_delays(self) -> None:
         """A pause can be logged in parts on either side of a step, so pairs of steps are summed."""
-        for step, evidence in self._window.items():
-            following = self._window[step + 1].delays if step + 1 in self._window else ()
+        distance = 1 + self._evidence.max_staleness
+        steps = range(self._step - distance - 1, self._step + distance + 1)
+        window = {step: evidence for step, evidence in self._window.items() if step in steps}
+        for step, evidence in window.items():
+            following = window[step + 1].delays if step + 1 in window else ()
             next_script_ms = {delay.node: delay.script_ms for delay in following if delay.script_ms}
             paused_ms: dict[str, float] = defaultdict(float)
             busy_ms: dict[str, float] = defaultdict(float)
@@ -92,7 +95,7 @@ class DeadlineMiss:
                 return Diagnosis("explained", f"{SLOW_WORKERS}: {workers}")
             paused_ms, node = pauses[-1]
             return Diagnosis(
-                "explained", f"paused server: {node} did not run for {paused_ms:.0f} ms"
+                "explained", f"paused server: {node} did not run for {paused_ms:.0f} ms nearby"
             )
         if cause := self._find_outage(sites, absent_nodes) or self._find_network_fault():
             return Diagnosis("explained", cause)

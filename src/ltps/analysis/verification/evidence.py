@@ -80,6 +80,8 @@ class GenerationEvidence:
         self.steps: dict[int, StepEvidence] = defaultdict(StepEvidence)
         self.participations: dict[ProcessLog, Participation] = defaultdict(Participation)
         self.dispersion = DispersionEstimator()
+        self.max_staleness = 0
+        """Of dense parameters: how far a worker has run ahead of a shard."""
         self.handovers = HandoverEvidence()
 
 
@@ -113,6 +115,7 @@ class EvidenceCollector:
             first_step = participation.spans[-1][1] + 1
         paused_ms = sum(delay.paused_ms for delay in self._recent_stalls.get(log, ()))
         self._add_step(log, event.generation, event.step)
+        generation.max_staleness = max(generation.max_staleness, event.step - event.dense_version)
         if event.is_flush:
             generation.steps[event.step].is_flush = True
         script_ms = get_script_ms(event)
