@@ -3,6 +3,7 @@
 Arguments: the width and the number of layers.
 """
 
+import resource
 import sys
 
 import torch
@@ -26,3 +27,4 @@ with Trainer(model, torch.optim.AdamW(model.parameters(), 1e-4)) as trainer:
         loss = torch.nn.functional.mse_loss(model(inputs), inputs.roll(1, 1))
         loss.backward()
         trainer.step(loss)
+    trainer.log_metrics({"peak_rss_kib": resource.getrusage(resource.RUSAGE_SELF).ru_maxrss})

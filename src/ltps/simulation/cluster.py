@@ -1,17 +1,21 @@
 """Hosts and their supervised processes: the simulator's counterpart of the launcher."""
 
+import dataclasses
 import functools
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import cast
 
 from ltps.checkpoint.store import CheckpointStore
 from ltps.coordinator.launcher_session import CoordinatorClient
 from ltps.coordinator.node import Coordinator
 from ltps.exchange.assignment import ExitCode
-from ltps.link.interfaces import Address, NodeContext, Peer, Role
+from ltps.exchange.relay import RelayNode
+from ltps.link.interfaces import Address, Network, NodeContext, Peer, Role
 from ltps.link.transport.faults import matches_selector
 from ltps.server.node import ServerNode
 from ltps.simulation.disk import SimulatedDisk
+from ltps.simulation.host_channel import connect_processes
 from ltps.simulation.metadata import MetadataService, SimulatedMetadataStore
 from ltps.simulation.oracle import Oracle
 from ltps.simulation.process import Environment, SimulatedProcess
@@ -68,6 +72,12 @@ class Cluster:
         self._add_slots("server", cluster.get_server_count())
         self._add_slots("worker", cluster.worker_count)
         self._add_slots("launcher", len(self.hosts) if scenario.has_launchers else 0)
+        self._relay_slots: dict[Host, Slot] = {}
+        for worker in self.select_slots("worker") if scenario.config.transport.host_relay else ():
+            if worker.local_index == 1:  # A relay has the index of its first worker.
+                address = (worker.host.ip_address, 1024 + len(self.slots))
+                self.slots.append(Slot(worker.host, "relay", worker.index - 1, 0, address))
+                self._relay_slots[worker.host] = self.slots[-1]
 
     def _create_host(self, index: int, site: str) -> Host:
         clock = HostClock(
@@ -118,6 +128,10 @@ class Cluster:
     def _start_process(self, slot: Slot) -> None:
         if slot.process or slot.outage_count or self.has_job_ended:
             return
+        relay_slot = self._relay_slots.get(slot.host) if slot.role == "worker" else None
+        if relay_slot and (relay_slot.process is None or relay_slot.process.is_paused):
+            self.schedule_start(slot)  # `connect_peer` blocks.
+            return
         peer = Peer(self._rng.randbytes(16), slot.address, slot.role, slot.index, slot.host.site)
         on_exit = functools.partial(self._handle_exit, slot)
         process = slot.process = SimulatedProcess(self._environment, peer, slot.host.clock, on_exit)
@@ -133,6 +147,8 @@ class Cluster:
             slot.local_index,
             slot.index if has_fixed_index and slot.role != "launcher" else None,
         )
+        network = process.host_network
+        host_context = dataclasses.replace(context, network=cast(Network, network))
         if slot.role == "coordinator":
             is_reachable = functools.partial(self._reaches_metadata, slot.host)
             metadata = SimulatedMetadataStore(self.metadata, self._rng, is_reachable)
@@ -144,8 +160,16 @@ class Cluster:
             )
             process.node = ServerNode(context, store, extra_stores)
         elif slot.role == "worker":
-            process.node = WorkerNode(context)
-            TrainingScript(process.node, self._oracle, process.call_later)
+            if relay_slot and (relay := relay_slot.process):
+                connect_processes(process, relay)
+                relay_peer = Peer(relay.peer_id, slot.address, "relay", 0, slot.host.site)
+                context = dataclasses.replace(host_context, relay=relay_peer)
+            process.node = worker = WorkerNode(context)
+            network.on_exit = lambda _: worker.control.leave_job("its relay has exited")
+            TrainingScript(worker, self._oracle, process.call_later)
+        elif slot.role == "relay":
+            process.node = node = RelayNode(host_context, slot.address)
+            network.on_connect, network.on_exit = node.add_worker, node.remove_worker
         else:
             process.node = CoordinatorClient(context)
 

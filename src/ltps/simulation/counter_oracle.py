@@ -57,11 +57,23 @@ class CounterOracle:
         self._counts["pushed_cells"] += len(cells)
 
     def record_discard(self, discard: GradientDiscarded) -> None:
-        increments = self._pending.get((discard.shard or 0, discard.origin_step), {})
+        """A discard without a shard is of a message to a relay, which has rows of any shard."""
+        rows = np.array(discard.rows.get(ROW_COUNTERS, ()), np.int64)
+        if discard.shard is not None:
+            self._record_shard_discard(discard, discard.shard, rows.tolist())
+        elif discard.reason != "non_finite":
+            shards, _ = self._layout.locate_rows(rows)
+            for shard in range(self._layout.shard_count):
+                self._record_shard_discard(discard, shard, rows[shards == shard].tolist())
+
+    def _record_shard_discard(
+        self, discard: GradientDiscarded, shard: int, rows: list[int]
+    ) -> None:
+        increments = self._pending.get((shard, discard.origin_step), {})
         if not discard.rows and discard.block_count > MAX_LOGGED_ROW_COUNT:
             for increment in increments.values():
                 increment.is_explained = True
-        for row in discard.rows.get(ROW_COUNTERS, ()):
+        for row in rows:
             cell = (ROW_COUNTER_SEGMENT, row, 0)
             if discard.reason in ("expired", "uncompensated"):
                 self._counts["discarded_cells"] += 1
@@ -70,7 +82,7 @@ class CounterOracle:
             elif cell in increments:
                 increments[cell].is_explained = True
         if not increments:
-            self._pending.pop((discard.shard or 0, discard.origin_step), None)
+            self._pending.pop((shard, discard.origin_step), None)
 
     def observe_state(self, state: ShardState, closed: StepClosed | None) -> None:
         """Check what the step `closed` changed. With None, `state` is the generation's first."""

@@ -41,9 +41,13 @@ TRIGGER_EVENTS = ("checkpoint_started", "part_stored", "checkpoint_saved", "last
 RECOVERY_EVENTS = ("node_joined", "shard_restored", "generation_started")
 
 
-def generate_scenario(seed: int) -> Scenario:
+def generate_scenario(seed: int, has_relays: bool = False) -> Scenario:
     rng = random.Random(f"scenario {seed}")
     settings = _draw_settings(rng)
+    if has_relays:
+        settings["transport.host_relay"] = True
+        site_count = len(settings["cluster.sites"])
+        settings["cluster.worker_count"] = rng.choice([2 * site_count, 2 * site_count + 1, 9])
     worker_count = settings["cluster.worker_count"]
     step_count = rng.randint(15, 40) if worker_count < 8 else rng.randint(10, 20)
     stop_steps = None
@@ -67,6 +71,8 @@ def generate_scenario(seed: int) -> Scenario:
         stop_steps=tuple(stop_steps) if stop_steps else None,
     )
     hosts_per_site = rng.choice([1, 1, 2])
+    if has_relays and worker_count <= hosts_per_site * len(config.cluster.sites):
+        hosts_per_site = 1
     scenario = Scenario(
         seed,
         config,
@@ -89,7 +95,20 @@ def generate_scenario(seed: int) -> Scenario:
         and config.data.scope == "global"
         and stop_steps is None
     )
+    if has_relays:
+        scenario = dataclasses.replace(scenario, faults=target_relays(rng, scenario.faults))
     return _add_site_loss(rng, scenario) if can_lose_site and rng.random() < 0.6 else scenario
+
+
+def target_relays(rng: random.Random, faults: list[Fault]) -> list[Fault]:
+    """Redirect half of the kills and pauses to relays and to the workers of the first relay."""
+    targets = ["relay", "relay:0", "relay:0", "worker:0", "worker:1", "worker:0,worker:1"]
+    return [
+        dataclasses.replace(fault, target=rng.choice(targets))
+        if fault.kind in ("kill", "pause") and rng.random() < 0.5
+        else fault
+        for fault in faults
+    ]
 
 
 def _add_slowdowns(rng: random.Random, scenario: Scenario) -> Scenario:

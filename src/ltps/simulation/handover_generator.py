@@ -3,7 +3,7 @@
 import dataclasses
 import random
 
-from ltps.simulation.generator import generate_scenario
+from ltps.simulation.generator import generate_scenario, target_relays
 from ltps.simulation.scenario import Fault, FaultKind, Scenario
 
 HANDOVER_PHASES = (
@@ -27,9 +27,9 @@ _KINDS: list[FaultKind] = [
 ]
 
 
-def generate_handover_scenario(seed: int) -> Scenario:
+def generate_handover_scenario(seed: int, has_relays: bool = False) -> Scenario:
     """Take the job and the network of `generate_scenario`, and drain a server during it."""
-    rng, scenario = random.Random(f"handover {seed}"), generate_scenario(seed)
+    rng, scenario = random.Random(f"handover {seed}"), generate_scenario(seed, has_relays)
     cluster = scenario.config.cluster
     server_count = max(cluster.get_server_count(), rng.choice([2, 3, 4]))
     cluster = cluster.model_copy(update={"server_count": server_count})
@@ -53,6 +53,8 @@ def generate_handover_scenario(seed: int) -> Scenario:
             peer=rng.choice(["*", rng.choice(servers)]) if kind.endswith("partition") else "*",
         )
         faults.append(fault)
+    if has_relays:
+        faults = target_relays(rng, faults)
     faults.append(Fault("kill", source, trigger_event="server_drained"))
     return dataclasses.replace(
         scenario,

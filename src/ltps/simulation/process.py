@@ -1,6 +1,7 @@
 """One incarnation: the simulator's counterpart of the event loop, executor and event log."""
 
 import contextlib
+import functools
 import itertools
 import math
 import random
@@ -16,8 +17,10 @@ from ltps.config.schema import JobConfig
 from ltps.coordinator.launcher_session import CoordinatorClient
 from ltps.coordinator.node import Coordinator
 from ltps.exchange.assignment import Outcome
+from ltps.exchange.relay import RelayNode
 from ltps.link.endpoint import Endpoint
 from ltps.link.interfaces import ChunkBatch, Message, Peer, PeerId
+from ltps.link.transport.host_network import Channel, HostNetwork
 from ltps.logs.base import Event
 from ltps.logs.event_log import LogClosed
 from ltps.logs.link_events import ProcessStalled
@@ -56,7 +59,7 @@ class Environment:
 class SimulatedProcess:
     """Implements `Executor` and `EventSink`. The owner sets `node` before the clock advances."""
 
-    node: Coordinator | ServerNode | WorkerNode | CoordinatorClient
+    node: Coordinator | ServerNode | WorkerNode | RelayNode | CoordinatorClient
 
     def __init__(
         self,
@@ -73,10 +76,12 @@ class SimulatedProcess:
         self.endpoint = Endpoint(
             environment.config, peer.peer_id, self, capacity, lambda: self._socket.overflow_count
         )
+        self.host_network = HostNetwork(self)
+        self.host_network.node = self
         self._environment = environment
         self._scheduler = environment.scheduler
         self._clock = clock
-        self._on_exit = on_exit
+        self._exit_callbacks: list[Callable[[], None]] = [lambda: on_exit(self)]
         self._socket: Socket = Socket(peer, clock, capacity, self._request_iteration)
         environment.network.sockets[peer.address] = self._socket
         self._callbacks: deque[Callable[[float], None]] = deque()
@@ -91,6 +96,23 @@ class SimulatedProcess:
     @property
     def is_standby(self) -> bool:
         return isinstance(self.node, Coordinator) and self.node.job is None
+
+    @property
+    def network(self) -> Endpoint:
+        return self.endpoint
+
+    @property
+    def is_paused(self) -> bool:
+        return self._scheduler.now < self._resume_time
+
+    def add_channel(self, channel: Channel, remote: "SimulatedProcess") -> None:
+        """Use `channel` until `remote` exits."""
+        self.host_network.add_channel(channel, 0.0)
+        remove_channel = functools.partial(self.host_network.remove_channel, channel)
+        remote._exit_callbacks.append(lambda: self.call_soon(remove_channel))
+
+    def call_soon(self, callback: Callable[[float], None]) -> None:
+        self.call_later(0, callback)
 
     def emit(self, event: Event) -> None:
         record = msgspec.json.decode(msgspec.json.encode(event)) | {
@@ -160,18 +182,18 @@ class SimulatedProcess:
     def _close(self) -> None:
         self.is_alive = False
         del self._environment.network.sockets[self._socket.owner.address]
-        self._on_exit(self)
+        for callback in self._exit_callbacks:
+            callback()
 
     def handle_message(self, source: PeerId, message: Message, now: float) -> None:
-        """After its outcome, the node gets no input."""
+        if not self.outcome:
+            self.node.handle_message(source, message, now)
 
     def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
-        """After its outcome, the node gets no input."""
+        if not self.outcome:
+            self.node.handle_chunks(source, chunks, now)
 
     def poll(self, now: float) -> float:
-        """Run the callbacks and the node, and return the node's next timer."""
-        for _ in range(len(self._callbacks)):
-            self._callbacks.popleft()(now)
         timer = self.node.poll(now)
         self._environment.on_polled(self)
         if self.node.outcome:
@@ -195,8 +217,10 @@ class SimulatedProcess:
     def _run_iteration(self, now: float) -> None:
         bursts = self._socket.take_bursts()
         for burst in bursts:
-            self.endpoint.receive_burst(burst, self if self.outcome else self.node, now)
-        timer = math.inf if self.outcome else self.poll(now)
+            self.endpoint.receive_burst(burst, self, now)
+        for _ in range(0 if self.outcome else len(self._callbacks)):
+            self._callbacks.popleft()(now)
+        timer = math.inf if self.outcome else self.host_network.poll(now)
         timer = min(timer, self._exit_time, self.endpoint.poll(now))
         for burst in self.endpoint.take_bursts():
             self._environment.network.send_burst(self._socket, burst)

@@ -142,8 +142,9 @@ class Simulation:
         is_healthy = (
             scheduler.now > self.faults.end_time + RECOVERY_TIMEOUT_COUNT * failure_timeout_s
         )
-        # The launcher ends standby coordinators.
-        running = [slot.process for slot in slots if slot.process and not slot.process.is_standby]
+        # The launcher ends standby coordinators and relays.
+        processes = [slot.process for slot in slots if slot.process and slot.role != "relay"]
+        running = [process for process in processes if not process.is_standby]
         scheduler.run_until(
             lambda: not any(process.is_alive for process in running),
             EXIT_TIMEOUT_COUNT * failure_timeout_s,

@@ -271,6 +271,7 @@ class WorkerNode:
         With `on_finished`, the shards of a finished job serve rows until `release_shards`.
         """
         self.control.needs_shards = on_finished is not None
+        self.control.set_loading(False)
         plane = self._get_caller_data_plane()
         has_reported, self._is_idle = False, True
 

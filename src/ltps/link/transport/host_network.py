@@ -5,13 +5,12 @@ import functools
 import os
 import socket
 import threading
-from collections.abc import Callable
-from typing import Any
+from collections.abc import Callable, Iterator
+from typing import Any, Protocol
 
-from ltps.link.interfaces import ChunkBatch, Message, Node, Peer, PeerId, Priority
+from ltps.link.interfaces import ChunkBatch, Message, Network, Node, Peer, PeerId, Priority
 from ltps.link.message_codec import decode_message, encode_message
-from ltps.link.transport.event_loop import EventLoop
-from ltps.link.transport.shared_memory import MAX_RECORD_SIZE, SharedMemoryChannel
+from ltps.link.transport.shared_memory import MAX_RECORD_SIZE, SentCallback, SharedMemoryChannel
 
 _RETRY_INTERVAL_S = 0.01
 
@@ -24,13 +23,34 @@ def create_listener() -> socket.socket:
     return listener
 
 
+class Loop(Protocol):
+    @property
+    def network(self) -> Network: ...
+    def call_soon(self, function: Callable[[float], None], /) -> None: ...
+
+
+class Channel(Protocol):
+    """See `SharedMemoryChannel`."""
+
+    peer_id: PeerId
+
+    @property
+    def has_work(self) -> bool: ...
+    def close_socket(self) -> None: ...
+    def queue_message(self, data: bytes) -> None: ...
+    def queue_chunks(self, chunks: ChunkBatch, on_sent: SentCallback) -> None: ...
+    def write_records(self) -> list[Callable[[], None]]: ...
+    def read_records(self) -> Iterator[bytes | ChunkBatch]: ...
+    def announce_positions(self) -> bool: ...
+
+
 class HostNetwork:
     """It is also the `Node` that the event loop runs, in front of `node`."""
 
-    def __init__(self, loop: EventLoop) -> None:
+    def __init__(self, loop: Loop) -> None:
         self._loop = loop
         self._endpoint = loop.network
-        self._channels: dict[PeerId, SharedMemoryChannel] = {}
+        self._channels: dict[PeerId, Channel] = {}
         self._exited_peers: set[PeerId] = set()
         self.node: Node
         self.on_connect: Callable[[PeerId], None] = lambda _: None
@@ -51,7 +71,7 @@ class HostNetwork:
                 continue
             # A loader process that kept the socket open would hide this process's exit.
             os.register_at_fork(after_in_child=channel.close_socket)
-            self._add_channel(channel, 0.0)
+            self.add_channel(channel, 0.0)
             threading.Thread(target=self._watch_channel, args=[channel], daemon=True).start()
             return channel.peer_id
 
@@ -59,7 +79,7 @@ class HostNetwork:
         def serve_connection(connection: socket.socket) -> None:
             with contextlib.suppress(ConnectionError):
                 channel = SharedMemoryChannel(connection, self._endpoint.peer_id)
-                self._loop.call_soon(functools.partial(self._add_channel, channel))
+                self._loop.call_soon(functools.partial(self.add_channel, channel))
                 self._watch_channel(channel)
 
         def accept_connections() -> None:
@@ -73,13 +93,13 @@ class HostNetwork:
         while channel.wait_for_input():
             if channel.has_work:
                 self._loop.call_soon(lambda _: None)  # The loop then calls `poll`.
-        self._loop.call_soon(functools.partial(self._remove_channel, channel))
+        self._loop.call_soon(functools.partial(self.remove_channel, channel))
 
-    def _add_channel(self, channel: SharedMemoryChannel, now: float) -> None:
+    def add_channel(self, channel: Channel, now: float) -> None:
         self._channels[channel.peer_id] = channel
         self.on_connect(channel.peer_id)
 
-    def _remove_channel(self, channel: SharedMemoryChannel, now: float) -> None:
+    def remove_channel(self, channel: Channel, now: float) -> None:
         self._deliver_records(channel, now)
         self._channels.pop(channel.peer_id).close_socket()
         self._exited_peers.add(channel.peer_id)

@@ -1,0 +1,65 @@
+"""The channels between a relay and its workers: the simulator's counterpart of shared memory."""
+
+from collections import deque
+from collections.abc import Callable, Iterator
+
+from ltps.link.interfaces import ChunkBatch
+from ltps.link.transport.shared_memory import SentCallback
+from ltps.simulation.process import SimulatedProcess
+
+RING_RECORD_COUNT = 16
+"""Small, so that a paused reader blocks its writer."""
+
+
+class SimulatedChannel:
+    """One end of a channel. Records that are queued but not written are lost with the process."""
+
+    def __init__(self, remote: SimulatedProcess, incoming: deque, outgoing: deque) -> None:
+        self.peer_id = remote.peer_id
+        self._remote = remote
+        self._incoming, self._outgoing = incoming, outgoing
+        self._queue: deque[tuple[bytes | ChunkBatch, SentCallback]] = deque()
+        self._needs_announcement = False
+
+    @property
+    def has_work(self) -> bool:
+        return bool(self._queue or self._incoming)
+
+    def close_socket(self) -> None:
+        self._queue.clear()
+
+    def queue_message(self, data: bytes) -> None:
+        self._queue.append((data, None))
+
+    def queue_chunks(self, chunks: ChunkBatch, on_sent: SentCallback) -> None:
+        self._queue.append((chunks, on_sent))
+
+    def write_records(self) -> list[Callable[[], None]]:
+        callbacks = []
+        while self._queue and len(self._outgoing) < RING_RECORD_COUNT:
+            item, on_sent = self._queue.popleft()
+            if isinstance(item, ChunkBatch):
+                item = ChunkBatch(item.payloads.copy(), item.lengths.copy())
+            self._outgoing.append(item)
+            self._needs_announcement = True
+            if on_sent:
+                callbacks.append(on_sent)
+        return callbacks
+
+    def read_records(self) -> Iterator[bytes | ChunkBatch]:
+        self._needs_announcement |= len(self._incoming) == RING_RECORD_COUNT
+        while self._incoming:
+            yield self._incoming.popleft()
+
+    def announce_positions(self) -> bool:
+        if self._needs_announcement:
+            self._needs_announcement = False
+            self._remote.call_later(0, lambda _: None)
+        return True
+
+
+def connect_processes(worker: SimulatedProcess, relay: SimulatedProcess) -> None:
+    requests: deque = deque()
+    replies: deque = deque()
+    worker.add_channel(SimulatedChannel(relay, replies, requests), relay)
+    relay.add_channel(SimulatedChannel(worker, requests, replies), worker)
