@@ -303,6 +303,14 @@ def test_workers_own_slowness_explains_only_its_own_miss():
     assert log.verify_promises().exit_code == 1
 
 
+def test_slow_step_explains_a_miss_at_the_end_of_the_steps_that_it_skipped():
+    log = EditableLog(is_skipped=lambda worker, step: worker == 3 and 20 < step < 30)
+    log.find_closed_step()["interval_ms"] = 300
+    assert log.verify_promises().exit_code == 1
+    log.find_worker_step(20)["interval_ms"] = 1200
+    assert log.verify_promises().exit_code == 3
+
+
 def test_first_steps_must_meet_the_deadline():
     log = EditableLog()
     for record in log.records:

@@ -32,7 +32,7 @@ MAX_RTT_DEADLINE_FRACTION = 0.125
 """A step that repairs loss on two hops needs about eight round trips."""
 MAX_RATE_LIMITED_FRACTION = 0.8
 """Of the elapsed time."""
-MAX_RATE_LIMITED_DEADLINE_FRACTION = 0.75
+MAX_RATE_LIMITED_DEADLINE_FRACTION = 0.5
 """Of the deadline, in a mean step."""
 MAX_SCRIPT_DEADLINE_FRACTION = 0.9
 
@@ -44,6 +44,8 @@ class Delay(NamedTuple):
     paused_ms: float = 0.0
     busy_ms: float = 0.0
     """The time for which ltps blocked its own event loop."""
+    lag_ms: float = 0.0
+    """The delay of another step, because of which a worker skipped this one."""
 
 
 @dataclass(slots=True)
@@ -68,6 +70,7 @@ class Participation:
     """Inclusive step ranges; a gap in the log starts a new one."""
     missing_event_count: int = -1
     has_closed_account: bool = False
+    previous_delay_ms: float = 0.0
     script_times_ms: deque[float] = field(default_factory=lambda: deque(maxlen=9))
     link_counts: dict[tuple[int, str], tuple[float, float]] = field(default_factory=dict)
     counters_step: int = 0
@@ -127,11 +130,12 @@ class EvidenceCollector:
             limit_ms = min(MAX_SCRIPT_DEADLINE_FRACTION * deadline_ms, (usual_ms + deadline_ms) / 2)
             excess_ms = script_ms - min(usual_ms, deadline_ms / 2) if script_ms > limit_ms else 0.0
         if excess_ms:
-            generation.steps[first_step].delays += (Delay(log.node, excess_ms),)
-        if excess_ms or paused_ms:
-            # The worker was as late for each of the steps that it skipped.
-            for step in range(first_step + 1, event.step + 1):
-                generation.steps[step].delays += (Delay(log.node, max(excess_ms, paused_ms)),)
+            generation.steps[event.step].delays += (Delay(log.node, excess_ms),)
+        # The worker was as late for the steps that it skipped just before or after a delay.
+        if delay_ms := max(excess_ms, paused_ms, participation.previous_delay_ms):
+            for step in range(first_step, event.step):
+                generation.steps[step].delays += (Delay(log.node, lag_ms=delay_ms),)
+        participation.previous_delay_ms = max(excess_ms, paused_ms)
         return max(excess_ms, paused_ms) if max(script_ms, paused_ms) <= deadline_ms else math.inf
 
     def add_closed_step(self, log: ProcessLog, event: StepClosed) -> None:
