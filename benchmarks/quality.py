@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from benchmarks import jobs
+from benchmarks.quality_suite.runner import LONG_TIMEOUT_SETTINGS
 from benchmarks.results import append_result, print_table, read_results
 from benchmarks.scenarios import VARIANTS
 from ltps.config.loading import load_config
@@ -32,8 +33,8 @@ class Scenario(NamedTuple):
     overrides: tuple[str, ...] = ()
 
 
-# With a long deadline, the results do not depend on the speed or the load of the machine.
-_COMMON = (f"job.step_count={STEP_COUNT}", "sync.step_deadline_ms=2000")
+# With long timeouts, the results do not depend on the speed or the load of the machine.
+_COMMON = (f"job.step_count={STEP_COUNT}", *LONG_TIMEOUT_SETTINGS)
 _EXACT = ("sync.staleness_bound=0", "transport.encoding=fp32", "sync.loss_limit=0")
 _ZERO_FILL = ("sync.compensation=none", "sync.loss_limit=1")
 _UNIFORM_LOSS = "{drop = 0.1}"
