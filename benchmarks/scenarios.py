@@ -44,8 +44,11 @@ VARIANTS = {
     "direct-bf16": ("sync.aggregation=false", "transport.inter_site_encoding=bf16"),
     "rescale": ("sync.compensation=rescale",),
     "retransmit": ("sync.retransmission=until_deadline",),
-    "depth-0": ("sync.pipeline_depth=0",),
-    "no-extrapolation": ("sync.extrapolation=false",),
+    "no-parity": ("transport.error_correction=false",),
+    "no-deferral": ("sync.defer_rows=false",),
+    "current-rows": ("sync.prefetch_depth=0",),
+    "pipelined": ("sync.pipeline_depth=1",),
+    "no-extrapolation": ("sync.pipeline_depth=1", "sync.extrapolation=false"),
 }
 """The settings for the other side of each trade-off in ltps."""
 
