@@ -1,0 +1,55 @@
+# The quality suite
+
+## Problem
+
+The first release chose its defaults on one model, the route ranker. On other models they did harm without any packet
+loss, and every such job ended with the verdict `good`. The CI part of the suite, run on that release with 10% loss and three
+seeds, gives `mlp:rmsprop` +30%, `warm_eta:adagrad` +94% and `clicks:sgd` +4.5%.
+
+## Decisions
+
+**The reference is single-process PyTorch, not exact mode.** It shares no exchange code with ltps, and costs a few seconds
+instead of a minute. (`RowwiseAdagrad` has no PyTorch counterpart, so its reference is its own `step`.)
+
+**Rates are the best stable ones.** Delay and rounding do most harm near the largest rate that converges, which is where
+tuning ends: `mlp:momentum` is best at 0.8, 6.7% worse at 0.4 and seven times worse at 1.6. The best rate can be chaotic, though, and
+then a comparison measures luck. The search therefore refuses rates at which a 1e-6 perturbation moves the three-seed mean by more
+than 0.5%. That costs `mlp:sgd` 1.4%, `precise_mlp:adam` 0.8% and `dlrm:sgd` 0.5%. Where it cost much more, the task was changed:
+an MLP with feature scales from 0.2 to 100 (36%), and a deep autoencoder (33-60%). The perturbation underestimates the noise: it moves the mean of
+`mlp:momentum` by 0.04%, but single ltps runs range from -1.4% to +3.2%.
+
+**Every workload runs at 10% loss, and only some under the other conditions.** A run costs 12 CPU seconds to start and 0.1 to 0.3 per step,
+so all pairs would cost several times as much. The harm found so far was the same with and without loss.
+
+**The reference coalesces sparse gradients.** Otherwise PyTorch's SGD momentum buffer grows by a batch per step, and 400 steps take minutes.
+
+## What it found in the synchronous exchange
+
+Real runs with seed 0:
+
+| Workload | 10% loss | No loss | No loss, fp32 | `defer_rows = false` | `prefetch_depth = 0` | Cause |
+|---|---|---|---|---|---|---|
+| `unscaled_linear:adam` | +1.5% | +1.5% | 0.0% | | | int4 in dense blocks of graded magnitudes; 0.0% once those get more bits |
+| `skewed_eta:adagrad` | +3.7% | +3.7% | +2.9% | +1.8% | 0.0% | Delayed cold rows; 0.0% once small batches are wholly hot |
+| `large_eta:adagrad` | +4.7% | | | +1.8% | | The same, in a batch that is too large for that rule |
+| `factorization:adagrad` | +3.0% | 0.0% | -0.1% | | | Unknown; the same seed gave -0.1% when repeated |
+
+An fp32 model of cold rows in PyTorch, on `skewed_eta:adagrad` with two seeds:
+
+| Variant | Excess | Hot share of used rows |
+|---|---|---|
+| Read one step old, gradient applied one (own site) or two steps late | +3.1% | 45% |
+| Only the old read | +0.9% | 45% |
+| Only the late gradient | +1.9% | 45% |
+| Every gradient one step late | +2.2% | 45% |
+| All rows hot for the first 32, 64 or 128 steps | +3.8%, +3.9%, +3.6% | 45% |
+| Hot from 19% of a worker's steps, instead of 37% | +2.3% | 68% |
+| Hot from 10% | +1.0% | 89% |
+| 48 workers (one seed) | +4.4% | 27% |
+
+## Wrong guesses
+
+- Adagrad's first steps are its largest, so the harm seemed to be an early effect. Keeping all rows current at first gained nothing.
+- The first `large_eta` had one tail of 30,000 rows of width 6, and passed with +0.35%. That did not show cold rows to be safe:
+  the present one, ten independent copies of `skewed_eta`, has as few hot rows and failed. Delay costs most while a table still
+  converges. `skewed_eta:sparse_adam` lost 2.2% in 800 steps, and 0.04% in 2,000 steps at the rate tuned for those.
