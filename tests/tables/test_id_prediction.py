@@ -42,7 +42,8 @@ def count_unpredicted_pulls(select_ids):
     replica = ModelReplica(model, ModelSpec(tuple(specs), ()), pull_rows)
     for size in (16, 16, 16, 4, 30, 1):
         replica.reset_step()
-        requested = replica.announce_predicted_ids(batch := generate_batch(size))
+        requested = replica.predictor.predict_ids(batch := generate_batch(size))
+        replica.begin_batch(batch, requested)
         counts.append(0)
         for index, table in enumerate(model):
             ids = select_ids(batch, index)

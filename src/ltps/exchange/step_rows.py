@@ -48,6 +48,7 @@ class _Step:
     requested_count: int = 0
     spare_rows: RowSet | None = None
     """Older copies of the hot blocks that the previous step lacks, in case a shard is late."""
+    needs_spare_rows: bool = True
 
 
 class StepRows:
@@ -58,8 +59,11 @@ class StepRows:
         self._steps: dict[int, _Step] = {}
         self._previous: RowSet | None = None
 
-    def add_rows(self, step: int, table: str, ids: Ids) -> Lookup:
-        """Add the rows with ascending `ids` to those of `step`, for the next `send_requests`."""
+    def add_rows(self, step: int, table: str, ids: Ids, is_current: bool = False) -> Lookup:
+        """Add the rows with ascending `ids` to those of `step`, for the next `send_requests`.
+
+        With `is_current`, cold rows also get the version that a lookup during `step` would read.
+        """
         if step not in self._steps:
             capacity = 9 * self._previous.count // 8 if self._previous else 0
             self._steps[step] = _Step(self._upstream.create_row_set(capacity))
@@ -70,7 +74,8 @@ class StepRows:
         lookup = self._insert_rows(state.rows, segment, ids)
         new_ids = ids[lookup.positions[: len(ids)] >= start] if first else ids
         self.detector.record_rows(segment, new_ids, is_first=first is None)
-        is_hot = self.detector.find_hot_rows(segment, new_ids)
+        is_hot = self.detector.find_hot_rows(segment, new_ids) | is_current
+        state.needs_spare_rows &= not is_current
         state.hot_masks += [is_hot] * self._context.layout.segments[segment].blocks_per_row
         state.lookups.setdefault(table, lookup)
         return lookup
@@ -102,7 +107,7 @@ class StepRows:
             request_blocks(rows, hot, hot_version, flags)
             is_late = flags and cold_version > dense_version
             request_blocks(rows, cold, cold_version, COLD if is_late else flags | COLD)
-            if hot_version > cold_version and sync.step_deadline_ms:
+            if hot_version > cold_version and sync.step_deadline_ms and state.needs_spare_rows:
                 self._request_spare_rows(step, hot, cold_version)
 
     def _request_spare_rows(self, step: int, positions: Ids, version: int) -> None:

@@ -165,8 +165,8 @@ class WorkerExchange:
         if self._lookahead and gradient and self._dense_version < self.step:
             self._lookahead.subtract_update(dense, *gradient)
 
-    def request_rows(self, step: int, table: str, ids: Ids) -> Lookup:
-        return self._rows.add_rows(step, table, ids)
+    def request_rows(self, step: int, table: str, ids: Ids, is_current: bool = False) -> Lookup:
+        return self._rows.add_rows(step, table, ids, is_current)
 
     def request_final_rows(self, table: str, ids: Ids) -> Lookup:
         """Request rows of the finished job's last version."""

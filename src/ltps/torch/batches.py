@@ -24,6 +24,8 @@ class Batch:
     ids: dict[str, Ids] | None = None
     """The sorted unique ids by table, once they are computed."""
     prefetched_step: int | None = None
+    prediction: tuple[int, dict[str, Ids]] | None = None
+    """The step for which predicted rows are requested, and their ids by table."""
 
 
 class DataEnd(enum.Enum):

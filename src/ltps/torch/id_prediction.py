@@ -68,28 +68,26 @@ class IdPredictor:
         for table in tables:
             table.on_lookup = self._observe_lookup
 
-    def predict_ids(self, batch: Any) -> dict[RemoteTable, Ids]:
-        """Return the sorted unique ids expected for `batch`, and learn from its lookups."""
+    def observe_batch(self, batch: Any) -> None:
+        """Learn from the following lookups, which are those of `batch`."""
         self._batch, self._features = batch, None
         self._batch_count += 1
         self._lookup_counts.clear()
+
+    def predict_ids(self, batch: Any) -> dict[str, Ids]:
+        """Return, by table name, the sorted unique ids that `batch` is expected to look up."""
         if len(self._lookups) < 2:  # A single lookup takes one round trip either way.
             return {}
-        features, arrays = self._get_features(), defaultdict(list)
+        features, arrays = _find_features(batch), defaultdict(list)
         for (table, _), lookup in self._lookups.items():
             for source in lookup.sources:
                 arrays[table].append(source.compute_ids(features))
-        return {table: table.get_valid_ids(items) for table, items in arrays.items()}
+        predictions = {table.name: table.get_valid_ids(items) for table, items in arrays.items()}
+        return {name: ids for name, ids in predictions.items() if len(ids)}
 
     def release_batch(self) -> None:
         """Ignore lookups, such as those of a validation pass, until the next batch."""
         self._batch = self._features = None
-
-    def _get_features(self) -> _Features:
-        if self._features is None:
-            nodes = itertools.islice(_walk_batch(self._batch, ()), _MAX_VISITED_COUNT)
-            self._features = {path: array for path, array in nodes if array is not None}
-        return self._features
 
     def _observe_lookup(self, table: RemoteTable, ids: Ids, has_waited: bool) -> None:
         if self._batch is None:
@@ -99,12 +97,17 @@ class IdPredictor:
             return
         lookup = self._lookups[table, self._lookup_counts[table]]
         if self._batch_count >= lookup.next_search_batch:
-            features = self._get_features()
+            features = self._features = self._features or _find_features(self._batch)
             source = _find_elementwise_source(features, ids, table.shape[0])
             lookup.sources = [source] if source else _find_covering_sources(features, ids)
             backoff = 1 << min(lookup.search_count, _MAX_BACKOFF_EXPONENT)
             lookup.next_search_batch = self._batch_count + backoff
             lookup.search_count += 1
+
+
+def _find_features(batch: Any) -> _Features:
+    nodes = itertools.islice(_walk_batch(batch, ()), _MAX_VISITED_COUNT)
+    return {path: array for path, array in nodes if array is not None}
 
 
 def _walk_batch(value: Any, path: tuple[Any, ...]) -> Iterator[tuple[tuple, np.ndarray | None]]:

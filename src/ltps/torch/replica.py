@@ -46,24 +46,20 @@ class ModelReplica:
                     owner.forward = torch.compiler.disable(owner.forward)
             else:
                 self._dense_parameters[name] = parameter
-        self._predictor = IdPredictor(self.tables.values())
+        self.predictor = IdPredictor(self.tables.values())
         self.clear_gradients()
 
-    def announce_predicted_ids(self, batch: object) -> dict[str, Ids]:
-        """Return, by table, the ids that `batch` is predicted to look up; request their rows."""
-        predictions = {}
-        for table, ids in self._predictor.predict_ids(batch).items():
-            if len(ids):
-                predictions[table.name] = ids
-                table.announce_ids(ids)
-        return predictions
+    def begin_batch(self, batch: object, predicted_ids: dict[str, Ids]) -> None:
+        self.predictor.observe_batch(batch)
+        for name, ids in predicted_ids.items():
+            self.tables[name].announce_ids(ids)
 
     def bind_snapshot(self, layout: Layout, snapshot: Values) -> None:
         self._dense = DenseParameters(self._dense_parameters, layout, snapshot)
 
     def reset_step(self) -> None:
         torch.clear_autocast_cache()
-        self._predictor.release_batch()
+        self.predictor.release_batch()
         self.clear_gradients()
         for table in self.tables.values():
             table.reset_rows()

@@ -11,8 +11,8 @@ import torch
 from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
 from ltps.exchange.worker_gradient import Gradient
 from ltps.logs.training_events import StepCountEstimated
-from ltps.tensors.layout import DENSE_WIDTH
-from ltps.torch.batches import BatchSource, DataEnd, FunctionSource, RowPrefetcher
+from ltps.tensors.layout import DENSE_WIDTH, Ids
+from ltps.torch.batches import Batch, BatchSource, DataEnd, FunctionSource, RowPrefetcher
 from ltps.torch.divergence import MAX_BAD_STEP_COUNT, MAX_FINAL_BAD_STEP_COUNT
 from ltps.torch.loader_adapter import estimate_length
 from ltps.torch.loader_source import LoaderSource
@@ -139,6 +139,7 @@ class TrainingLoop:
         self._offer_state()
         if end is not DataEnd.CERTAIN:
             self._prefetcher.load_batches(state.source, state.next_step)
+            self._request_next_rows(state.source, state.next_step)
             self._log_step_count_estimate()
         self._begin_step()
 
@@ -179,6 +180,20 @@ class TrainingLoop:
                 state.generation, state.next_step = start.generation, start.step
             final_state = self._finish_steps()
 
+    def _request_next_rows(self, source: BatchSource, step: int) -> None:
+        """Have the shards send the predicted rows of `step` together with its dense parameters."""
+        sync = self._client.config.sync
+        if not (sync.get_pipeline_depth() or sync.stale_hot_rows):
+            for batch in source.peek_batches(step, 0)[:1]:
+                self._request_predicted_rows(batch, step)
+
+    def _request_predicted_rows(self, batch: Batch, step: int) -> dict[str, Ids]:
+        if batch.prediction is None or batch.prediction[0] != step:
+            batch.prediction = step, self._replica.predictor.predict_ids(batch.value)
+            if batch.prediction[1]:
+                self._client.request_current_rows(*batch.prediction)
+        return batch.prediction[1]
+
     def _run_steps(self, batches: BatchSource) -> Generator[Any, None, None]:
         while not self.is_finished:
             if (start := self._start) is None:
@@ -199,8 +214,9 @@ class TrainingLoop:
                     return
             elif batch := batches.take_batch(self.step_index):
                 self.partition_index = batch.partition
-                if predicted_ids := self._replica.announce_predicted_ids(batch.value):
-                    self._client.request_current_rows(self.step_index, predicted_ids)
+                self._replica.begin_batch(
+                    batch.value, self._request_predicted_rows(batch, self.step_index)
+                )
                 yield batch.value
                 del batch
             elif self._is_last_loop:

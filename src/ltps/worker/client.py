@@ -151,12 +151,12 @@ class WorkerClient:
         self._loop.call_soon(lambda _: self._node.prefetch_rows(step, table, ids))
 
     def request_current_rows(self, step: int, ids_by_table: dict[str, Ids]) -> None:
-        """Start pulling rows of the current `step`, with one request per shard for all tables."""
+        """Start pulling rows as lookups in `step` would read them, with one request per shard."""
         lookups = self._requested_rows = {}
 
         def request_rows(now: float) -> None:
             for table, ids in ids_by_table.items():
-                lookups[table] = self._node.prefetch_rows(step, table, ids)
+                lookups[table] = self._node.prefetch_rows(step, table, ids, is_current=True)
 
         self._loop.call_soon(request_rows)
 

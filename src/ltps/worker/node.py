@@ -172,9 +172,11 @@ class WorkerNode:
         """Return the partition to read for `step`; a membership change does not alter an answer."""
         return self.control.get_partition(step)
 
-    def prefetch_rows(self, step: int, table: str, ids: Ids) -> Lookup | None:
+    def prefetch_rows(
+        self, step: int, table: str, ids: Ids, is_current: bool = False
+    ) -> Lookup | None:
         plane = self._get_caller_data_plane()
-        return plane.request_rows(step, table, ids) if plane else None
+        return plane.request_rows(step, table, ids, is_current) if plane else None
 
     def pull_rows(self, table: str, ids: Ids, on_ready: Callable[[Values], None]) -> None:
         """Call `on_ready` with the rows, or with zeros if the step's generation has ended."""
