@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import math
 import statistics
 import subprocess
 import tempfile
@@ -29,7 +30,7 @@ MODELS = {
 """The script, its arguments and the step count."""
 COLUMNS = (
     *("model", "step_count", "mean_ms", "p50_ms", "p99_ms", "max_ms", "wait_ms"),
-    *("start_s", "checkpoint_s", "resume_s", "export_s"),
+    *("start_s", "checkpoint_s", "resume_s", "export_s", "worker_peak_mib"),
 )
 _JOB_FILE = '[cluster]\nworker_count = 12\nshard_count = 6\nsites = ["a", "b", "c"]\n'
 
@@ -68,12 +69,15 @@ def measure_model(directory: Path, model: str) -> dict[str, float]:
     def get_median(tag: str, field: str) -> float:
         return statistics.median(event[field] for event in events if event["event"] == tag)
 
+    metrics = [event["values"] for event in events if event["event"] == "metrics_logged"]
+    peak_rss_kib = max((values.get("peak_rss_kib", 0) for values in metrics), default=0)
     return summarize_step_times(select_step_times(events)) | {
         "wait_ms": round(get_median("worker_step", "wait_ms"), 1),
         "start_s": round(start_s, 1),
         "checkpoint_s": round(get_median("checkpoint_saved", "duration_s"), 2),
         "resume_s": round(resume_s, 1),
         "export_s": round(export_s, 1),
+        "worker_peak_mib": round(peak_rss_kib / 1024) or math.nan,
     }
 
 

@@ -123,6 +123,7 @@ class Aggregator:
             self._publish_dense()
         if self.service is None:
             return math.inf
+        self._withdraw_departed_workers(self.service)
         if closed := self.service.receiver.poll(now):
             self._forward_step(closed, now)
             return now
@@ -161,6 +162,24 @@ class Aggregator:
                 context.generation, self._shard, marker.step, copy.copy(upstream.account)
             )
         )
+
+    def _withdraw_departed_workers(self, service: Service) -> None:
+        """Stop next hops from waiting for a relay's absent workers that have exited or left."""
+        for step, marker in self._markers.items():
+            if not marker.absent_workers:
+                continue
+            expected_names = {
+                client.peer.name
+                for client in service.receiver.senders.values()
+                if client.first_step <= step < client.stop_step
+            }
+            names = [name for name in marker.absent_workers if name in expected_names]
+            if departed_count := len(marker.absent_workers) - len(names):
+                self._markers[step] = msgspec.structs.replace(
+                    marker, absent_workers=names, worker_count=marker.worker_count - departed_count
+                )
+                for sender in self.upstream.senders:
+                    sender.amend_message(self._markers[step], [])
 
     def _forward_late_message(self, message: SealedMessage) -> None:
         """Add a relay's late worker to its step's messages, since a next hop may wait for it."""

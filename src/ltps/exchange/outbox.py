@@ -58,8 +58,8 @@ class Outbox:
             on_sent = functools.partial(self._run_callbacks, callbacks) if callbacks else None
             # Retransmission needs fewer bytes than parity, and a prefetch has time for it.
             protect = self._uses_parity and priority != Priority.ROWS
-            for chunks in batches:
-                callback = on_sent if chunks is batches[-1] else None
+            for count, chunks in enumerate(batches, 1):
+                callback = on_sent if count == len(batches) else None
                 self._network.send_chunks(
                     peer_id, chunks, priority, repair=repair, protect=protect, on_sent=callback
                 )

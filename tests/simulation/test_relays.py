@@ -1,0 +1,53 @@
+import math
+
+import pytest
+
+from ltps.exchange.assignment import ExitCode
+from ltps.simulation import Fault, Scenario, Simulation, WorkloadOptions, create_config
+from ltps.simulation.generator import generate_scenario
+from ltps.simulation.handover_generator import generate_handover_scenario
+
+SETTINGS = {"transport.host_relay": True, "cluster.sites": ["a"], "job.step_count": 20}
+
+
+def run_to_end(simulation):
+    result = simulation.run()
+    assert not result.violations
+    assert result.outcome.exit_code == ExitCode.FINISHED
+    return result
+
+
+def list_absent_workers(result):
+    records = [item for item in result.get_records("step_closed") if item["hop"] == "relay"]
+    sites = [site for record in records for site in record["sites"]]
+    return [name for site in sites for name in site.get("absent_senders", ())]
+
+
+@pytest.mark.parametrize("seed", range(20))
+@pytest.mark.parametrize("generate", [generate_scenario, generate_handover_scenario])
+def test_seed_with_relays_keeps_the_promises(generate, seed):
+    assert not Simulation(generate(seed, has_relays=True), keeps_records=False).run().violations
+
+
+def test_workers_restart_with_their_relay():
+    faults = [Fault("kill", "relay", delay_s=0.5)]
+    result = run_to_end(Simulation(Scenario(config=create_config(SETTINGS), faults=faults)))
+    assert len({record["incarnation"] for record in result.get_records("worker_step")}) == 6
+
+
+@pytest.mark.parametrize("kill_delay_s", [0.6, math.inf])
+def test_shards_stop_waiting_for_an_absent_worker_that_is_lost(kill_delay_s):
+    faults = [Fault("pause", "worker:1", 3, 0.5), Fault("kill", "worker:1", delay_s=kill_delay_s)]
+    result = run_to_end(Simulation(Scenario(config=create_config(SETTINGS), faults=faults)))
+    assert "worker:1" in list_absent_workers(result)
+
+
+def test_shards_stop_waiting_for_an_absent_worker_whose_data_has_ended():
+    workload = WorkloadOptions(stop_steps=(20, 0, 20))
+    config = create_config(SETTINGS | {"cluster.failure_timeout_s": 0.5})
+    simulation = Simulation(Scenario(config=config, workload=workload))
+    [slot] = simulation.cluster.select_slots("worker:1")
+    simulation.scheduler.run_until(lambda: slot.process is not None, 5)
+    process, finish = slot.process, slot.process.node.finish
+    process.node.finish = lambda *arguments: process.call_later(2, lambda _: finish(*arguments))
+    assert "worker:1" in list_absent_workers(run_to_end(simulation))
