@@ -53,7 +53,7 @@ class Testbed:
         self._secret = os.urandom(32)
         self._address = (LOOPBACK_HOST, find_free_port())
 
-    def start_node(self, role: Role, index: int) -> None:
+    def start_node(self, role: Role, index: int) -> EventLoop:
         address = self._address if role == "coordinator" else (LOOPBACK_HOST, 0)
         loop = EventLoop(self._config, self._secret, address, self.events)
         site, host_id = "abc"[index % 3], f"{role}-host-{index}"
@@ -70,6 +70,7 @@ class Testbed:
         threading.Thread(
             target=loop.run, args=[self._create_node(role, context)], daemon=True
         ).start()
+        return loop
 
     def run_nodes(self, nodes: list[tuple[Role, int]]) -> None:
         os.nice(10)
@@ -121,7 +122,7 @@ def run_benchmark(
                 target=testbed.run_nodes, args=arguments, daemon=True
             ).start()
         start_cpu_s = time.process_time()
-        testbed.start_node("coordinator", 0)
+        loop = testbed.start_node("coordinator", 0)
         wait_until(lambda: testbed.events["GenerationStarted"])
         cpu_s = time.process_time() - start_cpu_s
         print(f"started after {time.monotonic() - start:.1f} s and {cpu_s:.1f} CPU seconds")
@@ -130,6 +131,7 @@ def run_benchmark(
         time.sleep(duration_s)
         load = (time.process_time() - start_cpu_s) / duration_s
         print(f"{load:.1%} of a core, {testbed.events['NodeLost']} nodes lost")
+        loop.stop()
 
 
 if __name__ == "__main__":

@@ -30,7 +30,7 @@ from ltps.coordinator.errors import (
 from ltps.coordinator.leadership import Leadership
 from ltps.coordinator.member import Member
 from ltps.coordinator.membership import Membership
-from ltps.coordinator.replicas import REPLICA_COUNT, get_active_stores
+from ltps.coordinator.replicas import REPLICA_COUNT, get_active_stores, list_replicas
 from ltps.exchange.assignment import ExitCode
 
 
@@ -148,6 +148,8 @@ class Catalog:
                 "unreadable or have a corrupt manifest" + self.describe_store_errors()
             )
             reason += f"; it is {newest_id} or a later one" if manifest else ""
+            if manifest and (missing := manifest.parts.keys() - list_replicas(servers, newest_id)):
+                reason += f", and the former lacks {format_names(sorted(missing))}"
             if absent:
                 raise RecoveryBlockedError(f"{reason} (missing: {names})", ExitCode.CHECKPOINT_LOST)
             raise JobError(ExitCode.CHECKPOINT_LOST, reason)

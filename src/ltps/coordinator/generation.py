@@ -141,6 +141,8 @@ class RunningGeneration:
         if not self.is_placement_known and (failure := self._adopt_placement()):
             return failure
         owners = self.placement.shard_servers
+        if self._cluster.config.sync.loss_limit == 0:  # A lost aggregator takes gradients with it.
+            owners = [peer for peer in self._server_peers if peer not in self._idle_servers]
         if lost := [peer for peer in owners if self._is_server_lost(peer)]:
             return f"lost {format_names(peer.name for peer in lost)}"
         if any(member.peer in owners for member in self._find_partitioned_servers()):

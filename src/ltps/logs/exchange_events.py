@@ -188,6 +188,16 @@ class MessageAbandoned(Event, tag="message_abandoned"):
     step: int
 
 
+class AggregatorLost(Event, tag="aggregator_lost"):
+    """Whatever `server` had accepted, and not delivered before `step`, is discarded."""
+
+    generation: int
+    shard: int
+    step: int
+    server: str
+    source_site: str
+
+
 class GradientCarried(Event, tag="gradient_carried"):
     """Blocks of earlier steps missed the checkpoint at `step`, so its restore discards them.
 

@@ -18,7 +18,7 @@ from ltps.tensors.layout import Layout
 from ltps.tensors.shard_state import ShardSnapshot, ShardState
 
 _MAX_ROUND_COUNT = 8
-_MIN_SHRINK_FACTOR = 0.7
+_MIN_SHRINK_FACTOR = 0.9
 """Another round is worthwhile only if it is smaller than the previous one by this factor."""
 _COPY_TIMEOUT_COUNT = 5
 
@@ -98,7 +98,9 @@ class OutgoingHandover:
 
     def _send_pieces(self) -> None:
         """Encode on the event loop: the executor may be waiting for the very disk that is slow."""
-        priority = Priority.BULK if self.freeze_time is None else Priority.PARAMETERS
+        # Bulk traffic is capped below the rate at which steps can change rows.
+        priority = Priority.BULK if self._round_count == 1 else Priority.DEFERRED_GRADIENTS
+        priority = priority if self.freeze_time is None else Priority.PARAMETERS
         try:
             while self._unacknowledged_count < WINDOW_RANGE_COUNT and (
                 piece := next(self._pieces, None)

@@ -10,7 +10,7 @@ import numpy as np
 from ltps.config.schema import SyncSection
 from ltps.exchange.discards import MAX_LOGGED_ROW_COUNT
 from ltps.link.interfaces import PeerId
-from ltps.logs.exchange_events import GradientDiscarded, StepClosed
+from ltps.logs.exchange_events import AggregatorLost, GradientDiscarded, StepClosed
 from ltps.simulation.batch_oracle import Batch, BatchOracle
 from ltps.simulation.workload import ROW_COUNTER_SEGMENT, ROW_COUNTERS, Cell, CountingWorkload
 from ltps.tensors.layout import DENSE_SEGMENT
@@ -40,6 +40,7 @@ class CounterOracle:
         self._bound = sync.staleness_bound
         self._is_rescaled = sync.get_compensation() == "rescale"
         self._batches = batches
+        self.lost_aggregators: list[AggregatorLost] = []
         self._counts = counts
         self._report_violation = report_violation
         self._values: dict[tuple[int, int], np.ndarray] = {}
@@ -131,9 +132,15 @@ class CounterOracle:
     def check_unapplied_increments(self, finished_workers: set[PeerId]) -> None:
         """Check that discard events explain all that is left. A killed worker can log none."""
         for (shard, step), increments in self._pending.items():
+            lost_sites = {
+                lost.source_site
+                for lost in self.lost_aggregators
+                if lost.shard == shard and abs(lost.step - step) <= self._bound + 1
+            }
             for cell, increment in increments.items():
                 worker = increment.batch.worker
-                if not increment.is_explained and worker.peer_id in finished_workers:
+                is_explained = increment.is_explained or worker.site in lost_sites
+                if not is_explained and worker.peer_id in finished_workers:
                     self._report_violation(
                         f"cell {cell} of {worker.name}, step {step}, was neither applied "
                         f"by shard {shard} nor logged as discarded"
