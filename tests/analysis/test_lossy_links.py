@@ -97,6 +97,13 @@ def test_loss_below_the_limit_is_named(jobs, aggregation, rule, expected_subject
     assert f"warning: {expected_subject} delivered only" in final_summary
 
 
+def test_relays_are_not_compared_with_the_lossless_workers_behind_them(jobs):
+    settings = {"job.step_count": 100, "transport.host_relay": True}
+    job, report = run_job(jobs, True, [{"drop": 0.08}], settings)
+    assert job.read_events("step_closed", hop="relay")
+    assert report["bias_findings"] == []
+
+
 def test_share_of_a_lossy_worker_counts_each_chunk_once(jobs):
     _, report = run_job(jobs, False, [{"source": "worker:3", "drop": 0.6}], {"job.step_count": 80})
     shares = {finding["subject"]: finding["applied_share"] for finding in report["bias_findings"]}

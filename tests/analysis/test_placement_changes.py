@@ -32,8 +32,8 @@ def test_handover_passes_in_either_order_of_logs_with_all_receipts_compared():
 @pytest.mark.parametrize(
     ("stop_step", "first_step", "is_activated", "expected_texts"),
     [
-        (30, 29, True, ["both accepted the message of worker:11 for step 29", "two processes"]),
-        (31, 30, True, ["both accepted the message of worker:11 for step 30", "two processes"]),
+        (30, 29, True, ["both accepted the message of worker:0 for step 29", "two processes"]),
+        (31, 30, True, ["both accepted the message of worker:0 for step 30", "two processes"]),
         (31, 31, True, ["two processes"]),
         (30, 30, False, ["two processes"]),
         (30, 31, True, ["released shard 2 at version 30, but server:6 continued from 31"]),
