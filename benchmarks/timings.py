@@ -69,7 +69,7 @@ def measure_model(directory: Path, model: str) -> dict[str, float]:
     def get_median(tag: str, field: str) -> float:
         return statistics.median(event[field] for event in events if event["event"] == tag)
 
-    metrics = [event["values"] for event in events if event["event"] == "metrics_logged"]
+    metrics = [event["values"] for event in events if event["event"] == "metrics"]
     peak_rss_kib = max((values.get("peak_rss_kib", 0) for values in metrics), default=0)
     return summarize_step_times(select_step_times(events)) | {
         "wait_ms": round(get_median("worker_step", "wait_ms"), 1),

@@ -43,7 +43,7 @@ def test_shards_stop_waiting_for_an_absent_worker_that_is_lost(kill_delay_s):
 
 
 def test_shards_stop_waiting_for_an_absent_worker_whose_data_has_ended():
-    workload = WorkloadOptions(stop_steps=(20, 0, 20))
+    workload = WorkloadOptions(stop_steps=(20, 0, 20), lag_factors={1: 20})
     config = create_config(SETTINGS | {"cluster.failure_timeout_s": 0.5})
     simulation = Simulation(Scenario(config=config, workload=workload))
     [slot] = simulation.cluster.select_slots("worker:1")

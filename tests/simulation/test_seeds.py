@@ -7,6 +7,7 @@ import pytest
 
 from ltps.config.schema import SyncSection, TransportSection
 from ltps.simulation import Simulation, generate_scenario
+from ltps.simulation.handover_generator import generate_handover_scenario
 from ltps.simulation.scenario import FaultKind, has_correlated_loss, is_congested
 
 SEEDS = range(200)
@@ -20,6 +21,7 @@ def test_seed_keeps_the_promises(seed):
 
 def test_seeds_cover_every_fault_kind_and_vary_every_data_plane_setting():
     scenarios = [generate_scenario(seed) for seed in SEEDS]
+    scenarios.append(generate_handover_scenario(0, has_relays=True))  # Run by test_relays.py.
     assert {fault.kind for item in scenarios for fault in item.faults} == set(get_args(FaultKind))
     for section, model in ("sync", SyncSection), ("transport", TransportSection):
         for key in model.model_fields:
