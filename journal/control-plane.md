@@ -74,6 +74,62 @@ server was lost after about 14 s. A cap was rejected, since it brings the false 
 The review also found that `account_closed` and `peer_unresponsive` were written on the event loop of
 every server, just when the stores call fsync. They are now buffered; the gain was not measured.
 
+## Correlated loss
+
+The 3e-11 above assumed independent loss. With `burst_length = 20`, a run of losses on a quiet path
+outlasts 15 heartbeats with probability 0.46, because runs are counted in datagrams.
+
+| Option | Result |
+|---|---|
+| Nodes repeat unanswered heartbeats 64 times | Rejected on paper: 2,048 workers would send a paused coordinator 650,000 datagrams/s |
+| A second path, through the launcher | Rejected on paper: each path gains only a factor of about 20 |
+| The coordinator probes silent members, doubling to 64 per tick within a budget | No loss in 60 simulated seconds at lengths 20 and 40. But behind a 1 Mbit/s link, 104,000 probes kept the queue full and the job never started |
+| Chosen: the same, delayed by twice the probes' round trip | The same detection; 4,900 probes, and the job runs |
+
+That link also showed that a download whose range took longer than its timeout was retried forever,
+each time behind the abandoned data. A late range now doubles the timeout.
+
+## The coordinator's CPU time
+
+`benchmarks.coordinator_load` with 512 workers, 64 servers and 128 launchers, on a machine with a load
+average near 40; one run each.
+
+| Change | Share of a core |
+|---|---|
+| Workers and launchers skip one tick per 100 workers (at most 10): 850 heartbeats/s instead of 1,800 | 35% |
+| Also: the socket is read every 14 ms while traffic is light, and lookups by slot use dictionaries | 13.5% |
+
+The cost was the wake-up, not the heartbeat. Combining heartbeats per host was rejected: a heartbeat
+also tests its own process's path, and a stopped launcher would take its workers with it.
+
+## Model checking the quorum
+
+`tests/recovery/quorum_model.py` drives `Catalog` and the stores' update function. Reading the code for
+it found three gaps; the tests plant each again, and the model finds them.
+
+- If the metadata held the newest record, it replaced quorum intersection. But a failed metadata write
+  blocks no checkpoint, so two erased disks could hide a saved one. Making every write mandatory was
+  rejected: a full etcd would stop all checkpoints. The shortcut is gone.
+- An imported copy emptied the voter sets, and trusted the metadata in the same way. Now only the first
+  write of each leader is mandatory, which is the one that invalidates a collected copy.
+- After an import, old stores could hold the same or a higher generation, and their record would mark
+  the new checkpoints as abandoned. Generations are now reserved in the metadata first.
+
+| After one saved checkpoint; always one more checkpoint | States, none violating |
+|---|---|
+| 3 stores, a new leader, a rollback | 18,873 |
+| The same, and an erased disk | 129,085 |
+| 2 voters of 3 stores, a new leader, a rollback, a voter change | 175,639 |
+| 2 voters of 3 stores, a new leader, two voter changes, an erased disk | 367,083 |
+| 2 voters of 3 stores, an import, two rollbacks | 28,979 |
+| 2 voters of 4 stores, a new leader, a rollback, a voter change | Unfinished after 25 minutes |
+
+## Progress and rollbacks
+
+Counting only steps above the highest so far was rejected: with a checkpoint interval above the stall
+timeout, one ordinary rollback would end the job. The job instead saves more often from its second
+rollback on, and stalls only if three rollbacks to one step span the timeout.
+
 ## Bugs that the simulator and a review found
 
 - Rebalancing directly after a checkpoint used store listings from before it, and ended a healthy job
