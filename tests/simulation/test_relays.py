@@ -51,3 +51,21 @@ def test_shards_stop_waiting_for_an_absent_worker_whose_data_has_ended():
     process, finish = slot.process, slot.process.node.finish
     process.node.finish = lambda *arguments: process.call_later(2, lambda _: finish(*arguments))
     assert "worker:1" in list_absent_workers(run_to_end(simulation))
+
+
+def test_no_step_exceeds_the_loss_limit_before_an_exited_worker_is_removed():
+    config = create_config(SETTINGS | {"data.scope": "worker"})
+    faults, workload = [Fault("kill", "worker:1", 2)], WorkloadOptions(compute_s=0.01)
+    scenario = Scenario(config=config, workload=workload, faults=faults, has_launchers=False)
+    assert run_to_end(Simulation(scenario)).get_records("readers_changed")[0]["step"] <= 2
+
+
+def test_relay_logs_a_late_message_that_it_accepts_after_the_last_step():
+    config = create_config(SETTINGS | {"job.step_count": 8})
+    simulation = Simulation(Scenario(config=config, faults=[Fault("kill", "worker:1")]))
+    simulation.run_until_version(6)
+    simulation.scheduler.call_later(
+        0.05, simulation.faults.inject_fault, Fault("pause", "worker:1", 0.5)
+    )
+    closes = run_to_end(simulation).get_records("step_closed")
+    assert (closes[-1]["hop"], closes[-1]["step"]) == ("relay", 8)

@@ -17,6 +17,9 @@ from ltps.link.interfaces import Address, ChunkBatch, Message, NodeContext, Peer
 from ltps.logs.exchange_events import DiscardReason
 from ltps.tensors.layout import Layout
 
+REMOVAL_TIMEOUT_COUNT = 3
+"""In failure timeouts. A server announces no removal that precedes the relay's subscription."""
+
 
 class RelayNode:
     def __init__(self, node_context: NodeContext, address: Address) -> None:
@@ -27,6 +30,9 @@ class RelayNode:
         self._connected_workers: set[PeerId] = set()
         self._workers: dict[PeerId, Peer] = {}
         """Those of `_connected_workers` that belong to the generation."""
+        self._removal_times: dict[PeerId, float | None] = {}
+        """For the workers that have exited but are still members; `poll` sets the time."""
+        self._now = 0.0
         self._initial_workers: frozenset[PeerId] = frozenset()
         self._context: DataContext
         self._aggregator: Aggregator | None = None
@@ -36,13 +42,27 @@ class RelayNode:
         self._connected_workers.add(peer_id)
 
     def remove_worker(self, peer_id: PeerId) -> None:
+        """Handle a worker's exit. It counts as absent until the coordinator has removed it.
+
+        Otherwise steps would exceed the loss limit, before its partition has another reader.
+        """
         self._connected_workers.discard(peer_id)
-        if not (self._workers.pop(peer_id, None) and self._aggregator):
-            return
-        self._update_clients(self._aggregator)
-        service = self._aggregator.service
+        if peer_id in self._workers:
+            self._removal_times[peer_id] = None
+            self._exit_without_workers()
+
+    def _remove_member(self, peer_id: PeerId) -> None:
+        self._connected_workers.discard(peer_id)
+        self._removal_times.pop(peer_id, None)
+        if self._workers.pop(peer_id, None) and self._aggregator:
+            self._update_clients(self._aggregator)
+            self._exit_without_workers()
+
+    def _exit_without_workers(self) -> None:
+        service = self._aggregator and self._aggregator.service
+        senders = service.receiver.senders if service else {}
         # The servers may not know of a joining worker yet, and then fence this process.
-        if not (service and any(item.is_established for item in service.receiver.senders.values())):
+        if not any(senders[key].is_established for key in senders.keys() & self._connected_workers):
             self._close_aggregator("shutdown")
             self.outcome = Outcome(ExitCode.EVICTED, "its workers have exited")
 
@@ -52,8 +72,10 @@ class RelayNode:
 
     def _close_aggregator(self, reason: DiscardReason) -> None:
         if self._aggregator:
+            if (service := self._aggregator.service) and service.receiver.has_accepted_messages:
+                service.receiver.close_without_senders(self._now)  # Logs their receipts.
             self._aggregator.close_account(reason)
-        self._aggregator, self._workers = None, {}
+        self._aggregator, self._workers, self._removal_times = None, {}, {}
 
     def _handle_assignment(self, source: PeerId, message: RelayAssignment, now: float) -> None:
         assignment = message.assignment
@@ -61,6 +83,11 @@ class RelayNode:
             return
         if self._aggregator and assignment.generation > self._context.generation:
             self._close_aggregator("rollback")
+        for peer_id in list(self._removal_times):
+            if self._workers.get(peer_id) not in assignment.workers:
+                self._remove_member(peer_id)
+        if self.outcome:
+            return
         worker_count = len(self._workers)
         for worker in assignment.workers:
             if worker.peer_id in self._connected_workers:
@@ -99,7 +126,7 @@ class RelayNode:
             return
         for item in self._context.open_bundle(source, message) if self._aggregator else ():
             if isinstance(item, WorkerRemoved):
-                self.remove_worker(item.peer_id)
+                self._remove_member(item.peer_id)
             elif isinstance(item, Reply) and self._aggregator:
                 self._aggregator.handle_reply(source, item, now)
             elif isinstance(item, Request) and self._aggregator:
@@ -111,6 +138,13 @@ class RelayNode:
                 self._aggregator.handle_chunks(source, key, run, now)
 
     def poll(self, now: float) -> float:
+        self._now = now
+        for peer_id, removal_time in list(self._removal_times.items()):
+            if removal_time is None:
+                timeout_s = self._node_context.config.cluster.failure_timeout_s
+                self._removal_times[peer_id] = now + REMOVAL_TIMEOUT_COUNT * timeout_s
+            elif removal_time <= now:
+                self._remove_member(peer_id)
         if self._aggregator is None:
             return math.inf
         try:
@@ -120,4 +154,4 @@ class RelayNode:
             self.outcome = Outcome(ExitCode.FAILED, str(error))
             return math.inf
         self._context.outbox.send_pending()
-        return timer
+        return min([timer, *filter(None, self._removal_times.values())])
