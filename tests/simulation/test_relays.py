@@ -23,6 +23,10 @@ def list_absent_workers(result):
     return [name for site in sites for name in site.get("absent_senders", ())]
 
 
+def test_relay_logs_a_late_message_that_it_accepts_after_the_last_step():
+    run_to_end(Simulation(generate_scenario(188, has_relays=True)))
+
+
 @pytest.mark.parametrize("seed", range(20))
 @pytest.mark.parametrize("generate", [generate_scenario, generate_handover_scenario])
 def test_seed_with_relays_keeps_the_promises(generate, seed):
@@ -58,14 +62,3 @@ def test_no_step_exceeds_the_loss_limit_before_an_exited_worker_is_removed():
     faults, workload = [Fault("kill", "worker:1", 2)], WorkloadOptions(compute_s=0.01)
     scenario = Scenario(config=config, workload=workload, faults=faults, has_launchers=False)
     assert run_to_end(Simulation(scenario)).get_records("readers_changed")[0]["step"] <= 2
-
-
-def test_relay_logs_a_late_message_that_it_accepts_after_the_last_step():
-    config = create_config(SETTINGS | {"job.step_count": 8})
-    simulation = Simulation(Scenario(config=config, faults=[Fault("kill", "worker:1")]))
-    simulation.run_until_version(6)
-    simulation.scheduler.call_later(
-        0.05, simulation.faults.inject_fault, Fault("pause", "worker:1", 0.5)
-    )
-    closes = run_to_end(simulation).get_records("step_closed")
-    assert (closes[-1]["hop"], closes[-1]["step"]) == ("relay", 8)

@@ -2,9 +2,13 @@
 
 A version is either whole values, or deltas from the previous version. A shard's deltas apply once
 and in order, so every receiver's copy is bit-identical to the shard's own.
+
+A worker applies chunks as they arrive, so its rows can be newer than their shard's version. Other
+receivers pass their copy on to subscribers, and apply only complete versions.
 """
 
 import numpy as np
+from numba import njit
 
 from ltps.exchange.chunk_collector import ChunkCollector
 from ltps.exchange.chunk_writer import NO_FEEDBACK, Bucket, ChunkWriter, Feedback
@@ -13,6 +17,21 @@ from ltps.exchange.context import DataContext
 from ltps.link.interfaces import ChunkBatch
 from ltps.tensors.codec import ADAPTIVE, FP32
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout, Values
+from ltps.tensors.memory import NO_ALLOCATION
+
+
+@njit("void(i8[::1], i8[::1], i8, b1, f4[:, ::1])", cache=True, nogil=True, **NO_ALLOCATION)
+def _prepare_rows(
+    positions: Ids, row_versions: Ids, version: int, is_replaced: bool, values: Values
+) -> None:
+    """Give the rows `version`, and set the positions of those that already have it to -1."""
+    for index, position in enumerate(positions):
+        if row_versions[position] >= version:
+            positions[index] = -1
+            continue
+        row_versions[position] = version
+        for column in range(DENSE_WIDTH if is_replaced else 0):
+            values[position, column] = 0
 
 
 def allocate_dense_rows(layout: Layout, shards: list[int]) -> tuple[Values, int]:
@@ -34,6 +53,7 @@ class DenseCopy:
         self._context = context
         self.values, self._id_divisor = allocate_dense_rows(context.layout, shards)
         self.versions = dict.fromkeys(shards, -1)
+        self._row_versions = np.full(len(self.values), -1)
         self._ids = {shard: list_dense_rows(context.layout, shard) for shard in shards}
         self._collectors: dict[int, dict[tuple[int, int], ChunkCollector]] = {
             shard: {} for shard in shards
@@ -47,28 +67,34 @@ class DenseCopy:
         """Apply the versions that `chunks` complete. Return those of `chunks` that are new."""
         if key.message_id <= self.versions.get(key.shard, key.message_id):
             return None
-        collectors = self._collectors[key.shard]
-        if not (collector := collectors.get((key.message_id, key.kind))):
-            collector = collectors[key.message_id, key.kind] = ChunkCollector()
+        collectors, collector_key = self._collectors[key.shard], (key.message_id, key.kind)
+        if not (collector := collectors.get(collector_key)):
+            collector = collectors[collector_key] = ChunkCollector()
         new_chunks = collector.add_chunks(chunks)
+        if self._context.identity.role == "worker" and self._can_apply(key.shard, *collector_key):
+            self._apply_chunks(*collector_key, collector)
         block_count = len(self._ids[key.shard])
         for version, kind in sorted(collectors) if collector.block_count == block_count else ():
-            is_next = kind == ChunkKind.DENSE_VALUES or version == self.versions[key.shard] + 1
+            is_next = self._can_apply(key.shard, version, kind)
             if version <= self.versions[key.shard]:
                 del collectors[version, kind]
             elif is_next and collectors[version, kind].block_count == block_count:
-                self._apply_version(key.shard, kind, collectors.pop((version, kind)).batches)
+                self._apply_chunks(version, kind, collectors.pop((version, kind)))
                 self.versions[key.shard] = version
         return new_chunks
 
-    def _apply_version(self, shard: int, kind: int, batches: list[ChunkBatch]) -> None:
+    def _can_apply(self, shard: int, version: int, kind: int) -> bool:
+        return kind == ChunkKind.DENSE_VALUES or version == self.versions[shard] + 1
+
+    def _apply_chunks(self, version: int, kind: int, collector: ChunkCollector) -> None:
+        batches, collector.batches = collector.batches, []
         widths = self._context.stripes.widths
         for batch in batches:
             positions = read_keys(batch.payloads, widths, 0)[1]
             if self._id_divisor > 1:
                 positions //= self._id_divisor
-            if kind == ChunkKind.DENSE_VALUES:
-                self.values[positions] = 0
+            is_replaced = kind == ChunkKind.DENSE_VALUES
+            _prepare_rows(positions, self._row_versions, version, is_replaced, self.values)
             add_values(batch.payloads, widths, 1.0, self.values, positions)
 
     def set_version(self, shard: int, version: int, values: Values, is_exact: bool) -> ChunkBatch:

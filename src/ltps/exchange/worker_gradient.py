@@ -1,6 +1,9 @@
 """A worker's gradient for one step."""
 
-from dataclasses import dataclass
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+import numpy as np
 
 from ltps.tensors.layout import Ids, Values
 
@@ -12,3 +15,10 @@ class Gradient:
     dense_rows: Ids
     dense_values: Values
     tables: dict[str, tuple[Ids, Values]]
+    dense_views: list[tuple[int, Values]] = field(default_factory=list)
+    """Further dense rows, which are not copied into `dense_values`: the first id and the values."""
+
+    def iterate_dense_parts(self) -> Iterator[tuple[Ids, Values]]:
+        yield self.dense_rows, self.dense_values
+        for first_row, values in self.dense_views:
+            yield np.arange(first_row, first_row + len(values)), values

@@ -114,7 +114,7 @@ class _DryRunClient(WorkerClient):
         rows = {
             self._layout.table_segments[name]: ids for name, (ids, _) in gradient.tables.items()
         }
-        rows[DENSE_SEGMENT] = gradient.dense_rows
+        rows[DENSE_SEGMENT] = np.concatenate([ids for ids, _ in gradient.iterate_dense_parts()])
         for segment, ids in rows.items():
             self._hot_rows[segment] = np.intersect1d(self._previous_rows.get(segment, ids[:0]), ids)
             self._union_rows[segment] = np.union1d(self._union_rows[segment], ids)

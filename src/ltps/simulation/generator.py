@@ -46,6 +46,7 @@ def generate_scenario(seed: int, has_relays: bool = False) -> Scenario:
     settings = _draw_settings(rng)
     if has_relays:
         settings["transport.host_relay"] = True
+        settings["sync.min_hot_row_count"] = 0 if seed % 5 else 4
         site_count = len(settings["cluster.sites"])
         settings["cluster.worker_count"] = rng.choice([2 * site_count, 2 * site_count + 1, 9])
     worker_count = settings["cluster.worker_count"]

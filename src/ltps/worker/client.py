@@ -17,6 +17,7 @@ from ltps.exchange.worker_gradient import Gradient
 from ltps.link.interfaces import Peer
 from ltps.tensors.layout import Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, ModelSpec
+from ltps.worker.array_spool import ArraySpool
 from ltps.worker.child_processes import configure_child_processes
 from ltps.worker.control import WorkerControl
 from ltps.worker.node import StepStart, WorkerNode
@@ -104,9 +105,10 @@ class WorkerClient:
         initial_state: WorkerState | None = None,
     ) -> Layout:
         if not self.is_restarting:
+            values = ArraySpool(initial_values if self._node.control.saved_step is None else {})
             self._layout: Layout = self._run_operation(
                 lambda set_result, _: set_result(
-                    self._node.declare_model(model, initial_values, data_scope, initial_state)
+                    self._node.declare_model(model, values, data_scope, initial_state)
                 )
             )
         elif model != self._layout.model:

@@ -1,7 +1,7 @@
 """The control plane of a worker process."""
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 import numpy as np
 
@@ -30,10 +30,10 @@ class InitialValueSource:
     """Serves initial values as the parts of a checkpoint. `read_range` runs on the executor."""
 
     def __init__(
-        self, layout: Layout, values: dict[str, np.ndarray], state: WorkerState | None
+        self, layout: Layout, values: Mapping[str, np.ndarray], state: WorkerState | None
     ) -> None:
         self._layout = layout
-        self._values = {name: np.array(array) for name, array in values.items()}
+        self._values = values
         self._state = state
         self._open_parts: dict[str, bytes] = {}
 
@@ -90,11 +90,11 @@ class WorkerControl(ScriptSession):
     def declare_model(
         self,
         model: ModelSpec,
-        initial_values: dict[str, np.ndarray],
+        initial_values: Mapping[str, np.ndarray],
         data_scope: DataScope,
         initial_state: WorkerState | None = None,
     ) -> None:
-        """Until a checkpoint is saved, a copy of `initial_values` is kept for rollbacks."""
+        """Until a checkpoint is saved, `initial_values` is kept for rollbacks, without a copy."""
         if self.saved_step is None:
             layout = Layout(model, self._context.config.cluster.shard_count)
             self._initial_values = InitialValueSource(layout, initial_values, initial_state)

@@ -4,7 +4,7 @@ The caller has at most one outstanding `begin_step`, `pull_rows` or `finish`.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
 import numpy as np
@@ -96,7 +96,7 @@ class WorkerNode:
     def declare_model(
         self,
         model: ModelSpec,
-        initial_values: dict[str, np.ndarray],
+        initial_values: Mapping[str, np.ndarray],
         data_scope: DataScope,
         initial_state: WorkerState | None = None,
     ) -> Layout:
