@@ -139,7 +139,7 @@ class ClientTable:
         sender.is_joining = request.next_step is None and not is_aggregator
         if request.next_step is not None:
             sender.first_step, sender.is_established = request.next_step, True
-            sender.last_ended_step = request.next_step - 1
+            sender.min_step, sender.last_ended_step = request.next_step, request.next_step - 1
         elif is_aggregator or not context.config.sync.staleness_bound:
             # A late message would be refused, so steps wait for the client from first_step on.
             sender.first_step, sender.is_established = first_step, True

@@ -8,6 +8,8 @@ Invariants:
   backlog. Only the receiver's statement that it did not accept a chunk lets it be sent again.
 - No chunk is older than `staleness_bound` relative to its message's step.
 - End markers leave in the order of their steps.
+- A step and an index denote one chunk, also after a change of route: the new receiver may be in
+  the same process as the old one, and get the old one's delayed datagrams.
 """
 
 import functools
@@ -101,25 +103,26 @@ class GradientSender:
         return False
 
     def connect_receiver(self, receiver: PeerId) -> None:
+        """Send the messages without a receipt again, with the same chunk indices."""
         self._receiver = receiver
+        for message in self._sent.values():
+            batches, message.batches, message.chunk_count = message.batches, [], 0
+            self._send_batches(message, batches, Priority.GRADIENTS)
+        self._send_due_markers()
         self._send_queued_messages()
 
     def disconnect_receiver(self, is_lost: bool) -> None:
-        """Queue the messages without a receipt again, except what a lost receiver may have used."""
+        """Keep the messages without a receipt, except what a lost receiver may have used."""
         self._receiver = None
-        for message in reversed(self._sent.values()):
+        for step, message in self._sent.items():
             batches = [ChunkBatch(item.payloads.copy(), item.lengths) for item in message.batches]
             if is_lost and message.sent_marker:
                 self._context.events.emit(
-                    MessageAbandoned(self._context.generation, self._shard, message.step)
+                    MessageAbandoned(self._context.generation, self._shard, step)
                 )
                 self._discard_chunks(batches, "lost_server")
                 batches = []
-            if message.marker:
-                self._queued.appendleft((message.marker, batches))
-            else:
-                self._backlog += batches
-        self._sent = {}
+            self._sent[step] = _Message(step, message.marker, batches, sum(map(len, batches)))
 
     def queue_message(self, marker: EndMarker, batches: list[ChunkBatch]) -> None:
         decay = 1 - 1 / DISCARD_WINDOW_STEP_COUNT
@@ -131,15 +134,16 @@ class GradientSender:
     def amend_message(self, marker: EndMarker, batches: list[ChunkBatch]) -> None:
         """Add `batches` to the message of `marker.step` if it has no receipt, else defer them."""
         batches = self._add_to_account(batches)
+        # A flush that waits for receipts is queued, and in `_sent` without a marker.
+        for index, (queued_marker, queued_batches) in enumerate(self._queued):
+            if queued_marker.step == marker.step:
+                self._queued[index] = marker, queued_batches + batches
+                return
         if message := self._sent.get(marker.step):
             message.marker = marker
             self._send_batches(message, batches, Priority.GRADIENTS)
             self._send_due_markers()
             return
-        for index, (queued_marker, queued_batches) in enumerate(self._queued):
-            if queued_marker.step == marker.step:
-                self._queued[index] = marker, queued_batches + batches
-                return
         self._backlog += batches
 
     def defer_chunks(self, chunks: ChunkBatch) -> None:
@@ -190,10 +194,6 @@ class GradientSender:
                 return
             self._queued.popleft()
             message.marker, batches = marker, self._take_backlog(marker.step) + batches
-            if not batches and not message.chunk_count and marker.worker_count:
-                # The loss limit counts chunks, so a worker without any would have no weight in it.
-                key = ChunkKind.GRADIENT, self._context.generation, self._shard, marker.step
-                batches = [create_empty_chunk(MessageKey(*key))]
             self._send_batches(message, batches, Priority.GRADIENTS)
             if not batches:
                 self._send_due_markers()
@@ -201,14 +201,19 @@ class GradientSender:
     def _send_batches(
         self, message: _Message, batches: list[ChunkBatch], priority: Priority
     ) -> None:
+        if not (batches or message.chunk_count) and message.marker and message.marker.worker_count:
+            # The loss limit counts chunks, so a worker without any would have no weight in it.
+            key = ChunkKind.GRADIENT, self._context.generation, self._shard, message.step
+            batches = [create_empty_chunk(MessageKey(*key))]
         on_sent = functools.partial(self._handle_sent_batch, message)
         for batch in batches:
             _number_chunks(batch.payloads, message.step, message.chunk_count)
             message.batches.append(batch)
             message.chunk_count += len(batch.lengths)
-            message.unsent_batch_count += 1
-            self._account.sent_chunk_count += len(batch.lengths)
-            self._context.outbox.add_chunks(self._receiver or b"", batch, priority, False, on_sent)
+            if self._receiver:
+                message.unsent_batch_count += 1
+                self._account.sent_chunk_count += len(batch.lengths)
+                self._context.outbox.add_chunks(self._receiver, batch, priority, False, on_sent)
 
     def _handle_sent_batch(self, message: _Message) -> None:
         message.unsent_batch_count -= 1
@@ -281,7 +286,8 @@ class GradientSender:
         """Stop sending. Chunks without a receipt count as discarded, though some may be applied."""
         self.disconnect_receiver(is_lost=False)
         batches = self._backlog + [batch for _, queued in self._queued for batch in queued]
-        self._backlog, self._queued = [], deque()
+        batches += [batch for message in self._sent.values() for batch in message.batches]
+        self._backlog, self._queued, self._sent = [], deque(), {}
         self._discard_chunks(batches, reason)
 
     def _discard_chunks(self, batches: list[ChunkBatch], reason: DiscardReason) -> None:

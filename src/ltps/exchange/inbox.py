@@ -33,6 +33,8 @@ class Sender:
     """False while no step waits for a rejoining worker, because its first message may be late."""
     is_joining: bool = False
     """Whether its next `Join` sets `first_step`."""
+    min_step: int = 0
+    """Chunks of earlier steps are delayed datagrams for a previous receiver in this process."""
     stop_step: float = math.inf
     last_ended_step: int = -1
     last_marked: "IncomingMessage | None" = None
@@ -102,8 +104,8 @@ class Inbox:
 
     def _is_sealed(self, sender: Sender, step: int) -> bool:
         """End markers arrive in order, so a step up to the last marked one has had its marker."""
-        last_marked = sender.last_marked
-        return last_marked is not None and step <= last_marked.step and step not in sender.messages
+        stop_step = sender.last_marked.step + 1 if sender.last_marked else sender.min_step
+        return step < stop_step and step not in sender.messages
 
     def _get_message(self, sender: Sender, step: int) -> IncomingMessage:
         if step not in sender.messages:

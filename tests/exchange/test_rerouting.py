@@ -1,0 +1,111 @@
+"""Chunks that are still in flight when a server changes from aggregator to shard, or back."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from ltps.exchange.chunk_writer import Bucket, ChunkWriter
+from ltps.exchange.chunks import ChunkKind
+from ltps.exchange.dense_copy import DenseCopy
+from ltps.exchange.gradient_sender import GradientSender
+from ltps.exchange.messages import Bundle, EndMarker, Receipt, Subscribe
+from ltps.exchange.service import Service
+from ltps.link.interfaces import ChunkBatch
+from ltps.logs.exchange_events import GradientAccount
+from ltps.tensors.codec import FP32
+from tests.exchange.support import create_context
+
+
+class Connection:
+    """A sender and a shard's service in one process. The test delivers their traffic."""
+
+    def __init__(self):
+        self.context = context = create_context()
+        self.peer_id = context.network.peer_id = context.identity.peer_id
+        context.events = SimpleNamespace(emit=lambda event: None)
+        self.sender = GradientSender(context, 0, GradientAccount())
+        self.sender.connect_receiver(self.peer_id)
+
+    def encode_row(self, row, step):
+        writer = ChunkWriter(self.context, ChunkKind.GRADIENT, [Bucket(0, 0, 0, step, FP32, FP32)])
+        stripes, ids = self.context.stripes.list_keys(1, np.array([row]))
+        writer.add_blocks(stripes, ids, 0 * ids, np.ones((1, 8), np.float32), 0 * ids)
+        return writer.build_messages()[0]
+
+    def take_traffic(self):
+        """Return copies of the chunks that were sent, and the end markers."""
+        outbox = self.context.outbox
+        outbox.send_pending()
+        items, outbox.local_items = outbox.local_items, []
+        batches = [item for item in items if isinstance(item, ChunkBatch)]
+        messages = [entry for item in items if isinstance(item, Bundle) for entry in item.messages]
+        return (
+            [ChunkBatch(batch.payloads.copy(), batch.lengths) for batch in batches],
+            [message for message in messages if isinstance(message, EndMarker)],
+        )
+
+    def reconnect_sender(self):
+        self.sender.disconnect_receiver(is_lost=False)
+        self.sender.connect_receiver(self.peer_id)
+
+    def close_step(self, step, delayed_batches):
+        """Return a new service's sum by row, after `delayed_batches` and the pending traffic."""
+        context, (batches, markers) = self.context, self.take_traffic()
+        service = Service(context, 0, "shard", step, DenseCopy(context, [0]), None)
+        service.clients.set_clients([context.identity], ())
+        service.handle_request(self.peer_id, Subscribe(0, context.identity, step, None, 0), 0.0)
+        for batch in delayed_batches + batches:
+            for key, chunks in context.split_runs(batch):
+                service.handle_chunks(self.peer_id, key, chunks, 0.0)
+        for marker in markers:
+            service.handle_request(self.peer_id, marker, 0.0)
+        closed = service.receiver.poll(1.0)
+        assert closed, f"step {step} did not close"
+        table = closed.gradient.critical
+        return dict(zip(table.ids.tolist(), table.values[:, 0].tolist(), strict=False))
+
+
+@pytest.mark.parametrize("has_marker", [True, False])
+def test_delayed_chunk_of_a_rerouted_message_counts_once(has_marker):
+    connection = Connection()
+    sender = connection.sender
+    sender.queue_message(EndMarker(0, 0), [connection.encode_row(10, 0)])
+    connection.take_traffic()
+    if has_marker:
+        sender.queue_message(EndMarker(0, 1), [connection.encode_row(11, 1)])
+    else:
+        sender.defer_chunks(connection.encode_row(11, 0))
+        sender.send_backlog(1)
+    delayed_batches, _ = connection.take_traffic()
+    sender.handle_receipt(Receipt(0, 0, 1, [0], 0, 0))
+    connection.reconnect_sender()
+    if not has_marker:
+        sender.queue_message(EndMarker(0, 1), [])
+    sums = connection.close_step(1, delayed_batches)
+    assert sums[11] == 1
+    sender.queue_message(EndMarker(0, 2), [])
+    assert sums.get(10, 0) + connection.close_step(2, []).get(10, 0) == 1
+
+
+def test_delayed_chunk_of_a_sealed_message_does_not_block_the_last_step():
+    connection = Connection()
+    sender = connection.sender
+    sender.queue_message(EndMarker(0, 0), [connection.encode_row(10, 0)])
+    delayed_batches, _ = connection.take_traffic()
+    sender.handle_receipt(Receipt(0, 0, 1, [0], 0, 0))
+    connection.reconnect_sender()
+    sender.queue_message(EndMarker(0, 1, is_flush=True), [connection.encode_row(11, 1)])
+    assert connection.close_step(1, delayed_batches) == {10: 1, 11: 1}
+
+
+def test_amended_flush_waits_for_earlier_receipts():
+    connection = Connection()
+    sender = connection.sender
+    sender.queue_message(EndMarker(0, 0), [connection.encode_row(10, 0)])
+    connection.take_traffic()
+    sender.queue_message(EndMarker(0, 1, is_flush=True), [connection.encode_row(11, 1)])
+    sender.amend_message(EndMarker(0, 1, is_flush=True), [connection.encode_row(12, 1)])
+    assert connection.take_traffic() == ([], [])
+    sender.handle_receipt(Receipt(0, 0, 1, [0], 0, 0))
+    assert connection.close_step(1, []) == {10: 1, 11: 1, 12: 1}
