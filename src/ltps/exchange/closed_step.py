@@ -64,7 +64,7 @@ def combine_markers(
         step,
         select_hyperparameters(messages, step),
         sorted({segment for message in messages for segment in message.marker.segments}),
-        is_flush=all(marker.is_flush for marker in markers),
+        is_flush=all(marker.is_flush for marker in markers) if markers else not worker_count,
         is_urgent=any(marker.is_urgent for marker in markers),
         norm_limit=norm_limits[-1] if norm_limits else None,
         worker_count=worker_count,

@@ -164,7 +164,9 @@ class GradientReceiver:
         if self.get_timer() > now:
             return None
         self._has_changed = False
-        is_expired = now >= self._timer.expiry_time
+        # Workers skip a step that every shard has closed, so their relay must not wait for it.
+        is_skipped = self._hop == "relay" and self.open_step + 1 < self._empty_step_limit
+        is_expired = is_skipped or now >= self._timer.expiry_time
         statuses = [
             measure_site(site, senders, self.open_step)
             for site, senders in self._expected.items()
@@ -174,6 +176,8 @@ class GradientReceiver:
             self._evaluation_time = now
         if self.open_step >= (self._context.config.job.step_count or math.inf):
             return None
+        if is_skipped:
+            return self._close_step(statuses, now)
         ready_count = sum(self._evaluate_site(status, is_expired) for status in statuses)
         if ready_count < len(self._expected) or (self._is_flushing and self._has_late_messages()):
             return None

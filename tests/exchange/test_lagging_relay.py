@@ -1,0 +1,30 @@
+"""A relay whose steps the shards close without it, on real processes."""
+
+import signal
+
+from tests.exchange.test_relay import COUNTING_SCRIPT
+
+SETTINGS = {
+    "job.step_count": 150,
+    "cluster.worker_count": 4,
+    "cluster.failure_timeout_s": 30,
+    "cluster.stall_timeout_s": 60,
+    "sync.loss_limit": 0.6,
+    "sync.step_deadline_ms": 500,
+}
+
+
+def test_paused_host_contributes_again_after_its_workers_skip_steps(jobs):
+    job_file = jobs.write_job(COUNTING_SCRIPT, SETTINGS)
+    job = jobs.start_node(job_file, "first", worker_count=2, server_count=2, run_coordinator=True)
+    host = jobs.start_node(job_file, "second", worker_count=2)
+    job.wait_for_step(5)
+    host.signal_host(signal.SIGSTOP)
+    job.wait_for_step(70)
+    host.signal_host(signal.SIGCONT)
+    job.wait_for_exit()
+    assert job.read_events("steps_skipped") and not job.read_events("node_lost")
+    counts = job.load_model()["counters"].reshape(150, 4).round()
+    assert counts.max() == 1
+    assert counts[-40:].mean(axis=0).min() > 0.9
+    job.verify_logs()
