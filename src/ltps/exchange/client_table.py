@@ -19,6 +19,7 @@ from ltps.exchange.messages import (
     WorkersRelayed,
 )
 from ltps.link.interfaces import Peer, PeerId
+from ltps.logs.exchange_events import AggregatorLost
 
 
 class RejoinHistory(msgspec.Struct):
@@ -63,6 +64,11 @@ class ClientTable:
             if peer_id in self._routed or sender in used_relays:
                 continue
             if peer_id not in context.server_ids:
+                if (peer := sender.peer).role == "server":
+                    step = min(sender.last_ended_step + 1, self._receiver.open_step)
+                    context.events.emit(
+                        AggregatorLost(context.generation, self._shard, step, peer.name, peer.site)
+                    )
                 self._remove_sender(peer_id)
                 context.outbox.add_message(peer_id, Unsubscribed(self._shard))
             elif peer_id not in self._departing:
