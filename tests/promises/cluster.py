@@ -11,10 +11,11 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from tests.promises.checks import PromiseChecker
-from tests.promises.history import History
-from tests.promises.record import THROTTLE_FILE_NAME, WORKER_COUNT
+from tests.promises.claims import collect_claims, write_claims
+from tests.promises.record import THROTTLE_FILE_NAME
 from tests.support.jobs import Job, JobRunner, Settings, run_ltps, wait_until
 
+WORKER_COUNT = 6
 SITES = ["a", "b", "c"]
 SIGTERM_EXIT_CODE = 143
 OUTAGE_DURATIONS_S = (0.5, 2, 3, 4, 7)
@@ -37,7 +38,6 @@ class TracedCluster:
         self._record_directory = jobs.directory / "record"
         self._record_directory.mkdir()
         self._settings = {
-            "job.arguments": [Path(__file__).parents[2], self._record_directory],
             "job.evaluation_script": Path(__file__).with_name("evaluate.py"),
             "cluster.worker_count": WORKER_COUNT,
             "cluster.shard_count": 3,
@@ -45,6 +45,7 @@ class TracedCluster:
             "cluster.stall_timeout_s": 90,
             "checkpoint.interval_s": 1,
             **settings,
+            "job.arguments": [self._record_directory, *settings.get("job.arguments", ())],
         }
         self._job_file = jobs.write_job(Path(__file__).with_name("train.py"), self._settings)
         self._hosts: dict[str, Job] = {}
@@ -53,7 +54,8 @@ class TracedCluster:
     def run_job(self, failures: Sequence[Callable[["TracedCluster"], None]] = ()) -> Job:
         """Inject `failures` in turn, each after a new checkpoint, until the job finishes."""
         throttle_path = self._record_directory / THROTTLE_FILE_NAME
-        throttle_path.touch()
+        if failures:
+            throttle_path.touch()
         self._start_hosts()
         self._hosts["a"].wait_for_step(0)
         for inject_failure in failures:
@@ -64,46 +66,16 @@ class TracedCluster:
                 f"{time.time():.2f} {inject_failure.__name__} {self._saved_steps[-1]}", flush=True
             )
             inject_failure(self)
-        throttle_path.unlink()
+        throttle_path.unlink(missing_ok=True)
         self._hosts["a"].wait_for_exit()
         return self._hosts["a"]
 
     def create_checker(self) -> PromiseChecker:
-        history = History(self._record_directory, self._settings["job.step_count"])
-        events = self._hosts["a"].read_events("step_closed")
-        site_counts = {
-            (event["generation"], item["site"], event["shard"], event["hop"], event["step"]): item
-            for event in events
-            for item in event["sites"]
-        }
-        empty_steps = [
-            (event["generation"], event["shard"], event["step"])
-            for event in events
-            if event["hop"] == "shard" and event["hyperparameter_checksum"] is None
-        ]
-        return PromiseChecker(
-            history,
-            self._settings,
-            self._saved_steps,
-            self._read_shard_sites(),
-            site_counts,
-            empty_steps,
-        )
-
-    def _read_shard_sites(self) -> dict[tuple[int, int], str]:
-        job = self._hosts["a"]
-        server_sites = {
-            event["name"]: event["node_site"] for event in job.read_events("node_joined")
-        }
-        # A killed process loses its last events, so both the coordinator's and the servers' count.
-        return {
-            (event["generation"], shard): server_sites[f"server:{index}"]
-            for event in job.read_events("generation_started")
-            for shard, index in enumerate(event["shard_servers"])
-        } | {
-            (event["generation"], event["shard"]): event["site"]
-            for event in job.read_events("shard_restored")
-        }
+        claims = collect_claims(self._hosts["a"].output_directory)
+        write_claims(self._record_directory, claims)
+        checker = PromiseChecker(self._record_directory, claims)
+        checker.saved_steps = self._saved_steps
+        return checker
 
     def find_replica_sites(self) -> dict[tuple[str, bytes], set[str]]:
         """Return the sites that store the final checkpoint's files, by name and content."""
@@ -126,6 +98,8 @@ class TracedCluster:
                 self._job_file, faults=faults, command_prefix=self._command_prefix
             )
             return
+        settings = self._settings
+        server_count = settings.get("cluster.server_count", settings["cluster.shard_count"])
         for site in self._random.sample(SITES, len(SITES)):
             if site not in self._hosts or self._hosts[site].process.poll() is not None:
                 self._hosts[site] = jobs.start_node(
@@ -133,8 +107,8 @@ class TracedCluster:
                     f"output-{site}",
                     *("--data-directory", jobs.directory / f"data-{site}"),
                     site=site,
-                    worker_count=WORKER_COUNT // len(SITES),
-                    server_count=self._settings["cluster.shard_count"] // len(SITES),
+                    worker_count=settings["cluster.worker_count"] // len(SITES),
+                    server_count=server_count // len(SITES),
                     run_coordinator=site == "a",
                     faults=faults,
                 )
@@ -189,6 +163,26 @@ class TracedCluster:
     def kill_server(self) -> None:
         self._signal_node(self._choose_node("server"), signal.SIGKILL)
 
+    def kill_relay(self) -> None:
+        self._signal_node(self._choose_node("relay"), signal.SIGKILL)
+
+    def kill_aggregator(self) -> None:
+        """Kill a server without a shard."""
+        placement = [item for item in self._hosts["a"].read_events() if "shard_servers" in item][-1]
+        spares = [
+            node
+            for node in self._get_status()["nodes"]
+            if node["role"] == "server" and node["index"] not in placement["shard_servers"]
+        ]
+        self._signal_node(self._random.choice(spares), signal.SIGKILL)
+
+    def drain_server(self) -> None:
+        """Drain a server and restart it, so that it takes work again."""
+        node, directory = self._choose_node("server"), self._hosts["a"].output_directory
+        result = run_ltps("drain", directory, f"server:{node['index']}", expected_exit_code=None)
+        assert result.returncode == 0 or self._get_status()["state"] == "finished", result.stderr
+        self._signal_node(node, signal.SIGKILL)
+
     def kill_coordinator(self) -> None:
         self._signal_node(self._choose_node("coordinator"), signal.SIGKILL)
 
@@ -220,6 +214,9 @@ class TracedCluster:
     def pause_worker(self) -> None:
         self._pause_node("worker")
 
+    def pause_relay(self) -> None:
+        self._pause_node("relay")
+
     def pause_server(self) -> None:
         self._pause_node("server")
 
@@ -249,6 +246,12 @@ class TracedCluster:
         self._apply_rules(self._random.sample(rules, self._random.randint(1, 2)))
         self._wait_for_outage()
         self._wait_for_outage()
+        self._apply_rules([])
+
+    def isolate_worker(self) -> None:
+        """Keep worker 0 and its replacements away for about 30 throttled steps."""
+        self._apply_rules([{"source": "worker:0", "drop": 1.0}])
+        time.sleep(10)
         self._apply_rules([])
 
     def terminate_and_rerun(self) -> None:
@@ -317,3 +320,5 @@ DISK_FAILURES = [
     TracedCluster.corrupt_store,
     TracedCluster.restart_with_old_disks,
 ]
+RELAY_FAILURES = [TracedCluster.kill_relay, TracedCluster.pause_relay]
+PLACEMENT_FAILURES = [TracedCluster.kill_aggregator, TracedCluster.drain_server]

@@ -1,14 +1,14 @@
 """Derives from a record when each gradient element was applied. Reads no event log."""
 
+import functools
 from collections import defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
-from safetensors.numpy import load_file
 
 from tests.promises import record
-from tests.promises.record import ROW_COUNT, ROW_WIDTH, WINDOW_STEP_COUNT, WORKER_COUNT
 
 NEVER = 2**30
 DECODED_AGES = np.arange(-8, 72)
@@ -22,108 +22,113 @@ class Observation:
     source: str
     generation: int
     step: int
-    origin_steps: np.ndarray
-    values: np.ndarray
-    """Indexed by position in `origin_steps`, worker and row."""
+    first_origin_step: int
+    is_exact: bool
+    load_values: Callable[[], np.ndarray]
+    """Indexed by origin step minus `first_origin_step`, worker and row."""
 
     def describe_element(self, mask: np.ndarray) -> str:
-        position, worker_index, row = np.argwhere(mask)[0]
+        offset, worker_index, row = np.argwhere(mask)[0]
         return (
             f"{self.source} at ({self.generation}, {self.step}): {mask.sum()} elements, first "
-            f"origin_step={self.origin_steps[position]} worker={worker_index} row={row} "
-            f"value={self.values[position, worker_index, row]}"
+            f"origin_step={self.first_origin_step + offset} worker={worker_index} row={row} "
+            f"value={self.load_values()[offset, worker_index, row]}"
         )
-
-
-def _index_by_step(first_window: int, values: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    columns = values[:, :, : WINDOW_STEP_COUNT * WORKER_COUNT].transpose(0, 2, 1)
-    elements = columns.reshape(-1, WORKER_COUNT, ROW_COUNT).copy()
-    return first_window * WINDOW_STEP_COUNT + np.arange(len(elements)), elements
-
-
-def _load_checkpoint(path: Path) -> tuple[np.ndarray, np.ndarray]:
-    tensors = load_file(path)
-    table = tensors["table.weight"].reshape(-1, record.TABLE_ROW_COUNT, ROW_WIDTH)
-    dense = np.stack([tensors[f"dense.{window}"] for window in range(len(table))])
-    return _index_by_step(0, np.concatenate([table, dense], axis=1))
 
 
 class History:
-    """Arrays with an entry per element are indexed by generation, origin step, worker and row."""
+    """Arrays with an entry per element are indexed by slot, worker and row.
 
-    def __init__(self, directory: Path, step_count: int) -> None:
-        self.step_count = step_count
-        self.steps = record.read_steps(directory)
+    A slot stands for a generation and an origin step. Slot 0 stands for those that nobody computed.
+    """
+
+    def __init__(self, directory: Path, step_count: int, worker_count: int) -> None:
+        self.step_count, self.worker_count = step_count, worker_count
+        self.steps = list(record.read_steps(directory))
         self.first_steps: dict[int, int] = {}
-        self.runs: dict[tuple[int, int], list[record.WorkerStep]] = defaultdict(list)
-        """Steps by pid and generation."""
+        self.runs: dict[tuple[str, int], list[record.WorkerStep]] = defaultdict(list)
+        """Steps by process id and generation."""
         for step in self.steps:
-            self.runs[step.pid, step.generation].append(step)
+            self.runs[step.process_id, step.generation].append(step)
             first_step = self.first_steps.get(step.generation, NEVER)
             self.first_steps[step.generation] = min(step.step, first_step)
-        self.is_sent = np.zeros((max(self.first_steps) + 1, step_count, WORKER_COUNT), bool)
+        versions = sorted({(step.generation, step.step) for step in self.steps})
+        self.slot_versions = np.array([(0, 0), *versions])
+        self.slots = np.zeros((max(self.first_steps) + 1, step_count), int)
+        """Indexed by generation and origin step."""
+        self.slots[tuple(self.slot_versions[1:].T)] = 1 + np.arange(len(versions))
+        self.is_sent = np.zeros((len(self.slot_versions), worker_count), bool)
         for step in self.steps:
-            self.is_sent[step.generation, step.step, step.worker_index] = True
+            self.is_sent[self.slots[step.generation, step.step], step.worker_index] = True
         self.reads = [
             Observation(
                 f"worker:{step.worker_index}",
-                step.generation,
-                step.step,
-                *_index_by_step(step.first_window, step.values),
+                *(step.generation, step.step, step.first_origin_step, step.is_exact),
+                functools.partial(record.decompress_values, step.values),
             )
             for step in self.steps
         ]
-        paths = directory.glob("checkpoint-*.safetensors")
-        self.checkpoints = sorted(map(self._read_checkpoint, paths), key=lambda item: item.step)
+        checkpoints = map(self._read_checkpoint, directory.rglob("*.checkpoint"))
+        self.checkpoints = sorted(checkpoints, key=lambda item: (item.step, item.generation))
 
     def _read_checkpoint(self, path: Path) -> Observation:
         """Evaluation scripts get no generation, so derive it from the newest element."""
-        origin_steps, values = _load_checkpoint(path)
-        newest = tuple(np.argwhere(values)[-1])
+        load_values = functools.partial(record.read_checkpoint, path, self.worker_count)
+        values = load_values()
+        newest = np.unravel_index(np.flatnonzero(values).max(initial=0), values.shape)
         generation = max(
-            self.first_steps,
+            sorted(self.first_steps),
             key=lambda candidate: (
-                self.is_sent[candidate, newest[0], newest[1]],
-                decode_value(values[newest], candidate, newest[0])[1] > 0,
+                self.is_sent[self.slots[candidate, newest[0]], newest[1]],
+                self._decode_value(values[newest], candidate, newest[0]) != NEVER,
             ),
         )
-        step = int(path.name.split("-")[1])
-        return Observation("checkpoint", generation, step, origin_steps, values)
+        step = int(path.name.split("-")[0])
+        return Observation("checkpoint", generation, step, 0, True, load_values)
 
-    def get_lineage(self, observation: Observation) -> tuple[np.ndarray, np.ndarray]:
-        """Return each origin step's generation, and the step at which its successor started."""
-        generations = np.zeros(self.step_count, int)
-        stop_steps = np.full(self.step_count, NEVER)
+    def get_lineage(self, last_generation: int, steps: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        """Return the generation of each of `steps`, and the step at which its successor started."""
+        generations, stop_steps = np.zeros_like(steps), np.full_like(steps, NEVER)
         for generation, first_step in sorted(self.first_steps.items()):
-            if generation <= observation.generation:
-                generations[first_step:], stop_steps[first_step:] = generation, NEVER
-                stop_steps[:first_step] = np.minimum(stop_steps[:first_step], first_step)
-        steps = observation.origin_steps
-        return generations[steps], stop_steps[steps, None, None]
+            if generation <= last_generation:
+                is_computed = steps >= first_step
+                generations[is_computed] = generation
+                stop_steps = np.where(is_computed, NEVER, np.minimum(stop_steps, first_step))
+        return generations, stop_steps
 
-    def decode_elements(self, observations: list[Observation]) -> None:
-        """Set `values`, `applied_steps` and `divisors` from unrounded `observations`."""
-        self.values = np.zeros((*self.is_sent.shape, ROW_COUNT), np.float32)
-        for observation in observations:
-            index = self.get_lineage(observation)[0], observation.origin_steps
-            self.values[index] = np.where(
-                observation.values, observation.values, self.values[index]
-            )
+    def load_observation(self, observation: Observation) -> tuple[np.ndarray, ...]:
+        """Return the values, and each origin step's slot and `get_lineage` stop step."""
+        values = observation.load_values()[: self.step_count - observation.first_origin_step]
+        steps = observation.first_origin_step + np.arange(len(values))
+        generations, stop_steps = self.get_lineage(observation.generation, steps)
+        return values, self.slots[generations, steps], stop_steps[:, None, None]
+
+    def get_final_generations(self) -> np.ndarray:
+        """Return the generation that computed each step of the newest checkpoint."""
+        newest = self.checkpoints[-1]
+        return self.get_lineage(newest.generation, np.arange(newest.step))[0]
+
+    def list_exact_observations(self) -> list[Observation]:
+        return [item for item in self.checkpoints + self.reads if item.is_exact]
+
+    def decode_elements(self) -> None:
+        """Set `values` and `applied_steps`."""
+        self.values = np.zeros((*self.is_sent.shape, record.ROW_COUNT), np.float32)
+        for values, slots, _ in map(self.load_observation, self.list_exact_observations()):
+            self.values[slots] = np.where(values, values, self.values[slots])
+            self.values[0] += abs(values[slots == 0]).sum(axis=0)
         self.applied_steps = np.full(self.values.shape, NEVER, np.int32)
-        self.divisors = np.zeros(self.values.shape, np.int8)
-        for generation, step in np.argwhere(self.values.any(axis=(2, 3))):
-            values = self.values[generation, step]
+        for slot, values in enumerate(self.values):
             for value in np.unique(values[values != 0]):
-                index = generation, step, values == value
-                self.applied_steps[index], self.divisors[index] = decode_value(
-                    value, generation, step
-                )
+                step = self._decode_value(value, *self.slot_versions[slot])
+                self.applied_steps[slot, values == value] = step
 
+    def _decode_value(self, value: float, generation: int, origin_step: int) -> int:
+        """Return the applying step, or NEVER unless it is one update of weight 1 / worker_count."""
+        steps = origin_step + DECODED_AGES
+        updates = record.get_gradient(generation) * record.get_learning_rate(steps)
+        matches = steps[abs(updates / self.worker_count / value - 1) < RELATIVE_TOLERANCE]
+        return matches[0] if len(matches) else NEVER
 
-def decode_value(value: float, generation: int, origin_step: int) -> tuple[int, int]:
-    """Return the applying step and its worker count, or (NEVER, 0) if no single update fits."""
-    steps = origin_step + DECODED_AGES
-    divisors = record.get_gradient(generation) * record.get_learning_rate(steps) / value
-    rounded = np.clip(divisors.round(), 1, WORKER_COUNT)
-    matches = np.flatnonzero(abs(divisors / rounded - 1) < RELATIVE_TOLERANCE)
-    return (steps[matches[0]], int(rounded[matches[0]])) if len(matches) else (NEVER, 0)
+    def is_trained(self, step: record.WorkerStep) -> bool:
+        return self.values[self.slots[step.generation, step.step], step.worker_index].any()

@@ -1,74 +1,123 @@
 """The record of what training scripts sent and read, and the arithmetic of the tracer workload.
 
 Each (step, worker) pair owns one column in each of ROW_COUNT rows, so every parameter element gets
-one gradient per generation. SGD sets it to `gradient * learning_rate / active_worker_count`. The
-gradient identifies the generation and the learning rate the step, so the value reveals when the
-element was applied, and how often.
+one gradient per generation. SGD sets it to `gradient * learning_rate / worker_count`. The gradient
+identifies the generation and the learning rate the step, so the value reveals when the element was
+applied, and how often. File names are unique across hosts, so record directories can be merged.
 """
 
-import io
+import hashlib
 import os
-from dataclasses import dataclass
+import zlib
+from collections.abc import Iterator
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
-WORKER_COUNT = 6
-WINDOW_STEP_COUNT = 10
-"""Consecutive steps that share rows, so that residuals and other workers' values share chunks."""
 ROW_WIDTH = 64
 TABLE_ROW_COUNT = 72
 DENSE_ROW_COUNT = 3
 ROW_COUNT = TABLE_ROW_COUNT + DENSE_ROW_COUNT
 """Rows per window."""
+FREQUENT_ROW_COUNT = 12
+"""With skewed ids, a window's first rows are looked up often enough to be hot."""
+READ_STEP_COUNT = 10
+"""A worker reads the elements of at least this many previous steps."""
+SEGMENT_WINDOW_COUNT = 20
 THROTTLE_FILE_NAME = "throttle"
 SEEDS = [int(seed) for seed in os.getenv("PROMISE_SEEDS", "0").split()]
 
 
+def get_window_step_count(worker_count: int) -> int:
+    """Return how many consecutive steps share rows."""
+    return min(READ_STEP_COUNT, ROW_WIDTH // worker_count)
+
+
 def get_gradient(generation):
-    """Return a value that bf16 and int8 represent exactly."""
-    return (-1.0) ** generation * (1 + generation % 16 / 16)
+    """Return a value that every encoding represents exactly."""
+    return (-1.0) ** generation * (1 + generation % 16 / 32)
 
 
 def get_learning_rate(step):
-    """Return a value in [1, 1.125), which no ratio of worker counts maps to another."""
+    """Return a value in [1, 1.125), so that no sum of two equals a third."""
     return 1 + np.sqrt(step % 128) / 91
 
 
-@dataclass
-class WorkerStep:
+def index_by_step(windows: np.ndarray, worker_count: int) -> np.ndarray:
+    """Convert from (window, row, column) to (step, worker, row)."""
+    columns = windows[:, :, : get_window_step_count(worker_count) * worker_count]
+    return columns.transpose(0, 2, 1).reshape(-1, worker_count, ROW_COUNT)
+
+
+def compress_values(values: np.ndarray) -> bytes:
+    """Store the distinct values, and each element's index into them as bit planes."""
+    palette, indices = np.unique(values.astype(np.float32).ravel(), return_inverse=True)
+    planes = [np.packbits(indices >> bit & 1) for bit in range((len(palette) - 1).bit_length())]
+    return zlib.compress(msgspec.msgpack.encode([values.shape, *map(bytes, [palette, *planes])]))
+
+
+def decompress_values(data: bytes) -> np.ndarray:
+    shape, palette, *planes = msgspec.msgpack.decode(zlib.decompress(data))
+    indices = np.zeros(np.prod(shape), np.int32)
+    for plane in reversed(planes):
+        indices = indices << 1 | np.unpackbits(np.frombuffer(plane, np.uint8), count=len(indices))
+    return np.frombuffer(palette, np.float32)[indices].reshape(shape)
+
+
+class WorkerStep(msgspec.Struct, array_like=True):
     """Written after a worker has read its parameters, and before it pushes."""
 
     generation: int
     step: int
     worker_index: int
+    partition_index: int
     site: str
-    pid: int
+    host: str
+    process_id: str
     time: float
+    """Monotonic, so it is comparable only on one machine."""
     previous_push: list[int]
     """The generation and step of the previous push according to the Trainer's `state`, or []."""
-    first_window: int
-    values: np.ndarray
-    """Indexed by window, row and column."""
+    first_origin_step: int
+    is_exact: bool
+    """If False, `values` only tells which elements were nonzero."""
+    values: bytes
 
 
 def append_step(directory: Path, step: WorkerStep) -> None:
-    buffer = io.BytesIO()
-    np.savez_compressed(buffer, **vars(step))
-    with (directory / f"worker-{os.getpid()}.record").open("ab", buffering=0) as file:
-        file.write(buffer.tell().to_bytes(4) + buffer.getvalue())
+    data = msgspec.msgpack.encode(step)
+    with (directory / f"worker-{step.process_id}.record").open("ab", buffering=0) as file:
+        file.write(len(data).to_bytes(4) + data)
 
 
-def read_steps(directory: Path) -> list[WorkerStep]:
-    steps = []
-    for path in directory.glob("worker-*.record"):
+def read_steps(directory: Path) -> Iterator[WorkerStep]:
+    """Yield each process's steps in order. Subdirectories are included."""
+    for path in sorted(directory.rglob("worker-*.record")):
         with path.open("rb") as file:
             while (size := int.from_bytes(file.read(4))) and len(data := file.read(size)) == size:
-                fields = dict(np.load(io.BytesIO(data)))
-                values = fields.pop("values")
-                steps.append(
-                    WorkerStep(
-                        **{key: item.tolist() for key, item in fields.items()}, values=values
-                    )
-                )
-    return sorted(steps, key=lambda step: step.time)
+                yield msgspec.msgpack.decode(data, type=WorkerStep)
+
+
+def _write_atomically(path: Path, data: bytes) -> None:
+    partial_path = path.with_suffix(f".{os.getpid()}.partial")
+    partial_path.write_bytes(data)
+    partial_path.rename(path)
+
+
+def write_checkpoint(directory: Path, step: int, windows: np.ndarray) -> None:
+    """Checkpoints share the files of the segments in which they are equal."""
+    names = []
+    for start in range(0, len(windows), SEGMENT_WINDOW_COUNT):
+        segment = windows[start : start + SEGMENT_WINDOW_COUNT].transpose(0, 2, 1)
+        names.append(hashlib.sha256(segment.tobytes()).hexdigest()[:24] + ".segment")
+        if not (directory / names[-1]).exists():
+            _write_atomically(directory / names[-1], compress_values(segment))
+    path = directory / f"{step}-{os.urandom(4).hex()}.checkpoint"
+    _write_atomically(path, " ".join(names).encode())
+
+
+def read_checkpoint(path: Path, worker_count: int) -> np.ndarray:
+    paths = map(path.with_name, path.read_text().split())
+    columns = np.concatenate([decompress_values(item.read_bytes()) for item in paths])
+    return index_by_step(columns.transpose(0, 2, 1), worker_count)

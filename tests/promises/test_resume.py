@@ -14,6 +14,7 @@ CHECKPOINT_LOST_EXIT_CODE = 6
 
 def test_rollbacks_under_loss_give_the_result_of_plain_pytorch(jobs):
     settings = {**EXACT_MODE, "job.script": train_regression.__file__, "job.step_count": 100}
+    settings["job.evaluation_script"] = None
     cluster = TracedCluster(jobs, settings, [{"drop": 0.1, "duplicate": 0.1}])
     job = cluster.run_job(
         [TracedCluster.erase_store, TracedCluster.terminate_and_rerun, TracedCluster.corrupt_store]

@@ -1,6 +1,8 @@
-"""The tracer workload. Arguments: the repository root and the record directory."""
+"""The tracer workload."""
 
+import argparse
 import os
+import socket
 import sys
 import time
 from pathlib import Path
@@ -9,14 +11,29 @@ import torch
 
 import ltps
 
-sys.path.insert(0, sys.argv[1])
+sys.path.insert(0, str(Path(__file__).parents[2]))
 
 from tests.promises import record
 
 THROTTLED_STEP_TIME_S = 0.35
+FREQUENT_STEP_COUNT = 40
+"""With skewed ids: how many steps before their window the frequent rows are first looked up."""
+MAX_EXACT_WORKER_COUNT = 6
+"""Larger jobs record the exact values of one worker per step."""
 
-directory = Path(sys.argv[2])
-window_count = -(-ltps.torch.get_job_config().job.step_count // record.WINDOW_STEP_COUNT)
+parser = argparse.ArgumentParser(description=__doc__)
+parser.add_argument("directory", type=Path)
+parser.add_argument("--step-time-s", type=float, default=0)
+parser.add_argument("--clip", action="store_true", help="double the gradient, and clip it to half")
+parser.add_argument("--straggle-s", type=float, default=0, help="worker 0's pause every 30 steps")
+arguments = parser.parse_args()
+arguments.directory.mkdir(parents=True, exist_ok=True)
+
+config = ltps.torch.get_job_config()
+worker_count = config.cluster.worker_count
+window_step_count = record.get_window_step_count(worker_count)
+window_count = -(-config.job.step_count // window_step_count)
+has_exact_reads = config.transport.encoding == "fp32" and not config.sync.extrapolation
 model = torch.nn.Module()
 model.table = torch.nn.Embedding.from_pretrained(
     torch.zeros(window_count * record.TABLE_ROW_COUNT, record.ROW_WIDTH), freeze=False, sparse=True
@@ -28,44 +45,48 @@ optimizer = torch.optim.SGD(model.parameters(), lr=1, maximize=True)
 scheduler = torch.optim.lr_scheduler.LambdaLR(
     optimizer, lambda step: float(record.get_learning_rate(step))
 )
+window_ids = torch.arange(model.table.num_embeddings).view(window_count, -1)
 
 
-def load_windows(partition_index: int, step: int) -> range:
-    window = step // record.WINDOW_STEP_COUNT
-    return range(max(window - 1, 0), window + 1)
+def load_batch(partition_index: int, step: int) -> tuple[int, range]:
+    first_window = max(step - record.READ_STEP_COUNT, 0) // window_step_count
+    return partition_index, range(first_window, step // window_step_count + 1)
 
 
-def get_ids(windows: range) -> dict[str, torch.Tensor]:
-    row_count = record.TABLE_ROW_COUNT
-    return {"table.weight": torch.arange(windows.start * row_count, windows.stop * row_count)}
+def get_ids(batch: tuple[int, range]) -> dict[str, torch.Tensor]:
+    start, stop = batch[1].start, batch[1].stop
+    future_count = 0 if config.sync.min_hot_row_count else FREQUENT_STEP_COUNT // window_step_count
+    frequent_ids = window_ids[stop : stop + future_count, : record.FREQUENT_ROW_COUNT]
+    return {"table.weight": torch.cat([window_ids[start:stop].ravel(), frequent_ids.ravel()])}
 
 
+process_id, host = os.urandom(6).hex(), f"{socket.gethostname()}:{os.getppid()}"
 state = {"previous_push": []}
 with ltps.torch.Trainer(model, optimizer, scheduler, state, get_ids=get_ids) as trainer:
-    for windows in trainer.iterate_batches(load_windows):
-        generation, step = trainer.generation, trainer.step_index
-        ids = get_ids(windows)["table.weight"].view(len(windows), -1)
-        values = [
-            torch.cat([model.table(window_ids), model.dense[window]])
-            for window, window_ids in zip(windows, ids, strict=True)
-        ]
-        column = step % record.WINDOW_STEP_COUNT * record.WORKER_COUNT + trainer.worker_index
-        (values[-1][:, column].sum() * record.get_gradient(generation)).backward()
+    for partition_index, windows in trainer.iterate_batches(load_batch):
+        generation, step, index = trainer.generation, trainer.step_index, trainer.worker_index
+        rows = [torch.cat([model.table(window_ids[item]), model.dense[item]]) for item in windows]
+        gradient = record.get_gradient(generation) * (1 + arguments.clip)
+        (rows[-1][:, step % window_step_count * worker_count + index].sum() * gradient).backward()
+        if arguments.clip:  # As in PyTorch, the scale is max_norm / (norm + 1e-6).
+            trainer.clip_gradient_norm((abs(gradient) / worker_count + 1e-6) / 2, torch.inf)
+        values = record.index_by_step(torch.stack(rows).detach().numpy(), worker_count)
+        is_exact = has_exact_reads and (
+            worker_count <= MAX_EXACT_WORKER_COUNT or step % worker_count == index
+        )
         record.append_step(
-            directory,
+            arguments.directory,
             record.WorkerStep(
-                generation,
-                step,
-                trainer.worker_index,
-                trainer.site,
-                os.getpid(),
+                *(generation, step, index, partition_index, trainer.site, host, process_id),
                 time.monotonic(),
                 state["previous_push"],
-                windows.start,
-                torch.stack(values).detach().numpy(),
+                windows.start * window_step_count,
+                is_exact,
+                record.compress_values(values if is_exact else values != 0),
             ),
         )
-        if (directory / record.THROTTLE_FILE_NAME).exists():
-            time.sleep(THROTTLED_STEP_TIME_S)
+        is_throttled = (arguments.directory / record.THROTTLE_FILE_NAME).exists()
+        time.sleep(THROTTLED_STEP_TIME_S if is_throttled else arguments.step_time_s)
+        time.sleep(arguments.straggle_s * (index == 0 and step % 30 == 15))
         state["previous_push"] = [generation, step]
         trainer.step()

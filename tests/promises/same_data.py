@@ -1,0 +1,54 @@
+"""Checks promise 7 on the batches that scripts loaded. `History` checks each batch's weight."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+import numpy as np
+
+from tests.promises.claims import Claims
+from tests.promises.history import History
+
+MAX_EVEN_FRACTION = 0.05
+"""Of a partition's batches: the skips beyond another partition's that docs/monitoring.md allows."""
+
+
+def find_skipped_batches(history: History) -> np.ndarray:
+    """Return which batches of the newest checkpoint nobody computed, by step and partition."""
+    generations = history.get_final_generations()
+    is_skipped = np.ones((len(generations), history.worker_count), bool)
+    for step in history.steps:
+        if step.step < len(generations) and generations[step.step] == step.generation:
+            is_skipped[step.step, step.partition_index] = False
+    return is_skipped
+
+
+def check_batches(history: History, claims: Claims) -> Iterator[str]:
+    batches = Counter(
+        (step.generation, step.step, step.partition_index)
+        for step in filter(history.is_trained, history.steps)
+    )
+    for key, count in batches.items():
+        if count > 1:
+            yield f"batch trained twice: (generation, step, partition)={key}"
+
+    is_skipped = find_skipped_batches(history)
+    skipped_counts = is_skipped.sum(axis=0)
+    reported_counts, site_counts = np.zeros_like(skipped_counts), Counter()
+    for item in claims.report["partition_batches"]:
+        reported_counts[item["partition"]] = item["skipped_count"]
+        site_counts[item["site"]] += item["skipped_count"]
+    # The report spreads a rotation's skips evenly, which is exact to one batch per absence.
+    has_rotation = claims.has_failures and claims.config["data"]["scope"] != "worker"
+    absence_count = sum(
+        run[0].step > history.first_steps[run[0].generation] for run in history.runs.values()
+    )
+    tolerance = has_rotation * (absence_count + 1)
+    if (skipped_counts > reported_counts + tolerance).any():
+        yield f"uncounted batches: skipped {skipped_counts}, reported {reported_counts}"
+    if any(
+        item["skipped_count"] != site_counts[item["site"]] for item in claims.report["site_batches"]
+    ):
+        yield f"uncounted batches: {site_counts=}, reported {claims.report['site_batches']}"
+    is_uneven = np.ptp(skipped_counts) - tolerance > MAX_EVEN_FRACTION * len(is_skipped)
+    if is_uneven and claims.report["verdict"]["level"] == "good":
+        yield f"uneven data called good: skipped {skipped_counts} of {len(is_skipped)} steps"

@@ -1,0 +1,132 @@
+"""Checks records of sustained loss, and that the checker detects violations planted in them."""
+
+import copy
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from tests.promises import record
+from tests.promises.cluster import WORKER_COUNT, TracedCluster
+from tests.promises.history import NEVER
+from tests.promises.test_promises import LOSSY_NETWORK, ROW_SETTINGS
+from tests.support.jobs import JobRunner
+
+
+def run_lossy_job(jobs, settings, rules=LOSSY_NETWORK):
+    cluster = TracedCluster(jobs, settings, rules)
+    cluster.run_job()
+    return cluster.create_checker()
+
+
+def list_kinds(violations):
+    return {violation.partition(":")[0] for violation in violations}
+
+
+def replace_values(observation, index, value):
+    values = observation.load_values()
+    values[index] = value
+    observation.load_values = lambda: values
+
+
+@pytest.fixture(scope="module")
+def lossy_checker(tmp_path_factory):
+    with JobRunner(tmp_path_factory.mktemp("lossy")) as jobs:
+        return run_lossy_job(jobs, ROW_SETTINGS["hot_rows"])
+
+
+def test_sustained_loss_is_compensated(lossy_checker):
+    assert lossy_checker.find_violations() == []
+    assert lossy_checker.delivery.measure_unapplied_fraction() < 0.01
+
+
+def test_cold_rows_are_deferred_and_compensated(jobs):
+    checker = run_lossy_job(jobs, ROW_SETTINGS["cold_rows_and_relays"])
+    assert checker.find_violations() == []
+    assert checker.claims.has_relays
+    assert checker.delivery.measure_unapplied_fraction() < 0.01
+    ages = (checker.history.applied_steps - checker.history.slot_versions[:, 1, None, None])[1:]
+    assert np.median(ages[..., checker.may_be_cold]) >= 1
+    assert np.median(ages[..., ~checker.may_be_cold]) == 0
+    command = [sys.executable, "-m", "tests.promises", "check", jobs.directory / "record"]
+    output = subprocess.check_output(command, cwd=Path(__file__).parents[2], text=True)
+    assert output.startswith("600 worker steps") and output.endswith("\n0 violations\n")
+
+
+def test_values_alone_reveal_a_job_that_exceeds_the_loss_limit(jobs):
+    settings = {**ROW_SETTINGS["hot_rows"], "job.step_count": 40, "sync.loss_limit": 0.25}
+    checker = run_lossy_job(jobs, settings, [{"drop": 0.2}])
+    assert checker.find_violations() == []
+    checker.sync = checker.sync.model_copy(update={"loss_limit": 0.125})
+    violations = checker.find_violations()
+    assert list_kinds(violations) == {"over the loss limit"}
+    checker.claims.missing_counts = {}
+    assert set(checker.find_violations()) > set(violations)
+
+
+def test_checker_detects_planted_values(lossy_checker):
+    generation = lossy_checker.history.checkpoints[-1].generation
+    updates = record.get_gradient(generation) * record.get_learning_rate(np.arange(100))
+    for kind, update in [
+        ("not a single update", 2 * updates[55]),
+        ("not a single update", updates[55] * WORKER_COUNT / (WORKER_COUNT - 1)),
+        ("not a single update", updates[55] + updates[58]),
+        ("changed twice", updates[59]),
+        ("stale gradient", updates[60]),
+        ("applied before its step", updates[54]),
+        ("inexact checkpoint", 0),
+    ]:
+        checker = copy.deepcopy(lossy_checker)
+        for read in checker.history.reads:
+            read.is_exact = kind in ("changed twice", "inexact checkpoint")
+        replace_values(checker.history.checkpoints[-1], (55, 0), update / WORKER_COUNT)
+        assert kind in list_kinds(checker.find_violations())
+
+
+def test_checker_detects_planted_reads_and_batches(lossy_checker):
+    checker = copy.deepcopy(lossy_checker)
+    replace_values(checker.history.reads[350], ..., 0)
+    checker.saved_steps.append((0.0, 10))
+    checker.claims.report["verdict"]["level"] = "good"
+    for step in checker.history.steps[:10]:
+        step.partition_index = (step.partition_index + 1) % WORKER_COUNT
+    assert list_kinds(checker.find_violations()) == {
+        "stale read",
+        "hot value not current",
+        "saved step lost",
+        "batch trained twice",
+        "uncounted batches",
+        "uneven data called good",
+    }
+
+
+def test_checker_allows_each_hop_its_limit_and_only_logged_loss(lossy_checker):
+    checker = copy.deepcopy(lossy_checker)
+    assert checker.find_violations() == []
+    history, claims = checker.history, checker.claims
+    generation = history.checkpoints[-1].generation
+    # Workers 0 and 1 and shard 0 are in site a, and workers 2 and 3 in site b. A worker's or an
+    # aggregator's message has 25 chunks, so the limits are 6 chunks of 50 and 3 of 25.
+    for workers, row_count, applied_step, logged_counts, expected in [
+        ([0], 6, 56, {"shard": 6}, set()),
+        ([0], 7, 56, {"shard": 7}, {"over the loss limit"}),
+        ([0], 6, 56, {"shard": 5}, {"unlogged loss"}),
+        ([0], 1, NEVER, {"shard": 1}, {"unlogged discard"}),
+        ([2], 1, 56, {}, {"unlogged loss"}),
+        ([2], 10, 56, {"aggregator": 10}, {"over the loss limit"}),
+        ([2, 3], 3, 56, {"shard": 3}, set()),
+        ([2, 3], 4, 56, {"shard": 4}, {"over the loss limit"}),
+        ([2, 3], 6, 56, {"aggregator": 6, "shard": 3}, set()),
+        ([2, 3], 7, 56, {"aggregator": 6, "shard": 3}, {"over the loss limit", "unlogged loss"}),
+    ]:
+        site = "ab"[workers[0] // 2]
+        claims.discarded_counts = {}
+        claims.missing_counts = {
+            (generation, site, 0, hop, 55): count for hop, count in logged_counts.items()
+        }
+        rows = np.flatnonzero(checker.shards[55] == 0)[:row_count]
+        history.applied_steps[:] = history.slot_versions[:, 1, None, None]
+        history.applied_steps[history.slots[generation, 55]][np.ix_(workers, rows)] = applied_step
+        assert list_kinds(checker.delivery.check_links()) == expected, (workers, row_count)
