@@ -89,10 +89,10 @@ def test_collector_keeps_one_copy_and_counts_first_transmissions():
 
 
 def test_stochastic_int4_is_unbiased_and_keeps_the_largest_value():
-    values = np.tile(np.float32([1.003, 0.01, -0.05, 0.3, 0]), (5000, 1))
+    values = np.tile(np.float32([1.003, 0.01, -0.05, 0.3, 0]), (20_000, 1))
     decoded = round_values(values, INT4, seed=12345)
-    assert decoded.mean(axis=0) == pytest.approx(values[0], abs=1e-3)
-    assert abs(decoded[:, 0] - 1.003).max() < 0.01
+    assert decoded.mean(axis=0, dtype=np.float64) == pytest.approx(values[0], abs=3e-4)
+    assert abs(decoded[:, 0] - 1.003).max() < 2**-7
 
 
 @pytest.mark.parametrize("encoding", [INT4, INT8])

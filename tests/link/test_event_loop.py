@@ -99,12 +99,13 @@ def capture_datagram(sender, peer_id, plain_socket):
 
 
 @pytest.mark.parametrize("mtu", [576, 1500, 9000])
-def test_messages_and_repaired_chunks_survive_all_faults(create_host, mtu):
+@pytest.mark.parametrize("protect", [False, True])
+def test_messages_and_repaired_chunks_survive_all_faults(create_host, mtu, protect):
     rule = FaultRule(drop=0.2, duplicate=0.1, duplicate_delay_ms=20, reorder=0.1, corrupt=0.05)
     sender, receiver = create_host(mtu=mtu, rule=rule), create_host(mtu=mtu, rule=rule)
     chunks = create_chunks(2000, 16, sender.network.get_chunk_size())
     messages = [NumberedMessage(number, os.urandom(number**3)) for number in range(60)]
-    sender.send_chunks(receiver.peer, chunks, repair=True, protect=True)
+    sender.send_chunks(receiver.peer, chunks, repair=True, protect=protect)
     for message in messages:
         sender.send_message(receiver.peer, message)
     wait_until(lambda: len(receiver.node.messages) >= 60 and len(set(receiver.node.chunks)) >= 2000)
