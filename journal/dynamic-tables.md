@@ -23,8 +23,8 @@ insertion clears and then fills a part of the next one, so lookups never consult
 
 | Work per inserted id | Growth to 15 million rows on 3 shards, deadline 200 ms |
 |---|---|
-| Clear 256 slots, index 16 rows, from a load of 0.6 | 1 miss in 1,000 steps (201 ms); 12 of the 14 slowest steps lay in the last two rebuilds |
-| **Clear 64 slots, index 8 rows, from 0.57, without comparing ids** | 0 misses (maximum 198 ms under a higher load); the slowest steps no longer cluster |
+| Clear 256 slots, index 16 rows, from a load of 0.6 | 1 miss in 1,000 steps (201 ms); it and 3 more of the 14 slowest steps lay in the last rebuild |
+| **Clear 64 slots, index 8 rows, from 0.57, without comparing ids** | 0 misses (maximum 198 ms under a higher load); 2 of the 14 slowest lay in that rebuild, now a tenth of the run |
 
 The wrong guess was that clearing memory is free. The first touch of a page costs this virtual machine up to 5 ms per
 MB, and all shards reach the threshold together. The gentler schedule holds both indexes longer: 30 to 33 bytes per row
