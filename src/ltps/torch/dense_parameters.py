@@ -5,6 +5,7 @@ import torch
 from torch import Tensor
 
 from ltps.tensors.layout import DENSE_WIDTH, Ids, Layout, Values
+from ltps.tensors.memory import libc
 
 
 class DenseParameters:
@@ -15,6 +16,8 @@ class DenseParameters:
         for name, parameter in parameters.items():
             values = torch.from_numpy(snapshot[self._rows[name].start :]).flatten()
             parameter.data = values[: parameter.numel()].view(parameter.shape)
+        if hasattr(libc, "malloc_trim"):  # Aligned gradients do not fit the freed storage.
+            libc.malloc_trim(0)
         self._identities = [_get_identity(parameter) for parameter in parameters.values()]
         self._packed_values = np.empty_like(snapshot)
         self._packed_rows: Ids = np.empty(0, np.int64)

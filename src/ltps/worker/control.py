@@ -7,7 +7,7 @@ import numpy as np
 
 from ltps.checkpoint.format import WORKERS_PART, CheckpointError, get_part_names
 from ltps.checkpoint.parts import encode_workers_part
-from ltps.checkpoint.replication import RANGE_SIZE, PartExchange, PartRangeRequest, slice_range
+from ltps.checkpoint.replication import RANGE_SIZE, PartExchange, PartRangeRequest
 from ltps.config.schema import DataScope
 from ltps.control import messages
 from ltps.control.reader_messages import PartitionsAssigned, ReaderStatus
@@ -16,6 +16,7 @@ from ltps.link.interfaces import Message, NodeContext, Peer, PeerId, Priority
 from ltps.tensors.initializers import encode_initial_rows
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import ModelSpec
+from ltps.worker.array_spool import ArraySpool
 from ltps.worker.rotation import PartitionRotation
 from ltps.worker.script_session import ScriptSession
 from ltps.worker.state_offers import StateOffers
@@ -35,15 +36,16 @@ class InitialValueSource:
         self._layout = layout
         self._values = values
         self._state = state
-        self._open_parts: dict[str, bytes] = {}
+        self._open_parts: dict[str, ArraySpool] = {}
 
     def read_range(self, request: PartRangeRequest, worker_index: int) -> tuple[int, bytes]:
-        data = self._open_parts.pop(request.part, None) or self._encode_part(
-            request.part, worker_index
-        )
+        if (spool := self._open_parts.pop(request.part, None)) is None:
+            encoded = self._encode_part(request.part, worker_index)
+            spool = ArraySpool({request.part: np.frombuffer(encoded, np.uint8)})
+        data = spool[request.part].data
         if request.offset + RANGE_SIZE < len(data):
-            self._open_parts[request.part] = data
-        return slice_range(data, request.offset)
+            self._open_parts[request.part] = spool
+        return len(data), bytes(data[request.offset : request.offset + RANGE_SIZE])
 
     def _encode_part(self, part: str, worker_index: int) -> bytes:
         if part == WORKERS_PART:
