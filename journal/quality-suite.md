@@ -19,7 +19,7 @@ an MLP with feature scales from 0.2 to 100 (36%), and a deep autoencoder (33-60%
 `mlp:momentum` by 0.04%, but single ltps runs range from -1.4% to +3.2%.
 
 **Every workload runs at 10% loss, and only some under the other conditions.** A run costs 12 CPU seconds to start and 0.1 to 0.3 per step,
-so all pairs would cost several times as much. The harm found so far was the same with and without loss.
+and about 4.5 per step with 96 workers (on a loaded machine), so those cases have 100 steps. The repeatable harm found so far was the same with and without loss.
 
 **The reference coalesces sparse gradients.** Otherwise PyTorch's SGD momentum buffer grows by a batch per step, and 400 steps take minutes.
 

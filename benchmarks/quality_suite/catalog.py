@@ -28,6 +28,7 @@ TUNING_WORKLOADS = {
     "unscaled_linear:adam": Workload(dense.UnscaledLinear, 500, ("adam", 0.016)),
     "transformer:adamw": Workload(dense.Transformer, 300, ("adamw", 0.032)),
     "clicks:sgd": Workload(table.Clicks, 400, ("adam", 0.004), ("sgd", 256.0)),
+    "short_clicks:sgd": Workload(table.Clicks, 100, ("adam", 0.008), ("sgd", 256.0)),
     "clicks:momentum": Workload(table.Clicks, 400, ("momentum", 0.2), ("momentum", 32.0)),
     "long_tail_clicks:adagrad": Workload(
         table.LongTailClicks, 400, ("adam", 0.004), ("adagrad", 0.8)
@@ -62,6 +63,7 @@ HELD_OUT_WORKLOADS = {
     ),
     "reviews:adagrad": Workload(held_out.Reviews, 400, ("adam", 0.004), ("adagrad", 0.1)),
     "dlrm:sgd": Workload(held_out.Dlrm, 300, ("sgd", 0.8), ("sgd", 64.0)),
+    "short_dlrm:adagrad": Workload(held_out.Dlrm, 100, ("adam", 0.016), ("adagrad", 0.2)),
     "retrieval:momentum": Workload(held_out.Retrieval, 400, tables=("momentum", 4.0)),
     "rare_accounts:rowwise_adagrad": Workload(
         held_out.RareAccounts, 500, ("adam", 0.128), ("rowwise_adagrad", 0.2)
@@ -92,7 +94,8 @@ CONDITIONS = {
     ),
     "loss-10": Condition(("*",), _LOSS),
     "bursts": Condition(("mlp:momentum", "clicks:sgd", "warm_eta:*", "gru:*"), _BURSTS),
-    "96-workers": Condition(("clicks:sgd", "dlrm:*"), _LOSS, 96, 16),
+    # A step of 96 workers costs several CPU seconds.
+    "96-workers": Condition(("short_*",), _LOSS, 96, 16),
 }
 
 
