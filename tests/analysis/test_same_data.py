@@ -80,7 +80,9 @@ def test_shorter_partitions_are_not_uneven_data():
 def test_absent_worker_makes_the_data_uneven_unless_others_read_its_partition(is_rotated, level):
     log = create_absence(range(20, 45), range(3, 4), worker_count=48)
     for step in range(20, 45 if is_rotated else 0):
-        log.find_record("worker_step", node=f"worker:{4 + step % 12}", step=step)["partition"] = 3
+        log.find_record("worker_step", node=f"worker:{(4 + step % 15) % 16}", step=step)[
+            "partition"
+        ] = 3
     event = ReadersChanged(1, 20, {"a": [3]}, {} if is_rotated else {"a": [3]}, False)
     log.insert_event(log.find_record("job_ended"), event)
     assert log.verify_promises().is_passed
@@ -99,6 +101,15 @@ def test_absence_that_the_coordinator_and_the_worker_logged_counts_once():
     counts = [(site.site, site.trained_count, site.skipped_count) for site in report.site_batches]
     assert counts == [("a", 170, 10), ("b", 180, 0), ("c", 180, 0)]
     assert report.partition_batches[3].skipped_count == 10
+
+
+def test_absence_before_the_rotation_starts_counts_for_the_absent_partition():
+    log = create_absence(range(20, 45), range(3, 4))
+    for step, worker in (43, 4), (44, 5):
+        log.find_record("worker_step", node=f"worker:{worker}", step=step)["partition"] = 3
+    log.insert_event(log.find_record("job_ended"), ReadersChanged(1, 20, {"a": [3]}, {}, False))
+    report = build_report(summarize_records(log.records), is_alive=False)
+    assert [item.skipped_count for item in report.partition_batches[2:7]] == [0, 23, 1, 1, 0]
 
 
 def test_status_says_that_training_waits_for_readers():

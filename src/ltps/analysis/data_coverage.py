@@ -1,7 +1,5 @@
 """How many of each partition's and each site's batches were trained and skipped."""
 
-from collections import Counter
-
 import msgspec
 
 from ltps.analysis.series import divide_or_zero
@@ -22,7 +20,9 @@ class PartitionCounts(msgspec.Struct, array_like=True):
     unread_count: int = 0
     """Steps for which the coordinator found no reader. They overlap with `restart_count`."""
     rotated_count: int = 0
-    """Steps of its worker's absence in which the other workers read it in rotation."""
+    """Steps of its worker's absence in which the other workers could read it in rotation."""
+    displaced_count: int = 0
+    """Its worker's batches of other partitions, minus other workers' batches of this one."""
 
 
 class BatchCounts(msgspec.Struct):
@@ -63,7 +63,7 @@ class DataAccount(msgspec.Struct):
                     partition.rotated_count += max(0, stop_step - event.step)
 
     def count_batches(
-        self, scope: str, stop_steps: dict[int, int], lost_counts: dict[int, int]
+        self, stop_steps: dict[int, int], lost_counts: dict[int, int]
     ) -> list[BatchCounts]:
         """Return the counts by partition, given each generation's end in `stop_steps`.
 
@@ -72,18 +72,11 @@ class DataAccount(msgspec.Struct):
         account = msgspec.convert(msgspec.to_builtins(self), DataAccount)
         for generation, stop_step in stop_steps.items():
             account._count_absence(generation, stop_step)
-        # A rotation spreads the skipped batches evenly over its scope.
-        scopes = {i: p.site if scope == "site" else "" for i, p in account.partitions.items()}
-        scope_sizes = Counter(scopes.values())
-        rotated_counts: Counter[str] = Counter()
-        for index, partition in account.partitions.items():
-            rotated_counts[scopes[index]] += partition.rotated_count
         counts = []
         for index, partition in sorted(account.partitions.items()):
             absent_count = max(partition.restart_count, lost_counts.get(index, 0))
-            skipped_count = max(partition.unread_count, absent_count - partition.rotated_count)
-            skipped_count += partition.lag_count
-            skipped_count += round(rotated_counts[scopes[index]] / scope_sizes[scopes[index]])
+            absent_count = max(absent_count, partition.unread_count + partition.rotated_count)
+            skipped_count = max(0, absent_count + partition.displaced_count) + partition.lag_count
             counts.append(
                 BatchCounts(partition.site, index, partition.trained_count, skipped_count)
             )

@@ -120,7 +120,7 @@ def count_batches(summary: JobSummary) -> list[BatchCounts]:
             step_count = 0 if process.is_flushed else summary.get_step() - process.step - 1
             lost_counts[parse_node_index(node)] = step_count
     stop_steps = {key: span.stop_step for key, span in summary.step_history.generations.items()}
-    return summary.data.count_batches(summary.get_setting("data", "scope"), stop_steps, lost_counts)
+    return summary.data.count_batches(stop_steps, lost_counts)
 
 
 def count_recomputed_steps(summary: JobSummary) -> int:

@@ -311,7 +311,10 @@ class JobSummary(MetricSummary, msgspec.Struct):
             self._get_partition(process).site = process.header.site
         process.generation, process.step = event.generation, event.step
         process.is_flushed = event.is_flush
-        self.data.get_partition(event.partition).trained_count += 1
+        partition = self.data.get_partition(event.partition)
+        partition.trained_count += 1
+        partition.displaced_count -= 1
+        self._get_partition(process).displaced_count += 1
         self._add_account(process, event.generation, None, event.account)
         for series in self._get_delivery_series(process):
             series.worker_steps.add_pair(event.step, node, 0, 1)
