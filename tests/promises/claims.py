@@ -2,13 +2,13 @@
 
 import json
 import zlib
-from collections import Counter, defaultdict
+from collections import Counter
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from ltps.logs.event_log import Record, read_events
+from ltps.logs.event_log import read_events
 from tests.support.jobs import run_ltps
 
 CLAIMS_FILE_NAME = "claims.msgpack.zlib"
@@ -35,29 +35,10 @@ class Claims(msgspec.Struct):
     """The generation, site, shard and step at which a lost aggregator was replaced."""
 
 
-def _find_lost_servers(events: list[Record]) -> set[tuple[int, str]]:
-    """Return the generation and name of the servers that were lost without drain or rollback."""
-    lost, pending, drained = set(), set(), set()
-    for event in events:
-        match event["event"]:
-            case "server_drained":
-                drained.add(event["name"])
-            case "node_joined":
-                drained.discard(event["name"])
-            case "node_lost" if event["name"] not in drained:
-                pending.add(event["name"])
-            case "generation_started":
-                pending = set()
-            case "placement_changed":
-                lost |= {(event["generation"], name) for name in pending}
-    return lost
-
-
 def collect_claims(output_directory: Path) -> Claims:
     report = json.loads(run_ltps("report", output_directory, "--json").stdout)
     claims = Claims({key: report[key] for key in REPORT_KEYS})
     missing_counts, discarded_counts, control_events = Counter(), Counter(), []
-    forwarded_steps, first_steps = defaultdict(set), defaultdict(dict)
     for event in read_events(output_directory):
         generation, site, shard = event.get("generation"), event["site"], event.get("shard")
         if event["node"].startswith("coordinator"):
@@ -71,18 +52,14 @@ def collect_claims(output_directory: Path) -> Claims:
                 missing_counts[generation, counts["site"], shard, hop, step] += counts["missing"]
                 fraction = counts["missing"] / max(counts["expected"], 1)
                 claims.max_missing_fraction = max(claims.max_missing_fraction, fraction)
-            if hop == "aggregator":
-                key = generation, site, shard, event["node"]
-                first_steps[key].setdefault(event["incarnation"], step)
-            elif hop == "shard":
+            if hop == "shard":
                 claims.shard_sites[generation, shard, step] = site
                 if event["hyperparameter_checksum"] is None:
                     claims.empty_steps.append((generation, shard, step))
-                for group in event["messages"]:
-                    for first, last in group["senders"] if group["sender_role"] == "server" else ():
-                        for index in range(first, last + 1):
-                            key = generation, group["site"], shard, f"server:{index}"
-                            forwarded_steps[key].add(group["step"])
+        elif event["event"] == "aggregator_lost":
+            claims.aggregator_losses.append(
+                (generation, event["source_site"], shard, event["step"])
+            )
     claims.missing_counts, claims.discarded_counts = dict(missing_counts), dict(discarded_counts)
     control_events.sort(key=lambda event: event["time"])
     for event in control_events:
@@ -92,12 +69,6 @@ def collect_claims(output_directory: Path) -> Claims:
             claims.saved_versions.append((event["generation"], event["step"]))
     tag_counts = Counter(event["event"] for event in control_events)
     claims.has_failures = tag_counts["node_lost"] > 0 or tag_counts["generation_started"] > 1
-    lost_servers = _find_lost_servers(control_events)
-    for key, steps in forwarded_steps.items():
-        if (key[0], key[3]) in lost_servers:
-            stop_steps = {step + 1 for step in steps} - steps
-            stop_steps.update(sorted(first_steps[key].values())[1:])
-            claims.aggregator_losses += [(*key[:3], step) for step in stop_steps]
     return claims
 
 

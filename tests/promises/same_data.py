@@ -37,18 +37,12 @@ def check_batches(history: History, claims: Claims) -> Iterator[str]:
     for item in claims.report["partition_batches"]:
         reported_counts[item["partition"]] = item["skipped_count"]
         site_counts[item["site"]] += item["skipped_count"]
-    # The report spreads a rotation's skips evenly, which is exact to one batch per absence.
-    has_rotation = claims.has_failures and claims.config["data"]["scope"] != "worker"
-    absence_count = sum(
-        run[0].step > history.first_steps[run[0].generation] for run in history.runs.values()
-    )
-    tolerance = has_rotation * (absence_count + 1)
-    if (skipped_counts > reported_counts + tolerance).any():
+    if (skipped_counts > reported_counts).any():
         yield f"uncounted batches: skipped {skipped_counts}, reported {reported_counts}"
     if any(
         item["skipped_count"] != site_counts[item["site"]] for item in claims.report["site_batches"]
     ):
         yield f"uncounted batches: {site_counts=}, reported {claims.report['site_batches']}"
-    is_uneven = np.ptp(skipped_counts) - tolerance > MAX_EVEN_FRACTION * len(is_skipped)
+    is_uneven = np.ptp(skipped_counts) > MAX_EVEN_FRACTION * len(is_skipped)
     if is_uneven and claims.report["verdict"]["level"] == "good":
         yield f"uneven data called good: skipped {skipped_counts} of {len(is_skipped)} steps"

@@ -117,7 +117,7 @@ def test_checker_allows_each_hop_its_limit_and_only_logged_loss(lossy_checker):
         ([2], 1, 56, {}, {"unlogged loss"}),
         ([2], 10, 56, {"aggregator": 10}, {"over the loss limit"}),
         ([2, 3], 3, 56, {"shard": 3}, set()),
-        ([2, 3], 4, 56, {"shard": 4}, {"over the loss limit"}),
+        ([2, 3], 7, 56, {"shard": 7}, {"over the loss limit"}),
         ([2, 3], 6, 56, {"aggregator": 6, "shard": 3}, set()),
         ([2, 3], 7, 56, {"aggregator": 6, "shard": 3}, {"over the loss limit", "unlogged loss"}),
     ]:
@@ -130,3 +130,7 @@ def test_checker_allows_each_hop_its_limit_and_only_logged_loss(lossy_checker):
         history.applied_steps[:] = history.slot_versions[:, 1, None, None]
         history.applied_steps[history.slots[generation, 55]][np.ix_(workers, rows)] = applied_step
         assert list_kinds(checker.delivery.check_links()) == expected, (workers, row_count)
+    # Values bound only the sum over two hops, so each hop's logged fraction is checked too.
+    history.applied_steps[:] = history.slot_versions[:, 1, None, None]
+    claims.max_missing_fraction = 4 / 25
+    assert list_kinds(checker.delivery.check_links()) == {"over the loss limit"}
