@@ -81,6 +81,13 @@ def test_a_burst_of_random_loss_leaves_the_rate_high(seed):
     assert summarize_rounds(results)["round_p99_ms"] < 60
 
 
+def test_correlated_loss_leaves_the_rate_high():
+    network = VirtualNetwork(Conditions(burst_probability=0.005, site_mbit=200))
+    results = network.start_traffic(Traffic(NARROW_STEP_PROCESSES, 0.1, 100), site_count=2)
+    network.run_for(10)
+    assert summarize_rounds(results, Priority.ROWS)["round_p50_ms"] < 41.2 / 0.9
+
+
 def test_many_senders_with_sparse_feedback_fill_a_site_link():
     network = VirtualNetwork(Conditions(0.02, site_mbit=1000, queue_size=2 << 20))
     processes = [ProcessSpec(0, tuple(range(21, 42)), 45)] * 21 + [ProcessSpec(1)] * 21

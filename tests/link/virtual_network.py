@@ -28,6 +28,8 @@ class Conditions:
     duplicate_delay_s: float = 0.0
     burst_length: int = 0
     """This many of the next datagrams are lost."""
+    burst_probability: float = 0.0
+    """Of a datagram starting a burst of loss with a mean length of 20."""
     delay_s: float = 50e-6
     jitter_s: float = 0.0
     host_delay_s: float = 0.0
@@ -149,6 +151,8 @@ class VirtualNetwork:
             size += PACKET_OVERHEAD
             assert size <= 1500
             delay_s = self._enqueue_packet(source.peer, destination.peer, size)
+            if conditions.burst_probability and draw() < conditions.burst_probability:
+                conditions.burst_length = int(self.random.expovariate(1 / 20))
             if conditions.burst_length:
                 conditions.burst_length -= 1
                 continue

@@ -124,7 +124,9 @@ def add_loss_sample(
     ceiling.epoch.packet_count += packet_count
     ceiling.epoch.lost_count += lost_count
     rate = min(controller.base_rate, ceiling.rate) * _compute_deficit(controller)
-    if update_ceiling(ceiling, baseline, rate, now):
+    own_delay = controller.queue_size / controller.base_rate
+    is_queue_empty = controller.smoothed_delay + _EMPTY_QUEUE_DELAY_S < own_delay / 2
+    if update_ceiling(ceiling, baseline, rate, is_queue_empty, now):
         # A receiver detects a loss at the sender's next quantum, and reports it at the one after.
         ceiling.own_count = -2 * MIN_QUANTUM_COUNT * min(sender_count, _MEMORY_COUNT)
 

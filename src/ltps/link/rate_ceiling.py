@@ -19,7 +19,7 @@ _SIGNIFICANT_DEVIATIONS = 2.5
 _MIN_EXCESS_LOSS = 0.01
 _BACKOFF_FACTOR = 0.92
 _CONCLUSIVE_FACTOR = 0.55
-"""Loss that persists at this fraction of the rate is random."""
+"""Loss that persists at this fraction of the rate, or with an empty queue, is random."""
 _GROWTH_INCREMENT = 0.01
 """The growth per epoch accelerates, so that a wrong cut is soon forgotten."""
 
@@ -47,12 +47,12 @@ def get_loss_rate(counter: LossCounter) -> float:
 
 
 @jitable
-def _has_more_loss(counter: LossCounter, other: LossCounter) -> bool:
+def _has_more_loss(counter: LossCounter, other: LossCounter, min_deviation: float) -> bool:
     """A one-sided two-proportion z-test."""
     lost_count = max(counter.lost_count + other.lost_count, 0.0)
     variance = lost_count * (1 - lost_count / (counter.packet_count + other.packet_count))
     deviation = math.sqrt(variance / (counter.packet_count * other.packet_count))
-    margin = _SIGNIFICANT_DEVIATIONS * deviation + _MIN_EXCESS_LOSS
+    margin = _SIGNIFICANT_DEVIATIONS * max(deviation, min_deviation) + _MIN_EXCESS_LOSS
     return get_loss_rate(counter) - get_loss_rate(other) > margin
 
 
@@ -65,6 +65,9 @@ class RateCeiling(Record):
     """Set after each epoch with excess loss, until a reader clears it."""
     has_excess_loss: bool
     """In the previous epoch."""
+    previous_loss_rate: float
+    deviation: float
+    """The observed standard deviation of the epochs' loss rates."""
     growth: float
     epoch: LossCounter
     own_count: int
@@ -78,7 +81,9 @@ class RateCeiling(Record):
 
 
 @jitable
-def update_ceiling(ceiling: RateCeiling, baseline: LossCounter, rate: float, now: float) -> bool:
+def update_ceiling(
+    ceiling: RateCeiling, baseline: LossCounter, rate: float, is_queue_empty: bool, now: float
+) -> bool:
     """Evaluate the epoch if it is complete, and return whether `rate` was cut."""
     epoch = ceiling.epoch
     if min(ceiling.own_count, epoch.packet_count / 2) < _EPOCH_PACKET_COUNT:
@@ -86,10 +91,17 @@ def update_ceiling(ceiling: RateCeiling, baseline: LossCounter, rate: float, now
     if not baseline.packet_count:
         baseline.packet_count = epoch.packet_count
         baseline.lost_count = min(epoch.lost_count, _MAX_INITIAL_BASELINE * epoch.packet_count)
-    if _has_more_loss(epoch, baseline):
-        _handle_excess_loss(ceiling, baseline, rate, now)
+    if ceiling.cut_factor == 1:
+        # Correlated loss also falls without a cut, on average by half of its standard deviation.
+        decrease = max(ceiling.previous_loss_rate - get_loss_rate(epoch), 0.0)
+        ceiling.deviation += (2 * decrease - ceiling.deviation) / (2 * _BASELINE_EPOCH_COUNT)
+    ceiling.previous_loss_rate = get_loss_rate(epoch)
+    if _has_more_loss(epoch, baseline, ceiling.deviation):
+        _handle_excess_loss(ceiling, baseline, rate, is_queue_empty, now)
     else:
-        epoch_count = 1 if _has_more_loss(baseline, epoch) else _BASELINE_EPOCH_COUNT
+        epoch_count = (
+            1 if _has_more_loss(baseline, epoch, ceiling.deviation) else _BASELINE_EPOCH_COUNT
+        )
         memory = epoch_count * epoch.packet_count
         count_packets(baseline, epoch.packet_count, epoch.lost_count, memory)
         ceiling.has_excess_loss, ceiling.cut_factor = False, 1.0
@@ -102,7 +114,7 @@ def update_ceiling(ceiling: RateCeiling, baseline: LossCounter, rate: float, now
 
 @jitable
 def _handle_excess_loss(
-    ceiling: RateCeiling, baseline: LossCounter, rate: float, now: float
+    ceiling: RateCeiling, baseline: LossCounter, rate: float, is_queue_empty: bool, now: float
 ) -> None:
     epoch, loss_rate = ceiling.epoch, get_loss_rate(ceiling.epoch)
     # With overflow alone, this ratio of the delivered fractions would equal `cut_factor`.
@@ -110,7 +122,7 @@ def _handle_excess_loss(
     if ceiling.cut_factor == 1 or delivery_ratio < math.sqrt(ceiling.cut_factor):
         ceiling.cut_factor, ceiling.uncut_rate, ceiling.uncut_loss_rate = 1.0, rate, loss_rate
         ceiling.uncut_queue_fraction = ceiling.queue_fraction
-    elif ceiling.cut_factor <= _CONCLUSIVE_FACTOR:
+    elif ceiling.cut_factor <= _CONCLUSIVE_FACTOR or is_queue_empty:
         baseline.packet_count, baseline.lost_count = epoch.packet_count, epoch.lost_count
         ceiling.rate = max(ceiling.uncut_rate * min(delivery_ratio, 1.0), MIN_RATE)
         ceiling.queue_fraction = ceiling.uncut_queue_fraction
