@@ -60,8 +60,13 @@ SYSTEMS = {
     "tcp-synchronous": System(
         "tcp", ("--dense-age=0", "--row-age=2", "--pacing-mbit=12"), "bbr", is_kernel_tuned=True
     ),
-    "tcp-replay": System("replay", (), "bbr", is_kernel_tuned=True),
-    "tcp-replay-cubic": System("replay", (), "cubic", is_kernel_tuned=True),
+    "tcp-replay": System(
+        "replay",
+        # Two pairs of servers share each 200 Mbit/s link of the reference job.
+        ("--trailer-count=3", "--pacing-mbit=95", "--critical-pacing-mbit=100"),
+        "bbr",
+        is_kernel_tuned=True,
+    ),
     "tcp-default": System("tcp", ("--dense-age=0", "--row-age=0")),
     "gloo": System("gloo"),
     **{

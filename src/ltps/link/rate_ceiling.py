@@ -92,9 +92,10 @@ def update_ceiling(
         baseline.packet_count = epoch.packet_count
         baseline.lost_count = min(epoch.lost_count, _MAX_INITIAL_BASELINE * epoch.packet_count)
     if ceiling.cut_factor == 1:
-        # Correlated loss also falls without a cut, on average by half of its standard deviation.
+        # Correlated loss also falls without a cut, on average by its deviation over sqrt(pi).
         decrease = max(ceiling.previous_loss_rate - get_loss_rate(epoch), 0.0)
-        ceiling.deviation += (2 * decrease - ceiling.deviation) / (2 * _BASELINE_EPOCH_COUNT)
+        deviation = math.sqrt(math.pi) * decrease
+        ceiling.deviation += (deviation - ceiling.deviation) / (2 * _BASELINE_EPOCH_COUNT)
     ceiling.previous_loss_rate = get_loss_rate(epoch)
     if _has_more_loss(epoch, baseline, ceiling.deviation):
         _handle_excess_loss(ceiling, baseline, rate, is_queue_empty, now)
