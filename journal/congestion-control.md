@@ -93,3 +93,50 @@ The delayed duplicate of a lost datagram passes the replay window. With duplicat
 
 With 10% loss in bursts of 20 datagrams, single probes took seconds to outlast a burst (p99 2.9 s). Doubling the copies gave 249 ms. The number of copies is
 bounded by the number of peers, so a process with hundreds of peers is still slow to outlast a burst that is counted in datagrams instead of time.
+
+## Finding a shared link's rate
+
+The sections above describe the first controller. It dropped 23% on `wide-site-link`, for two reasons that no tuning addressed. A sender that rotates among
+21 receivers revisits each after 21 ms, and a receiver sent no feedback on the first quantum after 10 ms of silence, so there was none until the round
+ended. And the target delay of 2.2 ms exceeded the 2.1 ms that the queue holds. The controller was rewritten:
+
+- Between sites, every quantum gets feedback.
+- The target is a number of queued bytes, divided among the expected senders, so it fits a given buffer at any rate. One allowance for host noise replaces the
+  two (mean and RMS jitter). It is at most half of the peak delay, so it cannot fill the buffer.
+- The base rate adapts with every sample, weighted by the sending time that the sample covers. Intervals, the delivery rate and the tests for a rate in use are gone.
+- Only the start of a burst sets the next burst's rate. Critical, background and bulk traffic each have one.
+- Overflow is told from random loss by an experiment instead of by its correlation with delay.
+
+Virtual, one seed, after the first round. Noise is 2 ms of host delay.
+
+| Case | Ideal, ms | Before: p50, drops | After |
+|---|---|---|---|
+| 21 x 21 flows, 1 Gbit/s, 256 KiB (drops in the first round) | 240 | 272, 1.9% (38%) | 251, 0.0% (6.5%) |
+| The same at 10% loss, with 1 ms wake-ups | 240 | 610, 0.4% | 255, 0.0% |
+| 64 KiB queue, last third of the rounds | 240 | 341, 29% | 268, 2.2% |
+| 256 KiB and noise, last third | 240 | 284, 21% | 349, 2.0% |
+| 2 MiB and noise | 240 | 382, 0.0% | 275, 0.0% |
+| Critical burst of 21 senders, 2.5 Gbit/s, 10% loss | 10.7 | 14.4, 1.2% | 11.7, 0.0% |
+| The same with noise | 10.7 | 33, 13% | 28, 3.3% |
+| Critical burst of one of two senders, 200 Mbit/s | 2.3 | 4.8 | 2.6 |
+| 600 KB per 400 Mbit/s port | 12.7 | 22, 3.3% | 15, 0.3% |
+| Bulk data with 8 ms of host delay | | 3.6 MB/s | 10.5 MB/s |
+| **Worse:** 2 x 2 flows, every process blocked for 20 ms per round | 64 | 80, 0.0% | 85, 1.4% |
+| **Worse:** grants to 171 senders with 3 ms of host delay, first 20 rounds | 41 | 84 | 107 |
+
+In the rows with 21 senders, "before" waits for the last end marker, and "after" for 99% of them.
+
+What failed, on the 21 x 21 link unless stated:
+
+- **Delay alone** is best on quiet hosts (244 ms, 0.05%), but drops 55% with a 64 KiB queue, and 24% on a noisy port.
+- **Each sender's own loss.** One of 21 senders cannot change the loss, so its experiment always says "random": baselines rose to 60%. With counts that receivers
+  pool over all senders, they cut together.
+- **Cutting a sender's own rate** compounded on slow senders (rounds of 2 s). A cut now starts from the mean share if that is higher: 536 to 304 ms with noise.
+- **Raising the ceiling of slow senders, or on any short delay,** defeated the experiments: 38-57% drops with noise. Only a queue that stays short raises it.
+- **Concluding "random" at 75% of the rate** left 42-50% drops with noise, because loss is reported a rotation late. At 55% it is 1-6%.
+- **A ceiling on the rate instead of the base rate** made the first 2 x 2 round at 20% random loss take 122 ms instead of 83.
+- **A binomial test** took bursts of 20 lost datagrams for overflow, and the next clean epoch for its cure: background traffic took 263 ms instead of 81.
+  With the observed deviation between epochs it takes about 100-130 ms.
+- A derivative term, a steeper back-off for bulk data and a minimum filter on the delay gained nothing.
+
+An experiment costs time when random loss jumps: at the start of a 20% burst, the slowest background transfer took 65 ms instead of 42.
