@@ -15,7 +15,7 @@ from tests.exchange.support import create_context, decode_chunks
 
 def test_rounding_errors_of_dense_gradients_do_not_accumulate():
     context, generator = create_context(dense_row_count=50, shard_count=3), np.random.default_rng(0)
-    encoder, total = GradientEncoder(context, [0, 1, 2]), StepSum(context, 0, False, None)
+    encoder, total = GradientEncoder(context, [0, 1, 2]), StepSum(context, 0, "shard", None)
     gradient = Gradient(np.arange(50), generator.uniform(-1, 1, (50, 64)).astype(np.float32), {})
     for _ in range(200):
         for chunks in encoder.encode_gradient(gradient, 0, HotRowDetector(SyncSection())).critical:
@@ -32,7 +32,7 @@ def test_rows_of_any_width_reach_their_shards(width):
     encoder, received = GradientEncoder(context, [0, 1, 2, 3]), np.zeros_like(values)
     encoded = encoder.encode_gradient(gradient, 0, HotRowDetector(SyncSection()))
     for shard, chunks in enumerate(encoded.critical):
-        total = StepSum(context, 0, False, None)
+        total = StepSum(context, 0, "shard", None)
         total.add_batch(chunks)
         positions = np.arange(total.critical.count)
         row_ids, rows = context.stripes.join_blocks(1, total.critical, positions)
@@ -80,7 +80,7 @@ def test_only_the_frequent_rows_of_a_skewed_table_are_hot(step_count):
     assert is_hot.mean() < 0.35
 
 
-@pytest.mark.parametrize("step_count", [1, 8, 70, 200])
+@pytest.mark.parametrize("step_count", [8, 70, 200])
 @pytest.mark.parametrize(
     "draw_ids",
     [

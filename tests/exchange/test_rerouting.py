@@ -66,22 +66,15 @@ class Connection:
         return dict(zip(table.ids.tolist(), table.values[:, 0].tolist(), strict=False))
 
 
-@pytest.mark.parametrize("has_marker", [True, False])
-def test_delayed_chunk_of_a_rerouted_message_counts_once(has_marker):
+def test_delayed_chunk_of_a_rerouted_message_counts_once():
     connection = Connection()
     sender = connection.sender
     sender.queue_message(EndMarker(0, 0), [connection.encode_row(10, 0)])
     connection.take_traffic()
-    if has_marker:
-        sender.queue_message(EndMarker(0, 1), [connection.encode_row(11, 1)])
-    else:
-        sender.defer_chunks(connection.encode_row(11, 0))
-        sender.send_backlog(1)
+    sender.queue_message(EndMarker(0, 1), [connection.encode_row(11, 1)])
     delayed_batches, _ = connection.take_traffic()
     sender.handle_receipt(Receipt(0, 0, 1, [0], 0, 0))
     connection.reconnect_sender()
-    if not has_marker:
-        sender.queue_message(EndMarker(0, 1), [])
     sums = connection.close_step(1, delayed_batches)
     assert sums[11] == 1
     sender.queue_message(EndMarker(0, 2), [])

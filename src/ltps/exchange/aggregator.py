@@ -25,6 +25,8 @@ from ltps.logs.exchange_events import DiscardReason, GradientForwarded, Hop
 
 FORWARDED_RANGE_CHUNK_COUNT = 128
 """Dense chunks are forwarded in ranges of this many, and when they complete a version."""
+MAX_COLD_DELAY_S = 0.02
+"""How long after the next version a relay waits for a worker to start, so that hot rows pass."""
 
 
 class Aggregator:
@@ -43,8 +45,9 @@ class Aggregator:
         self._unforwarded_count = 0
         self._has_due_dense = False
         self._dense_version = -1
-        self._deferred: StepSum | None = None
-        self._is_backlog_due = self._has_sent_backlog = False
+        self._unsent_cold: ClosedStep | None = None
+        """A relay's last step, until it sends the cold message at `_cold_time`."""
+        self._cold_time = math.inf
         self._markers: dict[int, EndMarker] = {}
         """A relay's, for the recent steps."""
         self._start_service(0.0)
@@ -89,9 +92,6 @@ class Aggregator:
             self._forward_dense(key, chunks)
         elif self.service:
             self.service.handle_chunks(source, key, chunks, now)
-            # A client's traffic for the open step shows that the critical traffic has ended.
-            is_open = key.message_id == self.service.receiver.open_step
-            self._is_backlog_due |= key.kind == ChunkKind.GRADIENT and is_open
 
     def handle_join(self, first_step: int) -> None:
         self.upstream.announce_join(first_step)
@@ -99,8 +99,8 @@ class Aggregator:
     def handle_row_request(self, request: RowRequest, now: float) -> None:
         if service := self.service:
             self._rows.add_request(request, len(service.clients.subscribers), now)
-            depth = self._context.config.sync.get_pipeline_depth()
-            self._is_backlog_due |= self._dense_version + depth >= service.receiver.open_step
+            if self._cold_time < math.inf:  # A worker has started the next step.
+                self._cold_time = now
 
     def _forward_dense(self, key: MessageKey, chunks: ChunkBatch) -> None:
         if new_chunks := self.upstream.dense.add_chunks(key, chunks):
@@ -127,35 +127,37 @@ class Aggregator:
         if closed := self.service.receiver.poll(now):
             self._forward_step(closed, now)
             return now
+        if self._unsent_cold and self._dense_version > self._unsent_cold.marker.step:
+            self._cold_time = min(self._cold_time, now + MAX_COLD_DELAY_S)
         timer = min(self._rows.poll(now), self.service.receiver.get_timer())
-        if self._is_backlog_due and not self._has_sent_backlog:
-            self._has_sent_backlog = True
-            self._encode_deferred_sum()
-            self.upstream.send_backlog(self.service.receiver.open_step)
-        return timer
+        if self._cold_time <= now:
+            self._send_cold_message(self._unsent_cold)
+        return min(timer, self._cold_time)
 
-    def _encode_deferred_sum(self) -> None:
-        if self._deferred and self._deferred.has_background:
-            table = self._deferred.sum_background()
-            self.upstream.defer_chunks(self.upstream.encoder.encode_sum(table, COLD))
-        self._deferred = None
+    def _send_cold_message(self, closed: ClosedStep | None) -> None:
+        self._unsent_cold, self._cold_time = None, math.inf
+        if closed:
+            batches = self.upstream.encoder.encode_sum(closed.gradient.sum_cold_rows(), COLD)
+            self.upstream.send_cold_message(closed.marker.step, batches)
 
     def _forward_step(self, closed: ClosedStep, now: float) -> None:
         context, upstream, marker = self._context, self.upstream, closed.marker
+        self._send_cold_message(closed if marker.is_cold else self._unsent_cold)
+        if marker.is_cold:
+            return
         self._rows.record_close(now)
-        self._encode_deferred_sum()
-        self._deferred, self._is_backlog_due, self._has_sent_backlog = closed.gradient, False, False
-        if marker.is_urgent and not marker.norm_limit:
-            context.carry_log.add_checkpoint(marker.step + 1)
-        if marker.is_flush or marker.is_urgent or context.carry_log.has_checkpoint(marker.step + 1):
-            self._encode_deferred_sum()
+        parts = [upstream.encoder.encode_sum(closed.gradient.critical, 0)]
+        if self._shard == ALL_SHARDS and marker.has_cold_message:
+            self._unsent_cold = closed
+        elif (cold_rows := closed.gradient.sum_cold_rows()).count:
+            parts.append(upstream.encoder.encode_sum(cold_rows, COLD))
         if self._shard == ALL_SHARDS:
             marker = msgspec.structs.replace(
                 marker, absent_workers=closed.absent_senders, missing_fraction=0.0
             )
             self._markers[marker.step] = marker
             self._markers.pop(marker.step - context.config.sync.staleness_bound - 1, None)
-        upstream.send_message(marker, upstream.encoder.encode_sum(closed.gradient.critical, 0))
+        upstream.send_message(marker, *parts)
         context.log_carried_blocks()
         context.events.emit(
             GradientForwarded(
@@ -189,13 +191,13 @@ class Aggregator:
         marker = msgspec.structs.replace(marker, absent_workers=absent_workers)
         if step in self._markers:
             self._markers[step] = marker
-        gradient, encoder = StepSum(self._context, step, True, None), self.upstream.encoder
+        gradient, encoder = StepSum(self._context, step, "relay", None), self.upstream.encoder
         for batch in message.batches:
             gradient.add_batch(batch)
         critical = encoder.encode_sum(gradient.critical, 0)
-        for sender, batch in zip(self.upstream.senders, critical, strict=True):
-            sender.amend_message(marker, [batch])
-        self.upstream.defer_chunks(encoder.encode_sum(gradient.sum_background(), COLD))
+        cold = encoder.encode_sum(gradient.sum_cold_rows(), COLD)
+        for sender, *batches in zip(self.upstream.senders, critical, cold, strict=True):
+            sender.amend_message(marker, batches)
 
     def retire_service(self, now: float) -> None:
         """Send the clients away, and deliver what they left with a last message."""
@@ -203,6 +205,7 @@ class Aggregator:
         for request in self._early_subscriptions:
             self._context.outbox.add_message(request.client.peer_id, Unsubscribed(self._shard))
         if service:
+            self._send_cold_message(service.receiver.close_cold_stage([]))
             service.clients.unsubscribe_clients()
             if service.receiver.open_step < (self._context.config.job.step_count or math.inf):
                 self._forward_step(service.receiver.close_without_senders(now), now)
@@ -215,5 +218,5 @@ class Aggregator:
     def close_account(self, reason: DiscardReason) -> None:
         if self.service:
             self.service.receiver.discard_late_messages(reason)
-        self._encode_deferred_sum()
+        self._send_cold_message(self._unsent_cold)
         self.upstream.close_account(reason, self._shard)

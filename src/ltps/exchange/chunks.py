@@ -57,6 +57,7 @@ class ChunkKind(enum.IntEnum):
     DENSE_DELTAS = 3
     ROW_REQUEST = 4
     ROWS = 5
+    COLD_GRADIENT = 6
 
 
 class MessageKey(NamedTuple):

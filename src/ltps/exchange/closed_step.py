@@ -65,7 +65,7 @@ def combine_markers(
         select_hyperparameters(messages, step),
         sorted({segment for message in messages for segment in message.marker.segments}),
         is_flush=all(marker.is_flush for marker in markers) if markers else not worker_count,
-        is_urgent=any(marker.is_urgent for marker in markers),
+        has_cold_message=any(marker.has_cold_message for marker in markers),
         norm_limit=norm_limits[-1] if norm_limits else None,
         worker_count=worker_count,
         missing_fraction=1 - delivered_worker_count / worker_count if worker_count else 0.0,
@@ -83,6 +83,13 @@ def add_arrival_times(event: StepClosed, statuses: list[SiteStatus], now: float)
             for index in (0, len(arrivals) // 2, -1)
         )
         event.last_sender = arrivals[-1].sender.peer.name
+
+
+def summarize_messages(event: StepClosed, messages: list[SealedMessage]) -> None:
+    expected_count = max(1, sum(site.expected for site in event.sites))
+    missing_count = sum(site.lost + site.absent for site in event.sites)
+    event.missing_fraction = round(missing_count / expected_count, 5)
+    event.messages = group_messages(messages)
 
 
 def group_messages(messages: list[SealedMessage]) -> list[MessageGroup]:

@@ -71,12 +71,6 @@ class DataContext:
             return self._encodings[len(self.config.cluster.sites) > 1]
         return self._encodings[site != self.assignment.shard_servers[shard].site]
 
-    def can_defer(self, origin_step: int, step: int) -> bool:
-        """Return whether a gradient may miss the message of `step` and still have two attempts."""
-        sync = self.config.sync
-        has_attempts = origin_step + sync.staleness_bound >= step + 2
-        return has_attempts and sync.defer_rows and sync.get_compensation() == "residual"
-
     def split_runs(self, chunks: ChunkBatch) -> Iterator[tuple[MessageKey, ChunkBatch]]:
         return split_runs(chunks, self.stripes, self.generation)
 

@@ -11,6 +11,7 @@ class Encodings(NamedTuple):
     """Of gradients and of parameter deltas. Both carry their rounding errors to the next step."""
     hot_gradients: int = INT8 | ADAPTIVE
     cold_gradients: int = INT4 | ADAPTIVE
+    """Only on a hop between sites, so that they are rounded this coarsely once."""
     hot_rows: int = INT16
     cold_rows: int = INT8 | ADAPTIVE
 

@@ -27,6 +27,7 @@ class EncodedGradient:
     """Reads the arrays of the `Gradient`, so it is valid only until the next step starts."""
     segments: list[int]
     non_finite_block_count: int = 0
+    cold_segments: tuple[int, ...] = ()
 
     @property
     def is_finite(self) -> bool:
@@ -52,7 +53,8 @@ class GradientEncoder:
         context, buckets = self._context, []
         for shard in self._shards:
             encodings = context.get_encodings(shard, context.identity.site)
-            rows = encodings.cold_gradients if flags & COLD else encodings.hot_gradients
+            is_coarse = flags & COLD and context.get_next_hop(shard).site != context.identity.site
+            rows = encodings.cold_gradients if is_coarse else encodings.hot_gradients
             buckets += [
                 Bucket(shard, 0, flags, step, encodings.dense, rows) for step in origin_steps
             ]
@@ -102,7 +104,10 @@ class GradientEncoder:
                 self._add_table_rows(cold, segment, *rows[segment], indices)
             return cold.build_messages()
 
-        return EncodedGradient(critical.build_messages(), encode_cold, sorted(rows))
+        cold_segments = tuple(key for key, indices in cold_indices.items() if len(indices))
+        return EncodedGradient(
+            critical.build_messages(), encode_cold, sorted(rows), 0, cold_segments
+        )
 
     def _add_dense_rows(self, writer: ChunkWriter, ids: Ids, values: Values) -> None:
         if not np.array_equal(ids, self._dense_keys[1]):

@@ -11,7 +11,13 @@ import zlib
 from collections import defaultdict
 from collections.abc import Callable
 
-from ltps.exchange.closed_step import ClosedStep, add_arrival_times, combine_markers, group_messages
+from ltps.exchange.closed_step import (
+    ClosedStep,
+    add_arrival_times,
+    combine_markers,
+    summarize_messages,
+)
+from ltps.exchange.cold_stage import TIMEOUT_FRACTION, ColdStage
 from ltps.exchange.context import DataContext
 from ltps.exchange.discards import log_discarded_chunks
 from ltps.exchange.inbox import Inbox, IncomingMessage, SealedMessage, Sender
@@ -52,18 +58,21 @@ class GradientReceiver:
         """If set, it takes the chunks of late messages instead of the open step's sum."""
         self.senders: dict[PeerId, Sender] = {}
         self._inbox = Inbox(context, shard)
+        self._cold_inbox = Inbox(context, shard, is_cold=True)
+        self._cold_stage: ColdStage | None = None
+        self._previous_cold_sum: StepSum | None = None
         self._timer = StepTimer(context.config, hop != "relay" and first_step > context.first_step)
         self._link_monitors: dict[str, LinkMonitor] = defaultdict(
             lambda: LinkMonitor(context.config.sync.loss_limit)
         )
+        self._delay_causes: dict[tuple[str, DelayCause], None] = {}
         self._empty_step_limit = 0
         self._evaluation_time = -math.inf
         self._start_step(None)
 
     def _start_step(self, previous: StepSum | None) -> None:
-        self._sum = StepSum(self._context, self.open_step, self._hop != "shard", previous)
+        self._sum = StepSum(self._context, self.open_step, self._hop, previous)
         self._joined_messages: list[SealedMessage] = []
-        self._delay_causes: dict[tuple[str, DelayCause], None] = {}
         self._inbox.start_step()
         self.select_expected_senders()
 
@@ -79,6 +88,8 @@ class GradientReceiver:
         self._expected: dict[str, list[Sender]] = defaultdict(list)
         self._awaited: dict[str, set[Sender]] = defaultdict(set)
         self._is_flushing = False
+        if self._cold_stage:
+            self._cold_stage.has_changed = True
         self._has_changed = True
         for sender in active:
             site, message = sender.peer.site, sender.messages.get(step)
@@ -99,8 +110,8 @@ class GradientReceiver:
 
     @property
     def has_accepted_messages(self) -> bool:
-        """Whether a late message has joined the open step."""
-        return bool(self._joined_messages)
+        """Whether a late message has joined the open step, or a step is between its stages."""
+        return bool(self._joined_messages or self._cold_stage)
 
     def is_overdue(self, now: float) -> bool:
         return self._timer.is_overdue(now)
@@ -112,7 +123,16 @@ class GradientReceiver:
             self._has_changed = True
 
     def handle_marker(self, sender: Sender, marker: EndMarker, now: float) -> None:
-        self._inbox.add_marker(sender, marker, now)
+        if marker.is_cold:
+            self._cold_inbox.add_marker(sender.cold, marker, now)
+        else:
+            self._inbox.add_marker(sender, marker, now)
+
+    def handle_cold_chunks(self, sender: Sender, step: int, chunks: ChunkBatch, now: float) -> None:
+        new_chunks = self._cold_inbox.add_chunks(sender.cold, step, chunks, now)
+        if new_chunks and (stage := self._cold_stage) and step == stage.event.step:
+            stage.has_changed |= sender.cold.messages[step].end_time is not None
+            stage.gradient.add_batch(new_chunks)
 
     def handle_chunks(self, sender: Sender, step: int, chunks: ChunkBatch, now: float) -> None:
         if new_chunks := self._inbox.add_chunks(sender, step, chunks, now):
@@ -143,11 +163,9 @@ class GradientReceiver:
             ):
                 self._timer.postpone_expiry(now, RELAY_GRACE_FRACTION)
 
-    def get_marker_time(self) -> float:
-        """Return when the next message ends."""
-        return self._inbox.get_timer()
-
     def get_timer(self) -> float:
+        if self._cold_stage:
+            return min(self._cold_stage.get_timer(), self._cold_inbox.get_timer())
         if self._has_changed:
             interval_s = EVALUATION_INTERVAL_PER_SENDER_S * sum(map(len, self._expected.values()))
             time = self._evaluation_time + (interval_s if self._delay_causes else 0)
@@ -155,10 +173,18 @@ class GradientReceiver:
             time = self._timer.expiry_time
         else:
             time = math.inf
-        return min(time, self._inbox.get_timer())
+        return min(time, self._inbox.get_timer(), self._cold_inbox.get_timer())
 
     def poll(self, now: float) -> ClosedStep | None:
-        """Close the open step if it is ready."""
+        """Close the open step, or the previous step's cold stage, if it is ready."""
+        stage = self._cold_stage
+        for message in self._cold_inbox.pop_ended_messages(now):
+            if stage and message.step == stage.event.step:
+                stage.has_changed = True
+            elif message.step < self.open_step:
+                self._cold_inbox.refuse_message(message)
+        if stage:
+            return self._poll_cold_stage(stage, now) if stage.get_timer() <= now else None
         for message in self._inbox.pop_ended_messages(now):
             self._handle_ended_message(message, now)
         if self.get_timer() > now:
@@ -190,6 +216,46 @@ class GradientReceiver:
             return self._close_step(statuses, now)
         return None
 
+    def _poll_cold_stage(self, stage: ColdStage, now: float) -> ClosedStep | None:
+        stage.has_changed, is_expired = False, now >= stage.expiry_time
+        if is_expired:
+            stage.expiry_time = -math.inf
+        statuses = stage.measure_sites(self.senders, now)
+        if statuses is None or not all(
+            [self._evaluate_site(item, is_expired) for item in statuses]
+        ):
+            return None
+        return self.close_cold_stage(statuses)
+
+    def close_cold_stage(self, statuses: list[SiteStatus]) -> ClosedStep | None:
+        """End the cold stage, if there is one, with the messages of `statuses`."""
+        if (stage := self._cold_stage) is None:
+            return None
+        messages, event = stage.seal_messages(statuses, self._cold_inbox), stage.event
+        gradient = self._previous_cold_sum = self._complete_sum(
+            stage.gradient, event.step, messages
+        )
+        event.summed_chunk_count += sum(map(len, gradient.batches.values()))
+        expected_count = max(1, sum(site.expected for site in event.sites))
+        fraction = round(sum(site.missing for site in event.sites) / expected_count, 5)
+        event.end_to_end_missing_fraction = max(event.end_to_end_missing_fraction, fraction)
+        self._cold_stage = None
+        self._log_step(event, stage.messages)
+        self._cold_inbox.start_step()
+        return ClosedStep(EndMarker(0, event.step, is_cold=True), gradient, [])
+
+    def _log_step(self, event: StepClosed, messages: list[SealedMessage]) -> None:
+        """Also refuse the cold messages that have missed their step."""
+        causes = [cause for _, cause in self._delay_causes]
+        event.delay_cause, self._delay_causes = min(causes, default=None), {}
+        summarize_messages(event, messages)
+        self._context.events.emit(event)
+        self._monitor_links(messages)
+        for sender in self.senders.values():
+            for message in list(sender.cold.messages.values()):
+                if message.step <= event.step and message.end_time is not None:
+                    self._cold_inbox.refuse_message(message)
+
     def _has_late_messages(self) -> bool:
         """Whether a worker that has left is still delivering its last message."""
         return any(
@@ -203,14 +269,15 @@ class GradientReceiver:
         if self._hop == "relay":
             can_omit_workers = sync.staleness_bound > 0 and not self._is_flushing
             return len(status.absent_senders) <= len(status.messages) * can_omit_workers
-        cause = enforce_loss_limit(status, sync, self._inbox)
-        if self._is_flushing and status.absent_senders:
+        inbox = self._cold_inbox if self._cold_stage else self._inbox
+        cause = enforce_loss_limit(status, sync, inbox)
+        if self._is_flushing and status.absent_senders and not self._cold_stage:
             cause = "absent_senders"
         if cause is None:
             return (
                 is_expired
                 or sync.retransmission != "until_deadline"
-                or not request_excess(status, counts.absent, self._inbox)
+                or not request_excess(status, counts.absent, inbox)
             )
         is_delayed = is_expired or cause != "absent_senders"
         if is_delayed and (counts.site, cause) not in self._delay_causes:
@@ -220,7 +287,7 @@ class GradientReceiver:
                     self._hop,
                     context.generation,
                     self._shard,
-                    self.open_step,
+                    self.open_step - bool(self._cold_stage),
                     counts.site,
                     round(counts.missing / counts.expected, 4),
                     cause,
@@ -238,25 +305,21 @@ class GradientReceiver:
             if (message := sender.messages.get(step)) and message.is_ended
         ]
         forwarded_count = len(self._joined_messages) if self.forward_late_message else 0
-        self._complete_sum(messages[forwarded_count:])
+        self._sum = self._complete_sum(self._sum, step, messages[forwarded_count:])
         marker = combine_markers(step, statuses, messages)
         sites = [status.counts for status in statuses]
-        expected_count = max(1, sum(site.expected for site in sites))
-        causes = [cause for _, cause in self._delay_causes]
         event = StepClosed(
             self._hop,
             context.generation,
             self._shard,
             step,
             interval_ms=self._timer.record_close(now, not any(site.absent for site in sites)),
-            missing_fraction=round(
-                sum(site.lost + site.absent for site in sites) / expected_count, 5
-            ),
+            missing_fraction=0.0,
             end_to_end_missing_fraction=round(marker.missing_fraction, 5),
-            delay_cause=min(causes, default=None),
+            delay_cause=None,
             worker_count=marker.worker_count,
             sites=sites,
-            messages=group_messages(messages),
+            messages=[],
             summed_chunk_count=sum(map(len, self._sum.batches.values()))
             + sum(item.accepted_count for item in messages[:forwarded_count]),
             oldest_origin_step=self._sum.oldest_origin_step,
@@ -268,8 +331,12 @@ class GradientReceiver:
             divisor=context.config.cluster.worker_count,
         )
         add_arrival_times(event, statuses, now)
-        context.events.emit(event)
-        self._monitor_links(messages)
+        if marker.has_cold_message and self._hop != "relay":
+            gradient = StepSum(context, step, self._hop, self._previous_cold_sum)
+            expiry_time = now + TIMEOUT_FRACTION * self._timer.timeout_s
+            self._cold_stage = ColdStage(marker, event, messages, gradient, expiry_time)
+        else:
+            self._log_step(event, messages)
         self.open_step += 1
         closed = ClosedStep(
             marker, self._sum, [name for site in sites for name in site.absent_senders]
@@ -277,8 +344,8 @@ class GradientReceiver:
         self._start_step(self._sum)
         return closed
 
-    def _complete_sum(self, messages: list[SealedMessage]) -> None:
-        """Make the sum that of `messages`. It is rebuilt if it has a part of any other message."""
+    def _complete_sum(self, total: StepSum, step: int, messages: list[SealedMessage]) -> StepSum:
+        """Return the sum of `messages`, reusing `total` unless that has a part of any other."""
         sync, max_scale = self._context.config.sync, 1.0
         if sync.get_compensation() == "rescale":
             max_scale = 1 / max(1 - sync.loss_limit, 1e-9)
@@ -287,16 +354,16 @@ class GradientReceiver:
             for item in messages
             for batch in item.batches
         }
-        if any(
-            key not in scaled_batches or scaled_batches[key][1] != 1 for key in self._sum.batches
-        ):
-            self._sum = StepSum(self._context, self.open_step, self._hop != "shard", self._sum)
+        if any(key not in scaled_batches or scaled_batches[key][1] != 1 for key in total.batches):
+            total = StepSum(self._context, step, self._hop, total)
         for key, (batch, scale) in scaled_batches.items():
-            if key not in self._sum.batches:
-                self._sum.add_batch(batch, scale)
+            if key not in total.batches:
+                total.add_batch(batch, scale)
+        return total
 
     def discard_late_messages(self, reason: DiscardReason) -> None:
         """Log the accepted late messages of an open step that will never close."""
+        self.close_cold_stage([])
         for message in () if self.forward_late_message else self._joined_messages:
             for batch in message.batches:
                 log_discarded_chunks(self._context, self._shard, batch, reason, is_in_account=False)

@@ -1,11 +1,10 @@
 """The sending side of a gradient hop.
 
-The *backlog* holds deferred chunks and the residual: the chunks that a receipt lists as missing.
-It becomes the start of the next message.
+The *residual* holds the chunks that a receipt lists as missing. It joins the next critical message.
 
 Invariants:
 - Every pending chunk is in exactly one of: a queued message, a message without a receipt, or the
-  backlog. Only the receiver's statement that it did not accept a chunk lets it be sent again.
+  residual. Only the receiver's statement that it did not accept a chunk lets it be sent again.
 - No chunk is older than `staleness_bound` relative to its message's step.
 - End markers leave in the order of their steps.
 - A step and an index denote one chunk, also after a change of route: the new receiver may be in
@@ -24,6 +23,7 @@ from ltps.exchange.chunks import (
     BLOCK_COUNT,
     CHUNK_INDEX,
     FLAGS,
+    KIND,
     MESSAGE_ID,
     OLDEST_STEP,
     RETRANSMITTED,
@@ -48,9 +48,10 @@ from ltps.tensors.memory import NO_ALLOCATION
 DISCARD_WINDOW_STEP_COUNT = 16
 
 
-@njit("void(u1[:, ::1], i8, i8)", cache=True, **NO_ALLOCATION)
-def _number_chunks(payloads: Bytes, step: int, first_index: int) -> None:
+@njit("void(u1[:, ::1], i8, i8, i8)", cache=True, **NO_ALLOCATION)
+def _number_chunks(payloads: Bytes, kind: int, step: int, first_index: int) -> None:
     for chunk in range(len(payloads)):
+        write_integer(payloads[chunk], KIND, kind)
         write_integer(payloads[chunk], MESSAGE_ID, step)
         write_integer(payloads[chunk], CHUNK_INDEX, first_index + chunk)
 
@@ -64,8 +65,7 @@ def _count_blocks_by_age(payloads: Bytes, step: int, counts: Ids) -> None:
 
 @dataclass(slots=True)
 class _Message:
-    step: int
-    marker: EndMarker | None = None
+    marker: EndMarker
     batches: list[ChunkBatch] = field(default_factory=list)
     chunk_count: int = 0
     unsent_batch_count: int = 0
@@ -79,26 +79,26 @@ class GradientSender:
         self._account = account
         self._receiver: PeerId | None = None
         self._queued: deque[tuple[EndMarker, list[ChunkBatch]]] = deque()
-        self._sent: dict[int, _Message] = {}
-        self._backlog: list[ChunkBatch] = []
+        self._sent: dict[tuple[int, bool], _Message] = {}
+        """By step and `is_cold`."""
+        self._residual: list[ChunkBatch] = []
         self._recent_computed_count = 0.0
         self._recent_discarded_count = 0.0
 
-    def get_first_pending_step(self) -> int | None:
-        """Return the lowest step whose message has no receipt."""
-        return next(iter(self._sent), self._queued[0][0].step if self._queued else None)
+    def list_pending_markers(self) -> list[EndMarker]:
+        """Return the markers of the messages without a receipt, in order."""
+        return [item.marker for item in self._sent.values()] + [item[0] for item in self._queued]
 
     def needs_flush(self) -> bool:
         """Return whether chunks can be left over once the pending messages have their receipts."""
-        markers = [item.marker for item in self._sent.values()] + [item[0] for item in self._queued]
-        if markers and not (markers[-1] and markers[-1].is_flush):
+        if (markers := self.list_pending_markers()) and not markers[-1].is_flush:
             return True
-        return bool(self._backlog and not self._queued)
+        return bool(self._residual and not self._queued)
 
     def has_unsent_chunks(self, stop_step: int) -> bool:
-        """Return whether a message of a step below `stop_step` still waits for the network."""
-        for step, message in self._sent.items():
-            if step < stop_step and message.unsent_batch_count:
+        """Return whether the network still holds a message that was due before `stop_step`."""
+        for (step, is_cold), message in self._sent.items():
+            if step + is_cold < stop_step and message.unsent_batch_count:
                 return True
         return False
 
@@ -107,53 +107,43 @@ class GradientSender:
         self._receiver = receiver
         for message in self._sent.values():
             batches, message.batches, message.chunk_count = message.batches, [], 0
-            self._send_batches(message, batches, Priority.GRADIENTS)
+            self._send_batches(message, batches)
         self._send_due_markers()
         self._send_queued_messages()
 
     def disconnect_receiver(self, is_lost: bool) -> None:
         """Keep the messages without a receipt, except what a lost receiver may have used."""
         self._receiver = None
-        for step, message in self._sent.items():
+        for key, message in self._sent.items():
             batches = [ChunkBatch(item.payloads.copy(), item.lengths) for item in message.batches]
             if is_lost and message.sent_marker:
                 self._context.events.emit(
-                    MessageAbandoned(self._context.generation, self._shard, step)
+                    MessageAbandoned(self._context.generation, self._shard, key[0])
                 )
                 self._discard_chunks(batches, "lost_server")
                 batches = []
-            self._sent[step] = _Message(step, message.marker, batches, sum(map(len, batches)))
+            self._sent[key] = _Message(message.marker, batches, sum(map(len, batches)))
 
     def queue_message(self, marker: EndMarker, batches: list[ChunkBatch]) -> None:
-        decay = 1 - 1 / DISCARD_WINDOW_STEP_COUNT
+        decay = 1 if marker.is_cold else 1 - 1 / DISCARD_WINDOW_STEP_COUNT
         self._recent_computed_count *= decay
         self._recent_discarded_count *= decay
         self._queued.append((marker, self._add_to_account(batches)))
         self._send_queued_messages()
 
     def amend_message(self, marker: EndMarker, batches: list[ChunkBatch]) -> None:
-        """Add `batches` to the message of `marker.step` if it has no receipt, else defer them."""
+        """Add `batches` to the step's message if it has no receipt, else to the residual."""
         batches = self._add_to_account(batches)
-        # A flush that waits for receipts is queued, and in `_sent` without a marker.
         for index, (queued_marker, queued_batches) in enumerate(self._queued):
-            if queued_marker.step == marker.step:
+            if queued_marker.step == marker.step and not queued_marker.is_cold:
                 self._queued[index] = marker, queued_batches + batches
                 return
-        if message := self._sent.get(marker.step):
+        if message := self._sent.get((marker.step, False)):
             message.marker = marker
-            self._send_batches(message, batches, Priority.GRADIENTS)
+            self._send_batches(message, batches)
             self._send_due_markers()
             return
-        self._backlog += batches
-
-    def defer_chunks(self, chunks: ChunkBatch) -> None:
-        self._backlog += self._add_to_account([chunks])
-
-    def send_backlog(self, step: int) -> None:
-        """Start the message of `step`, which is the next to be queued, as background traffic."""
-        if self._backlog and self._receiver and not self._queued:
-            batches = self._take_backlog(step)
-            self._send_batches(self._open_message(step), batches, Priority.DEFERRED_GRADIENTS)
+        self._residual += batches
 
     def _add_to_account(self, batches: list[ChunkBatch]) -> list[ChunkBatch]:
         batches = [batch for batch in batches if len(batch.lengths)]
@@ -164,50 +154,39 @@ class GradientSender:
             self._recent_computed_count += block_count
         return batches
 
-    def _take_backlog(self, step: int) -> list[ChunkBatch]:
-        if not self._backlog:
+    def _take_residual(self, step: int) -> list[ChunkBatch]:
+        if not self._residual:
             return []
-        chunks, self._backlog = concatenate_chunks(self._backlog), []
-        ages, bound = (
-            step - read_field(chunks, OLDEST_STEP),
-            self._context.config.sync.staleness_bound,
-        )
-        if (ages.view(np.uint64) <= bound).all():
+        chunks, self._residual = concatenate_chunks(self._residual), []
+        oldest_step = step - self._context.config.sync.staleness_bound
+        is_expired = read_field(chunks, OLDEST_STEP) < oldest_step
+        if not is_expired.any():
             return [chunks]
-        self._discard_chunks([chunks[ages > bound]], "expired")
-        self._backlog = list(filter(None, [chunks[ages < 0]]))
-        return list(filter(None, [chunks[(ages >= 0) & (ages <= bound)]]))
-
-    def _open_message(self, step: int) -> _Message:
-        for message in self._sent.values():
-            if message.step < step and not message.marker:  # The worker has skipped that step.
-                message.marker = EndMarker(self._shard, message.step, worker_count=0)
-                self._send_due_markers()
-        return self._sent.setdefault(step, _Message(step))
+        self._discard_chunks([chunks[is_expired]], "expired")
+        return list(filter(None, [chunks[~is_expired]]))
 
     def _send_queued_messages(self) -> None:
         """A flush waits for the receipts of all earlier messages."""
-        while self._queued and self._receiver:
-            marker, batches = self._queued[0]
-            message = self._open_message(marker.step)
-            if marker.is_flush and len(self._sent) > 1:
-                return
-            self._queued.popleft()
-            message.marker, batches = marker, self._take_backlog(marker.step) + batches
-            self._send_batches(message, batches, Priority.GRADIENTS)
+        while self._queued and self._receiver and not (self._queued[0][0].is_flush and self._sent):
+            marker, batches = self._queued.popleft()
+            message = self._sent[marker.step, marker.is_cold] = _Message(marker)
+            if not marker.is_cold:
+                batches = self._take_residual(marker.step) + batches
+            self._send_batches(message, batches)
             if not batches:
                 self._send_due_markers()
 
-    def _send_batches(
-        self, message: _Message, batches: list[ChunkBatch], priority: Priority
-    ) -> None:
-        if not (batches or message.chunk_count) and message.marker and message.marker.worker_count:
+    def _send_batches(self, message: _Message, batches: list[ChunkBatch]) -> None:
+        marker, kind, priority = message.marker, ChunkKind.GRADIENT, Priority.GRADIENTS
+        if marker.is_cold:
+            kind, priority = ChunkKind.COLD_GRADIENT, Priority.DEFERRED_GRADIENTS
+        if not (batches or message.chunk_count) and marker.worker_count:
             # The loss limit counts chunks, so a worker without any would have no weight in it.
-            key = ChunkKind.GRADIENT, self._context.generation, self._shard, message.step
-            batches = [create_empty_chunk(MessageKey(*key))]
+            key = MessageKey(kind, self._context.generation, self._shard, marker.step)
+            batches = [create_empty_chunk(key)]
         on_sent = functools.partial(self._handle_sent_batch, message)
         for batch in batches:
-            _number_chunks(batch.payloads, message.step, message.chunk_count)
+            _number_chunks(batch.payloads, int(kind), marker.step, message.chunk_count)
             message.batches.append(batch)
             message.chunk_count += len(batch.lengths)
             if self._receiver:
@@ -221,9 +200,9 @@ class GradientSender:
 
     def _send_due_markers(self) -> None:
         for message in self._sent.values():
-            if not (marker := message.marker) or message.unsent_batch_count or not self._receiver:
+            if message.unsent_batch_count or not self._receiver:
                 return
-            if marker is not message.sent_marker:
+            if (marker := message.marker) is not message.sent_marker:
                 message.sent_marker = marker
                 fraction = self._recent_discarded_count / max(1, self._recent_computed_count)
                 marker = msgspec.structs.replace(
@@ -235,7 +214,7 @@ class GradientSender:
                 self._context.outbox.add_message(self._receiver, marker)
 
     def handle_retransmit_request(self, request: RetransmitRequest) -> None:
-        if self._receiver and (message := self._sent.get(request.step)):
+        if self._receiver and (message := self._sent.get((request.step, request.is_cold))):
             chunks = concatenate_chunks(message.batches)[np.array(request.chunk_indices)]
             chunks.payloads[:, FLAGS[0]] |= RETRANSMITTED
             self._account.retransmitted_chunk_count += len(chunks)
@@ -243,7 +222,7 @@ class GradientSender:
 
     def handle_receipt(self, receipt: Receipt) -> None:
         context, account = self._context, self._account
-        message = self._sent.pop(receipt.step)
+        message = self._sent.pop((receipt.step, receipt.is_cold))
         accepted, accepted_count = (
             message.batches,
             receipt.chunk_count - len(receipt.missing_indices),
@@ -259,13 +238,13 @@ class GradientSender:
             self._compensate_chunks(chunks[is_missing], accepted_count > 0)
         block_counts = np.zeros(context.config.sync.staleness_bound + 1, np.int64)
         for batch in accepted:
-            _count_blocks_by_age(batch.payloads, message.step, block_counts)
+            _count_blocks_by_age(batch.payloads, receipt.step, block_counts)
         for age, count in enumerate(block_counts.tolist()):
             if count:
                 account.applied += count
                 account.pending -= count
                 context.carry_log.add_accepted_blocks(
-                    message.step - age, receipt.joined_step, count
+                    receipt.step - age, receipt.joined_step, count
                 )
         self._send_due_markers()
         self._send_queued_messages()
@@ -275,7 +254,7 @@ class GradientSender:
         if not (block_count := count_blocks(chunks.payloads)):
             return
         if compensation == "residual":
-            self._backlog.append(chunks)
+            self._residual.append(chunks)
         elif compensation == "rescale" and has_accepted_chunks:
             self._account.rescaled += block_count
             self._account.pending -= block_count
@@ -285,9 +264,9 @@ class GradientSender:
     def discard_pending(self, reason: DiscardReason) -> None:
         """Stop sending. Chunks without a receipt count as discarded, though some may be applied."""
         self.disconnect_receiver(is_lost=False)
-        batches = self._backlog + [batch for _, queued in self._queued for batch in queued]
+        batches = self._residual + [batch for _, queued in self._queued for batch in queued]
         batches += [batch for message in self._sent.values() for batch in message.batches]
-        self._backlog, self._queued, self._sent = [], deque(), {}
+        self._residual, self._queued, self._sent = [], deque(), {}
         self._discard_chunks(batches, reason)
 
     def _discard_chunks(self, batches: list[ChunkBatch], reason: DiscardReason) -> None:

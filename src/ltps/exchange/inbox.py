@@ -4,6 +4,7 @@ A message is *ended* when its end marker has arrived and either enough of its ch
 they had time to. A *sealed* message has a receipt and accepts nothing more.
 """
 
+import functools
 import heapq
 import itertools
 import math
@@ -39,6 +40,11 @@ class Sender:
     last_ended_step: int = -1
     last_marked: "IncomingMessage | None" = None
     messages: dict[int, "IncomingMessage"] = field(default_factory=dict)
+
+    @functools.cached_property
+    def cold(self) -> "Sender":
+        """The same client, as the sender of cold messages."""
+        return Sender(self.peer, 0, True)
 
 
 @dataclass(eq=False)
@@ -76,7 +82,8 @@ class SealedMessage:
 
 
 class Inbox:
-    def __init__(self, context: DataContext, shard: int) -> None:
+    def __init__(self, context: DataContext, shard: int, is_cold: bool = False) -> None:
+        self._is_cold = is_cold
         self._context = context
         self._shard = shard
         self.duplicate_count = 0
@@ -161,7 +168,7 @@ class Inbox:
             message.requested_indices.update(indices)
             self._context.outbox.add_message(
                 message.sender.peer.peer_id,
-                RetransmitRequest(self._shard, message.step, indices),
+                RetransmitRequest(self._shard, message.step, indices, self._is_cold),
             )
         return len(indices)
 
@@ -191,11 +198,19 @@ class Inbox:
             missing_indices,
             repaired_count,
             open_step,
+            self._is_cold,
         )
         context.outbox.add_message(peer.peer_id, receipt)
         return SealedMessage(
             peer, marker, batches, accepted_count, marker.chunk_count - first_count
         )
+
+    def refuse_message(self, message: IncomingMessage) -> None:
+        """Seal `message` without any of its chunks."""
+        del message.sender.messages[message.step]
+        message.collector.batches = []
+        receipt = Receipt(self._shard, message.step, 0, [], 0, message.step, self._is_cold)
+        self._context.outbox.add_message(message.sender.peer.peer_id, receipt)
 
     def start_step(self) -> None:
         self.duplicate_count = self.refused_count = 0

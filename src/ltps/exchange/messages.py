@@ -64,8 +64,9 @@ class EndMarker(ShardMessage, frozen=True, tag=7):
     """The segments that have a gradient on any shard."""
     is_flush: bool = False
     """No message follows to carry a residual, so the receiver must obtain every chunk."""
-    is_urgent: bool = False
-    """No hop may defer a part of the step: a checkpoint follows it, or its norm is clipped."""
+    has_cold_message: bool = False
+    """A second message of this step follows, with the gradients of cold rows."""
+    is_cold: bool = False
     norm_limit: tuple[float, float] | None = None
     """The `max_norm` and `norm_type` with which to clip the step's averaged gradient."""
     worker_count: int = 1
@@ -81,6 +82,7 @@ class EndMarker(ShardMessage, frozen=True, tag=7):
 class RetransmitRequest(ShardMessage, frozen=True, tag=8):
     step: int
     chunk_indices: list[int]
+    is_cold: bool = False
 
 
 class Receipt(ShardMessage, frozen=True, tag=9):
@@ -93,6 +95,7 @@ class Receipt(ShardMessage, frozen=True, tag=9):
     repaired_count: int
     joined_step: int
     """Above `step` for a late message."""
+    is_cold: bool = False
 
 
 class PartialNorm(ShardMessage, frozen=True, tag=10):

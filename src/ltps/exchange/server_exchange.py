@@ -30,7 +30,7 @@ from ltps.logs.exchange_events import DiscardReason
 from ltps.tensors.layout import Layout
 from ltps.tensors.shard_state import ShardState
 
-_CLIENT_CHUNK_KINDS = (ChunkKind.GRADIENT, ChunkKind.ROW_REQUEST)
+_CLIENT_CHUNK_KINDS = (ChunkKind.GRADIENT, ChunkKind.COLD_GRADIENT, ChunkKind.ROW_REQUEST)
 
 
 class ServerExchange:
@@ -135,9 +135,9 @@ class ServerExchange:
     def get_steps(self) -> dict[int, int]:
         return {index: shard.version for index, shard in self._shards.items()}
 
-    def is_updating(self, shard: int) -> bool:
-        """Return whether `states[shard]` has yet to reach its version in rows that nobody reads."""
-        return self._shards[shard].incomplete_update is not None
+    def get_published_version(self, shard: int) -> int:
+        """Return the version of the dense and hot rows, which is ahead during a cold stage."""
+        return self._shards[shard].published_version
 
     def request_snapshot(self, step: int, on_reached: SnapshotCallback) -> bool:
         """Call `on_reached` as each shard reaches `step`. Return False if one is past it."""

@@ -58,6 +58,8 @@ class Service:
         sender = self.receiver.senders[source]
         if key.kind == ChunkKind.GRADIENT:
             self.receiver.handle_chunks(sender, key.message_id, chunks, now)
+        elif key.kind == ChunkKind.COLD_GRADIENT:
+            self.receiver.handle_cold_chunks(sender, key.message_id, chunks, now)
         elif key.kind == ChunkKind.ROW_REQUEST:
             for request in parse_requests(sender.peer, key.message_id, chunks, self._widths):
                 self._owner.handle_row_request(request, now)

@@ -7,15 +7,16 @@ from collections.abc import Callable
 import msgspec
 import numpy as np
 
+from ltps.exchange.chunks import COLD
 from ltps.exchange.client_table import RejoinHistory
 from ltps.exchange.closed_step import ClosedStep
 from ltps.exchange.context import DataContext
 from ltps.exchange.dense_copy import DenseCopy
 from ltps.exchange.gradient_norms import GradientNorms, compute_norm
-from ltps.exchange.messages import PartialNorm
+from ltps.exchange.messages import EndMarker, PartialNorm
 from ltps.exchange.row_requests import BACKGROUND, ReplyWriter, RowRequest
 from ltps.exchange.service import Service
-from ltps.exchange.shard_update import ShardUpdate
+from ltps.exchange.shard_update import SegmentRows, average_rows
 from ltps.link.interfaces import Peer
 from ltps.tensors.layout import DENSE_SEGMENT
 from ltps.tensors.model import Hyperparameters
@@ -23,8 +24,6 @@ from ltps.tensors.shard_state import ShardState
 
 MAX_BLOCK_COUNT_PER_POLL = 8192
 """Of background work, since the pacer sends nothing meanwhile."""
-MAX_UPDATE_DELAY_S = 0.03
-"""How long cold rows wait for the critical traffic to leave, unless something reads them."""
 FREEZE_POLL_INTERVAL_S = 0.05
 
 SnapshotCallback = Callable[[int, ShardState], None]
@@ -65,14 +64,15 @@ class Shard:
             self.service.clients.set_clients(frozen.aggregators, ())
         self._row_requests: list[RowRequest] = []
         self._has_new_requests = False
-        self._unapplied: ShardUpdate | None = None
+        self._unapplied: tuple[EndMarker, SegmentRows] | None = None
         """A closed step, until its norm is known."""
-        self.incomplete_update: ShardUpdate | None = None
-        """The update to the current version, until its cold rows are applied."""
-        self._completion_time = math.inf
         self._snapshot_request: tuple[int, SnapshotCallback] | None = None
         self._on_frozen: Callable[[bytes], None] | None = None
         self._is_frozen = False
+
+    @property
+    def published_version(self) -> int:
+        return self._dense.versions[self._shard]
 
     def handle_join(self, first_step: int) -> None:
         self.service.receiver.allow_empty_steps(first_step)
@@ -88,7 +88,6 @@ class Shard:
     def _serve_snapshot_request(self) -> None:
         if self._snapshot_request and self._snapshot_request[0] == self.version:
             on_reached, self._snapshot_request = self._snapshot_request[1], None
-            self._continue_update(None)
             on_reached(self._shard, self._state)
 
     def request_freeze(self, on_frozen: Callable[[bytes], None] | None) -> None:
@@ -98,7 +97,6 @@ class Shard:
     def _serve_freeze_request(self) -> None:
         if self._on_frozen and not self.service.receiver.has_accepted_messages:
             on_frozen, self._on_frozen, self._is_frozen = self._on_frozen, None, True
-            self._continue_update(None)
             clients, dense = self.service.clients, self._dense.values.tobytes()
             frozen = FrozenShard(
                 self.version,
@@ -112,12 +110,6 @@ class Shard:
     def poll(self, now: float) -> float:
         """Apply one step or serve some rows. Return `now` if more work may be pending."""
         receiver, timer = self.service.receiver, math.inf
-        if self.incomplete_update:
-            due_time = min(self._completion_time, receiver.get_marker_time())
-            if due_time > now and not self._has_new_requests:
-                return due_time
-            self._continue_update(MAX_BLOCK_COUNT_PER_POLL // 2)
-            return now
         if self._on_frozen and not self._unapplied and receiver.is_overdue(now):
             self._serve_freeze_request()
         if not (self._is_frozen or self._unapplied):
@@ -126,8 +118,8 @@ class Shard:
             timer = min(
                 receiver.get_timer(), now + FREEZE_POLL_INTERVAL_S if self._on_frozen else timer
             )
-        if self._unapplied and self._apply_step(self._unapplied):
-            timer, self._completion_time = now, now + MAX_UPDATE_DELAY_S
+        if self._unapplied and self._apply_step(*self._unapplied):
+            timer = now
         self._norms.report_unclipped_steps(self._shard, self.version)
         if self._has_new_requests:
             self._serve_rows()
@@ -137,40 +129,36 @@ class Shard:
         marker = closed.marker
         if marker.hyperparameters:
             self._hyperparameters = msgspec.msgpack.decode(marker.hyperparameters)
-        requests = None if marker.norm_limit or marker.is_flush else self._row_requests
-        self._unapplied = update = ShardUpdate(
-            self._context, self._state, closed, self._hyperparameters, requests
-        )
+        self._unapplied = marker, (rows := average_rows(self._context, self._shard, closed))
         if marker.norm_limit:
-            arrays = [values for _, values in update.critical_rows.values()]
-            norm = compute_norm(arrays, marker.norm_limit[1])
+            norm = compute_norm([values for _, values in rows.values()], marker.norm_limit[1])
             self._norms.report_norm(PartialNorm(self._shard, marker.step, norm))
 
-    def _continue_update(self, max_count: int | None) -> None:
-        if update := self.incomplete_update:
-            update.apply_remaining_rows(max_count)
-            self.incomplete_update = None if update.is_complete else update
-
-    def _apply_step(self, update: ShardUpdate) -> bool:
-        marker = update.marker
+    def _apply_step(self, marker: EndMarker, rows: SegmentRows) -> bool:
         scale = self._norms.get_scale(marker.step, *marker.norm_limit) if marker.norm_limit else 1
         if scale is None:
             return False
         sync, published = self._context.config.sync, self._state.parameters[DENSE_SEGMENT]
         age = sync.get_pipeline_depth() if sync.extrapolation and not marker.is_flush else 0
         previous = published.copy() if age else published
-        update.apply_rows(update.critical_rows, scale)
-        if age:  # Workers use this version `age` steps from now.
-            published = published + age * (published - previous)
-        self.version, self._unapplied, self._has_new_requests = marker.step + 1, None, True
-        self.incomplete_update = None if update.is_complete else update
-        # A version that may be the last is exact, because scripts keep it.
-        is_exact = marker.is_flush and (
-            marker.step > self._context.first_step
-            or self.version == self._context.config.job.step_count
-        )
-        chunks = self._dense.set_version(self._shard, self.version, published, is_exact)
-        self.service.publisher.publish_chunks(self.version, chunks)
+        for segment, (ids, gradient) in rows.items():
+            if scale < 1:
+                gradient *= np.float32(scale)
+            self._state.apply_rows(
+                segment, ids, gradient, self._hyperparameters, marker.step, marker.is_cold
+            )
+        self._unapplied, self._has_new_requests, version = None, True, marker.step + 1
+        if not marker.is_cold:
+            if age:  # Workers use this version `age` steps from now.
+                published = published + age * (published - previous)
+            # A version that may be the last is exact, because scripts keep it.
+            is_last = version == self._context.config.job.step_count
+            is_exact = marker.is_flush and (is_last or marker.step > self._context.first_step)
+            chunks = self._dense.set_version(self._shard, version, published, is_exact)
+            self.service.publisher.publish_chunks(version, chunks)
+        if marker.has_cold_message:
+            return True
+        self.version = version
         self.service.clients.remove_departed_aggregators()
         self._serve_snapshot_request()
         self._serve_freeze_request()
@@ -178,7 +166,11 @@ class Shard:
 
     def _serve_rows(self) -> None:
         """Answer the critical requests for the current version, or else some background ones."""
-        ready = [item for item in self._row_requests if item.min_version <= self.version]
+        ready = [
+            item
+            for item in self._row_requests
+            if item.min_version <= (self.version if item.flags & COLD else self.published_version)
+        ]
         requests = [item for item in ready if item.flags != BACKGROUND]
         if not requests:
             sizes = itertools.accumulate((len(item.ids) for item in ready), initial=0)

@@ -79,7 +79,8 @@ class Upstream:
         if server.peer_id != context.identity.peer_id:
             context.network.add_peer(server)
         connection.server_id, connection.subscription = server.peer_id, None
-        pending_step = connection.sender.get_first_pending_step()
+        markers = connection.sender.list_pending_markers()
+        pending_step = next((marker.step for marker in markers if not marker.is_cold), None)
         message = Subscribe(
             shard,
             context.identity,
@@ -175,8 +176,8 @@ class Upstream:
 
     def has_receipts(self, stop_step: int) -> bool:
         """Return whether every message of a step below `stop_step` has its receipt."""
-        steps = (sender.get_first_pending_step() for sender in self.senders)
-        return all(step is None or step >= stop_step for step in steps)
+        markers = (marker for sender in self.senders for marker in sender.list_pending_markers())
+        return all(marker.step >= stop_step for marker in markers)
 
     def send_message(self, marker: EndMarker, *parts: list[ChunkBatch]) -> None:
         """Send a step's gradient. Each of `parts` has one batch per shard."""
@@ -184,13 +185,10 @@ class Upstream:
         for index in self._send_order:
             self.senders[index].queue_message(marker, [part[index] for part in parts])
 
-    def defer_chunks(self, batches: list[ChunkBatch]) -> None:
-        for sender, batch in zip(self.senders, batches, strict=True):
-            sender.defer_chunks(batch)
-
-    def send_backlog(self, step: int) -> None:
+    def send_cold_message(self, step: int, batches: list[ChunkBatch]) -> None:
+        marker = EndMarker(0, step, is_cold=True)
         for index in self._send_order:
-            self.senders[index].send_backlog(step)
+            self.senders[index].queue_message(marker, [batches[index]])
 
     def create_row_set(self, capacity: int) -> RowSet:
         """Replies reach the set for as long as the caller keeps it."""

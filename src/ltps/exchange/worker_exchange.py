@@ -22,6 +22,7 @@ from ltps.link.interfaces import ChunkBatch, Message, PeerId
 from ltps.logs.exchange_events import DiscardReason, GradientDiscarded, StepsSkipped, WorkerStep
 from ltps.tensors.layout import Ids, Values
 from ltps.tensors.model import Hyperparameters
+from ltps.tensors.shard_state import can_split_step
 
 FALLBACK_DEADLINE_FRACTION = 0.9
 """A worker uses a shard's previous version if its step would exceed this part of the deadline."""
@@ -44,8 +45,8 @@ class WorkerExchange:
         is_corrected = sync.extrapolation and sync.get_pipeline_depth()
         self._lookahead = Lookahead(context.layout) if is_corrected else None
         self._last_dense_gradient: tuple[Ids, Values] | None = None
-        self._unencoded: EncodedGradient | None = None
-        """The last pushed gradient, until its deferred cold rows are encoded."""
+        self._unsent_cold: tuple[int, EncodedGradient] | None = None
+        """The last step and its gradient, until the cold message is sent."""
         self._push_time: float | None = None
         self._fallback_time = math.inf
         self._stale_step_count = 0.0
@@ -76,13 +77,11 @@ class WorkerExchange:
         for reply in self.context.open_bundle(source, message):
             if isinstance(reply, Reply):
                 self._upstream.handle_reply(source, reply)
-        if self._unencoded and not self._has_unsent_chunks(self.step):
-            self._defer_cold_rows()
 
-    def _defer_cold_rows(self) -> None:
-        gradient, self._unencoded = self._unencoded, None
-        if gradient:
-            self._upstream.defer_chunks(gradient.encode_cold())
+    def _send_cold_message(self) -> None:
+        if self._unsent_cold:
+            (step, gradient), self._unsent_cold = self._unsent_cold, None
+            self._upstream.send_cold_message(step, gradient.encode_cold())
 
     def handle_chunks(self, chunks: ChunkBatch) -> None:
         for key, run in self.context.split_runs(chunks):
@@ -95,6 +94,9 @@ class WorkerExchange:
 
     def send_pending(self) -> None:
         """Call this at the end of every poll."""
+        is_waiting = self._unsent_cold and self.get_oldest_version() >= self.step
+        if is_waiting and self._rows.has_rows(self.step):
+            self._send_cold_message()
         self._rows.send_requests(self.step, min(self._row_version, self._get_target_version()))
         self.context.outbox.send_pending()
 
@@ -154,8 +156,7 @@ class WorkerExchange:
         """Write the dense parameters, start the background traffic, and return prefetched rows."""
         self.read_dense(dense)
         self._row_version = self._dense_version
-        self._defer_cold_rows()
-        self._upstream.send_backlog(self.step)
+        self._send_cold_message()
         return self._rows.copy_lookups(self.step)
 
     def read_dense(self, dense: Values) -> None:
@@ -202,23 +203,24 @@ class WorkerExchange:
         options = (
             msgspec.msgpack.encode(hyperparameters, order="sorted") if hyperparameters else b""
         )
+        sync, segments = self._sync, gradient.cold_segments
+        has_cold_message = (
+            bool(segments and sync.defer_rows)
+            and not (is_flush or is_last or norm_limit or sync.get_pipeline_depth())
+            and sync.get_compensation() == "residual"
+            and all(can_split_step(context.layout, item, hyperparameters) for item in segments)
+        )
         marker = EndMarker(
             *(0, step, options, gradient.segments),
             is_flush=is_flush or is_last,
-            is_urgent=norm_limit is not None or context.carry_log.has_checkpoint(step + 1),
+            has_cold_message=has_cold_message,
             norm_limit=norm_limit,
         )
-        # A relay defers the sum of its workers' cold rows instead.
-        if (
-            marker.is_flush
-            or marker.is_urgent
-            or context.relay
-            or not context.can_defer(step, step + 1)
-        ):
-            upstream.send_message(marker, gradient.critical, gradient.encode_cold())
-        else:
+        if has_cold_message and not context.relay:  # A relay separates the cold rows itself.
             upstream.send_message(marker, gradient.critical)
-            self._unencoded = gradient
+            self._unsent_cold = step, gradient
+        else:
+            upstream.send_message(marker, gradient.critical, gradient.encode_cold())
         if is_last:
             self.leave()
         if self._lookahead:
@@ -262,7 +264,7 @@ class WorkerExchange:
         """Tell every hop that this worker pushes no further step."""
         if self._upstream.next_step is not None and self._upstream.stop_step is None:
             self._stop_step = self.step
-            self._defer_cold_rows()
+            self._send_cold_message()
             self._upstream.announce_leave(self.step)
 
     @property
@@ -275,5 +277,5 @@ class WorkerExchange:
         )
 
     def close(self, reason: DiscardReason) -> None:
-        self._defer_cold_rows()
+        self._send_cold_message()
         self._upstream.close_account(reason, None)

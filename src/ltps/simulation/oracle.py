@@ -127,11 +127,12 @@ class Oracle:
                 generation.moved_shards.remove(shard)
                 self.checkpoints.check_moved_state(number, version, plane.states[shard])
             if (previous_version := generation.versions.get(shard)) == version:
+                if plane.get_published_version(shard) > version:
+                    for history in generation.histories.values():
+                        history.record_version(plane.states[shard], version + 1)
                 continue
             for history in generation.histories.values():
                 history.record_version(plane.states[shard], version)
-            if plane.is_updating(shard):
-                continue
             generation.versions[shard], state = version, plane.states[shard]
             if previous_version is None:
                 self.checkpoints.check_restored_state(number, version, state)

@@ -42,6 +42,8 @@ class ValueHistory:
         row_width = layout.segments[segment].row_width
         self._block_starts = np.arange(0, row_width, layout.segments[segment].block_width)
         self._values = np.zeros((VERSION_CAPACITY, row_count, row_width), np.float32)
+        self._first_stage_values = np.zeros_like(self._values)
+        """Before a version's cold gradients were applied."""
         self._versions = np.full((VERSION_CAPACITY, row_count), -1)
         self._newest_version = 0
         self._has_deltas = has_deltas
@@ -52,6 +54,11 @@ class ValueHistory:
         rows = self._shard_rows[state.shard]
         self._values[version % VERSION_CAPACITY, rows] = state.parameters[self._segment][
             : len(rows)
+        ]
+        if (self._versions[version % VERSION_CAPACITY, rows] == version).all():
+            return
+        self._first_stage_values[version % VERSION_CAPACITY, rows] = self._values[
+            version % VERSION_CAPACITY, rows
         ]
         self._versions[version % VERSION_CAPACITY, rows] = version
         self._newest_version = max(self._newest_version, version)
@@ -86,10 +93,14 @@ class ValueHistory:
             candidates = np.concatenate(
                 [candidates, candidates + self._extrapolation_age * updates]
             )
+        else:
+            first_stage = self._first_stage_values[versions % VERSION_CAPACITY, rows][None]
+            candidates = np.concatenate([candidates, first_stage])
         differences = values - candidates
         if self._int4_segment:
             int4_differences = _subtract_int4(self._int4_segment, values, candidates)
             differences = np.concatenate([differences, int4_differences])
+            candidates = np.concatenate([candidates, candidates])
         if max_offsets is not None:
             factors = np.vecdot(differences, max_offsets) / np.vecdot(max_offsets, max_offsets)
             differences -= factors.clip(0, 1)[..., None] * max_offsets

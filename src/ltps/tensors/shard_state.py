@@ -81,14 +81,6 @@ class ShardState:
         values, rows = table.rows.columns[PARAMETERS], table.rows.find_rows(ids)
         return read_dynamic_rows(table.initializer, table.options.seed, ids, values, rows)
 
-    def can_split_step(self, segment: int, hyperparameters: Hyperparameters) -> bool:
-        """Return whether `apply_rows` takes continuations: no row's update depends on another's."""
-        table = self.dynamic_tables.get(segment)
-        if table and (table.options.expiry_step_count or table.options.max_row_count):
-            return False
-        groups = (hyperparameters[index] for index, _ in self.group_rows[segment])
-        return segment != DENSE_SEGMENT and not any(group.get("momentum") for group in groups)
-
     def apply_rows(
         self,
         segment: int,
@@ -240,6 +232,14 @@ class ShardState:
         if initial_value := group.options.get("initial_accumulator_value"):
             accumulators = self._segment_stores[segment].columns[SLOT_NAMES[0]]
             accumulators[rows.start : rows.stop] = initial_value
+
+
+def can_split_step(layout: Layout, segment: int, hyperparameters: Hyperparameters) -> bool:
+    """Return whether `apply_rows` takes continuations for a table: its rows are independent."""
+    table = [parameter for parameter in layout.model.parameters if parameter.is_table][segment - 1]
+    if table.dynamic and (table.dynamic.expiry_step_count or table.dynamic.max_row_count):
+        return False
+    return table.group_index is None or not hyperparameters[table.group_index].get("momentum")
 
 
 def get_parameter_rows(layout: Layout, parameter: ParameterSpec) -> tuple[int, range]:
