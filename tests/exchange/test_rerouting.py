@@ -3,7 +3,6 @@
 from types import SimpleNamespace
 
 import numpy as np
-import pytest
 
 from ltps.exchange.chunk_writer import Bucket, ChunkWriter
 from ltps.exchange.chunks import ChunkKind

@@ -16,6 +16,7 @@ from ltps.server import restore
 from ltps.simulation import Fault, Scenario, create_config, run_scenario
 from ltps.simulation.disk import OpenFile, ProcessKilled, SimulatedDisk
 from ltps.simulation.metadata import SimulatedMetadataStore
+from ltps.simulation.workload import WorkloadOptions
 
 SCENARIO = Scenario(
     config=create_config(
@@ -27,6 +28,7 @@ SCENARIO = Scenario(
         }
     ),
     rules=[FaultRule(drop=0.2)],
+    workload=WorkloadOptions(counter_rows_per_step=60),
     faults=[Fault("power_loss", "*", trigger_event="checkpoint_saved")],
 )
 
