@@ -95,14 +95,16 @@ def create_server_rules(flows: Iterable[Flow], name: str) -> list[Rule]:
     rules = []
     for shard in sorted({shard for shard, _ in inputs}):
         requests = inputs[shard, Kind.ROW_REQUEST]
-        gradients = inputs[shard, Kind.CRITICAL_GRADIENT] + inputs[shard, Kind.COLD_GRADIENT]
+        cold_gradients = inputs[shard, Kind.COLD_GRADIENT]  # Those of the previous step.
+        gradients = inputs[shard, Kind.CRITICAL_GRADIENT] + cold_gradients
         if forwarded := outputs[shard, Kind.CRITICAL_GRADIENT]:  # This server is an aggregator.
-            background = outputs[shard, Kind.ROW_REQUEST] + outputs[shard, Kind.COLD_GRADIENT]
-            rules += [Rule(gradients, forwarded), Rule(requests, background)]
+            rules.append(Rule(gradients, forwarded))
+            rules.append(Rule(requests, outputs[shard, Kind.ROW_REQUEST]))
+            rules.append(Rule(requests + cold_gradients, outputs[shard, Kind.COLD_GRADIENT]))
             for kind in (Kind.PARAMETERS, Kind.COLD_ROWS):
                 rules.append(Rule(requests + inputs[shard, kind], outputs[shard, kind]))
             continue
-        for kind, required in (Kind.PARAMETERS, gradients), (Kind.COLD_ROWS, ()):
+        for kind, required in (Kind.PARAMETERS, gradients), (Kind.COLD_ROWS, cold_gradients):
             for reply in outputs[shard, kind]:
                 request = tuple(flow for flow in requests if flow.source == reply.destination)
                 rules.append(Rule(request + required, (reply,)))

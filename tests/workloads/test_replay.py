@@ -22,7 +22,7 @@ def sizes():
     return measure_sizes(load_config("demo", OVERRIDES))
 
 
-def test_parameters_depend_on_every_gradient_of_their_shard_and_cold_rows_on_none(sizes):
+def test_parameters_depend_on_every_gradient_and_cold_rows_on_the_cold_gradients(sizes):
     rules = [rule for index in range(3) for rule in create_server_rules(sizes, f"server:{index}")]
     inputs = {output: rule.inputs for rule in rules for output in rule.outputs}
 
@@ -32,12 +32,10 @@ def test_parameters_depend_on_every_gradient_of_their_shard_and_cold_rows_on_non
     assert set(inputs) == {flow for flow in sizes if flow.source.startswith("server")}
     for flow in (flow for flow in sizes if flow.destination.startswith("worker")):
         origins = {(item.source, item.kind) for item in find_origins(flow)}
-        if flow.kind == Kind.COLD_ROWS:
-            assert origins == {(flow.destination, Kind.ROW_REQUEST)}
-        else:
-            workers = [f"worker:{index}" for index in range(3)]
-            kinds = [Kind.CRITICAL_GRADIENT, Kind.COLD_GRADIENT]
-            assert origins > set(itertools.product(workers, kinds))
+        kinds = [Kind.COLD_GRADIENT, *[Kind.CRITICAL_GRADIENT] * flow.is_critical]
+        expected = set(itertools.product([f"worker:{index}" for index in range(3)], kinds))
+        assert {origin for origin in origins if origin[1] != Kind.ROW_REQUEST} == expected
+        assert (flow.destination, Kind.ROW_REQUEST) in origins
     # Each of the 3 shards has 2 aggregators, which exchange every kind of message with it.
     assert sum("worker" not in flow.source + flow.destination for flow in sizes) == 6 * len(Kind)
 
