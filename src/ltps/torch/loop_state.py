@@ -78,7 +78,9 @@ class LoopState:
         self.restore_states(start.restored_states, start.first_step)
         first_absent_step = max(start.first_absent_step, self.next_step)
         gap = start.step - start.first_step
-        if start.is_rejoining and first_absent_step == start.first_step and gap <= self._rejoin_gap:
+        has_waited = first_absent_step == start.first_step and gap <= self._rejoin_gap
+        # A function's batches belong to their steps, so it cannot make up for those of the gap.
+        if start.is_rejoining and has_waited and isinstance(self.source, LoaderSource):
             self.next_step += gap  # Training waited for this process, so no batch needs skipping.
         elif start.is_rejoining and start.step > first_absent_step:
             count = start.step - first_absent_step

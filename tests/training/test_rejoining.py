@@ -1,0 +1,37 @@
+"""A worker that restarts before its first push of a generation."""
+
+import pytest
+import torch
+
+import ltps.torch
+from ltps.logs.training_events import BatchesSkipped
+from tests.training.scripted_client import ScriptedClient
+
+
+def load_batch(partition, step):
+    if step >= 4:
+        raise StopIteration
+    return step
+
+
+@pytest.mark.parametrize(
+    ("source", "expected_batches", "expected_events"),
+    [(load_batch, [2, 3], [BatchesSkipped(0, 2, 1, 0)]), (range(4), [0, 1, 2, 3], [])],
+)
+def test_every_batch_is_trained_or_counted_as_skipped(source, expected_batches, expected_events):
+    client, batches = ScriptedClient({}), []
+    client._step, client.get_partition = 2, lambda step: 0
+    client._create_start(is_rejoining=True)
+
+    def train_model():
+        model = torch.nn.Linear(1, 1)
+        with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters())) as trainer:
+            for batch in trainer.iterate_batches(source):
+                batches.append(batch)
+                model(torch.ones(1)).backward()
+                trainer.step()
+
+    client.run_script(train_model)
+    events = [call.args[0] for call in client.events.emit.call_args_list]
+    assert batches == expected_batches
+    assert [event for event in events if isinstance(event, BatchesSkipped)] == expected_events
