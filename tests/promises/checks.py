@@ -1,6 +1,5 @@
 """Checks a record against the promises of docs/guarantees.md, except the sixth."""
 
-import bisect
 import itertools
 from collections import Counter
 from collections.abc import Iterator
@@ -46,7 +45,7 @@ class PromiseChecker:
                 steps = self.latest_steps[history.slots[generation, origin_step]]
                 steps[(steps == step - 1) & (self.shards[origin_step] == shard)] = step
         self.delivery = DeliveryChecker(
-            history, self.claims, self.sync, self.shards, self.may_be_cold
+            history, self.claims, self.sync, self.shards, self.may_be_cold.any()
         )
         return [
             *self.check_at_most_once(),
@@ -94,6 +93,13 @@ class PromiseChecker:
         """Each row that a worker read must equal one version within the staleness bound."""
         history, sync = self.history, self.sync
         window_step_count = record.get_window_step_count(history.worker_count)
+        has_hot_rows = np.ones_like(history.is_sent)
+        for run in history.runs.values() if self.may_be_cold.any() else ():
+            slots = history.slots[run[0].generation, [step.step for step in run]]
+            has_hot_rows[slots, run[0].worker_index] = _find_steps_with_hot_rows(run)
+        # Workers may disagree on whether a row is hot. It then gets a step's update in two stages.
+        is_table = np.arange(record.ROW_COUNT) < record.TABLE_ROW_COUNT
+        can_split_steps = sync.defer_rows and not sync.get_pipeline_depth()
         for step, read in zip(history.steps, history.reads, strict=True):
             run = history.runs[step.process_id, step.generation]
             if step is run[-1] and not history.is_trained(step):
@@ -106,16 +112,17 @@ class PromiseChecker:
                 np.where(is_present, applied, -1).max(axis=1, keepdims=True),
                 np.arange(0, len(values), window_step_count),
             ).repeat(window_step_count, axis=0)[: len(values)]
-            # Near its deadline, a worker may use older copies. Its first steps have no hot rows.
-            is_current = ~self.may_be_cold & (sync.step_deadline_ms is None)
-            if self.may_be_cold.any() and not _follows_steps(run, step):
-                is_current[: record.TABLE_ROW_COUNT] = False
+            may_be_cold = self.may_be_cold | (is_table & ~has_hot_rows[slots, :, None])
+            # Near its deadline, a worker may use older copies.
+            is_current = ~may_be_cold & (sync.step_deadline_ms is None)
+            if not has_hot_rows[history.slots[step.generation, step.step], step.worker_index]:
+                is_current &= ~is_table
             for name, mask in {
                 "stale read": is_absent & (latest < read.step - sync.staleness_bound),
                 "hot value not current": is_absent
                 & is_current
                 & (latest < read.step - sync.get_pipeline_depth()),
-                "torn row": is_absent & (latest <= newest),
+                "torn row": is_absent & (latest + (may_be_cold & can_split_steps) <= newest),
                 "read from another generation": (is_present & (applied >= stop_steps))
                 | ((values != 0) & ~history.is_sent[slots, :, None]),
             }.items():
@@ -162,8 +169,8 @@ class PromiseChecker:
         return times_ms
 
 
-def _follows_steps(run: list[record.WorkerStep], step: record.WorkerStep) -> bool:
-    """Return whether the worker has counted ids since its start, without skipping many steps."""
-    index = bisect.bisect_left(run, step.step, key=lambda item: item.step)
-    first_index = max(index - 64, 0)
-    return index >= 2 and step.step - run[first_index].step <= 1.25 * (index - first_index)
+def _find_steps_with_hot_rows(run: list[record.WorkerStep]) -> np.ndarray:
+    """Return in which steps the worker has counted enough ids to know the frequent rows."""
+    steps, indices = np.array([step.step for step in run]), np.arange(len(run))
+    first_indices = np.maximum(indices - 64, 0)
+    return (indices >= 2) & (steps - steps[first_indices] <= 1.25 * (indices - first_indices))

@@ -33,15 +33,12 @@ class DeliveryChecker:
     claims: Claims
     sync: SyncSection
     shards: np.ndarray
-    may_be_cold: np.ndarray
+    has_cold_rows: bool
 
     def __post_init__(self) -> None:
-        config = self.claims.config
         self._generations = self.history.get_final_generations()
-        transport = config["transport"]
+        transport = self.claims.config["transport"]
         self._has_one_row_per_chunk = (transport["encoding"], transport["mtu"]) == ("fp32", 576)
-        can_defer = self.sync.defer_rows and "--clip" not in config["job"]["arguments"]
-        self._may_be_deferred = self.may_be_cold & can_defer
         self._lost_sums = {
             (*link, step + offset)
             for *link, step in self.claims.aggregator_losses
@@ -107,25 +104,13 @@ class DeliveryChecker:
     ) -> Iterator[tuple[str, int, int]]:
         """Yield how many elements were late, and how many the limit or the logs allow."""
         claims, key = self.claims, (link.generation, link.site, link.shard)
-        may_be_deferred = self._may_be_deferred[self.shards[step] == link.shard]
-        last_step = min(step + 2, self.history.step_count - 1)
-        has_aggregator = self.sync.aggregation and any(
-            claims.shard_sites.get((link.generation, link.shard, other)) != link.site
-            for other in (max(step - 1, self.history.first_steps[link.generation]), last_step)
-        )
-        hops = ["aggregator", "shard"] if has_aggregator else ["shard"]
-        # Each hop may move a cold row to its next message, where it counts against the limit.
-        delay = int(may_be_deferred.any())
-        if not self._is_retained(link, step + delay * len(hops)):
-            return
-        is_late = applied > step + may_be_deferred * len(hops)
-        limits, logged_counts = [0, 0], [0, 0]
-        for index, hop in enumerate(hops):
-            for other in range(step, min(step + delay * (index + 1), last_step) + 1):
-                limit = self._compute_chunk_limit(link, other, is_second_hop=index > 0)
-                limits[index] += limit
-                default = limit if claims.has_failures else 0
-                logged_counts[index] += claims.missing_counts.get((*key, hop, other), default)
+        shard_site = claims.shard_sites.get((link.generation, link.shard, step))
+        has_aggregator = self.sync.aggregation and shard_site != link.site
+        is_late, limits, logged_counts = applied > step, [0, 0], [0, 0]
+        for index, hop in enumerate(["aggregator", "shard"] if has_aggregator else ["shard"]):
+            limits[index] = self._compute_chunk_limit(link, step, is_second_hop=index > 0)
+            default = limits[index] if claims.has_failures else 0
+            logged_counts[index] = claims.missing_counts.get((*key, hop, step), default)
         late_counts = np.sort(is_late.sum(axis=0))[::-1]
         for name, counts in ("over the loss limit", limits), ("unlogged loss", logged_counts):
             # Values reveal a number of chunks only if it is 0, or each chunk holds one row.
@@ -143,6 +128,7 @@ class DeliveryChecker:
         """
         history, worker_count = self.history, len(link.workers)
         row_count = np.count_nonzero(self.shards[step] == link.shard)
+        row_count += self.has_cold_rows  # One of the step's two messages may be an empty chunk.
         size = row_count * (1 if is_second_hop else worker_count)
         for origin_step in range(max(step - self.sync.staleness_bound, 0), step):
             index = history.slots[link.generation, origin_step], link.workers

@@ -42,14 +42,13 @@ def test_sustained_loss_is_compensated(lossy_checker):
     assert lossy_checker.delivery.measure_unapplied_fraction() < 0.01
 
 
-def test_cold_rows_are_deferred_and_compensated(jobs):
+def test_cold_rows_are_prefetched_and_compensated(jobs):
     checker = run_lossy_job(jobs, ROW_SETTINGS["cold_rows_and_relays"])
     assert checker.find_violations() == []
     assert checker.claims.has_relays
     assert checker.delivery.measure_unapplied_fraction() < 0.01
-    ages = (checker.history.applied_steps - checker.history.slot_versions[:, 1, None, None])[1:]
-    assert np.median(ages[..., checker.may_be_cold]) >= 1
-    assert np.median(ages[..., ~checker.may_be_cold]) == 0
+    checker.may_be_cold[:] = False
+    assert "hot value not current" in list_kinds(checker.check_reads())
     command = [sys.executable, "-m", "tests.promises", "check", jobs.directory / "record"]
     output = subprocess.check_output(command, cwd=Path(__file__).parents[2], text=True)
     assert output.startswith("600 worker steps") and output.endswith("\n0 violations\n")

@@ -187,7 +187,9 @@ def test_promises_hold_through_random_placement_changes(jobs, seed):
     generator = random.Random(seed)
     settings = {**draw_settings(generator), **COLD_ROWS, **RELAYS, **SPARE_SERVERS}
     settings["cluster.shard_count"] = generator.choice([3, 5])
-    settings["job.arguments"] = generator.choice([[], ["--clip"]])
+    # Clipping and pipelining each disable the cold stage.
+    settings["job.arguments"] = ["--clip"] if seed % 4 == 3 else []
+    settings["sync.pipeline_depth"] *= seed % 4 == 2
     rules = generator.choice([LOSSY_NETWORK, CONGESTED_NETWORK])
     cluster = TracedCluster(jobs, settings, rules, seed)
     failures = generator.choices(3 * PLACEMENT_FAILURES + RELAY_FAILURES + PROCESS_FAILURES, k=8)
