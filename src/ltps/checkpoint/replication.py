@@ -298,6 +298,6 @@ class PartExchange:
         self._executor.submit(attempt.download.sink.discard, lambda future, now: future.result())
 
 
-def slice_range(data: bytes | bytearray, offset: int) -> tuple[int, bytes]:
+def slice_range(data: bytes | bytearray | memoryview, offset: int) -> tuple[int, bytes]:
     """Return a RangeReader's result for a part in memory."""
     return len(data), bytes(data[offset : offset + RANGE_SIZE])

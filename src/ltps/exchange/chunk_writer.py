@@ -61,16 +61,30 @@ class Bucket(NamedTuple):
 class Feedback(NamedTuple):
     """Carries the rounding errors of dense blocks from one encoding to the next.
 
-    Row `id // id_divisor` of `reference` is subtracted from a block before it is encoded.
+    Row `id // id_divisor` of the array that has rows is subtracted from a block before encoding.
     """
 
     reference: Values = NO_VALUES
+    """The sum of everything sent so far."""
     id_divisor: int = 1
-    is_delta: bool = False
-    """`reference` is the sum of everything sent so far, instead of the last rounding error."""
+    errors: np.ndarray = np.empty((0, 0), np.uint16)
+    """The last rounding errors as bf16, rounded stochastically so that small values add up."""
 
 
 NO_FEEDBACK = Feedback()
+
+
+@njit(**INLINED)
+def _subtract_errors(block: Values, errors: np.ndarray, result: Values) -> None:
+    for column in range(len(result)):
+        result[column] = block[column] - np.uint32(errors[column] << 16).view(np.float32)
+
+
+@njit(**INLINED)
+def _store_errors(residuals: Values, phase: int, errors: np.ndarray) -> None:
+    for column in range(len(residuals)):
+        dither = np.uint16((phase + column) * 0x9E37)
+        errors[column] = np.uint32(np.float32(-residuals[column]).view(np.uint32) + dither) >> 16
 
 
 @njit(**INLINED)
@@ -92,7 +106,7 @@ def _write_key(data: Bytes, offset: int, state: Ids, stripe: int, block_id: int)
 
 @njit(
     "UniTuple(i8, 2)(u1[:, ::1], i8[:, ::1], i8, i8[:, ::1], i8, i8[::1], i8[::1], i8[::1],"
-    " f4[:, ::1], u1[::1], i8[::1], i8[::1], i8[::1], f4[:, ::1], i8, b1, f4[::1], i8)",
+    " f4[:, ::1], u1[::1], i8[::1], i8[::1], i8[::1], f4[:, ::1], i8, u2[:, ::1], f4[::1], i8)",
     cache=True,
     nogil=True,
     **NO_ALLOCATION,
@@ -113,7 +127,7 @@ def _write_records(
     widths: Ids,
     reference: Values,
     id_divisor: int,
-    is_delta: bool,
+    errors: np.ndarray,
     scratch: Values,
     seed: int,
 ) -> tuple[int, int]:
@@ -136,17 +150,20 @@ def _write_records(
             memmove(get_pointer(encoded), pointer, get_encoded_size(encoding, width))
         elif encoding != ZERO:
             block = values[rows[index]][columns[stripe] : columns[stripe] + width]
-            has_feedback = stripe == DENSE_STRIPE and len(reference) > 0
-            phase, previous = (seed + index * MAX_BLOCK_WIDTH if seed else 0), block
-            if has_feedback:
+            phase = seed + index * MAX_BLOCK_WIDTH if seed else 0
+            if stripe != DENSE_STRIPE or not (len(reference) or len(errors)):
+                encoding = encode_block(block, encoding, phase, encoded)
+            elif len(errors):
+                row_errors = errors[np.uint32(block_id) // np.uint32(id_divisor)]
+                _subtract_errors(block, row_errors, scratch)
+                encoding = encode_block(scratch, encoding, 0, encoded)
+                add_block(encoded, encoding, np.float32(-1), scratch)
+                _store_errors(scratch, phase, row_errors)
+            else:
                 previous = reference[np.uint32(block_id) // np.uint32(id_divisor)]
                 for column in range(width):
                     scratch[column] = block[column] - previous[column]
-                block, phase = scratch[:width], 0
-            encoding = encode_block(block, encoding, phase, encoded)
-            if has_feedback:
-                for column in range(0 if is_delta else width):
-                    previous[column] = -scratch[column]
+                encoding = encode_block(scratch, encoding, 0, encoded)
                 add_block(encoded, encoding, np.float32(1), previous)
         size = get_encoded_size(encoding, width)
         if offset + size > chunk_size:  # Move the record to a new chunk.

@@ -7,6 +7,8 @@ A worker applies chunks as they arrive, so its rows can be newer than their shar
 receivers pass their copy on to subscribers, and apply only complete versions.
 """
 
+import functools
+
 import numpy as np
 from numba import njit
 
@@ -20,9 +22,9 @@ from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout, Values
 from ltps.tensors.memory import NO_ALLOCATION
 
 
-@njit("void(i8[::1], i8[::1], i8, b1, f4[:, ::1])", cache=True, nogil=True, **NO_ALLOCATION)
+@njit("void(i8[::1], i4[::1], i8, b1, f4[:, ::1])", cache=True, nogil=True, **NO_ALLOCATION)
 def _prepare_rows(
-    positions: Ids, row_versions: Ids, version: int, is_replaced: bool, values: Values
+    positions: Ids, row_versions: np.ndarray, version: int, is_replaced: bool, values: Values
 ) -> None:
     """Give the rows `version`, and set the positions of those that already have it to -1."""
     for index, position in enumerate(positions):
@@ -32,13 +34,6 @@ def _prepare_rows(
         row_versions[position] = version
         for column in range(DENSE_WIDTH if is_replaced else 0):
             values[position, column] = 0
-
-
-def allocate_dense_rows(layout: Layout, shards: list[int]) -> tuple[Values, int]:
-    """Return zeros for the dense rows of one or all shards, and the divisor from id to index."""
-    divisor = layout.shard_count if len(shards) == 1 else 1
-    row_count = -(-layout.segments[DENSE_SEGMENT].row_count // divisor)
-    return np.zeros((row_count, DENSE_WIDTH), np.float32), divisor
 
 
 def list_dense_rows(layout: Layout, shard: int) -> Ids:
@@ -51,10 +46,16 @@ def list_dense_rows(layout: Layout, shard: int) -> Ids:
 class DenseCopy:
     def __init__(self, context: DataContext, shards: list[int]) -> None:
         self._context = context
-        self.values, self._id_divisor = allocate_dense_rows(context.layout, shards)
+        layout = context.layout
+        row_count = layout.segments[DENSE_SEGMENT].local_row_count
+        self.values: Values = np.zeros((len(shards) * row_count, DENSE_WIDTH), np.float32)
+        """By shard and local row, so that a chunk's rows are adjacent in memory."""
+        self._offsets = {shard: index * row_count for index, shard in enumerate(shards)}
+        self._id_divisor = layout.shard_count
         self.versions = dict.fromkeys(shards, -1)
-        self._row_versions = np.full(len(self.values), -1)
-        self._ids = {shard: list_dense_rows(context.layout, shard) for shard in shards}
+        self._row_versions = np.full(len(self.values), -1, np.int32)
+        self._block_counts = {shard: len(list_dense_rows(layout, shard)) for shard in shards}
+        self._get_ids = functools.cache(functools.partial(list_dense_rows, layout))
         self._collectors: dict[int, dict[tuple[int, int], ChunkCollector]] = {
             shard: {} for shard in shards
         }
@@ -62,6 +63,18 @@ class DenseCopy:
 
     def get_oldest_version(self) -> int:
         return min(self.versions.values())
+
+    @functools.cached_property
+    def _positions(self) -> Ids:
+        """By global id, in a copy of all shards."""
+        layout = self._context.layout
+        segment = layout.segments[DENSE_SEGMENT]
+        shards, local_rows = layout.locate_rows(np.arange(segment.row_count))
+        return shards * segment.local_row_count + local_rows
+
+    def read_values(self, dense: Values) -> None:
+        """Write the rows of all shards to `dense`, in the order of their ids."""
+        self.values.take(self._positions, axis=0, out=dense, mode="clip")
 
     def add_chunks(self, key: MessageKey, chunks: ChunkBatch) -> ChunkBatch | None:
         """Apply the versions that `chunks` complete. Return those of `chunks` that are new."""
@@ -72,27 +85,26 @@ class DenseCopy:
             collector = collectors[collector_key] = ChunkCollector()
         new_chunks = collector.add_chunks(chunks)
         if self._context.identity.role == "worker" and self._can_apply(key.shard, *collector_key):
-            self._apply_chunks(*collector_key, collector)
-        block_count = len(self._ids[key.shard])
+            self._apply_chunks(key.shard, *collector_key, collector)
+        block_count = self._block_counts[key.shard]
         for version, kind in sorted(collectors) if collector.block_count == block_count else ():
             is_next = self._can_apply(key.shard, version, kind)
             if version <= self.versions[key.shard]:
                 del collectors[version, kind]
             elif is_next and collectors[version, kind].block_count == block_count:
-                self._apply_chunks(version, kind, collectors.pop((version, kind)))
+                self._apply_chunks(key.shard, version, kind, collectors.pop((version, kind)))
                 self.versions[key.shard] = version
         return new_chunks
 
     def _can_apply(self, shard: int, version: int, kind: int) -> bool:
         return kind == ChunkKind.DENSE_VALUES or version == self.versions[shard] + 1
 
-    def _apply_chunks(self, version: int, kind: int, collector: ChunkCollector) -> None:
+    def _apply_chunks(self, shard: int, version: int, kind: int, collector: ChunkCollector) -> None:
         batches, collector.batches = collector.batches, []
         widths = self._context.stripes.widths
         for batch in batches:
             positions = read_keys(batch.payloads, widths, 0)[1]
-            if self._id_divisor > 1:
-                positions //= self._id_divisor
+            positions = positions // self._id_divisor + self._offsets[shard]
             is_replaced = kind == ChunkKind.DENSE_VALUES
             _prepare_rows(positions, self._row_versions, version, is_replaced, self.values)
             add_values(batch.payloads, widths, 1.0, self.values, positions)
@@ -105,7 +117,7 @@ class DenseCopy:
             self.values[:] = values
             return self._encode_version(shard, ChunkKind.DENSE_VALUES, FP32, values, NO_FEEDBACK)
         # A small value's error is tiny compared with the parameter, so deltas need no more bits.
-        feedback = Feedback(self.values, self._id_divisor, is_delta=True)
+        feedback = Feedback(self.values, self._id_divisor)
         return self._encode_version(
             shard, ChunkKind.DENSE_DELTAS, encoding & ~ADAPTIVE, values, feedback
         )
@@ -121,10 +133,11 @@ class DenseCopy:
     def _encode_version(
         self, shard: int, kind: int, encoding: int, values: Values, feedback: Feedback
     ) -> ChunkBatch:
-        ids, version = self._ids[shard], self.versions[shard]
+        ids, version = self._get_ids(shard), self.versions[shard]
         if not len(ids):
             return create_empty_chunk(MessageKey(kind, self._context.generation, shard, version))
         writer = ChunkWriter(self._context, kind, [Bucket(shard, version, 0, version, encoding)])
         zeros = np.zeros(len(ids), np.int64)
-        writer.add_blocks(zeros, ids, zeros, values, ids // self._id_divisor, feedback)
+        positions = ids // self._id_divisor + self._offsets[shard]
+        writer.add_blocks(zeros, ids, zeros, values, positions, feedback)
         return writer.build_messages()[0]

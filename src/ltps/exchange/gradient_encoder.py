@@ -8,14 +8,17 @@ import numpy as np
 from ltps.exchange.chunk_writer import Bucket, ChunkWriter, Feedback
 from ltps.exchange.chunks import ALL_SHARDS, COLD, ChunkKind
 from ltps.exchange.context import DataContext
-from ltps.exchange.dense_copy import allocate_dense_rows
 from ltps.exchange.hot_rows import HotRowDetector
 from ltps.exchange.step_sum import ORIGIN_FACTOR
 from ltps.exchange.stripes import BlockTable
 from ltps.exchange.worker_gradient import Gradient
 from ltps.link.interfaces import ChunkBatch
 from ltps.tensors.codec import FP32, find_finite_rows
-from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
+from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Values
+
+SLICE_ROW_COUNT = 32_768
+"""Large dense gradients leave in slices, so that summing overlaps with encoding."""
+SliceCallback = Callable[[list[ChunkBatch]], None]
 
 
 @dataclass(frozen=True)
@@ -42,11 +45,16 @@ class GradientEncoder:
         self._shards = shards
         self._feedback = Feedback()
         if shards != [ALL_SHARDS] and context.get_encodings(shards[0], None).dense != FP32:
-            self._feedback = Feedback(*allocate_dense_rows(context.layout, shards))
+            id_divisor = context.layout.shard_count // len(shards)
+            row_count = context.layout.segments[DENSE_SEGMENT].local_row_count * len(shards)
+            errors = np.zeros((row_count, DENSE_WIDTH), np.uint16)
+            self._feedback = Feedback(id_divisor=id_divisor, errors=errors)
         identity = context.identity
         self._generator = np.random.default_rng(
             (context.config.job.seed, context.generation, *identity.name.encode(), shards[0] + 1)
         )
+        self._view_shards: dict[tuple[int, int], np.ndarray] = {}
+        """The shard indices of a range of dense rows, by its first id and length."""
         self._dense_keys: tuple[Ids, ...] = (np.empty(0, np.int64),) * 4
 
     def _create_writer(self, origin_steps: range, flags: int) -> ChunkWriter:
@@ -74,22 +82,30 @@ class GradientEncoder:
         return writer.build_messages(len(steps))
 
     def encode_gradient(
-        self, gradient: Gradient, step: int, detector: HotRowDetector
+        self,
+        gradient: Gradient,
+        step: int,
+        detector: HotRowDetector,
+        send_slice: SliceCallback | None = None,
     ) -> EncodedGradient:
+        """`send_slice` takes the first chunks of a large gradient, which the result then lacks."""
         layout = self._context.layout
         rows = {layout.table_segments[name]: item for name, item in gradient.tables.items()}
-        if len(gradient.dense_rows):
+        if len(gradient.dense_rows) or gradient.dense_views:
             rows = {DENSE_SEGMENT: (gradient.dense_rows, gradient.dense_values)} | rows
         rows = {
             segment: (np.ascontiguousarray(ids), np.ascontiguousarray(values))
             for segment, (ids, values) in rows.items()
         }
         critical, cold = (self._create_writer(range(step, step + 1), flags) for flags in (0, COLD))
-        if not all(find_finite_rows(values).all() for _, values in rows.values()):
-            count = sum(
+        views = gradient.dense_views
+        if not all(find_finite_rows(values).all() for _, values in [*rows.values(), *views]):
+            count = sum(len(values) for _, values in views) + sum(
                 len(ids) * layout.segments[i].blocks_per_row for i, (ids, _) in rows.items()
             )
             return EncodedGradient(critical.build_messages(), cold.build_messages, [], count)
+        if views:
+            critical = self._encode_views(views, step, send_slice)
         cold_indices = {}
         for segment, (ids, values) in rows.items():
             if segment == DENSE_SEGMENT:
@@ -108,6 +124,32 @@ class GradientEncoder:
         return EncodedGradient(
             critical.build_messages(), encode_cold, sorted(rows), 0, cold_segments
         )
+
+    def _encode_views(
+        self, views: list[tuple[int, Values]], step: int, send_slice: SliceCallback | None
+    ) -> ChunkWriter:
+        """Return the writer of the last slice."""
+        parts = [
+            (first_row + start, values[start : start + SLICE_ROW_COUNT])
+            for first_row, values in views
+            for start in range(0, len(values), SLICE_ROW_COUNT)
+        ]
+        writer, row_count = self._create_writer(range(step, step + 1), 0), 0
+        # In a random order, loss at the end of a message does not always hit the same rows.
+        for index in self._generator.permutation(len(parts)):
+            if send_slice and row_count >= SLICE_ROW_COUNT:
+                send_slice(writer.build_messages())
+                writer, row_count = self._create_writer(range(step, step + 1), 0), 0
+            first_row, values = parts[index]
+            indices, key = np.arange(len(values)), (first_row, len(values))
+            ids = first_row + indices
+            if key not in self._view_shards:
+                shards = locate_shards(self._context, self._shards, ids)
+                self._view_shards[key] = shards.astype(np.uint16)
+            buckets = self._view_shards[key].astype(np.int64)
+            writer.add_blocks(np.zeros_like(ids), ids, buckets, values, indices, self._feedback)
+            row_count += len(ids)
+        return writer
 
     def _add_dense_rows(self, writer: ChunkWriter, ids: Ids, values: Values) -> None:
         if not np.array_equal(ids, self._dense_keys[1]):

@@ -70,6 +70,8 @@ class _Message:
     chunk_count: int = 0
     unsent_batch_count: int = 0
     sent_marker: EndMarker | None = None
+    is_partial: bool = False
+    """It has only slices so far, and `marker` is a placeholder."""
 
 
 class GradientSender:
@@ -81,6 +83,8 @@ class GradientSender:
         self._queued: deque[tuple[EndMarker, list[ChunkBatch]]] = deque()
         self._sent: dict[tuple[int, bool], _Message] = {}
         """By step and `is_cold`."""
+        self._slices: list[ChunkBatch] = []
+        """Of the next message to be queued."""
         self._residual: list[ChunkBatch] = []
         self._recent_computed_count = 0.0
         self._recent_discarded_count = 0.0
@@ -122,13 +126,24 @@ class GradientSender:
                 )
                 self._discard_chunks(batches, "lost_server")
                 batches = []
-            self._sent[key] = _Message(message.marker, batches, sum(map(len, batches)))
+            self._sent[key] = _Message(
+                message.marker, batches, sum(map(len, batches)), is_partial=message.is_partial
+            )
+
+    def send_slice(self, step: int, chunks: ChunkBatch) -> None:
+        """Add `chunks` to the message of `step`, which the next `queue_message` completes."""
+        self._slices += self._add_to_account([chunks])
+        if self._receiver and not self._queued:
+            partial = _Message(EndMarker(self._shard, step, worker_count=0), is_partial=True)
+            batches, self._slices = self._slices, []
+            self._send_batches(self._sent.setdefault((step, False), partial), batches)
 
     def queue_message(self, marker: EndMarker, batches: list[ChunkBatch]) -> None:
         decay = 1 if marker.is_cold else 1 - 1 / DISCARD_WINDOW_STEP_COUNT
         self._recent_computed_count *= decay
         self._recent_discarded_count *= decay
-        self._queued.append((marker, self._add_to_account(batches)))
+        self._queued.append((marker, self._slices + self._add_to_account(batches)))
+        self._slices = []
         self._send_queued_messages()
 
     def amend_message(self, marker: EndMarker, batches: list[ChunkBatch]) -> None:
@@ -167,9 +182,14 @@ class GradientSender:
 
     def _send_queued_messages(self) -> None:
         """A flush waits for the receipts of all earlier messages."""
-        while self._queued and self._receiver and not (self._queued[0][0].is_flush and self._sent):
+        while self._queued and self._receiver:
+            if self._queued[0][0].is_flush and not all(
+                item.is_partial for item in self._sent.values()
+            ):
+                return
             marker, batches = self._queued.popleft()
-            message = self._sent[marker.step, marker.is_cold] = _Message(marker)
+            message = self._sent.setdefault((marker.step, marker.is_cold), _Message(marker))
+            message.marker, message.is_partial = marker, False
             if not marker.is_cold:
                 batches = self._take_residual(marker.step) + batches
             self._send_batches(message, batches)
@@ -264,9 +284,13 @@ class GradientSender:
     def discard_pending(self, reason: DiscardReason) -> None:
         """Stop sending. Chunks without a receipt count as discarded, though some may be applied."""
         self.disconnect_receiver(is_lost=False)
-        batches = self._residual + [batch for _, queued in self._queued for batch in queued]
+        batches = (
+            self._residual
+            + self._slices
+            + [batch for _, queued in self._queued for batch in queued]
+        )
         batches += [batch for message in self._sent.values() for batch in message.batches]
-        self._residual, self._queued, self._sent = [], deque(), {}
+        self._residual, self._slices, self._queued, self._sent = [], [], deque(), {}
         self._discard_chunks(batches, reason)
 
     def _discard_chunks(self, batches: list[ChunkBatch], reason: DiscardReason) -> None:

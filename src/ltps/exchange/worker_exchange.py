@@ -12,7 +12,7 @@ import msgspec
 from ltps.exchange.assignment import Assignment
 from ltps.exchange.chunks import ALL_SHARDS, NO_STEP, ChunkKind
 from ltps.exchange.context import DataContext
-from ltps.exchange.gradient_encoder import EncodedGradient
+from ltps.exchange.gradient_encoder import EncodedGradient, SliceCallback
 from ltps.exchange.lookahead import Lookahead
 from ltps.exchange.messages import EndMarker, Reply
 from ltps.exchange.step_rows import Lookup, StepRows
@@ -44,7 +44,7 @@ class WorkerExchange:
         self._last_shard: int | None = None
         is_corrected = sync.extrapolation and sync.get_pipeline_depth()
         self._lookahead = Lookahead(context.layout) if is_corrected else None
-        self._last_dense_gradient: tuple[Ids, Values] | None = None
+        self._last_dense_gradient: list[tuple[Ids, Values]] = []
         self._unsent_cold: tuple[int, EncodedGradient] | None = None
         """The last step and its gradient, until the cold message is sent."""
         self._push_time: float | None = None
@@ -161,10 +161,11 @@ class WorkerExchange:
 
     def read_dense(self, dense: Values) -> None:
         self._dense_version = self.get_oldest_version()
-        dense[:] = self._upstream.dense.values
-        gradient, self._last_dense_gradient = self._last_dense_gradient, None
-        if self._lookahead and gradient and self._dense_version < self.step:
-            self._lookahead.subtract_update(dense, *gradient)
+        self._upstream.dense.read_values(dense)
+        gradient, self._last_dense_gradient = self._last_dense_gradient, []
+        if self._lookahead and self._dense_version < self.step:
+            for ids, values in gradient:
+                self._lookahead.subtract_update(dense, ids, values)
 
     def request_rows(self, step: int, table: str, ids: Ids, is_current: bool = False) -> Lookup:
         return self._rows.add_rows(step, table, ids, is_current)
@@ -173,12 +174,25 @@ class WorkerExchange:
         """Request rows of the finished job's last version."""
         return self._rows.request_final_rows(table, ids, self.get_oldest_version())
 
-    def encode_gradient(self, gradient: Gradient, step: int) -> EncodedGradient:
+    def encode_gradient(
+        self, gradient: Gradient, step: int, send_slice: SliceCallback | None = None
+    ) -> EncodedGradient:
         """Safe on the script's thread, between `start_step` and `push_gradient`."""
-        encoded = self._upstream.encoder.encode_gradient(gradient, step, self._rows.detector)
+        if self._sync.get_compensation() != "residual":  # Needs a shuffle of the whole message.
+            send_slice = None
+        encoded = self._upstream.encoder.encode_gradient(
+            gradient, step, self._rows.detector, send_slice
+        )
         if self._lookahead and encoded.is_finite:
-            self._last_dense_gradient = gradient.dense_rows, gradient.dense_values.copy()
+            self._last_dense_gradient = [
+                (ids, values.copy()) for ids, values in gradient.iterate_dense_parts()
+            ]
         return encoded
+
+    def send_slice(self, batches: list[ChunkBatch]) -> None:
+        """Send a slice of `encode_gradient` as the start of the current step's message."""
+        for sender, chunks in zip(self._upstream.senders, batches, strict=True):
+            sender.send_slice(self.step, chunks)
 
     def push_gradient(
         self,

@@ -29,9 +29,13 @@ def _look_up_keys(
     positions: Ids,
     inserts: bool,
 ) -> int:
-    mask = len(slots) - 1
+    mask, position = len(slots) - 1, ABSENT
     for index in range(len(ids)):
         group, key_id = groups[min(index, len(groups) - 1)], ids[index]
+        position += 1  # Senders list the same keys in the same order, which saves a cache miss.
+        if position < count and keys[position, 0] == key_id and keys[position, 1] == group:
+            positions[index] = position
+            continue
         slot = get_home_slot(slots, key_id + group * _GROUP_STRIDE)
         position = slots[slot]
         while position != ABSENT and (keys[position, 0] != key_id or keys[position, 1] != group):

@@ -1,10 +1,15 @@
 """Dense parameters as views of the worker's snapshot, and the packing of their gradients."""
 
+import itertools
+
 import numpy as np
 import torch
 from torch import Tensor
 
 from ltps.tensors.layout import DENSE_WIDTH, Ids, Layout, Values
+
+MIN_VIEW_ROW_COUNT = 4096
+"""A smaller gradient costs less to copy than to encode with calls of its own."""
 from ltps.tensors.memory import libc
 
 
@@ -19,9 +24,7 @@ class DenseParameters:
         if hasattr(libc, "malloc_trim"):  # Aligned gradients do not fit the freed storage.
             libc.malloc_trim(0)
         self._identities = [_get_identity(parameter) for parameter in parameters.values()]
-        self._packed_values = np.empty_like(snapshot)
-        self._packed_rows: Ids = np.empty(0, np.int64)
-        self._packed_views: dict[str, Tensor] = {}
+        self._arrange_views({})
 
     def check_unmodified(self) -> None:
         for (name, parameter), identity in zip(
@@ -33,30 +36,34 @@ class DenseParameters:
                     "can change it"
                 )
 
-    def pack_gradients(self) -> tuple[Ids, Values]:
-        """Return the rows of the parameters that have a gradient, and the gradient's values."""
-        gradients = {
-            name: parameter.grad
-            for name, parameter in self._parameters.items()
-            if parameter.grad is not None
-        }
-        if gradients.keys() != self._packed_views.keys():
-            self._arrange_views(list(gradients))
-        for name, gradient in gradients.items():
-            self._packed_views[name].copy_(gradient.detach().to_dense())
-        return self._packed_rows, self._packed_values[: len(self._packed_rows)]
+    def pack_gradients(self) -> tuple[Ids, Values, list[tuple[int, Values]]]:
+        """Return the `dense_rows`, `dense_values` and `dense_views` of a `Gradient`."""
+        views, packed_gradients = [], {}
+        for name, parameter in self._parameters.items():
+            if parameter.grad is None:
+                continue
+            gradient, rows = parameter.grad.detach().to_dense(), self._rows[name]
+            if len(rows) >= MIN_VIEW_ROW_COUNT:
+                row_count, flat = gradient.numel() // DENSE_WIDTH, gradient.contiguous().view(-1)
+                values = flat[: row_count * DENSE_WIDTH].float().numpy()
+                views.append((rows.start, values.reshape(row_count, DENSE_WIDTH)))
+                gradient, rows = flat[values.size :], rows[row_count:]
+            if rows:
+                packed_gradients[rows] = gradient
+        if packed_gradients.keys() != self._packed_views.keys():
+            self._arrange_views(packed_gradients)
+        for rows, gradient in packed_gradients.items():
+            self._packed_views[rows].copy_(gradient)
+        return self._packed_rows, self._packed_values, views
 
-    def _arrange_views(self, names: list[str]) -> None:
-        self._packed_views = {}
-        has_gradient = np.zeros(len(self._packed_values), np.bool_)
+    def _arrange_views(self, gradients: dict[range, Tensor]) -> None:
+        self._packed_rows: Ids = np.fromiter(itertools.chain(*gradients), np.int64)
+        self._packed_values = np.zeros((len(self._packed_rows), DENSE_WIDTH), np.float32)
+        self._packed_views: dict[range, Tensor] = {}
         remaining = torch.from_numpy(self._packed_values).flatten()
-        for name in names:
-            parameter, rows = self._parameters[name], self._rows[name]
-            has_gradient[rows.start : rows.stop] = True
-            self._packed_views[name] = remaining[: parameter.numel()].view(parameter.shape)
-            remaining[parameter.numel() : len(rows) * DENSE_WIDTH] = 0
+        for rows, gradient in gradients.items():
+            self._packed_views[rows] = remaining[: gradient.numel()].view(gradient.shape)
             remaining = remaining[len(rows) * DENSE_WIDTH :]
-        self._packed_rows = np.flatnonzero(has_gradient)
 
 
 def _get_identity(parameter: Tensor) -> tuple[int, int]:

@@ -78,7 +78,8 @@ class ModelReplica:
             for name, table in self.tables.items()
             if (gradient := table.get_gradient()) is not None
         }
-        return Gradient(*self._dense.pack_gradients(), tables)
+        rows, values, views = self._dense.pack_gradients()
+        return Gradient(rows, values, tables, views)
 
     @torch.no_grad()
     def compute_gradient_norm(self, norm_type: float) -> float:
@@ -98,7 +99,8 @@ class ModelReplica:
 def estimate_norm(gradient: Gradient) -> float:
     """Estimate the 2-norm of `gradient` from evenly spaced rows, in constant time."""
     total = 0.0
-    for values in (gradient.dense_values, *(values for _, values in gradient.tables.values())):
+    parts = [*gradient.dense_views, *gradient.tables.values()]
+    for values in (gradient.dense_values, *(part[1] for part in parts)):
         stride = len(values) // _NORM_SAMPLE_ROW_COUNT + 1
         total += stride * np.square(values[::stride], dtype=np.float64).sum()
     return math.sqrt(total)

@@ -199,7 +199,9 @@ class WorkerClient:
         `is_flush` marks a step that may be the last, so that it leaves no residual.
         `norm_limit` is the `max_norm` and `norm_type` with which to clip the averaged gradient.
         """
-        encoded = self._node.encode_gradient(gradient)
+        encoded = self._node.encode_gradient(
+            gradient, lambda batches: self._loop.call_soon(lambda _: self._node.send_slice(batches))
+        )
         self._loop.call_soon(
             functools.partial(
                 self._node.push_gradient,

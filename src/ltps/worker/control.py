@@ -7,7 +7,7 @@ import numpy as np
 
 from ltps.checkpoint.format import WORKERS_PART, CheckpointError, get_part_names
 from ltps.checkpoint.parts import encode_workers_part
-from ltps.checkpoint.replication import RANGE_SIZE, PartExchange, PartRangeRequest
+from ltps.checkpoint.replication import RANGE_SIZE, PartExchange, PartRangeRequest, slice_range
 from ltps.config.schema import DataScope
 from ltps.control import messages
 from ltps.control.reader_messages import PartitionsAssigned, ReaderStatus
@@ -45,7 +45,7 @@ class InitialValueSource:
         data = spool[request.part].data
         if request.offset + RANGE_SIZE < len(data):
             self._open_parts[request.part] = spool
-        return len(data), bytes(data[request.offset : request.offset + RANGE_SIZE])
+        return slice_range(data, request.offset)
 
     def _encode_part(self, part: str, worker_index: int) -> bytes:
         if part == WORKERS_PART:

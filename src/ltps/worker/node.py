@@ -12,7 +12,7 @@ import numpy as np
 from ltps.config.schema import DataScope
 from ltps.exchange.assignment import Assignment, Outcome, WorkerState
 from ltps.exchange.context import DataContext
-from ltps.exchange.gradient_encoder import EncodedGradient
+from ltps.exchange.gradient_encoder import EncodedGradient, SliceCallback
 from ltps.exchange.step_rows import Lookup
 from ltps.exchange.worker_exchange import WorkerExchange
 from ltps.exchange.worker_gradient import Gradient
@@ -216,11 +216,17 @@ class WorkerNode:
     def release_shards(self) -> None:
         self.control.needs_shards = False
 
-    def encode_gradient(self, gradient: Gradient) -> EncodedGradient:
+    def encode_gradient(
+        self, gradient: Gradient, send_slice: SliceCallback | None = None
+    ) -> EncodedGradient:
         """Encode `gradient` for `push_gradient`. Safe on the caller's thread."""
         if plane := self._get_caller_data_plane():
-            return plane.encode_gradient(gradient, self._caller_step)
+            return plane.encode_gradient(gradient, self._caller_step, send_slice)
         return EncodedGradient([], list, [])
+
+    def send_slice(self, batches: list[ChunkBatch]) -> None:
+        if plane := self._get_caller_data_plane():
+            plane.send_slice(batches)
 
     def push_gradient(
         self,
