@@ -62,3 +62,11 @@ def test_no_step_exceeds_the_loss_limit_before_an_exited_worker_is_removed():
     faults, workload = [Fault("kill", "worker:1", 2)], WorkloadOptions(compute_s=0.01)
     scenario = Scenario(config=config, workload=workload, faults=faults, has_launchers=False)
     assert run_to_end(Simulation(scenario)).get_records("readers_changed")[0]["step"] <= 2
+
+
+def test_relay_closes_the_steps_that_all_of_its_workers_skip():
+    settings = SETTINGS | {"cluster.worker_count": 4, "sync.loss_limit": 1}
+    workload = WorkloadOptions(lag_factors={0: 8, 1: 8})
+    scenario = Scenario(config=create_config(settings), workload=workload, hosts_per_site=2)
+    records = run_to_end(Simulation(scenario)).get_records("steps_skipped")
+    assert {record["node"] for record in records} == {"worker:0", "worker:1"}

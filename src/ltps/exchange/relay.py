@@ -61,8 +61,11 @@ class RelayNode:
     def _exit_without_workers(self) -> None:
         service = self._aggregator and self._aggregator.service
         senders = service.receiver.senders if service else {}
+        version = self._aggregator.upstream.dense.get_oldest_version() if self._aggregator else 0
+        connected = [senders[key] for key in senders.keys() & self._connected_workers]
+        # A worker that has finished without a step may still read the final rows.
         # The servers may not know of a joining worker yet, and then fence this process.
-        if not any(senders[key].is_established for key in senders.keys() & self._connected_workers):
+        if not any(item.is_established or item.stop_step <= version for item in connected):
             self._close_aggregator("shutdown")
             self.outcome = Outcome(ExitCode.EVICTED, "its workers have exited")
 

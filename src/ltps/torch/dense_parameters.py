@@ -7,10 +7,10 @@ import torch
 from torch import Tensor
 
 from ltps.tensors.layout import DENSE_WIDTH, Ids, Layout, Values
+from ltps.tensors.memory import libc
 
 MIN_VIEW_ROW_COUNT = 4096
 """A smaller gradient costs less to copy than to encode with calls of its own."""
-from ltps.tensors.memory import libc
 
 
 class DenseParameters:

@@ -131,7 +131,7 @@ class HostNetwork:
     def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
         self.node.handle_chunks(source, chunks, now)
 
-    def _deliver_records(self, channel: SharedMemoryChannel, now: float) -> None:
+    def _deliver_records(self, channel: Channel, now: float) -> None:
         for item in channel.read_records():
             if isinstance(item, bytes):
                 self.node.handle_message(channel.peer_id, decode_message(item), now)
