@@ -1,12 +1,18 @@
 """Dense gradients that are encoded from `.grad` without a copy, and sent in slices."""
 
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 import safetensors.numpy
 
 from ltps.exchange import gradient_encoder
+from ltps.exchange.chunks import MessageKey, create_empty_chunk
+from ltps.exchange.gradient_sender import GradientSender
 from ltps.exchange.hot_rows import HotRowDetector
+from ltps.exchange.messages import EndMarker
 from ltps.exchange.worker_gradient import Gradient
+from ltps.logs.exchange_events import GradientAccount
 from ltps.simulation import Simulation
 from ltps.simulation.handover_generator import generate_handover_scenario
 from ltps.worker.node import WorkerNode
@@ -46,6 +52,18 @@ def test_large_parameter_follows_accumulated_edited_and_non_finite_gradients(tmp
     expected = 4 * (np.arange(2101 * 1031) % 5 + 1)
     np.testing.assert_allclose(model["weight"].ravel(), expected, atol=0.4)
     np.testing.assert_allclose(model["bias"], 8, atol=0.01)
+
+
+def test_the_only_end_marker_follows_the_last_slice():
+    context = create_context()
+    context.outbox = outbox = Mock()
+    outbox.add_chunks.side_effect = lambda *arguments: arguments[-1]()
+    sender = GradientSender(context, 0, GradientAccount())
+    sender.connect_receiver(b"server")
+    for _ in range(2):
+        sender.send_slice(5, create_empty_chunk(MessageKey(1, 1, 0, 5)))
+    sender.queue_message(EndMarker(0, 5, is_flush=True), [])
+    assert [call.args[1].chunk_count for call in outbox.add_message.call_args_list] == [2]
 
 
 def test_values_below_the_precision_of_the_error_feedback_add_up():

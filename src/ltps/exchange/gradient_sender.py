@@ -220,7 +220,7 @@ class GradientSender:
 
     def _send_due_markers(self) -> None:
         for message in self._sent.values():
-            if message.unsent_batch_count or not self._receiver:
+            if message.is_partial or message.unsent_batch_count or not self._receiver:
                 return
             if (marker := message.marker) is not message.sent_marker:
                 message.sent_marker = marker
