@@ -140,3 +140,6 @@ What failed, on the 21 x 21 link unless stated:
 - A derivative term, a steeper back-off for bulk data and a minimum filter on the delay gained nothing.
 
 An experiment costs time when random loss jumps: at the start of a 20% burst, the slowest background transfer took 65 ms instead of 42.
+
+The rewrite at first never slowed down on a 2 Mbit/s link. Credit stopped the sender, the pause counted as the end of a burst, and all feedback was then
+ignored as older than the new burst. A delay above 60 ms and twice the target now lowers the rate whatever limits the sender.

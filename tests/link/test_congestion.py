@@ -62,6 +62,17 @@ def test_delay_and_loss_that_senders_did_not_cause_leave_the_rate_high(change):
     assert compute_rate_mbit(results, 5, 8) > 150 * (1 - network.conditions.loss)
 
 
+def test_the_rate_falls_to_that_of_a_link_far_slower_than_the_initial_rate():
+    network = VirtualNetwork(Conditions(0.2, site_mbit=2, queue_size=512 << 10))
+    sender, receiver = network.add_pair()
+    sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(4000), Priority.GRADIENTS)
+    network.run_for(6)
+    network.overflow_count, early_count = 0, len(receiver.node.chunks)
+    network.run_for(6)
+    assert len(receiver.node.chunks) - early_count > 0.8 * 0.8 * 6 * 250_000 / 1514
+    assert network.overflow_count == 0
+
+
 def test_host_delay_does_not_starve_one_of_many_senders():
     network = VirtualNetwork(Conditions(host_delay_s=0.008, port_mbit=700))
     sender, receiver = network.add_pair(sender_count=64)

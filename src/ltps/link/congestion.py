@@ -56,7 +56,10 @@ class RateController(Record):
     peak_delay: float = _EMPTY_QUEUE_DELAY_S
     jitter: float
     """The mean difference between consecutive delay samples."""
+    start_time: float
+    """Of the current burst."""
     newest_send_time: float
+    sample_time: float
     burst_horizon_count: float
     ramp_horizon_count: float
     """The sampled sending time: of this burst, and since the delay last exceeded the target."""
@@ -89,7 +92,7 @@ def restart_if_idle(controller: RateController, now: float) -> None:
     if now > controller.release_time + _IDLE_TIMEOUT_S:
         controller.base_rate, controller.burst_horizon_count = controller.start_rate, 0.0
         controller.smoothed_delay = controller.target_delay  # The other senders start now too.
-        controller.newest_send_time = controller.empty_queue_time = now
+        controller.start_time = controller.empty_queue_time = now
 
 
 @jitable
@@ -112,7 +115,8 @@ def add_loss_sample(
 ) -> None:
     """Record the packets of `sender_count` senders, of which this one sent `own_count`."""
     ceiling = controller.ceiling
-    if send_time <= max(ceiling.cut_time, controller.newest_send_time - _MAX_NOISE_DELAY_S):
+    newest_send_time = max(controller.newest_send_time, controller.start_time)
+    if send_time <= max(ceiling.cut_time, newest_send_time - _MAX_NOISE_DELAY_S):
         return
     fair_count = packet_count / sender_count
     decay = min(_MEMORY_COUNT / max(controller.fair_count + fair_count, 1.0), 1.0)
@@ -141,11 +145,16 @@ def add_delay_sample(
         return  # Feedback from a less delayed peer has overtaken this.
     horizon = max(HORIZON_S, target) + min_rtt
     # Old feedback has less weight, because the rate has changed since.
-    weight = min((send_time - controller.newest_send_time) / max(horizon, now - send_time), 1.0)
-    controller.newest_send_time = send_time
+    duration = max(send_time - max(controller.newest_send_time, controller.start_time), 0.0)
+    weight = min(duration / max(min(horizon, _MAX_NOISE_DELAY_S), now - send_time), 1.0)
+    # On a far slower link, credit stops the sender before the pacer has limited it for long.
+    is_overloaded = delay > 2 * max(target, _MAX_NOISE_DELAY_S)
+    if is_overloaded:
+        weight = min((now - controller.sample_time) / _MAX_NOISE_DELAY_S, 1.0)
+    controller.newest_send_time, controller.sample_time = send_time, now
     controller.smoothed_delay += (delay - controller.smoothed_delay) * weight / 2
     gain = max((target + horizon) / (delay + horizon), 1 / 8)
-    if controller.limited_time > send_time - horizon:
+    if controller.limited_time > send_time - horizon or is_overloaded:
         _adapt_base_rate(controller, gain, weight)
     # One short delay may predate a queue, so an increase follows the smoothed delay.
     gain = min(gain, max((target + horizon) / (controller.smoothed_delay + horizon), 1.0))
