@@ -17,6 +17,8 @@ class Handover(msgspec.Struct, frozen=True, array_like=True):
     shard: int
     source: Peer
     target: Peer
+    is_urgent: bool
+    """Whether every step waits for the source."""
 
 
 class StartHandover(Message, frozen=True):

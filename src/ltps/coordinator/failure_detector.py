@@ -13,7 +13,7 @@ _SILENCE_TIMEOUT_COUNT = 1 + 3 / HEARTBEATS_PER_TIMEOUT
 """A pause just below the failure timeout is preceded and followed by a heartbeat interval."""
 _ECHO_TIMEOUT_COUNT = 2
 _PROBE_DELAY_TICK_COUNT = 4
-_PROBE_BUDGET = 4096
+_PROBE_BUDGET = 1024
 """Per tick."""
 
 

@@ -18,6 +18,7 @@ from ltps.link.interfaces import Message, NodeContext, Peer, PeerId, Role
 from ltps.logs.control_events import NodeJoined, NodeLost
 
 _REMOVAL_TIMEOUT_COUNT = 5
+_LIST_INTERVAL_PER_MEMBER_S = 400e-6
 
 
 class Membership:
@@ -36,7 +37,7 @@ class Membership:
         self._network = context.network
         self._clock = clock
         self._settings = messages.get_shared_settings(context.config)
-        self._start_time = clock.now
+        self._start_time = self._list_time = clock.now
         self._is_successor = False
         """Whether an earlier leader started or ended the job."""
         self._contact_since: float | None = None
@@ -248,7 +249,10 @@ class Membership:
         if peer.role != "launcher":
             self._context.events.emit(NodeJoined(peer.name, peer.site, member.slot.host_id))
 
-    def _send_peer_lists(self) -> None:
+    def _update_peer_lists(self) -> None:
+        """Every change goes to all members, so a large job collects several."""
+        if self._clock.now - self._list_time < len(self.members) * _LIST_INTERVAL_PER_MEMBER_S:
+            return
         servers = {member.peer.peer_id: member.peer for member in self._by_role["server"].values()}
         collectors = {
             member.peer.peer_id: member.peer
@@ -256,9 +260,12 @@ class Membership:
             if member.registration.is_collector
         }
         if servers != self._servers.peers:
-            self._servers = DeltaEncoder(servers)
+            self._servers, self._list_time = DeltaEncoder(servers), self._clock.now
         if collectors != self._collectors.peers:
             self._collectors = DeltaEncoder(collectors)
+
+    def _send_peer_lists(self) -> None:
+        self._update_peer_lists()
         for member in self.members.values():
             encoder = self._collectors if member.peer.role == "launcher" else self._servers
             if member.is_responsive and member.known_peers is not encoder.peers:

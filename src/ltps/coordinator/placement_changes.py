@@ -104,15 +104,22 @@ class PlacementController:
 
     def start_handovers(self) -> None:
         """Start the next batch of the planned moves, with at most one for each server."""
-        generation, busy = self._generation, set[Peer]()
-        if self._handovers or self._clock.now < self._retry_time:
-            return
-        for shard, target in self._moves.items():
+        generation, has_batch = self._generation, bool(self._handovers)
+        busy = {peer for item in self._handovers for peer in (item.source, item.target)}
+        for shard, target in self._moves.items() if self._clock.now >= self._retry_time else ():
             source = generation.placement.shard_servers[shard]
-            if busy.isdisjoint((source, target)):
+            member = self._membership.members.get(source.peer_id)
+            is_urgent = member is not None and member.exclusion in ("cpu", "link")
+            if busy.isdisjoint((source, target)) and (is_urgent or not has_batch):
                 busy.update((source, target))
                 handover = messages.Handover(
-                    self._term, generation.number, next(self._numbers), shard, source, target
+                    self._term,
+                    generation.number,
+                    next(self._numbers),
+                    shard,
+                    source,
+                    target,
+                    is_urgent,
                 )
                 self._handovers[handover] = False
                 self._cluster.events.emit(

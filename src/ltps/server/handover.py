@@ -99,7 +99,8 @@ class OutgoingHandover:
     def _send_pieces(self) -> None:
         """Encode on the event loop: the executor may be waiting for the very disk that is slow."""
         # Bulk traffic is capped below the rate at which steps can change rows.
-        priority = Priority.BULK if self._round_count == 1 else Priority.DEFERRED_GRADIENTS
+        is_bulk = self._round_count == 1 and not self._handover.is_urgent
+        priority = Priority.BULK if is_bulk else Priority.DEFERRED_GRADIENTS
         priority = priority if self.freeze_time is None else Priority.PARAMETERS
         try:
             while self._unacknowledged_count < WINDOW_RANGE_COUNT and (
