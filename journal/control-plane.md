@@ -102,6 +102,11 @@ average near 40; one run each.
 The cost was the wake-up, not the heartbeat. Combining heartbeats per host was rejected: a heartbeat
 also tests its own process's path, and a stopped launcher would take its workers with it.
 
+With 2,048 workers, 120 servers and 248 launchers on one contended 32-core host, two of three runs did
+not start within 50 s. The third started after 27 CPU seconds and 1,129 false losses, and then took 28%
+of a core. The other nodes shared the cores, so the cause is open. Since then, changes of the server
+list are batched and the probe budget is a quarter; that size was not measured again.
+
 ## Model checking the quorum
 
 `tests/recovery/quorum_model.py` drives `Catalog` and the stores' update function. Reading the code for
