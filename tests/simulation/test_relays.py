@@ -33,6 +33,10 @@ def test_seed_with_relays_keeps_the_promises(generate, seed):
     assert not Simulation(generate(seed, has_relays=True), keeps_records=False).run().violations
 
 
+def test_rows_of_a_late_shard_stay_within_a_staleness_bound_of_one():
+    run_to_end(Simulation(generate_handover_scenario(169, has_relays=True)))
+
+
 def test_workers_restart_with_their_relay():
     faults = [Fault("kill", "relay", delay_s=0.5)]
     result = run_to_end(Simulation(Scenario(config=create_config(SETTINGS), faults=faults)))
@@ -66,7 +70,7 @@ def test_no_step_exceeds_the_loss_limit_before_an_exited_worker_is_removed():
 
 def test_relay_closes_the_steps_that_all_of_its_workers_skip():
     settings = SETTINGS | {"cluster.worker_count": 4, "sync.loss_limit": 1}
-    workload = WorkloadOptions(lag_factors={0: 8, 1: 8})
-    scenario = Scenario(config=create_config(settings), workload=workload, hosts_per_site=2)
+    faults = [Fault("pause", "worker:0,worker:1", 0.8, 0.5)]
+    scenario = Scenario(config=create_config(settings), faults=faults, hosts_per_site=2)
     records = run_to_end(Simulation(scenario)).get_records("steps_skipped")
     assert {record["node"] for record in records} == {"worker:0", "worker:1"}

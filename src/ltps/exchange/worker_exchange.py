@@ -222,6 +222,7 @@ class WorkerExchange:
             bool(segments and sync.defer_rows)
             and not (is_flush or is_last or norm_limit or sync.get_pipeline_depth())
             and sync.get_compensation() == "residual"
+            and sync.staleness_bound >= 2  # A late shard's rows can also lack its cold stage.
             and all(can_split_step(context.layout, item, hyperparameters) for item in segments)
         )
         marker = EndMarker(
