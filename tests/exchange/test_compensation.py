@@ -38,6 +38,8 @@ def test_each_row_is_counted_once_or_logged_as_discarded(jobs, aggregation, loss
         "cluster.sites": ["a", "b", "c"],
         "sync.aggregation": aggregation,
         "sync.loss_limit": loss_limit,
+        "transport.mtu": 576,
+        "transport.encoding": "fp32",
         "transport.error_correction": False,
     }
     faults = {"drop": 0.2, "duplicate": 0.2, "duplicate_delay_ms": 200, "reorder": 0.2}

@@ -16,7 +16,6 @@ from ltps.server import restore
 from ltps.simulation import Fault, Scenario, create_config, run_scenario
 from ltps.simulation.disk import OpenFile, ProcessKilled, SimulatedDisk
 from ltps.simulation.metadata import SimulatedMetadataStore
-from ltps.simulation.workload import WorkloadOptions
 
 SCENARIO = Scenario(
     config=create_config(
@@ -25,10 +24,11 @@ SCENARIO = Scenario(
             "sync.staleness_bound": 1,
             "sync.loss_limit": 0.4,
             "transport.error_correction": False,
+            "transport.encoding": "fp32",
+            "transport.mtu": 576,
         }
     ),
     rules=[FaultRule(drop=0.2)],
-    workload=WorkloadOptions(counter_rows_per_step=60),
     faults=[Fault("power_loss", "*", trigger_event="checkpoint_saved")],
 )
 
