@@ -74,3 +74,13 @@ def test_relay_closes_the_steps_that_all_of_its_workers_skip():
     scenario = Scenario(config=create_config(settings), faults=faults, hosts_per_site=2)
     records = run_to_end(Simulation(scenario)).get_records("steps_skipped")
     assert {record["node"] for record in records} == {"worker:0", "worker:1"}
+
+
+@pytest.mark.parametrize(("loss_limit", "is_omitted"), [(0.2, True), (0.15, False)])
+def test_absent_worker_counts_by_its_share_of_a_small_message(loss_limit, is_omitted):
+    settings = {"cluster.worker_count": 6, "sync.loss_limit": loss_limit, "transport.mtu": 9000}
+    faults = [Fault("pause", "worker:2", 0.8, 0.5)]
+    result = run_to_end(
+        Simulation(Scenario(config=create_config(SETTINGS | settings), faults=faults))
+    )
+    assert bool(result.get_records("steps_skipped")) == is_omitted

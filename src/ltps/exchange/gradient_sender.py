@@ -200,10 +200,12 @@ class GradientSender:
         marker, kind, priority = message.marker, ChunkKind.GRADIENT, Priority.GRADIENTS
         if marker.is_cold:
             kind, priority = ChunkKind.COLD_GRADIENT, Priority.DEFERRED_GRADIENTS
-        if not (batches or message.chunk_count) and marker.worker_count:
+        present_count = marker.worker_count - len(marker.absent_workers)
+        min_count = present_count if marker.absent_workers else min(present_count, 1)
+        if (padding_count := min_count - message.chunk_count - sum(map(len, batches))) > 0:
             # The loss limit counts chunks, so a worker without any would have no weight in it.
             key = MessageKey(kind, self._context.generation, self._shard, marker.step)
-            batches = [create_empty_chunk(key)]
+            batches = [*batches, concatenate_chunks([create_empty_chunk(key)] * padding_count)]
         on_sent = functools.partial(self._handle_sent_batch, message)
         for batch in batches:
             _number_chunks(batch.payloads, int(kind), marker.step, message.chunk_count)
