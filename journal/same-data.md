@@ -27,6 +27,10 @@ starts after the last step that the evicted process can have trained, and its su
 the shards have passed every step for which a substitute was chosen.
 
 A rejoining worker counts as a reader only from its first push, because replaying a stream can take long.
+At first it also counted between its admission and its first step, which the others must reach for it. One
+that died in between left 1 of 2 partitions unread for 14 steps, until its eviction. Making the hops wait
+for it would apply the limit to each site and relay, and stall large jobs for one slow replay. Instead it
+reports its first step, and the others train up to that step only.
 
 ## Random state
 

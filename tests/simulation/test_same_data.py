@@ -42,6 +42,23 @@ def test_job_trains_on_the_same_data(name):
     assert result.counts["trained_batches"] >= 50
 
 
+@pytest.mark.parametrize("scope", ["global", "worker"])
+@pytest.mark.parametrize("lifetime_s", [0.1, 0.2, 0.3])
+def test_training_waits_for_a_restarted_worker_that_dies_before_its_first_push(scope, lifetime_s):
+    settings = {"cluster.worker_count": 2, "cluster.sites": ["a"], "job.step_count": 50}
+    scenario = Scenario(
+        config=create_config(settings | {"data.scope": scope, "cluster.failure_timeout_s": 2}),
+        workload=WorkloadOptions(compute_s=0.1),
+        faults=[
+            Fault("kill", "worker:0", duration_s=0.03, delay_s=0.5),
+            Fault("kill", "worker:0", duration_s=4, delay_s=lifetime_s),
+        ],
+    )
+    result = run_scenario(scenario)
+    assert not result.violations
+    assert result.outcome.exit_code == ExitCode.FINISHED
+
+
 def test_partition_with_two_readers_is_found(monkeypatch):
     monkeypatch.setattr(WorkerNode, "get_partition", lambda self, step: 0)
     assert_violation(Scenario(), "was trained by worker")
@@ -60,5 +77,5 @@ def test_overweighted_batch_is_found(monkeypatch):
 
 
 def test_training_without_a_site_is_found(monkeypatch):
-    monkeypatch.setattr(WorkerControl, "is_waiting_for_readers", False)
+    monkeypatch.setattr(WorkerControl, "must_wait_for_readers", lambda *_: False)
     assert_violation(SITE_OUTAGE, "no batch of partitions [2] had a reader")

@@ -9,7 +9,9 @@ class PartitionsAssigned(Message, frozen=True):
     substitutions: dict[int, int]
     """By partition of an absent worker: the first step in which another worker may read it."""
     is_waiting: bool
-    """Whether so many partitions have no reader that no step may start."""
+    """Whether so many partitions have no reader that no step from `stop_step` on may start."""
+    stop_step: int = 0
+    """Follows the first steps of the rejoining workers, if their first pushes end the wait."""
 
 
 class ReaderStatus(Message, frozen=True):
@@ -19,4 +21,6 @@ class ReaderStatus(Message, frozen=True):
     substitution_stop_step: int
     """Follows the last step for which the worker has chosen another worker's partition."""
     is_loading: bool
-    """Whether a rejoining worker is still seeking its first batch."""
+    """Whether a rejoining worker has yet to push its first gradient."""
+    first_step: int | None = None
+    """A rejoining worker's first step, once its next hops have decided it."""

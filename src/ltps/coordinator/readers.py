@@ -29,6 +29,8 @@ class ReaderTracker:
         self._readers: dict[int, Member | None] = {}
         self._absent: set[int] = set()
         self._returning: set[int] = set()
+        self._rejoin_steps: dict[int, int] = {}
+        """By partition: the estimated first step of the worker that was admitted last."""
         self._substituted = set(range(len(self._sites)))
         """Partitions that another worker may have chosen. A new leader must assume all."""
         self._orphaned: set[int] = set()
@@ -50,6 +52,12 @@ class ReaderTracker:
 
     def reclaim_partition(self, partition: int, lowest_step: int) -> bool:
         """End the substitution of `partition`, and return whether its own worker may rejoin."""
+        if is_reclaimed := self._end_substitution(partition, lowest_step):
+            staleness_bound = self._cluster.config.sync.staleness_bound
+            self._rejoin_steps[partition] = lowest_step + staleness_bound + 1
+        return is_reclaimed
+
+    def _end_substitution(self, partition: int, lowest_step: int) -> bool:
         if partition not in self._substituted or self._cluster.membership.data_scope == "worker":
             return True
         self._returning.add(partition)
@@ -82,16 +90,28 @@ class ReaderTracker:
         self._substituted = self._substituted.difference(workers).union(substitutions)
         self._returning.clear()
 
-        unread = self.find_unread_partitions(
-            index
-            for index, member in (workers | dict.fromkeys(self._finished)).items()
-            if not (member and (status := self._statuses.get(member)) and status.is_loading)
-        )
+        # Nobody substitutes for a rejoining worker, and no hop waits for it before its first push.
+        first_steps, admitted = self._find_rejoining_workers(), {*workers, *self._finished}
+        unread = sorted({*first_steps, *self.find_unread_partitions(admitted - first_steps.keys())})
         is_waiting = self._exceeds_limit(unread)
         self._log_change(steps[0], unread, is_waiting)
+        lacks_workers = self._exceeds_limit(self.find_unread_partitions(admitted))
         if self._fence_step is None:  # Many short steps could pass before a substitution begins.
-            is_waiting |= self._exceeds_limit(sorted(absent - substitutions.keys()))
-        self._send_assignment(workers.values(), substitutions, is_waiting)
+            lacks_workers |= self._exceeds_limit(sorted(absent - substitutions.keys()))
+        stop_step = max(first_steps.values()) + 1 if is_waiting and not lacks_workers else 0
+        self._send_assignment(
+            workers.values(), substitutions, is_waiting or lacks_workers, stop_step
+        )
+
+    def _find_rejoining_workers(self) -> dict[int, int]:
+        """Return the first step of each admitted worker that has not pushed yet, by index."""
+        first_steps = {}
+        for index, member in self._readers.items():
+            status = self._statuses.get(member) if member else None
+            if status.is_loading if status else index in self._rejoin_steps:
+                step = status.first_step if status else None
+                first_steps[index] = self._rejoin_steps.get(index, 0) if step is None else step
+        return first_steps
 
     def find_unread_partitions(self, readers: Iterable[int]) -> list[int]:
         """Return the unfinished partitions that none of the workers `readers` can read."""
@@ -167,14 +187,15 @@ class ReaderTracker:
             self._cluster.events.emit(self._logged)
 
     def _send_assignment(
-        self, members: Iterable[Member | None], substitutions: dict[int, int], is_waiting: bool
+        self,
+        members: Iterable[Member | None],
+        substitutions: dict[int, int],
+        is_waiting: bool,
+        stop_step: int,
     ) -> None:
-        previous = self._assigned
-        if (substitutions, is_waiting) != (previous.substitutions, previous.is_waiting):
-            number = previous.number + 1
-            self._assigned = PartitionsAssigned(
-                previous.generation, number, substitutions, is_waiting
-            )
+        previous, fields = self._assigned, (substitutions, is_waiting, stop_step)
+        if fields != (previous.substitutions, previous.is_waiting, previous.stop_step):
+            self._assigned = PartitionsAssigned(previous.generation, previous.number + 1, *fields)
         for member in members:
             if member and self._sent.get(member) is not self._assigned:
                 self._sent[member] = self._assigned

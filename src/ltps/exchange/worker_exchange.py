@@ -60,6 +60,11 @@ class WorkerExchange:
         return self._upstream.next_step or self.context.first_step
 
     @property
+    def next_step(self) -> int | None:
+        """Like `step`, but None until a rejoining worker's next hops have decided it."""
+        return self._upstream.next_step
+
+    @property
     def first_absent_step(self) -> int:
         return self._upstream.first_absent_step
 

@@ -76,6 +76,7 @@ class WorkerControl(ScriptSession):
         self._data_scope: DataScope = "worker"
         self._partitions = PartitionsAssigned(0, 0, {}, False)
         self._is_loading = False
+        self._first_step: int | None = None
         self._announcement_time = 0.0
         self._is_immediate = False
         self._sent_states: deque[tuple[WorkerState, bool]] = deque(maxlen=3)
@@ -107,9 +108,11 @@ class WorkerControl(ScriptSession):
         self._send_persistent(messages.ModelDeclared(model, data_scope))
         self._create_rotation()
 
-    @property
-    def is_waiting_for_readers(self) -> bool:
-        return self._partitions.is_waiting and self._partitions.generation == self._generation
+    def must_wait_for_readers(self, step: int) -> bool:
+        partitions = self._partitions
+        if partitions.stop_step and (self._is_loading or step < partitions.stop_step):
+            return False
+        return partitions.is_waiting and partitions.generation == self._generation
 
     @property
     def is_initial_worker(self) -> bool:
@@ -120,15 +123,20 @@ class WorkerControl(ScriptSession):
             raise RuntimeError("a partition was requested before the first assignment")
         return self._rotation.get_partition(step)
 
-    def record_step_start(self, step: int, is_rejoining: bool) -> None:
+    def record_step_start(self, step: int) -> None:
         if self._rotation:
             self._rotation.discard_choices(step)
-        self.set_loading(is_rejoining)
 
-    def set_loading(self, is_loading: bool) -> None:
-        """Report whether this worker has rejoined, but cannot read its partition yet."""
-        if is_loading != self._is_loading:
-            self._is_loading = is_loading
+    def report_first_step(self, step: int | None) -> None:
+        """Let the other workers train up to the `step` at which this one rejoins."""
+        if self._is_loading and self._first_step is None and step is not None:
+            self._first_step = step
+            self._report_reader_status()
+
+    def end_loading(self) -> None:
+        """Report that this worker, if it has rejoined, reads its partition from now on."""
+        if self._is_loading:
+            self._is_loading = False
             self._report_reader_status()
 
     def submit_state(self, state: WorkerState) -> None:
@@ -193,7 +201,13 @@ class WorkerControl(ScriptSession):
         if self._rotation and partitions.generation == self._generation:
             stop_step = self._rotation.set_substitutions(partitions.substitutions)
             self._send_to_leader(
-                ReaderStatus(self._generation, partitions.number, stop_step, self._is_loading)
+                ReaderStatus(
+                    self._generation,
+                    partitions.number,
+                    stop_step,
+                    self._is_loading,
+                    self._first_step,
+                )
             )
 
     def _is_script_waiting(self) -> bool:
@@ -251,7 +265,8 @@ class WorkerControl(ScriptSession):
             self.checkpoint_step, self.step = self._announced_step, None
             self._generation = message.generation
             self._sent_states.clear()
-            self._has_finished = self._is_loading = self._is_immediate = False
+            self._has_finished = self._is_immediate = False
+            self._is_loading, self._first_step = not self.is_initial_worker, None
             self._create_rotation()
 
     def _change_assignment(self, assignment: Assignment) -> None:

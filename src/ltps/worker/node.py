@@ -119,7 +119,7 @@ class WorkerNode:
 
     def _may_proceed(self, plane: WorkerExchange) -> bool:
         """Return whether a step may start or, if none is left, the last one's result is read."""
-        self._is_idle = plane.has_steps_left and self.control.is_waiting_for_readers
+        self._is_idle = plane.has_steps_left and self.control.must_wait_for_readers(plane.step)
         if plane.has_steps_left:
             return not self._is_idle
         if has_result := self._has_version(plane.step):
@@ -128,7 +128,6 @@ class WorkerNode:
 
     def begin_step(self, on_ready: Callable[[StepStart | None], None]) -> None:
         """Call `on_ready` once parameters are fresh enough, or with None if no step is left."""
-        self.control.set_loading(False)
 
         def try_begin(now: float) -> float | None:
             if (plane := self._data_plane) is None or not self._may_proceed(plane):
@@ -153,7 +152,7 @@ class WorkerNode:
             self._captured_checkpoint = (generation, checkpoint_step)
         is_restore = generation != self._caller_generation
         is_rejoining = is_restore and not self.control.is_initial_worker
-        self.control.record_step_start(plane.step, is_rejoining)
+        self.control.record_step_start(plane.step)
         states = self.control.restored_states if is_restore else {}
         return StepStart(
             generation,
@@ -239,6 +238,7 @@ class WorkerNode:
         script_s: float | None = None,
     ) -> None:
         if plane := self._get_caller_data_plane():
+            self.control.end_loading()
             plane.script_s = script_s
             partition = self.get_partition(plane.step)
             plane.push_gradient(
@@ -279,8 +279,8 @@ class WorkerNode:
         With `on_finished`, the shards of a finished job serve rows until `release_shards`.
         """
         self.control.needs_shards = on_finished is not None
-        self.control.set_loading(False)
-        plane = self._get_caller_data_plane()
+        if plane := self._get_caller_data_plane():
+            self.control.end_loading()
         has_reported, self._is_idle = False, True
 
         def try_report(now: float) -> float | None:
@@ -335,6 +335,7 @@ class WorkerNode:
             timer = self._poll_operation(self._operation, now)
         if self._data_plane:
             self._data_plane.send_pending()
+            self.control.report_first_step(self._data_plane.next_step)
         timer = min(timer, self.control.poll(now))
         if self.outcome and (plane := self._data_plane):
             if plane.is_drained:
