@@ -99,6 +99,8 @@ class DeadlineMiss:
             return Diagnosis(
                 "explained", f"paused server: {node} did not run for {paused_ms:.0f} ms nearby"
             )
+        if external_ms + self._sum_reader_waits() >= self._excess_ms:
+            return Diagnosis("explained", f"{SLOW_WORKERS}: training waited for readers")
         if cause := self._find_outage(sites, absent_nodes) or self._find_network_fault():
             return Diagnosis("explained", cause)
         if unknown_nodes:
@@ -106,6 +108,13 @@ class DeadlineMiss:
         return Diagnosis(
             "violation", "no loss above 10%, slow path, paused server or slow workers explain it"
         )
+
+    def _sum_reader_waits(self) -> float:
+        """In milliseconds. A wait whose coordinator was lost has no logged end."""
+        for step, _ in self._evidence.reader_waits.values():
+            if 0 <= self._step - step <= 2 * self._max_distance:
+                return math.inf
+        return sum(evidence.reader_wait_ms for evidence in self._window.values())
 
     def _find_participants(self) -> tuple[dict[str, str], set[str], set[str]]:
         """Return the site of each node that the step waited for, the absent ones among them,

@@ -26,6 +26,7 @@ from ltps.logs.control_events import (
 )
 from ltps.logs.exchange_events import AccountClosed, StepClosed, StepDelayed, WorkerStep
 from ltps.logs.link_events import PeerUnresponsive, ProcessStalled, TransportCounters
+from ltps.logs.training_events import ReadersChanged
 
 LINK_WINDOW_DECAY = 0.98
 MAX_RTT_DEADLINE_FRACTION = 0.125
@@ -56,6 +57,8 @@ class StepEvidence:
     awaited_nodes: frozenset[str] = frozenset()
     """The absent senders that `step_delayed` events name."""
     is_flush: bool = False
+    reader_wait_ms: float = 0.0
+    """Of the waits for readers that ended at this step."""
     path_fault: str | None = None
     excess_loss: tuple[float, str] = (0.0, "")
     """The highest log-likelihood ratio of any link, and its description."""
@@ -86,6 +89,14 @@ class GenerationEvidence:
         self.max_staleness = 0
         """Of dense parameters: how far a worker has run ahead of a shard."""
         self.handovers = HandoverEvidence()
+        self.reader_waits: dict[ProcessLog, tuple[int, float]] = {}
+        """The step and the time since which a coordinator has been waiting for readers."""
+
+    def add_readers(self, log: ProcessLog, event: ReadersChanged) -> None:
+        if wait := self.reader_waits.pop(log, None):
+            self.steps[event.step].reader_wait_ms += (log.header.monotonic - wait[1]) * 1000
+        if event.is_waiting:
+            self.reader_waits[log] = event.step, log.header.monotonic
 
 
 class EvidenceCollector:
@@ -158,6 +169,8 @@ class EvidenceCollector:
     def add_other_event(self, log: ProcessLog, event: Event) -> None:
         if isinstance(event, TransportCounters):
             self._add_counters(log, event)
+        elif isinstance(event, ReadersChanged):
+            self.generations[event.generation].add_readers(log, event)
         elif isinstance(event, StepDelayed):
             evidence = self.generations[event.generation].steps[event.step]
             evidence.awaited_nodes = evidence.awaited_nodes.union(event.absent_senders)
