@@ -9,9 +9,10 @@ directory, and with a new one but the same `--data-directory`.
 | Always refuse | Rejected for the same resumes, and for a corrected script |
 | Fail if nothing is left to train; refuse at once if the change would be ignored (another initial state) or the model was delivered at `job.stop_time` | Chosen |
 
-Unchanged inputs with changed data files remain undetected. Comparing the modification times of paths
+Changed data files cannot be detected. Comparing the modification times of paths
 in the arguments was considered, but scripts also name their output paths there. Failing every launch
-that trains nothing would fail a scheduler's restart of a finished job.
+that trains nothing would fail a scheduler's restart between the last checkpoint and the export. So each
+saved step yields exit code 0 once: a further launch that trains nothing fails.
 
 | Option for a shared data directory | Result |
 |---|---|

@@ -13,17 +13,20 @@ SCRIPT = create_script("torch.nn.init.constant_(model.weight, int(sys.argv[1]))"
 SECOND_NIGHT = {"job.arguments": ["200"]}
 
 
-def test_finished_job_with_new_arguments_fails(jobs):
+def test_rerun_of_a_finished_job_fails(jobs):
     job_file = jobs.write_job(SCRIPT, SETTINGS)
     jobs.run_job(job_file)
     job = jobs.run_job(job_file, ExitCode.INVALID_INPUT, overrides=SECOND_NIGHT)
     assert "nothing was trained, although job.arguments changed since step 5" in job.read_output()
+    job = jobs.run_job(job_file, ExitCode.INVALID_INPUT)
+    assert "an earlier launch has delivered this model" in job.read_output()
 
 
 @pytest.mark.parametrize(
     ("first_exit_code", "override", "digest", "expected"),
     [
-        (ExitCode.FINISHED, "job.step_count=5", "old", "accepted"),
+        (ExitCode.FINISHED, "job.step_count=5", "old", "failed"),
+        (ExitCode.TERMINATED, "job.step_count=5", "old", "accepted"),
         (ExitCode.FINISHED, "job.seed=1", "old", "failed"),
         (ExitCode.FINISHED, "job.step_count=5", "new", "failed"),
         (ExitCode.FAILED, "job.step_count=5", "new", "accepted"),
@@ -45,7 +48,15 @@ def test_launch_that_trains_nothing(jobs, tmp_path, first_exit_code, override, d
         outcome = inputs.check_outcome(Outcome(ExitCode.FINISHED, ""), has_trained=False)
         return "failed" if outcome.exit_code else "accepted"
 
-    assert list(map(launch_again, [False, False, True])) == [expected, expected, "accepted"]
+    repeated = "failed" if expected == "accepted" else expected
+    assert list(map(launch_again, [False, False, True])) == [expected, repeated, "accepted"]
+
+
+def test_steps_of_a_killed_launcher_are_delivered_by_the_next(jobs, tmp_path):
+    config, finished = load_config(jobs.write_job(SCRIPT, SETTINGS)), Outcome(ExitCode.FINISHED, "")
+    RunInputs(tmp_path, config, {}, None, False).check_outcome(finished, has_trained=True)
+    RunInputs(tmp_path, config, {}, 5, False)  # Saves step 8 and is killed.
+    assert RunInputs(tmp_path, config, {}, 8, False).check_outcome(finished, False) == finished
 
 
 def test_runs_share_a_data_directory(jobs, tmp_path):

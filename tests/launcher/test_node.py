@@ -95,7 +95,9 @@ def test_results_are_collected_without_a_shared_filesystem(jobs, tmp_path):
 def test_job_resumes_from_stores_that_moved_to_other_hosts(jobs, tmp_path):
     job_file = jobs.write_job(create_script(), {**SETTINGS, "job.step_count": 10})
     for _ in range(2):  # The second launch finds a finished job.
-        wait_for_exits(start_hosts(jobs, job_file, ["first", "second"]))
+        wait_for_exits(
+            start_hosts(jobs, job_file, ["first", "second"], environment={"LTPS_RESUME": "1"})
+        )
     for name in "first", "second":
         shutil.copytree(
             tmp_path / name / "hosts", tmp_path / "shared" / "hosts", dirs_exist_ok=True

@@ -54,7 +54,9 @@ def test_script_runs_like_a_python_program_and_a_finished_job_resumes(jobs, tmp_
 
     for step_count in 20, 30:
         (job.output_directory / "model.safetensors").unlink()
-        job = jobs.run_job(job_file, overrides={"job.step_count": step_count})
+        job = jobs.run_job(
+            job_file, overrides={"job.step_count": step_count}, environment={"LTPS_RESUME": "1"}
+        )
         np.testing.assert_array_equal(job.load_model()["weight"], step_count)
         assert len(job.read_events("step_closed", hop="shard")) == step_count
     job.verify_logs()

@@ -32,7 +32,7 @@ def test_finished_job_saves_its_last_step_in_two_sites_and_trains_no_further(job
         len({sites[store] for store in stores}) == 2 for stores in saved["replicas"].values()
     )
 
-    job = jobs.run_job(job_file)
+    job = jobs.run_job(job_file, environment={"LTPS_RESUME": "1"})
     assert len(job.read_events("step_closed", hop="shard", shard=0)) == 30
 
     job = jobs.run_job(job_file, overrides={"job.step_count": 45})

@@ -85,7 +85,11 @@ def test_worker_that_restarts_late_after_a_rollback_loses_no_batch(jobs):
 def test_finished_job_resumes_with_more_epochs(jobs):
     job_file = jobs.write_job(EPOCH_SCRIPT, {**EPOCH_SETTINGS, "cluster.worker_count": 1})
     for epoch_count, expected in [(2, 66), (2, 66), (4, 6666)]:
-        job = jobs.run_job(job_file, overrides={"job.arguments": ["reentrant", str(epoch_count)]})
+        job = jobs.run_job(
+            job_file,
+            overrides={"job.arguments": ["reentrant", str(epoch_count)]},
+            environment={"LTPS_RESUME": "1"},
+        )
         assert job.load_model()["weight"][0] == expected
 
 
@@ -103,7 +107,9 @@ def test_step_count_ends_the_epoch_loop(jobs):
     """
     job_file = jobs.write_job(script, {**EXACT_MODE, "job.step_count": 7})
     for _ in range(2):
-        assert jobs.run_job(job_file).get_status()["saved_step"] == 7
+        assert (
+            jobs.run_job(job_file, environment={"LTPS_RESUME": "1"}).get_status()["saved_step"] == 7
+        )
 
 
 def test_lookups_after_the_loop_read_the_exported_values(jobs):

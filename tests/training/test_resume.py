@@ -44,7 +44,9 @@ def test_resume_with_other_worker_and_shard_counts(jobs):
     expected = regression.Regression()
     train_reference(expected, step_count=11)
     assert_export_matches(job, expected)
-    assert_export_matches(jobs.run_job(job_file, overrides=overrides), expected)
+    assert_export_matches(
+        jobs.run_job(job_file, overrides=overrides, environment={"LTPS_RESUME": "1"}), expected
+    )
 
 
 def write_warm_start_job(jobs, state_dict):

@@ -33,7 +33,9 @@ PortRange = Annotated[
 ForcedResume = Annotated[
     bool,
     typer.Option(
-        "--resume", envvar="LTPS_RESUME", help="Resume even if the job's inputs have changed."
+        "--resume",
+        envvar="LTPS_RESUME",
+        help="Resume even if the job has finished or its inputs have changed.",
     ),
 ]
 SECRET_FILE_OPTION = typer.Option(

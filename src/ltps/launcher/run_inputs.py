@@ -10,6 +10,7 @@ from ltps.analysis.summary_file import replace_file
 from ltps.config.loading import ConfigError
 from ltps.config.schema import JobConfig
 from ltps.exchange.assignment import ExitCode, Outcome
+from ltps.launcher.directories import MODEL_FILE_NAME
 from ltps.launcher.launch_record import LAUNCH_RECORD_NAME
 from ltps.launcher.output import print_error
 
@@ -20,10 +21,12 @@ _REMEDY = "use a new --output-directory to train a new model, or --resume to con
 
 
 class _InputRecord(msgspec.Struct):
-    """Describes the last launch that trained."""
+    """Describes the last launch that trained or delivered a model."""
 
     inputs: dict[str, Any]
     exit_code: int | None = None
+    saved_step: int | None = None
+    """As the following launch found it. A later step was saved by a launcher that was killed."""
 
 
 def _select_inputs(job_section: dict[str, Any]) -> dict[str, Any]:
@@ -35,7 +38,8 @@ def _read_record(directory: Path) -> _InputRecord:
         return msgspec.json.decode((directory / _FILE_NAME).read_bytes(), type=_InputRecord)
     with contextlib.suppress(OSError, msgspec.DecodeError):  # Written by release 0.1.
         launch = msgspec.json.decode((directory / LAUNCH_RECORD_NAME).read_bytes())
-        return _InputRecord(_select_inputs(launch["config"]["job"]))
+        exit_code = ExitCode.FINISHED if (directory / MODEL_FILE_NAME).exists() else None
+        return _InputRecord(_select_inputs(launch["config"]["job"]), exit_code)
     return _InputRecord({})
 
 
@@ -55,11 +59,17 @@ class RunInputs:
         self._saved_step = saved_step
         self._inputs = _select_inputs(config.job.model_dump(mode="json")) | source_digests
         self._changed_keys: list[str] = []
+        self._is_delivered = False
         if saved_step is None or is_resume_forced:
             self._write_record(_InputRecord(self._inputs))
             return
         previous = _read_record(directory)
+        if previous.saved_step is None:
+            previous.saved_step = saved_step
         self._write_record(previous)
+        self._is_delivered = (
+            previous.exit_code == ExitCode.FINISHED and previous.saved_step == saved_step
+        )
         self._changed_keys = [
             key
             for key, value in self._inputs.items()
@@ -82,6 +92,13 @@ class RunInputs:
             if self._changed_keys:
                 reason += f", although {self._describe_change()}: {_REMEDY}"
                 return Outcome(ExitCode.INVALID_INPUT, reason)
+            if self._is_delivered:
+                reason += (
+                    ", and an earlier launch has delivered this model: use a new "
+                    "--output-directory to train on new data, or --resume to export it again"
+                )
+                return Outcome(ExitCode.INVALID_INPUT, reason)
+            self._write_record(_InputRecord(self._inputs, outcome.exit_code))
             print_error(f"warning: {reason}; to train on new data, use a new --output-directory")
         return outcome
 
