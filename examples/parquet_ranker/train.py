@@ -24,5 +24,5 @@ with Trainer(
     for queries in trainer.iterate_batches(DataLoader(dataset, batch_size=None), epoch_count=2):
         loss = torch.nn.functional.cross_entropy(model(queries), queries.choices)
         loss.backward()
-        trainer.log_metrics({"gradient_norm": trainer.clip_gradient_norm(1.0)})
+        trainer.clip_gradient_norm(1.0)
         trainer.step(loss)

@@ -6,7 +6,10 @@ import numpy as np
 
 from ltps.exchange.context import DataContext
 from ltps.exchange.messages import PartialNorm
+from ltps.logs.training_events import MetricsLogged
 from ltps.tensors.layout import Values
+
+NORM_METRIC_NAME = "averaged_gradient_norm"
 
 
 def compute_norm(arrays: list[Values], norm_type: float) -> float:
@@ -46,7 +49,7 @@ class GradientNorms:
             for shard, norm in norms.items():
                 self.report_norm(PartialNorm(shard, step, norm))
 
-    def get_scale(self, step: int, max_norm: float, norm_type: float) -> float | None:
+    def get_scale(self, shard: int, step: int, max_norm: float, norm_type: float) -> float | None:
         """Return the factor of `clip_grad_norm_`, or None while a shard has not reported."""
         norms = self._norms[step]
         if len(norms) < self._context.layout.shard_count:
@@ -54,4 +57,6 @@ class GradientNorms:
         for earlier_step in [key for key in self._norms if key < step]:
             del self._norms[earlier_step]
         norm = float(np.linalg.norm([norms[shard] for shard in sorted(norms)], norm_type))
+        if shard == 0:
+            self._context.events.emit(MetricsLogged(step, "training", {NORM_METRIC_NAME: norm}))
         return min(max_norm / (norm + 1e-6), 1.0)

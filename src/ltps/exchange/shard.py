@@ -135,7 +135,8 @@ class Shard:
             self._norms.report_norm(PartialNorm(self._shard, marker.step, norm))
 
     def _apply_step(self, marker: EndMarker, rows: SegmentRows) -> bool:
-        scale = self._norms.get_scale(marker.step, *marker.norm_limit) if marker.norm_limit else 1
+        limit = marker.norm_limit
+        scale = self._norms.get_scale(self._shard, marker.step, *limit) if limit else 1
         if scale is None:
             return False
         sync, published = self._context.config.sync, self._state.parameters[DENSE_SEGMENT]

@@ -183,6 +183,7 @@ class Trainer:
         """Limit the total norm of this step's averaged gradient, tables included, to `max_norm`.
 
         Returns the norm of this worker's own gradient, since the average does not exist yet.
+        The shards log the average's norm as the metric "averaged_gradient_norm".
         """
         if not (max_norm > 0 and float(norm_type) > 0):
             raise ValueError(f"max_norm={max_norm} and norm_type={norm_type} must be positive")
