@@ -8,7 +8,7 @@ from ltps.evaluation import open_checkpoint
 
 checkpoint = open_checkpoint()
 model = Ranker().eval()
-model.load_state_dict(load_file(checkpoint.path), strict=True)
+model.load_state_dict(load_file(checkpoint.path), strict=True, assign=True)
 with torch.no_grad():
     dataset = QueryDataset([DATA_DIRECTORY / "held-out.parquet"], batch_size=1024)
     is_correct = torch.cat([model(queries).argmax(1) == queries.choices for queries in dataset])

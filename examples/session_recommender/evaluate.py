@@ -7,5 +7,5 @@ from ltps.evaluation import open_checkpoint
 
 checkpoint = open_checkpoint()
 model = SessionRecommender()
-model.load_state_dict(load_file(checkpoint.path), strict=True)
+model.load_state_dict(load_file(checkpoint.path), strict=True, assign=True)
 checkpoint.log_metrics({"hit_rate": compute_hit_rate(model, create_dataset(1000, seed=2))})
