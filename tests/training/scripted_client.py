@@ -102,8 +102,7 @@ class ScriptedClient:
         return False
 
     def push_gradient(self, gradient, hyperparameters, **_):
-        if hyperparameters:
-            self.steps[self._step] = self.next_record
+        self.steps[self._step] = self.next_record
         self._step += 1
         return True
 

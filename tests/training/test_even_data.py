@@ -108,7 +108,7 @@ def test_steps_equal_plain_pytorch_after_a_resume_and_a_rollback(jobs, case):
         assert np.trim_zeros(hashes, "b").tolist() == expected
 
 
-def test_break_loses_no_prefetched_row_gradient(jobs):
+def test_break_adds_no_step_and_loses_no_prefetched_row_gradient(jobs):
     script = """
         import itertools, torch, ltps
 
@@ -123,4 +123,5 @@ def test_break_loses_no_prefetched_row_gradient(jobs):
     job = jobs.run_job(jobs.write_job(script, {"cluster.sites": ["a", "b"]}))
     expected = [60] + [1] * 60 + [0] * 38
     np.testing.assert_allclose(job.load_model()["weight"].ravel(), expected, rtol=0.01)
+    assert job.read_events("job_ended")[-1]["saved_step"] == 60
     job.verify_logs()

@@ -5,13 +5,11 @@ import math
 from collections.abc import Generator, Hashable, Iterable
 from typing import Any, NoReturn
 
-import numpy as np
 import torch
 
 from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
-from ltps.exchange.worker_gradient import Gradient
 from ltps.logs.training_events import StepCountEstimated
-from ltps.tensors.layout import DENSE_WIDTH, Ids
+from ltps.tensors.layout import Ids
 from ltps.torch.batches import Batch, BatchSource, DataEnd, FunctionSource, RowPrefetcher
 from ltps.torch.divergence import MAX_BAD_STEP_COUNT, MAX_FINAL_BAD_STEP_COUNT
 from ltps.torch.loader_adapter import estimate_length
@@ -62,7 +60,6 @@ class TrainingLoop:
         self._empty_loop_counter = itertools.count(1)
         self._is_step_open = False
         self._is_last_loop = False
-        self._has_deferred_rows = False
         self._awaits_all_workers = False
         """Whether the next step follows a pause, in which other workers may have fallen behind."""
 
@@ -226,10 +223,7 @@ class TrainingLoop:
 
     def _leave_steps(self) -> None:
         self.state.end_skipping()
-        if self._start and self._has_deferred_rows:  # Only a further step can carry them.
-            gradient = Gradient(np.empty(0, np.int64), np.empty((0, DENSE_WIDTH), np.float32), {})
-            self._client.push_gradient(gradient, [], is_last=True, is_flush=True)
-        self._start, self._is_step_open, self._has_deferred_rows = None, False, False
+        self._start, self._is_step_open = None, False
 
     def _close_loop(self, source: LoaderSource) -> None:
         if self._is_last_loop or self.is_finished:
@@ -250,7 +244,7 @@ class TrainingLoop:
                 self._client.restart_script()  # The loop's count cannot be rewound.
             self._awaits_all_workers = not start.is_rejoining
         self.step_index = start.step
-        self._pending_states, self._submitted_revision, self._has_deferred_rows = [], None, False
+        self._pending_states, self._submitted_revision = [], None
         self.state.restore_generation(start)
 
     def _open_step(self, start: StepStart, source: BatchSource) -> None:
@@ -277,9 +271,6 @@ class TrainingLoop:
         gradient = self._replica.collect_gradient()
         is_final = end is not DataEnd.NO or self._client.is_finish_requested(self.step_index + 1)
         is_flush = is_final or self._awaits_all_workers
-        sync = self._client.config.sync
-        may_defer = self._prefetcher.is_enabled and sync.get_prefetch_depth() > 0
-        self._has_deferred_rows = may_defer and not (is_flush or self.norm_limit)
         is_finite = self._client.push_gradient(
             gradient,
             self._schedule.get_hyperparameters(),
