@@ -54,8 +54,10 @@ The comparison with plain PyTorch found four faults in the first version:
 `enumerate` restarts at 0 after a resume, so `if index == 50: break` trained extra batches. Yielding the
 consumed batches again handles any counter, but repeats hours of forward and backward passes. Writing to
 the counter's memory depends on CPython's layout. Instead, the iterator finds its standard wrappers with
-`gc.get_referrers` and passes placeholders through them. That cannot pass through a running generator,
-and cannot see a counter variable.
+`gc.get_referrers` and passes placeholders through them. That cannot see a counter variable, or pass
+through a running generator. Since `enumerate(tqdm(...))` is common, its index is written to memory after
+all, once a read at that address has matched `__reduce__`. An unknown generator may group or filter
+batches, so an index outside one is left alone.
 
 ## Saving without the script
 

@@ -76,3 +76,11 @@ def test_unseeded_worker_that_misses_steps_repeats_no_sample(loader, case, loop,
         for item in items
     ]
     assert len(set(samples)) == len(samples)
+
+
+@pytest.mark.parametrize("batch_wrapper", ["map", "tqdm", "rich"])
+@settings(max_examples=EXAMPLE_COUNT, deadline=None, derandomize=True)
+@given(CASES, st.sampled_from(["break_before", "break_after"]), EXACT_FAULTS)
+def test_enumerate_counts_through_a_wrapper(batch_wrapper, case, loop, faults):
+    case = dataclasses.replace(case, loop=loop, batch_wrapper=batch_wrapper)
+    assert train_case(case, faults) == dict(enumerate(case.run_plain_pytorch()))

@@ -5,6 +5,7 @@ the batches and random numbers of that step.
 """
 
 import dataclasses
+import io
 import itertools
 import json
 import random
@@ -14,7 +15,9 @@ import zlib
 from pathlib import Path
 
 import numpy as np
+import rich.progress
 import torch
+import tqdm
 from torch.utils.data import (
     DataLoader,
     Dataset,
@@ -136,6 +139,12 @@ OTHER_LOADERS = {
     "rebuilt": lambda: torch.randperm(len(ITEMS)).split(BATCH_SIZE),
 }
 LOOPS = ["single", "epochs", "break_after", "break_before", "islice", "zip"]
+BATCH_WRAPPERS = {
+    "none": iter,
+    "map": lambda batches: map(torch.as_tensor, batches),
+    "tqdm": lambda batches: tqdm.tqdm(batches, file=io.StringIO()),
+    "rich": lambda batches: rich.progress.track(batches, disable=True),
+}
 
 
 @dataclasses.dataclass(frozen=True)
@@ -150,6 +159,7 @@ class Case:
     has_get_ids: bool = False
     epoch_count: int = 3
     seed: int | None = 0
+    batch_wrapper: str = "none"
 
     def seed_generators(self, worker_index):
         seed = random.SystemRandom().randrange(2**31) if self.seed is None else self.seed
@@ -188,7 +198,9 @@ class Case:
             return zip(range(BATCH_LIMIT), batches, strict=False)
         if self.loop == "islice":
             return enumerate(itertools.islice(batches, BATCH_LIMIT))
-        return enumerate(batches) if "break" in self.loop else ((None, batch) for batch in batches)
+        if "break" in self.loop:
+            return enumerate(BATCH_WRAPPERS[self.batch_wrapper](batches))
+        return ((None, batch) for batch in batches)
 
     def run_plain_pytorch(self, worker_index=0):
         """Return the records of each step."""
