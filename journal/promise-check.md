@@ -3,38 +3,56 @@
 **Problem.** `ltps verify` trusts the event logs, and the simulator has no launcher, sockets or
 PyTorch. This check was written separately from the product. It runs real `ltps run` and `ltps node`
 jobs, and judges only what scripts send and read, exported checkpoints and `ltps status`.
-From the logs it takes the placement, the steps without workers, and the missing counts that it tests.
+From the logs and the report it takes the placement, the steps without workers, lost aggregators, and
+the claims that it tests: saved checkpoints, missing and discarded counts, skipped batches, the verdict.
 
 ## Method
 
 Every parameter element gets one gradient per generation, from one worker at one step. The gradient
 encodes the generation and the learning rate encodes the step, so the resulting value tells which
-step applied it and with which divisor. Workers record every row that they read, and the evaluation
+step applied it and with which weight. Workers record every row that they read, and the evaluation
 script copies checkpoints. A plain counter was rejected: a duplicate and a discard cancel in it.
 
 ```sh
-pytest tests/promises -n 3  # About 7 core-minutes.
+pytest tests/promises -n 3
 PROMISE_SEEDS="$(seq 100 139)" pytest tests/promises -k random -n 4
 ```
 
-Jobs have 6 workers, 3 or 6 shards and 3 sites, under 10% loss, 15% duplicates and 10% reordering.
+Jobs have 6 workers, 3 to 6 shards and 3 sites, under 10% loss, 15% duplicates and 10% reordering.
 A random scenario draws the `[sync]` settings and 8 failures: kills and pauses of each role and of
-hosts, kills during a recovery, one-way and two-way partitions, SIGTERM with a rerun, and empty,
-corrupt or old disks. One test plants violations in a real record and requires their detection.
+hosts, kills during a recovery, drains, one-way and two-way partitions, SIGTERM with a rerun, and
+empty, corrupt or old disks. `test_checker.py` plants violations in a real record and requires their
+detection.
 
 | Promise | Check |
 |---|---|
-| At most once, also through residuals, aggregators and restarts | Each value decodes as one update that was sent, and never changes; no step is pushed twice |
-| Stale gradients are refused | The applying step is 0 to `staleness_bound` after the origin step |
-| Versions increase; no stale parameter, none of another generation | Each row that was read equals one version within the bound |
-| A checkpoint is the state before its step | It holds exactly the elements applied earlier, and restored reads agree |
-| No saved step is lost; `state` rewinds | A generation starts at or above every `saved_step` shown before it |
-| Optimizer state is restored; replicas are in two sites | Adam through three restores equals plain PyTorch; the files are compared |
-| Loss limit | A site's elements absent from a step, with one row per chunk |
-| Loss is compensated and reported | Under 1% of any site's elements on any shard are never applied; the report names a flaky link |
-| Deadline | Only stalls of 10 s, because CI machines are loaded. The step times below are from `ltps run demo` |
+| 1. At most once, also through residuals, relays, aggregators and restarts | Each value decodes as one update that was sent, and never changes; no step is pushed twice |
+| 1. Stale gradients are refused | The applying step is 0 to `staleness_bound` after the origin step |
+| 1. Discards are logged | A healthy worker's rows that were never applied fit in the logged discards |
+| 2. Versions increase; no stale parameter, none of another generation | Each row that was read equals one version within the bound |
+| 3. Deadline | 500 ms for every step after the first, with 100 ms of computation, also with a straggler |
+| 3. Loss is logged and compensated | Late elements fit in the logged missing chunks; under 1% of any link's are never applied; the report names a flaky link |
+| 4. A checkpoint is the state before its step | It holds exactly the elements applied earlier, and restored reads agree |
+| 4. No saved step is lost; `state` rewinds | A generation starts at or above every step that was acknowledged or shown as saved before it |
+| 4. Optimizer state is restored; replicas are in two sites | Adam through three restores equals plain PyTorch; the files are compared |
+| 5. Loss limit | With one row per chunk, a site's late elements fit in the limit of the elements that were due or pending |
+| 6. Dense parameters and hot rows are current | Each such read has every earlier update. The metric itself is the [quality suite's](../docs/quality.md) |
+| 7. Same data | No (partition, step) is applied twice; each weight is `1 / worker_count`; the report has at least each partition's skipped batches; uneven data is not `good`; training waits for an isolated reader |
 
-## Findings
+### On a cluster
+
+Every host needs a checkout, and starts from its root. `job.toml` has 24 workers (at most 64) and 24
+servers; `--set` changes them. Scripts write to `./record`. Inject any failures meanwhile.
+
+```sh
+ltps node tests/promises/job.toml --workers 2 --servers 2 --site a --output-directory out ...
+python -m tests.promises collect out record  # On the coordinator's host, after the job.
+python -m tests.promises check gathered      # Any directory with copies of all hosts' records below it.
+```
+
+The check compares no clocks of different hosts. It prints step times, but does not judge them.
+
+## First round
 
 No value was wrong in the fixed scenarios or in random seeds 0 to 27.
 The failures concerned time, and what happens around a job's start and end.
@@ -109,8 +127,37 @@ These one-off checks ran at 10% loss with duplicates, on commits from `61184eb` 
 | 10 DataLoader jobs with 7 to 12 kills each | Items that were never applied did not exceed `batches_skipped` |
 | The tracer with Adagrad, through three rollbacks | Corrections held only the worker's own recent steps of that generation, and the final checkpoint had none |
 
+## Third round
+
+After the exchange was rewritten, with relays, parity, handovers and cold rows.
+
+| Observed | Cause | Fix |
+|---|---|---|
+| A host that was paused for 65 steps never contributed again, and the last step hung | Its workers skipped the closed steps, and its relay waited for them | A relay closes the steps that every shard has closed |
+| A chunk was applied twice (found by reading; `test_rerouting.py`) | A rerouted message got new chunk indices. A server that turned from aggregator into shard also accepted a delayed datagram with the old index | A message keeps its indices |
+| The last step hung (the same) | A delayed chunk of a message that the previous receiver had sealed opened one that never ended | A subscription sets the lowest step |
+| A relay's flush ended before its own chunks had left (the same) | A late worker's chunks were sent with its marker, while it waited for receipts | They join the queued message |
+| The report showed 13 skipped batches of a partition that had skipped 19 | It assumed a rotation during the whole absence, but that began 18 steps into it | It counts the batches that workers read for each other |
+| 6 skipped batches were not counted | A worker that restarted before its first push was assumed to catch up, which a `load_batch` function cannot | They are logged |
+
+Clipping during handovers was suspected of a deadlock, since a frozen shard sends no norm. It has
+none, because each handover commits by itself.
+
+The old scenarios passed too easily: at 10% loss, parity left 2% of the elements late with one row
+per chunk, and none of 45,000 with the default encodings. Most scenarios now turn it off.
+
+The deadline test allowed 10 s for loaded machines. It now runs its job with `nice -n -20`. At a load
+average of about 50 on 32 cores, the longest steps were then 186 and 189 ms; other jobs of the same
+run, without the priority, had up to 1,198 ms.
+
+The loss limit was checked with the product's own counts. A message holds at most the step's rows and
+the earlier ones that are still pending, and values show both, so the bound needs no log. With two
+hops it bounds only their sum; the logged fraction of each is checked as well.
+
 ## Not covered
 
+- A relay has no backpressure. With the slow uplink of `test_backpressure.py`, 33% of its blocks
+  expired, against under 10% of a direct worker's. All were logged.
 - Power loss, full disks, etcd and clock steps; see the simulator and `tests/recovery`.
 - Rescaled values cannot be decoded, so `rescale` has only the bias measurement above.
 - A coordinator's host that restarts after it wrote the model finds no peers, and exits with 5 or 6.
