@@ -91,12 +91,13 @@ def test_absent_worker_makes_the_data_uneven_unless_others_read_its_partition(is
     assert is_rotated or "55.6% of the batches of partition 3" in verdict.problems[0]
 
 
-def test_absence_that_the_coordinator_and_the_worker_logged_counts_once():
+@pytest.mark.parametrize(("first_step", "stop_step"), [(20, 30), (26, 28)])
+def test_absence_that_the_coordinator_and_the_worker_logged_counts_once(first_step, stop_step):
     log = create_absence(range(20, 30), range(3, 4))
-    for step, absent in ((20, {"a": [3]}), (30, {})):
+    for step, absent in ((20, {"a": [3]}), (stop_step, {})):
         event = ReadersChanged(1, step, absent, absent, False)
         log.insert_event(log.find_record("job_ended"), event)
-    log.insert_event(log.find_worker_step(30), BatchesSkipped(20, 10, 1, 3))
+    log.insert_event(log.find_worker_step(30), BatchesSkipped(first_step, 30 - first_step, 1, 3))
     report = build_report(summarize_records(log.records), is_alive=False)
     counts = [(site.site, site.trained_count, site.skipped_count) for site in report.site_batches]
     assert counts == [("a", 170, 10), ("b", 180, 0), ("c", 180, 0)]

@@ -16,13 +16,23 @@ class PartitionCounts(msgspec.Struct, array_like=True):
     lag_count: int = 0
     """Batches that its worker skipped because it lagged."""
     restart_count: int = 0
-    """Batches that its worker skipped after restarts."""
-    unread_count: int = 0
-    """Steps for which the coordinator found no reader. They overlap with `restart_count`."""
-    rotated_count: int = 0
-    """Steps of its worker's absence in which the other workers could read it in rotation."""
+    """Batches that its worker skipped after restarts. Logs of the first release have only this."""
+    absences: list[tuple[int, int, int]] = []
+    """Disjoint ranges of steps without its worker: the generation, first step and stop step."""
     displaced_count: int = 0
     """Its worker's batches of other partitions, minus other workers' batches of this one."""
+
+    def add_absence(self, generation: int, first_step: int, stop_step: int) -> None:
+        """The coordinator and the worker each know only a part of an absence."""
+        if stop_step <= first_step:
+            return
+        merged: list[tuple[int, int, int]] = []
+        for number, first, stop in sorted([*self.absences, (generation, first_step, stop_step)]):
+            if merged and merged[-1][0] == number and first <= merged[-1][2]:
+                merged[-1] = number, merged[-1][1], max(merged[-1][2], stop)
+            else:
+                merged.append((number, first, stop))
+        self.absences = merged
 
 
 class BatchCounts(msgspec.Struct):
@@ -53,14 +63,10 @@ class DataAccount(msgspec.Struct):
         if (event := self.readers.get(generation)) is None:
             return
         for site, indices in event.absent.items():
-            unread = set(event.unread.get(site, ()))
             for index in indices:
                 partition = self.get_partition(index)
                 partition.site = site
-                if index in unread:
-                    partition.unread_count += max(0, stop_step - event.step)
-                else:
-                    partition.rotated_count += max(0, stop_step - event.step)
+                partition.add_absence(generation, event.step, stop_step)
 
     def count_batches(
         self, stop_steps: dict[int, int], lost_counts: dict[int, int]
@@ -75,7 +81,9 @@ class DataAccount(msgspec.Struct):
         counts = []
         for index, partition in sorted(account.partitions.items()):
             absent_count = max(partition.restart_count, lost_counts.get(index, 0))
-            absent_count = max(absent_count, partition.unread_count + partition.rotated_count)
+            absent_count = max(
+                absent_count, sum(stop - first for _, first, stop in partition.absences)
+            )
             skipped_count = max(0, absent_count + partition.displaced_count) + partition.lag_count
             counts.append(
                 BatchCounts(partition.site, index, partition.trained_count, skipped_count)

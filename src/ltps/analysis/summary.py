@@ -168,7 +168,11 @@ class JobSummary(MetricSummary, msgspec.Struct):
                 self._add_skipped_steps(header.node, event)
                 self._get_partition(process).lag_count += event.step_count
             case BatchesSkipped():
-                self._get_partition(process).restart_count += event.step_count
+                partition = self._get_partition(process)
+                partition.restart_count += event.step_count
+                if event.generation is not None:
+                    stop_step = event.first_step + event.step_count
+                    partition.add_absence(event.generation, event.first_step, stop_step)
                 self.skipped_batch_count += event.step_count
             case exchange_events.LinkEvent():
                 self._add_link_event(process, event)
