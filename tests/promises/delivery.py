@@ -51,7 +51,8 @@ class DeliveryChecker:
         A worker is healthy unless it joins or is lost within the staleness bound of the step.
         """
         history, runs_by_site = self.history, defaultdict(list)
-        margin = self.sync.staleness_bound + 2 if self.claims.has_failures else 0
+        margin = self.sync.staleness_bound + self.sync.get_pipeline_depth() + 2
+        margin *= self.claims.has_failures
         for run in history.runs.values():
             runs_by_site[run[0].generation, run[0].site].append(run)
         for (generation, site), runs in runs_by_site.items():
@@ -121,7 +122,7 @@ class DeliveryChecker:
                 allowed_count += is_late.all(axis=1).sum() if counts[0] else 0
                 yield name, int(late_counts.sum()), int(allowed_count)
 
-    def _compute_chunk_limit(self, link: Link, step: int, is_second_hop: bool) -> int:
+    def _compute_chunk_limit(self, link: Link, step: int, is_second_hop: bool) -> float:
         """Return how many chunks a hop may miss in `step`, judging by the values alone.
 
         The messages hold at most the step's own rows, and the earlier ones that were still pending.
@@ -142,6 +143,7 @@ class DeliveryChecker:
             # Up to half of a relay's workers can be late, and then have chunks of their own.
             late_count = link.relay_size // 2
             size *= (late_count + 1) * (link.relay_size - late_count) / link.relay_size**2
+            return self.sync.loss_limit * size
         return math.floor(self.sync.loss_limit * size)
 
     def measure_unapplied_fraction(self) -> float:
