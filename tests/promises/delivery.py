@@ -42,7 +42,7 @@ class DeliveryChecker:
         self._lost_sums = {
             (*link, step + offset)
             for *link, step in self.claims.aggregator_losses
-            for offset in range(-self.sync.staleness_bound, self.sync.get_pipeline_depth() + 2)
+            for offset in range(-self.sync.staleness_bound - 1, self.sync.get_pipeline_depth() + 2)
         }
 
     def _iterate_messages(self) -> Iterator[tuple[Link, int, np.ndarray]]:

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 from ltps.config.schema import SyncSection
 from ltps.exchange.inbox import Inbox, IncomingMessage, Sender
+from ltps.exchange.messages import EndMarker
 from ltps.logs.exchange_events import DelayCause, SiteCounts
 
 RETRANSMISSION_MARGIN = 1.5
@@ -19,6 +20,15 @@ class SiteStatus:
     absent_senders: list[Sender]
 
 
+def _estimate_size(sender: Sender, announced: int, worker_count: int) -> int:
+    """Return an absent sender's chunk count, given what `worker_count` others have announced.
+
+    Its previous message alone would understate its share when the others' have grown by residuals.
+    """
+    marker = sender.last_marked.marker if sender.last_marked else EndMarker(0, 0)
+    return max(1, marker.chunk_count, announced * marker.worker_count // max(1, worker_count))
+
+
 def measure_site(site: str, senders: list[Sender], step: int) -> SiteStatus:
     """Count the chunks of `senders`. One without an ended message counts by its usual size."""
     messages, absent_senders = [], []
@@ -29,11 +39,8 @@ def measure_site(site: str, senders: list[Sender], step: int) -> SiteStatus:
         else:
             absent_senders.append(sender)
     announced = sum(message.marker.chunk_count for message in messages)
-    mean_size = announced // max(1, len(messages))
-    absent = sum(
-        max(1, sender.last_marked.marker.chunk_count if sender.last_marked else mean_size)
-        for sender in absent_senders
-    )
+    worker_count = sum(item.marker.worker_count for item in messages)
+    absent = sum(_estimate_size(sender, announced, worker_count) for sender in absent_senders)
     absent_names = [sender.peer.name for sender in absent_senders]
     for message in messages:
         if names := message.marker.absent_workers:
