@@ -139,6 +139,9 @@ After the exchange was rewritten, with relays, parity, handovers and cold rows.
 | A relay's flush ended before its own chunks had left (the same) | A late worker's chunks were sent with its marker, while it waited for receipts | They join the queued message |
 | The report showed 13 skipped batches of a partition that had skipped 19 | It assumed a rotation during the whole absence, but that began 18 steps into it | It counts the batches that workers read for each other |
 | 6 skipped batches were not counted | A worker that restarted before its first push was assumed to catch up, which a `load_batch` function cannot | They are logged |
+| The report lacked 1 or 2 batches of an isolated site's partitions | It took the larger of the coordinator's and the worker's view of an absence | It takes their union |
+| With 12 hosts, one absent host of a site's four counted as 9 to 12% | Its previous message was smaller than the others' current ones | It counts by at least its workers' share |
+| A drain applied a step without any of a site's cold rows, and logged none as missing (2 of 7 seeds) | A retiring aggregator closed its cold stage empty | It waits for the stage, for up to `cluster.failure_timeout_s`, and clients send their cold rows at once |
 
 Clipping during handovers was suspected of a deadlock, since a frozen shard sends no norm. It has
 none, because each handover commits by itself.

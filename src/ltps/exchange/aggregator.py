@@ -39,6 +39,8 @@ class Aggregator:
         self.service: Service | None = None
         """None until the first step is known, and after `retire_service`."""
         self.is_retired = False
+        self._retirement_time = math.inf
+        """Finite while a retirement waits for the cold stage."""
         self._clients: tuple[list[Peer], Container[PeerId]] = ([], ())
         self._early_subscriptions: list[Subscribe] = []
         self._unforwarded_dense: list[ChunkBatch] = []
@@ -126,13 +128,20 @@ class Aggregator:
         self._withdraw_departed_workers(self.service)
         if closed := self.service.receiver.poll(now):
             self._forward_step(closed, now)
+        if self._retirement_time <= now or (closed and self._retirement_time < math.inf):
+            self.retire_service(now)
+            return now
+        if closed:
             return now
         if self._unsent_cold and self._dense_version > self._unsent_cold.marker.step:
             self._cold_time = min(self._cold_time, now + MAX_COLD_DELAY_S)
         timer = min(self._rows.poll(now), self.service.receiver.get_timer())
         if self._cold_time <= now:
             self._send_cold_message(self._unsent_cold)
-        return min(timer, self._cold_time)
+        return min(timer, self._cold_time, self._retirement_time)
+
+    def send_pending_cold_message(self) -> None:
+        self._send_cold_message(self._unsent_cold)
 
     def _send_cold_message(self, closed: ClosedStep | None) -> None:
         self._unsent_cold, self._cold_time = None, math.inf
@@ -198,6 +207,17 @@ class Aggregator:
         cold = encoder.encode_sum(gradient.sum_cold_rows(), COLD)
         for sender, *batches in zip(self.upstream.senders, critical, cold, strict=True):
             sender.amend_message(marker, batches)
+
+    def request_retirement(self, now: float) -> None:
+        """Retire after the cold stage, or the shard would close it without this site's rows."""
+        if self.service and self.service.receiver.has_cold_stage:
+            timeout_s = self._context.config.cluster.failure_timeout_s
+            self._retirement_time = min(self._retirement_time, now + timeout_s)
+        else:
+            self.retire_service(now)
+
+    def is_serving(self, client_id: PeerId) -> bool:
+        return self.service is not None and client_id in self.service.clients.subscribers
 
     def retire_service(self, now: float) -> None:
         """Send the clients away, and deliver what they left with a last message."""

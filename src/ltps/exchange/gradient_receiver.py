@@ -113,6 +113,10 @@ class GradientReceiver:
         """Whether a late message has joined the open step, or a step is between its stages."""
         return bool(self._joined_messages or self._cold_stage)
 
+    @property
+    def has_cold_stage(self) -> bool:
+        return self._cold_stage is not None
+
     def is_overdue(self, now: float) -> bool:
         return self._timer.is_overdue(now)
 

@@ -104,6 +104,7 @@ class RelayNode:
             for server_id, bundle in self._context.take_held_bundles():
                 self.handle_message(server_id, bundle, now)
             aggregator.upstream.replace_lost_servers()
+            aggregator.send_pending_cold_message()  # An aggregator that retires waits for it.
 
     def _start_generation(self, source: PeerId, message: RelayAssignment) -> Aggregator:
         node_context, assignment = self._node_context, message.assignment

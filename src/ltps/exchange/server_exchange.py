@@ -89,7 +89,7 @@ class ServerExchange:
         for shard, aggregator in self._aggregators.items():
             aggregator.upstream.replace_lost_servers()
             if not (aggregator.is_retired or self._is_aggregator(shard)):
-                aggregator.retire_service(self._now)
+                aggregator.request_retirement(self._now)
         self._update_hops(self._worker_ids - known_ids)
         for source, bundle in context.take_held_bundles():
             self.handle_message(source, bundle, self._now)
@@ -183,21 +183,27 @@ class ServerExchange:
                 aggregator.handle_reply(source, message, now)
         elif isinstance(message, LeaveRequest):
             if aggregator and not aggregator.is_retired:
-                aggregator.retire_service(now)
+                aggregator.request_retirement(now)
             if aggregator is None or aggregator.has_departed:
                 context.outbox.add_message(source, Leave(message.shard, 0))
         elif isinstance(message, WorkerRemoved):
             return
-        elif shard := self._shards.get(message.shard):
+        elif shard := self._get_serving_shard(message.shard, source):
             shard.service.handle_request(source, message, now)
         elif aggregator and not aggregator.is_retired:
             aggregator.handle_request(source, message, now)
         elif isinstance(message, Subscribe):
             context.outbox.add_message(source, Unsubscribed(message.shard))
 
+    def _get_serving_shard(self, shard: int, client_id: PeerId) -> Shard | None:
+        """The aggregator of a shard that has moved here keeps its clients until it retires."""
+        aggregator = self._aggregators.get(shard)
+        return None if aggregator and aggregator.is_serving(client_id) else self._shards.get(shard)
+
     def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
         for key, run in self._context.split_runs(chunks):
-            if key.kind in _CLIENT_CHUNK_KINDS and (shard := self._shards.get(key.shard)):
+            shard = self._get_serving_shard(key.shard, source)
+            if shard and key.kind in _CLIENT_CHUNK_KINDS:
                 shard.service.handle_chunks(source, key, run, now)
             elif aggregator := self._aggregators.get(key.shard):
                 aggregator.handle_chunks(source, key, run, now)

@@ -77,6 +77,7 @@ class WorkerExchange:
         for source, bundle in self.context.take_held_bundles():
             self.handle_message(source, bundle)
         self._upstream.replace_lost_servers()
+        self._send_cold_message()  # An aggregator that retires waits for it.
 
     def handle_message(self, source: PeerId, message: Message) -> None:
         for reply in self.context.open_bundle(source, message):
