@@ -103,8 +103,11 @@ class WorkerExchange:
         is_waiting = self._unsent_cold and self.get_oldest_version() >= self.step
         if is_waiting and self._rows.has_rows(self.step):
             self._send_cold_message()
-        self._rows.send_requests(self.step, min(self._row_version, self._get_target_version()))
+        self._send_row_requests()
         self.context.outbox.send_pending()
+
+    def _send_row_requests(self) -> None:
+        self._rows.send_requests(self.step, min(self._row_version, self._get_target_version()))
 
     def get_oldest_version(self) -> int:
         return self._upstream.dense.get_oldest_version()
@@ -174,6 +177,7 @@ class WorkerExchange:
                 self._lookahead.subtract_update(dense, ids, values)
 
     def request_rows(self, step: int, table: str, ids: Ids, is_current: bool = False) -> Lookup:
+        self._send_cold_message()  # A request after the push asks for a version that needs it.
         return self._rows.add_rows(step, table, ids, is_current)
 
     def request_final_rows(self, table: str, ids: Ids) -> Lookup:
@@ -212,6 +216,7 @@ class WorkerExchange:
     ) -> None:
         """Send the current step's gradient, or an empty one if it is not finite."""
         context, upstream, step = self.context, self._upstream, self.step
+        self._send_row_requests()  # Later, they would wait for this step's unsent cold message.
         self._row_version = NO_STEP
         is_last = is_last or step + 1 >= self._stop_step
         if block_count := gradient.non_finite_block_count:
