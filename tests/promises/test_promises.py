@@ -102,6 +102,14 @@ def test_flaky_link_causes_no_bias_and_is_reported(jobs, name):
     assert report["shards"][2]["delayed_step_count"] > 0
 
 
+def test_drained_aggregators_deliver_the_cold_rows_of_their_last_step(jobs):
+    settings = {**ONE_ROW_PER_CHUNK, **COLD_ROWS, **SPARE_SERVERS, "job.step_count": 50}
+    # With this delay, aggregators spend about half of a step in its cold stage.
+    cluster = TracedCluster(jobs, settings, [{"source": "worker", "delay_ms": 250}])
+    cluster.run_job(4 * [TracedCluster.drain_server])
+    assert cluster.create_checker().find_violations() == []
+
+
 def test_training_waits_for_a_partition_without_a_reader(jobs):
     settings = {"job.step_count": 60, "data.scope": "worker"}
     cluster = TracedCluster(jobs, settings, LOSSY_NETWORK)
