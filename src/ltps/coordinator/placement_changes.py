@@ -81,6 +81,8 @@ class PlacementController:
             owners[handover.shard] = handover.target
             names = f"{handover.source.name} to {handover.target.name}"
             reasons.append(f"shard {handover.shard} moved from {names}")
+        if not reasons and generation.get_final_step() is not None:
+            return  # Workers that read final rows get no further epoch once the job has ended.
         if (inputs := (servers, owners, eligible, aggregator_servers)) == self._plan_inputs:
             return
         self._plan_inputs, self._moves = inputs, plan_shard_moves(owners, eligible)
