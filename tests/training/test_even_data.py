@@ -125,3 +125,18 @@ def test_break_adds_no_step_and_loses_no_prefetched_row_gradient(jobs):
     np.testing.assert_allclose(job.load_model()["weight"].ravel(), expected, rtol=0.01)
     assert job.read_events("job_ended")[-1]["saved_step"] == 60
     job.verify_logs()
+
+
+def test_job_whose_site_has_no_data_is_not_good(jobs):
+    script = """
+        import torch, ltps
+
+        model = torch.nn.Linear(1, 1)
+        with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters())) as trainer:
+            for batch in trainer.iterate_batches(torch.ones(5 * (trainer.site == "a"), 1)):
+                model(batch).backward()
+                trainer.step()
+    """
+    job = jobs.run_job(jobs.write_job(script, {"cluster.sites": ["a", "b"]}))
+    assert "no batch of partition 1 (site b) was trained" in job.read_output()
+    assert job.get_report()["verdict"]["level"] == "warning"

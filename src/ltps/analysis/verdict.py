@@ -7,6 +7,7 @@ import msgspec
 from ltps.analysis.bias import BiasFinding
 from ltps.analysis.data_coverage import describe_uneven_data
 from ltps.analysis.degraded_links import MAX_SEPARATE_LINK_COUNT, describe_degraded_links
+from ltps.analysis.records import parse_node_index
 from ltps.analysis.series import divide_or_zero
 from ltps.analysis.status import (
     JobState,
@@ -15,6 +16,7 @@ from ltps.analysis.status import (
     get_active_degraded_links,
 )
 from ltps.analysis.summary import JobSummary
+from ltps.analysis.text import format_names
 from ltps.analysis.verification import VerificationExitCode, VerificationResult
 
 MAX_HEALTHY_DISCARDED_FRACTION = 0.01
@@ -112,7 +114,7 @@ def _list_training_problems(summary: JobSummary) -> list[str]:
 
 
 def _find_missing_training(summary: JobSummary) -> str | None:
-    """Describe why a finished job, or its last run, trained nothing, if so."""
+    """Describe why a finished job, its last run or one of its partitions trained nothing."""
     if all(s.empty_step_count == s.closed_step_count for s in summary.shards.values()):
         return "the job trained nothing: no step applied a gradient"
     last_time = max(
@@ -121,6 +123,17 @@ def _find_missing_training(summary: JobSummary) -> str | None:
     for end_time, exit_code in sorted(summary.outcomes)[-2:-1]:
         if exit_code == 0 and last_time < end_time:
             return "the last run trained nothing: an earlier run had finished the job"
+    sites = {
+        parse_node_index(process.header.node): process.header.site
+        for process in summary.processes.values()
+        if process.header.node.startswith("worker:")
+    }
+    trained = {index for index, counts in summary.data.partitions.items() if counts.trained_count}
+    if empty := sorted(sites.keys() - trained):
+        return (
+            f"the data was uneven: no batch of partition {format_names(map(str, empty))} "
+            f"(site {format_names(sorted({sites[index] for index in empty}))}) was trained"
+        )
     return None
 
 
