@@ -10,8 +10,8 @@ class Encodings(NamedTuple):
     dense: int = INT4 | ADAPTIVE
     """Of gradients and of parameter deltas. Both carry their rounding errors to the next step."""
     hot_gradients: int = INT8 | ADAPTIVE
-    cold_gradients: int = INT4 | ADAPTIVE
-    """Only on a hop between sites, so that they are rounded this coarsely once."""
+    cold_gradients: int = INT8 | ADAPTIVE
+    """Used only on a hop between sites. int4 cost a model with rare ids 0.8% of its quality."""
     hot_rows: int = INT16
     cold_rows: int = INT8 | ADAPTIVE
 
