@@ -30,7 +30,8 @@ A rejoining worker counts as a reader only from its first push, because replayin
 At first it also counted between its admission and its first step, which the others must reach for it. One
 that died in between left 1 of 2 partitions unread for 14 steps, until its eviction. Making the hops wait
 for it would apply the limit to each site and relay, and stall large jobs for one slow replay. Instead it
-reports its first step, and the others train up to that step only.
+reports its first step, and the others train only the steps before it. Letting them start that step too
+would overlap one computation, but lose one more batch if it dies.
 
 ## Random state
 

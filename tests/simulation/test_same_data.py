@@ -43,15 +43,18 @@ def test_job_trains_on_the_same_data(name):
 
 
 @pytest.mark.parametrize("scope", ["global", "worker"])
-@pytest.mark.parametrize("lifetime_s", [0.1, 0.2, 0.3])
+@pytest.mark.parametrize("lifetime_s", [0.01, 0.1, 0.2])
 def test_training_waits_for_a_restarted_worker_that_dies_before_its_first_push(scope, lifetime_s):
     settings = {"cluster.worker_count": 2, "cluster.sites": ["a"], "job.step_count": 50}
     scenario = Scenario(
         config=create_config(settings | {"data.scope": scope, "cluster.failure_timeout_s": 2}),
         workload=WorkloadOptions(compute_s=0.1),
+        has_launchers=False,  # A launcher would report the exit at once.
         faults=[
             Fault("kill", "worker:0", duration_s=0.03, delay_s=0.5),
-            Fault("kill", "worker:0", duration_s=4, delay_s=lifetime_s),
+            Fault(
+                "kill", "worker:0", duration_s=4, delay_s=lifetime_s, trigger_event="node_joined"
+            ),
         ],
     )
     result = run_scenario(scenario)

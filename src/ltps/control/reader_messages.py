@@ -9,9 +9,9 @@ class PartitionsAssigned(Message, frozen=True):
     substitutions: dict[int, int]
     """By partition of an absent worker: the first step in which another worker may read it."""
     is_waiting: bool
-    """Whether so many partitions have no reader that no step from `stop_step` on may start."""
-    stop_step: int = 0
-    """Follows the first steps of the rejoining workers, if their first pushes end the wait."""
+    """Whether so many partitions have no reader that only steps before `stop_step` may start."""
+    stop_step: int | None = None
+    """The latest first step of the rejoining workers, if their first pushes end the wait."""
 
 
 class ReaderStatus(Message, frozen=True):

@@ -98,7 +98,7 @@ class ReaderTracker:
         lacks_workers = self._exceeds_limit(self.find_unread_partitions(admitted))
         if self._fence_step is None:  # Many short steps could pass before a substitution begins.
             lacks_workers |= self._exceeds_limit(sorted(absent - substitutions.keys()))
-        stop_step = max(first_steps.values()) + 1 if is_waiting and not lacks_workers else 0
+        stop_step = max(first_steps.values()) if is_waiting and not lacks_workers else None
         self._send_assignment(
             workers.values(), substitutions, is_waiting or lacks_workers, stop_step
         )
@@ -191,7 +191,7 @@ class ReaderTracker:
         members: Iterable[Member | None],
         substitutions: dict[int, int],
         is_waiting: bool,
-        stop_step: int,
+        stop_step: int | None,
     ) -> None:
         previous, fields = self._assigned, (substitutions, is_waiting, stop_step)
         if fields != (previous.substitutions, previous.is_waiting, previous.stop_step):

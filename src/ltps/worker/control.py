@@ -110,7 +110,7 @@ class WorkerControl(ScriptSession):
 
     def must_wait_for_readers(self, step: int) -> bool:
         partitions = self._partitions
-        if partitions.stop_step and (self._is_loading or step < partitions.stop_step):
+        if partitions.stop_step is not None and (self._is_loading or step < partitions.stop_step):
             return False
         return partitions.is_waiting and partitions.generation == self._generation
 
