@@ -9,9 +9,7 @@ from ltps.tensors.codec import ADAPTIVE, ENCODING_CODES, FP32, INT4, INT8, INT16
 class Encodings(NamedTuple):
     dense: int = INT4 | ADAPTIVE
     """Of gradients and of parameter deltas. Both carry their rounding errors to the next step."""
-    hot_gradients: int = INT8 | ADAPTIVE
-    cold_gradients: int = INT8 | ADAPTIVE
-    """Used only on a hop between sites. int4 cost a model with rare ids 0.8% of its quality."""
+    row_gradients: int = INT8 | ADAPTIVE
     hot_rows: int = INT16
     cold_rows: int = INT8 | ADAPTIVE
 
@@ -20,7 +18,7 @@ def select_encodings(transport: TransportSection, is_inter_site: bool) -> Encodi
     dense_name = transport.get_encoding(is_inter_site, is_table=False)
     row_name = transport.get_encoding(is_inter_site, is_table=True)
     encodings = Encodings(ENCODING_CODES[dense_name]) if dense_name else Encodings()
-    return Encodings(encodings.dense, *[ENCODING_CODES[row_name]] * 4) if row_name else encodings
+    return Encodings(encodings.dense, *[ENCODING_CODES[row_name]] * 3) if row_name else encodings
 
 
 def select_relay_encodings(transport: TransportSection) -> Encodings:

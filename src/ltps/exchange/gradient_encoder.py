@@ -61,10 +61,9 @@ class GradientEncoder:
         context, buckets = self._context, []
         for shard in self._shards:
             encodings = context.get_encodings(shard, context.identity.site)
-            is_coarse = flags & COLD and context.get_next_hop(shard).site != context.identity.site
-            rows = encodings.cold_gradients if is_coarse else encodings.hot_gradients
             buckets += [
-                Bucket(shard, 0, flags, step, encodings.dense, rows) for step in origin_steps
+                Bucket(shard, 0, flags, step, encodings.dense, encodings.row_gradients)
+                for step in origin_steps
             ]
         seed = 0 if context.relay else 1 + int(self._generator.random() * 2**32)
         return ChunkWriter(context, ChunkKind.GRADIENT, buckets, seed)

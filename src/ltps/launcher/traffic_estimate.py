@@ -130,8 +130,8 @@ class _DryRunClient(WorkerClient):
             segment = self._layout.segments[index]
             hot_count = int(np.isin(ids, self._hot_rows[index]).sum())
             row_counts = [
-                *((code, hot_count / 2) for code in (encodings.hot_gradients, encodings.hot_rows)),
-                (encodings.cold_gradients, (len(ids) - hot_count) / 2),
+                *((code, hot_count / 2) for code in (encodings.row_gradients, encodings.hot_rows)),
+                (encodings.row_gradients, (len(ids) - hot_count) / 2),
                 (encodings.cold_rows, (len(ids) - hot_count) / 2),
             ]
             if index == DENSE_SEGMENT:
