@@ -1,0 +1,61 @@
+# A short synchronous exchange
+
+**Problem.** The first release hid its exchange behind pipelining, stale hot rows and int4 row pulls.
+Those defaults multiplied the error of models that they were not tuned on. Without them, `reference`
+took 208 ms per step for 72 ms of computation, and at full size a server handled 512 worker-shard pairs.
+
+## What a step waits for
+
+Per site link and step, `reference` has about 430 KB of critical traffic, half of it hot rows, and twice
+that in cold rows. Only the cold rows can leave the critical path. Excess held-out error over PyTorch:
+
+| Cold rows | `skewed_eta`, Adagrad | `large_eta`, Adagrad |
+|---|---|---|
+| Current, as hot rows | | 0.0% |
+| Read one step early, gradients on the critical path | 0.9% plus encodings | 1.8% |
+| Read early, gradients joined to a later step (two hops: two steps) | 3.7% | 4.7% |
+| Read early, gradients in a second stage of their own step, int4 between sites | | 2.1%; 2.4% with 24 workers |
+| **The same with int8** | | **1.3%**, as with fp32 |
+
+The last two rows are one seed at 10% loss; docs/quality.md has the whole suite.
+
+- **Failed: deferring cold gradients.** The harm was not confined to the first steps, and grew with the
+  worker count (4.4% at 48). `sync.min_hot_row_count` made the suite's small models pass, but only because
+  they then had no cold row. The suite gained large models for that reason.
+- **Failed: int4 cold gradients**, although stochastic rounding made them unbiased. int8 doubles their
+  bytes between sites, off the critical path.
+- **Replaced: applying cold rows lazily at the shard.** The second stage does the same.
+- A worker sends its cold message once it has the next step's rows, so that it does not compete with them.
+  That deadlocked when a prefetch and the push shared a poll, because the request then asked for a version
+  that needed the withheld message. Any request after the push now releases it.
+
+Each worker decides from its own counts which rows are hot, which needs no protocol. A row that is hot
+for only some workers gets two updates in one step.
+
+## Encodings
+
+Dense gradients and parameter differences are int4, because both carry their rounding errors forward.
+Table rows cannot, so they get at least int8. With a fixed width, a block with one dominant value loses
+its other values; the encoder therefore widens each such block. `unscaled_linear` was 1.5% worse until
+blocks widened to int16 sooner, and is now equal to PyTorch.
+
+Residuals stay the default over rescaling: they apply each value exactly once, and a lost chunk is sent
+again unchanged, which costs no encoding. For parity against retransmission see
+forward-error-correction.md, and for pushing during the backward pass dense-models.md.
+
+## CPU time
+
+- The codec takes 13-27 ns per block in cache, but real steps are bound by memory. Caches therefore keep
+  rows encoded, a message is written in one pass, and receivers sum chunks on arrival.
+- A relay reduces a server's senders at full size from 512 to 64. Removing three copies and the shuffle
+  cut its summing time from 24 ms to 11-13 ms.
+- Loading the next batch delayed the push by up to 4 ms, through the GIL.
+- A fixed timer at 70% of the deadline fired in every healthy full-size step. It now adapts, up to 85%.
+
+## Not built
+
+- Hot rows as differences, which would nearly halve the critical bytes.
+- fp32 without a codec over shared memory.
+- Backpressure for a relay on a slow uplink. A third of its blocks then expire, all logged.
+- A worker's cost still grows with the number of servers, from 16 ms with 1 to 157 ms with 256: each peer
+  costs Python calls in the link layer and in its sender. With a relay, only the relay pays it.
