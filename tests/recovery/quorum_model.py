@@ -86,6 +86,7 @@ class Server:
         self.slot = Slot(f"host-{index}", "server", 0)
         self.peer = SimpleNamespace(name=f"server:{index}", peer_id=index)
         self.stores = [read_store_report(store)]
+        self.corrupt_replicas = set()
 
 
 class Leader:
