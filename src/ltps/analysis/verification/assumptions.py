@@ -70,12 +70,12 @@ class DeadlineMiss:
             busy_ms: dict[str, float] = defaultdict(float)
             for delay in evidence.delays + following:
                 paused_ms[delay.node] += delay.paused_ms
-            for node, script_ms, _, duration_ms, lag_ms in evidence.delays:
+            for node, script_ms, _, duration_ms, lag_ms, preceding_ms in evidence.delays:
                 busy_ms[node] += duration_ms
                 self._busy_ms[node] = max(self._busy_ms[node], busy_ms[node])
                 if node in self._awaited_nodes:
                     # A lagging worker finishes its old step before it starts the awaited one.
-                    script_ms += next_script_ms.get(node, 0.0)
+                    script_ms += max(next_script_ms.get(node, 0.0), preceding_ms)
                 self._external_ms[node] = max(
                     self._external_ms[node], script_ms, lag_ms, paused_ms[node]
                 )

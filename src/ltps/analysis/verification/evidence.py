@@ -47,6 +47,8 @@ class Delay(NamedTuple):
     """The time for which ltps blocked its own event loop."""
     lag_ms: float = 0.0
     """The delay of another step, because of which a worker skipped this one."""
+    preceding_ms: float = 0.0
+    """The whole script time of the step that the worker computed before, if that was slow."""
 
 
 @dataclass(slots=True)
@@ -74,6 +76,7 @@ class Participation:
     missing_event_count: int = -1
     has_closed_account: bool = False
     previous_delay_ms: float = 0.0
+    previous_slow_script_ms: float = 0.0
     script_times_ms: deque[float] = field(default_factory=lambda: deque(maxlen=9))
     link_counts: dict[tuple[int, str], tuple[float, float]] = field(default_factory=dict)
     counters_step: int = 0
@@ -141,7 +144,9 @@ class EvidenceCollector:
             limit_ms = min(MAX_SCRIPT_DEADLINE_FRACTION * deadline_ms, (usual_ms + deadline_ms) / 2)
             excess_ms = script_ms - min(usual_ms, deadline_ms / 2) if script_ms > limit_ms else 0.0
         if excess_ms:
-            generation.steps[event.step].delays += (Delay(log.node, excess_ms),)
+            delay = Delay(log.node, excess_ms, preceding_ms=participation.previous_slow_script_ms)
+            generation.steps[event.step].delays += (delay,)
+        participation.previous_slow_script_ms = script_ms if 0 < excess_ms < math.inf else 0.0
         # The worker was as late for the steps that it skipped just before or after a delay.
         if delay_ms := max(excess_ms, paused_ms, participation.previous_delay_ms):
             for step in range(first_step, event.step):
