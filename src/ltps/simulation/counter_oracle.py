@@ -17,6 +17,9 @@ from ltps.tensors.layout import DENSE_SEGMENT
 from ltps.tensors.shard_state import ShardState
 
 INCREMENT_TOLERANCE = 0.05
+INT4_LEVEL_COUNT = 7
+MAX_ROUNDING_ERROR = 0.5
+"""Beyond this, a correction could not be told from an increment."""
 
 
 @dataclass(slots=True)
@@ -44,6 +47,8 @@ class CounterOracle:
         self._counts = counts
         self._report_violation = report_violation
         self._values: dict[tuple[int, int], np.ndarray] = {}
+        self._rounding_errors: dict[Cell, float] = {}
+        """Of a dense cell's last increment, at most. Error feedback corrects it in later steps."""
         self._pending: dict[tuple[int, int], dict[Cell, _Increment]] = {}
         """Pushed increments that are neither applied nor finally discarded, by shard and step."""
 
@@ -96,21 +101,29 @@ class CounterOracle:
             amounts = (values - previous) * closed.divisor
             local_rows, columns = np.nonzero(~(np.abs(amounts) < INCREMENT_TOLERANCE))
             rows = self._layout.get_global_rows(state.shard, local_rows)
-            for row, column, amount in zip(
-                rows.tolist(), columns.tolist(), amounts[local_rows, columns].tolist(), strict=True
+            for row, column, row_amounts in zip(
+                rows.tolist(), columns.tolist(), amounts[local_rows].tolist(), strict=True
             ):
                 if segment != DENSE_SEGMENT or row >= self._first_dense_row:
-                    self._check_increment(closed, (segment, row, column), amount)
+                    self._check_increment(closed, (segment, row, column), row_amounts)
         if closed:
             self._prune_increments(state.shard, closed.step - self._bound)
 
-    def _check_increment(self, closed: StepClosed, cell: Cell, amount: float) -> None:
+    def _check_increment(self, closed: StepClosed, cell: Cell, row_amounts: list[float]) -> None:
+        amount, max_error = row_amounts[cell[2]], INCREMENT_TOLERANCE
+        if self._is_rescaled and cell[0] == DENSE_SEGMENT:
+            if abs(amount) < self._rounding_errors.get(cell, 0):
+                return
+            # Rescaled increments of one row differ, so int4 represents only the largest exactly.
+            if amount < (largest := max(row_amounts)):
+                max_error = min(max_error + largest / INT4_LEVEL_COUNT, MAX_ROUNDING_ERROR)
+            self._rounding_errors[cell] = max_error
         self._counts["counted_cells"] += 1
         max_amount = math.inf if self._is_rescaled else 1 + INCREMENT_TOLERANCE
         for step in range(closed.step, closed.step - self._bound - 1, -1):
             if increment := self._pending.get((closed.shard, step), {}).pop(cell, None):
                 self._batches.check_increment(increment.batch, amount / closed.divisor)
-                if 1 - INCREMENT_TOLERANCE < amount < max_amount:
+                if 1 - max_error < amount < max_amount:
                     return
                 problem = "expected 1"
                 break
