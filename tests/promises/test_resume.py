@@ -9,6 +9,7 @@ from tests.promises import train_regression
 from tests.promises.cluster import TracedCluster
 
 EXACT_MODE = {"sync.staleness_bound": 0, "sync.loss_limit": 0, "transport.encoding": "fp32"}
+INVALID_INPUT_EXIT_CODE = 2
 CHECKPOINT_LOST_EXIT_CODE = 6
 
 
@@ -45,7 +46,9 @@ def test_empty_data_directory_does_not_restart_a_saved_job(jobs):
 
     shutil.rmtree(data_directory)
     job = jobs.start_node(*arguments, **options, overrides={"job.step_count": 5})
-    assert job.wait_for_exit(None) in (0, CHECKPOINT_LOST_EXIT_CODE)
+    job.wait_for_exit(INVALID_INPUT_EXIT_CODE)
+    assert "resumed from step 10" in job.read_output()
+    assert "an earlier launch has delivered this model" in job.read_output()
     np.testing.assert_equal(job.load_model(), expected)
 
 
