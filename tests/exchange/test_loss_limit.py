@@ -6,18 +6,28 @@ from ltps.exchange.messages import EndMarker
 from ltps.link.interfaces import Peer
 
 
-def create_relay(step, chunk_count, worker_count):
+def create_relay(step, chunk_counts, worker_count):
     sender = Sender(Peer(b"", ("", 0), "relay", 0, "a"), 0, True)
-    message = sender.last_marked = sender.messages[step] = IncomingMessage(sender, step, end_time=0)
-    message.marker = EndMarker(0, step, worker_count=worker_count, chunk_count=chunk_count)
+    for chunk_count in chunk_counts:
+        message = sender.messages[step] = IncomingMessage(sender, step, end_time=0)
+        message.marker = EndMarker(0, step, worker_count=worker_count, chunk_count=chunk_count)
+        sender.record_marker(message, chunk_count)
     return sender
 
 
 @pytest.mark.parametrize(("previous_chunk_count", "expected"), [(1, 16), (20, 20)])
 def test_absent_sender_counts_by_at_least_its_workers_share(previous_chunk_count, expected):
     senders = [
-        create_relay(5, 8, 2),
-        create_relay(5, 8, 2),
-        create_relay(4, previous_chunk_count, 4),
+        create_relay(5, [8], 2),
+        create_relay(5, [8], 2),
+        create_relay(4, [previous_chunk_count], 4),
     ]
+    assert measure_site("a", senders, 5).counts.absent == expected
+
+
+@pytest.mark.parametrize(
+    ("chunk_counts", "expected"), [([9, 9, 20], 9), ([9, 0], 9), ([9] + [20] * 16, 20)]
+)
+def test_absent_sender_counts_without_its_recent_residuals(chunk_counts, expected):
+    senders = [create_relay(5, [8], 1), create_relay(4, chunk_counts, 1)]
     assert measure_site("a", senders, 5).counts.absent == expected

@@ -21,6 +21,7 @@ from ltps.exchange.context import DataContext
 from ltps.exchange.messages import EndMarker, Receipt, RetransmitRequest
 from ltps.link.interfaces import ChunkBatch, Peer
 
+SIZE_HISTORY_LENGTH = 16
 MAX_REORDER_WINDOW_S = 0.025
 REORDER_WINDOW_DECAY = 0.9
 
@@ -39,7 +40,15 @@ class Sender:
     stop_step: float = math.inf
     last_ended_step: int = -1
     last_marked: "IncomingMessage | None" = None
+    recent_chunk_counts: tuple[int, ...] = ()
+    """Of its last SIZE_HISTORY_LENGTH messages that had any chunk, newest first."""
     messages: dict[int, "IncomingMessage"] = field(default_factory=dict)
+
+    def record_marker(self, message: "IncomingMessage", chunk_count: int) -> None:
+        self.last_marked = message
+        if chunk_count:
+            counts = (chunk_count, *self.recent_chunk_counts)
+            self.recent_chunk_counts = counts[:SIZE_HISTORY_LENGTH]
 
     @functools.cached_property
     def cold(self) -> "Sender":
@@ -136,7 +145,7 @@ class Inbox:
             return
         message = self._get_message(sender, marker.step)
         if message.marker_time is None:
-            sender.last_marked = message
+            sender.record_marker(message, marker.chunk_count)
         message.marker, message.marker_time, message.end_time = marker, now, None
         allowed_count = self._context.config.sync.loss_limit * marker.chunk_count
         is_sufficient = message.missing_count <= (0 if marker.is_flush else allowed_count)

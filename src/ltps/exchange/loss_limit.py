@@ -23,10 +23,12 @@ class SiteStatus:
 def _estimate_size(sender: Sender, announced: int, worker_count: int) -> int:
     """Return an absent sender's chunk count, given what `worker_count` others have announced.
 
-    Its previous message alone would understate its share when the others' have grown by residuals.
+    Its smallest recent message is the one with the fewest residuals, which do not recur. That alone
+    would understate its share when the others' messages have grown by residuals.
     """
     marker = sender.last_marked.marker if sender.last_marked else EndMarker(0, 0)
-    return max(1, marker.chunk_count, announced * marker.worker_count // max(1, worker_count))
+    own_count = min(sender.recent_chunk_counts, default=1)
+    return max(own_count, announced * marker.worker_count // max(1, worker_count))
 
 
 def measure_site(site: str, senders: list[Sender], step: int) -> SiteStatus:
