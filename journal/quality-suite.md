@@ -49,11 +49,13 @@ An fp32 model of cold rows in PyTorch, on `skewed_eta:adagrad` with two seeds:
 
 Cold gradients now stay in their own step. `large_eta:adagrad` then gives, with seed 0 and 10% loss:
 
-| Defaults | No loss | Cold rows pulled as int16 | Cold gradients in int8 | fp32 | 24 workers, `min_hot_row_count = 0` |
+| int4 cold gradients | No loss | Cold rows pulled as int16 | Cold gradients in int8 | fp32 | 24 workers, `min_hot_row_count = 0` |
 |---|---|---|---|---|---|
 | +2.1% | +1.9% | +1.9% | +1.3% | +1.3% | +2.4% |
 
-The first version of that change stalled all six runs of `large_eta` and `large_clicks`. On a loaded host, a prefetch and the push reached
+Cold gradients therefore became int8, which took the mean of three seeds from +1.95% to +1.3%, and the 24 workers to +1.6%.
+
+The first version of the second stage stalled all six runs of `large_eta` and `large_clicks`. On a loaded host, a prefetch and the push reached
 the event loop in one poll, so the prefetch asked for a version that needed the worker's own cold message, which waited for those rows.
 The simulator had missed it, because its script always computes between the two (`tests/exchange/test_late_prefetch.py`).
 
