@@ -14,7 +14,11 @@ from ltps.link.interfaces import Address, ChunkBatch, Message, Network, Peer, Pe
 CONNECT_TIMEOUT_S = 5.0
 LOSS_PROBE_COUNT = 1000
 PROBE_INTERVAL_S = 0.002
+THROUGHPUT_PROBE_INTERVAL_S = 0.02
+"""At PROBE_INTERVAL_S, the probes would take 0.5 Mbit/s from the chunks."""
 THROUGHPUT_DURATION_S = 2.0
+INBOUND_TIMEOUT_S = 15.0
+"""On a slow path, requests for chunks wait behind the queued outbound chunks."""
 _BATCH_CHUNK_COUNT = 256
 _QUEUED_BATCH_COUNT = 2
 
@@ -66,13 +70,26 @@ class _ChunkSource:
         self._queued_count -= 1
 
 
+class _ChunkSink:
+    """Counts the bytes that arrive within THROUGHPUT_DURATION_S of the first chunk."""
+
+    def __init__(self) -> None:
+        self.received_bytes = 0
+        self.end_time = math.inf
+
+    def count_chunks(self, chunks: ChunkBatch, now: float) -> None:
+        self.end_time = min(self.end_time, now + THROUGHPUT_DURATION_S)
+        if now < self.end_time:
+            self.received_bytes += int(chunks.lengths.sum())
+
+
 class ProbeResponder:
     """The Node of `ltps doctor --listen`. A new prober replaces the previous one."""
 
     def __init__(self, network: Network) -> None:
         self._network = network
         self._source: _ChunkSource | None = None
-        self._probe_count = self._received_bytes = 0
+        self._probe_count, self._sink = 0, _ChunkSink()
 
     def handle_message(self, source: PeerId, message: Message, now: float) -> None:
         if not isinstance(message, PathProbe):
@@ -81,15 +98,15 @@ class ProbeResponder:
             if self._source:
                 self._network.remove_peer(self._source.peer_id)
             self._source = _ChunkSource(self._network, source)
-            self._probe_count = self._received_bytes = 0
+            self._probe_count, self._sink = 0, _ChunkSink()
         self._probe_count += 1
         if message.requests_chunks:
             self._source.end_time = now + 0.2
-        reply = PathProbeReply(message, self._probe_count, self._received_bytes)
+        reply = PathProbeReply(message, self._probe_count, self._sink.received_bytes)
         self._network.send_unreliable(source, reply)
 
     def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
-        self._received_bytes += int(chunks.lengths.sum())
+        self._sink.count_chunks(chunks, now)
 
     def poll(self, now: float) -> float:
         if self._source:
@@ -107,7 +124,8 @@ class PathProber:
         self._source: _ChunkSource | None = None
         self._idle_replies: list[PathProbeReply] = []
         self._rtts: list[float] = []
-        self._sequence = self._delivered_bytes = self._received_bytes = 0
+        self._sequence = self._delivered_bytes = 0
+        self._sink = _ChunkSink()
         self._probe_time = 0.0
         self._end_time = self._inbound_start_time = math.inf
 
@@ -127,7 +145,7 @@ class PathProber:
             ),
             (
                 self._delivered_bytes / THROUGHPUT_DURATION_S,
-                self._received_bytes / THROUGHPUT_DURATION_S,
+                self._sink.received_bytes / THROUGHPUT_DURATION_S,
             ),
         )
 
@@ -143,7 +161,8 @@ class PathProber:
             self._rtts.append(now - message.probe.send_time)
 
     def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
-        self._received_bytes += int(chunks.lengths.sum())
+        self._sink.count_chunks(chunks, now)
+        self._end_time = self._sink.end_time
 
     def poll(self, now: float) -> float:
         if self._sequence == 0:
@@ -154,10 +173,12 @@ class PathProber:
             idle_probe_count = self._sequence - self._idle_replies[0].probe.sequence
             if idle_probe_count >= LOSS_PROBE_COUNT and self._inbound_start_time == math.inf:
                 self._source.end_time = self._inbound_start_time = now + THROUGHPUT_DURATION_S
-                self._end_time = now + 2 * THROUGHPUT_DURATION_S
+                self._end_time = self._inbound_start_time + INBOUND_TIMEOUT_S
             self._source.queue_chunks(now)
         if now >= self._probe_time:
-            self._probe_time = now + (PROBE_INTERVAL_S if self._source else 0.1)
+            is_idle = self._inbound_start_time == math.inf
+            interval_s = PROBE_INTERVAL_S if is_idle else THROUGHPUT_PROBE_INTERVAL_S
+            self._probe_time = now + (interval_s if self._source else 0.1)
             self._sequence += 1
             probe = PathProbe(self._sequence, now, now >= self._inbound_start_time)
             self._network.send_unreliable(
