@@ -53,7 +53,8 @@ class Scheduler(Record):
     limited_duration: float
     """Cumulative time that queued work, except bulk data, waited for the pacer."""
     limited_end_time: float = -math.inf
-    bulk_due_time: float = -math.inf
+    bulk_debt_size: float
+    """Other bytes to send before bulk data takes a turn. A timer would run without credit too."""
     bulk_release_time: float = -math.inf
     exchange_start_time: float = -math.inf
     critical_time: float = -math.inf
@@ -106,7 +107,7 @@ def select_priority(scheduler: Scheduler, now: float) -> bool:
     scheduler.rate, scheduler.traffic_class = min(rate, scheduler.max_rate), traffic_class
     if CRITICAL_PRIORITIES >> priority & 1:
         pause_bulk_data(scheduler, now)
-    is_bulk_due = now >= max(scheduler.bulk_due_time, scheduler.bulk_release_time)
+    is_bulk_due = scheduler.bulk_debt_size <= 0 and now >= scheduler.bulk_release_time
     takes_turn = priority > 0 and scheduler.heads[BULK_PRIORITY] != NULL and is_bulk_due
     scheduler.priority = BULK_PRIORITY if takes_turn else priority
     send_time = _get_send_time(scheduler)
@@ -157,8 +158,10 @@ def charge_bytes(scheduler: Scheduler, size: int, now: float) -> None:
     lateness = max(HORIZON_S - _get_lead_time(scheduler), 0.0) * controller.is_backlogged
     controller.release_time = max(controller.release_time, now - lateness) + duration
     controller.is_backlogged = scheduler.heads[scheduler.priority] != NULL
-    if scheduler.priority == BULK_PRIORITY:
-        scheduler.bulk_due_time = now + duration / _MIN_BULK_SHARE
+    if scheduler.priority != BULK_PRIORITY:
+        scheduler.bulk_debt_size -= size
+    elif size:
+        scheduler.bulk_debt_size = size / _MIN_BULK_SHARE - size
         if now < scheduler.critical_time + _TRAINING_TIMEOUT_S:
             release_time = max(scheduler.bulk_release_time, now - HORIZON_S)
             scheduler.bulk_release_time = release_time + size / _TRAINING_BULK_RATE
