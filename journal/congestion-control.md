@@ -143,3 +143,17 @@ An experiment costs time when random loss jumps: at the start of a 20% burst, th
 
 The rewrite at first never slowed down on a 2 Mbit/s link. Credit stopped the sender, the pause counted as the end of a burst, and all feedback was then
 ignored as older than the new burst. A delay above 60 ms and twice the target now lowers the rate whatever limits the sender.
+
+## Three kinds of starvation, found at full size
+
+Each now has a test on the virtual clock that fails without its fix.
+
+- **A checkpoint stalled steps for up to 3 s.** Bulk data got its 15% by a timer. On a connection that was
+  limited by credit, the timer had always expired when credit arrived, so bulk data took all of it and cold
+  gradients none. The share is now counted in bytes.
+- **One replica of 65 took 136 s instead of 5.** Its rate fell in a sawtooth, as it does when two clocks
+  drift faster than the base delay may follow. One of 22 bulk senders keeps only 450 bytes in the queue, so
+  a false delay of 2 ms means 0.2 MB/s. A one-way delay that clearly exceeds the rise of the RTT is now
+  replaced by it. Always taking the lower of the two raised the drops with a 64 KiB queue to 4.3%.
+- **A route that becomes up to 2 ms longer** had the same effect for 40 s. Below 4 MB/s, the target delay now
+  rises as the rate falls. From 8 MB/s, the 64 KiB queue dropped 7.2%.

@@ -263,3 +263,36 @@ def test_incast_collapses_without_credit_and_pacing():
     network.start_traffic(Traffic(INCAST_PROCESSES, 0.4, 2, congestion_control=False), site_count=3)
     network.run_for(1)
     assert network.get_overflow_fraction() > 0.5
+
+
+def test_a_small_steady_delay_does_not_starve_one_of_many_senders():
+    network = VirtualNetwork(Conditions(delay_s=0.001, port_mbit=100))
+    sender, receiver = network.add_pair(sender_count=22)
+    sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(1), Priority.BULK)
+    network.run_for(0.5)
+    network.conditions.delay_s = 0.0025
+    sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(5000), Priority.BULK)
+    assert network.run_until(lambda: len(receiver.node.chunks) > 5000, timeout_s=5)
+
+
+def test_clock_drift_does_not_starve_one_of_many_senders():
+    network = VirtualNetwork(Conditions(0.02, delay_s=0.001, clock_drift=150e-6, port_mbit=100))
+    sender, receiver = network.add_pair(sender_count=22)
+    sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(1), Priority.BULK)
+    network.run_for(10)
+    sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(10_000), Priority.BULK)
+    assert network.run_until(lambda: len(receiver.node.chunks) > 9000, timeout_s=5)
+
+
+@pytest.mark.parametrize("priority", [Priority.ROWS, Priority.DEFERRED_GRADIENTS])
+def test_bulk_data_leaves_most_of_a_scarce_credit_to_other_traffic(priority):
+    network = VirtualNetwork(Conditions(delay_s=0.005, receive_capacity=64))
+    sender, receiver = network.add_pair()
+    sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(30_000), Priority.BULK)
+    network.run_for(0.5)
+    earlier_count, sent = network.sent_count, []
+    sender.endpoint.send_chunks(
+        receiver.peer.peer_id, create_chunks(1000), priority, on_sent=lambda: sent.append(True)
+    )
+    assert network.run_until(lambda: sent, timeout_s=20)
+    assert network.sent_count - earlier_count < 1600

@@ -41,6 +41,8 @@ class Conditions:
     wake_latency_s: float = 200e-6
     """The mean of an exponential distribution."""
     receive_capacity: int = 3640
+    clock_drift: float = 0.0
+    """Of each process relative to the previous one."""
     stall_s: float = 0.0
     """The network holds all datagrams for this long, once in every `STALL_PERIOD_S`."""
 
@@ -172,6 +174,8 @@ class VirtualNetwork:
             part = burst.select_datagrams([index for _, index in entries])
             part.peer_id, part.address = source.peer.peer_id, source.peer.address
             offset_us = destination.clock_offset_us - source.clock_offset_us
+            index_difference = destination.peer.index - source.peer.index
+            offset_us += int(index_difference * conditions.clock_drift * now * 1e6)
             part.arrival_time = now + delay_s
             part.transit_us = (int(delay_s * 1e6) + offset_us) % TIMESTAMP_MODULUS
             self.scheduler.call_later(delay_s, destination.enqueue_burst, part)

@@ -31,6 +31,8 @@ _REQUEST_DELAY_PER_PEER_S = 400e-6
 _MAX_REQUEST_DELAY_S = 0.14
 _ACK_TIMER_RESOLUTION_S = 0.004
 """Delayed acknowledgments are due at multiples of this, so that one wake-up sends many."""
+_MIN_RTT_ERROR_S = 0.0003
+"""The queueing delay that the minimum RTT may include."""
 
 
 @jitable
@@ -85,6 +87,9 @@ def record_feedback(
     if has_data or path.is_inter_site or not connection.ack_delay:
         controller = path.send_scheduler.controllers[connection.send_class]
         delay, min_rtt = status.queue_delay_us * 1e-6, connection.probe.min_rtt
+        # The drift between two clocks inflates a one-way delay, but cancels in the RTT.
+        if delay > rtt - min_rtt + _MIN_RTT_ERROR_S:
+            delay = max(rtt - min_rtt, 0.0)
         send_time = min(connection.send_time, burst.arrival_time - rtt)
         sender_count, site_count = max(status.site_peer_count, 1), status.site_packet_count
         lost_count = min(status.site_lost_count, site_count)
