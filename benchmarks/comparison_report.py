@@ -24,6 +24,7 @@ _TABLE_COLUMNS = {
     "deadline_misses": "Deadline misses",
     "inter_site_mb": "Inter-site MB per step",
     "cpu_cores": "Cores",
+    "step_cpu_ms": "CPU ms per step",
     "max_rss_mib": "Largest process, MiB",
 }
 _COLUMNS_WITH_RANGE = ("time_to_quality_s", "mean_ms", "p99_ms", "deadline_misses")
@@ -37,6 +38,8 @@ def group_results(results: list[dict[str, str]], reference: LosslessReference | 
     samples: Samples = defaultdict(lambda: defaultdict(list))
     for result in results:
         values = {key: float(result[key]) for key in _TABLE_COLUMNS if result.get(key)}
+        if "cpu_cores" in values and "mean_ms" in values:
+            values["step_cpu_ms"] = values["cpu_cores"] * values["mean_ms"]
         if reference and result["mean_ms"]:
             finished = [run for run in results if run["system"] == result["system"] and run["loss"]]
             ratios = list(
@@ -75,7 +78,7 @@ def plot_comparison(samples: Samples, path: Path) -> None:
                 axes.barh(index, statistics.median(values), color=color)
                 axes.plot(values, [index] * len(values), "k.", markersize=3)
                 axes.text(max(values), index, f" {statistics.median(values):.0f}", va="center")
-        axes.set(title=title, xscale="linear" if key == "inter_site_mb" else "log")
+        axes.set(title=title)
         axes.margins(x=0.15, y=0.01)
     all_axes[0].set_yticks(range(len(samples)), [": ".join(names) for names in samples])
     all_axes[0].invert_yaxis()

@@ -12,6 +12,13 @@ import numpy as np
 
 from ltps.logs.event_log import read_events
 
+_STAGE_LABELS = {
+    "push": "push",
+    "start": "next step's start",
+    # StepClosed is logged after the cold stage, which overlaps the next computation.
+    **{hop: f"{hop}'s cold stage" for hop in ("relay", "aggregator", "shard")},
+}
+
 
 def format_critical_path(events: Iterable[dict]) -> str:
     """Return when each stage ends, in milliseconds after the step's last push."""
@@ -27,14 +34,15 @@ def format_critical_path(events: Iterable[dict]) -> str:
                 script_times_ms.append(event.get("script_ms") or 0)
                 times["start"][event["step"] - 1].append(event["time"] - own_times_ms[-1] / 1000)
     lines = [f"own time {np.mean(own_times_ms):.1f} ms, script {np.mean(script_times_ms):.1f} ms"]
-    for stage in filter(times.__contains__, ("push", "relay", "aggregator", "shard", "start")):
+    for stage in filter(times.__contains__, _STAGE_LABELS):
         offsets_ms = [
             1000 * (np.percentile(values, (50, 100)) - max(times["push"][step]))
             for step, values in times[stage].items()
             if step in times["push"]
         ]
         (median, last), (_, last_p99) = np.percentile(offsets_ms, (50, 99), axis=0)
-        lines.append(f"{stage}: median {median:.1f}, last {last:.1f}, p99 of last {last_p99:.1f}")
+        label = _STAGE_LABELS[stage]
+        lines.append(f"{label}: median {median:.1f}, last {last:.1f}, p99 of last {last_p99:.1f}")
     return "\n".join(lines)
 
 

@@ -47,6 +47,7 @@ VARIANTS = {
     "no-parity": ("transport.error_correction=false",),
     "no-deferral": ("sync.defer_rows=false",),
     "current-rows": ("sync.prefetch_depth=0",),
+    "stale-hot-rows": ("sync.stale_hot_rows=true",),
     "pipelined": ("sync.pipeline_depth=1",),
     "no-extrapolation": ("sync.pipeline_depth=1", "sync.extrapolation=false"),
 }

@@ -65,3 +65,37 @@ bursts had a miss whose cause was not recorded, and none of six at 10% loss.
 Workers still send rows in the same message as the tower, and servers sum both before they forward either. Separate
 messages might save 20 ms of the round trip (estimated from the trace), but need a second receipt and loss limit per step.
 A cached row is rarely unchanged, because a site that reads a row also updates it.
+
+## The synchronous exchange
+
+The sections above describe the pipelined exchange. These runs used idle machines with 32 vCPUs and 200 Mbit/s site links. Cells list seeds 0, 1 and 2.
+An asterisk marks a batch of runs during which the vCPUs waited over 100 s in total for their host; the worst, 654 s, was seed 1 on the first machine.
+Runs lasted 20 s, except those of `ca094a0`, which trained all 300 steps. `747d959` had no pipelining, no prefetching and int8 rows.
+
+| Machine | Loss | System | Mean, ms | p99 | Mean wait | p99 wait | Deadline misses | MB | Cores |
+|---|---|---|---|---|---|---|---|---|---|
+| First | 10% | `747d959` | 211, 274\*, 212 | 256, 351, 257 | | | 94, 73, 94 | 11.4 | 9.3 |
+| | | `ca094a0` | 130\*, 180\*, 130 | 179, 274, 181 | 59, 82, 58 | 100, 149, 104 | 1, 221, 1 | 10.9 | 13.7 |
+| | | `tcp-replay` | 183\*, 161\*, 152 | 356, 404, 206 | 89, 72, 62 | 270, 340, 135 | | 9.8 | 6.6 |
+| | | `tcp-paced` | 283\*, 279\*, 279 | 404, 396, 380 | | | | 41 | 4.4 |
+| | | `tcp-synchronous` | 416\*, 409\*, 413 | 560, 573, 645 | | | | 41 | 2.9 |
+| | Bursts | `747d959` | 202, 245\*, 201 | 252, 325, 263 | | | 98, 82, 95 | 10.7 | 9.4 |
+| | | `ca094a0` | 123\*, 151\*, 126 | 183, 233, 189 | 52, 65, 52 | 106, 135, 111 | 6, 72, 9 | 9.9 | 13.7 |
+| | | `tcp-replay` | 139\*, 139\*, 128 | 489, 254, 394 | 65, 58, 63 | 406, 585, 327 | | 9.0 | 7.3 |
+| | | `tcp-paced` | 270\*, 278\*, 282 | 469, 1,184, 1,382 | | | | 38 | 3.6 |
+| | | `tcp-synchronous` | 411\*, 402\*, 385 | 1,255, 3,226, 1,216 | | | | 38 | 2.9 |
+| Second | 10% | `747d959` | 219, 203, 209 | 274, 247, 259 | | | 91, 98, 96 | 11.4 | 9.1 |
+| | | `83604a4` | 146, 152, 157\* | 200, 211, 211 | 73, 82, 79 | 120, 134, 125 | 7, 20, 23 | 13.7 | 12.9 |
+| | Bursts | `83604a4` | 139, 135, 152\* | 241, 216, 279 | 67, 62, 73 | 169, 154, 169 | 12, 6, 26 | 12.5 | 12.9 |
+
+**int8 cold gradients cost about 22 ms at 10% loss.** They are the main difference between `ca094a0` and `83604a4`, but were not timed by themselves.
+Link time rose from 73 to 91 ms, the last shard's cold stage ended 145 instead of 101 ms after the last push, and 5% of gradient chunks were
+retransmitted instead of 0.9%. `reference` does not need them: its extra steps were 0.1% (-0.8 to 0.8) before and -0.4% (-1.3 to 0.3) after.
+They were chosen for the [quality suite](quality-suite.md).
+
+The replay was not repeated with the int8 sizes. With equal sizes, at `ca094a0`, ltps had 0.81 of its mean wait at 10% loss (target 0.5) and 0.27 of its
+p99 wait with bursts (target 0.33).
+
+Each mechanism by itself, from the single runs in [Trade-offs](../docs/benchmarks.md#trade-offs): prefetching cold rows gains 112 ms, aggregators 53,
+deferring cold gradients 34, and residuals instead of rescaling 26. Parity and the loss limit gain nothing measurable on these links; parity adds 1.1 MB.
+Pipelining and stale hot rows gain only 5 ms, which is within noise. That suggests that the cold traffic now bounds the step, so fewer cold bytes are the next thing to try.
