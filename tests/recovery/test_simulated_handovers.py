@@ -3,8 +3,9 @@
 import pytest
 
 from ltps.server.handover import OutgoingHandover
-from ltps.simulation import Fault, Scenario, run_scenario
+from ltps.simulation import Fault, Scenario, Simulation, create_config, run_scenario
 from ltps.simulation.handover_generator import generate_handover_scenario
+from ltps.simulation.workload import WorkloadOptions
 
 DRAIN = Fault("drain", "server:1", delay_s=0.1)
 
@@ -45,3 +46,32 @@ def test_oracle_finds_a_copy_that_lacks_the_last_changes(monkeypatch):
     monkeypatch.setattr(OutgoingHandover, "_send_last_round", drop_changes_and_send)
     result = run_scenario(Scenario(faults=[DRAIN]))
     assert any("a handover changed shard 1" in text for text in result.violations)
+
+
+def test_site_is_in_every_step_although_its_route_changes_twice_in_one():
+    settings = {
+        "cluster.sites": ["a", "b", "c"],
+        "cluster.worker_count": 6,
+        "cluster.shard_count": 3,
+        "cluster.server_count": 6,
+        "job.step_count": 25,
+        "sync.step_deadline_ms": None,
+    }
+    workload = WorkloadOptions(compute_s=1.7)
+    simulation = Simulation(Scenario(config=create_config(settings), workload=workload))
+    simulation.run_until_version(2)
+    (started,) = (item for item in simulation.records if item["event"] == "generation_started")
+    spare = f"server:{min(set(range(6)) - set(started['shard_servers']))}"
+    simulation.faults.inject_fault(Fault("kill", spare))
+    assert simulation.scheduler.run_until(
+        lambda: any(item.get("reason") == "aggregators moved" for item in simulation.records[-3:]),
+        20,
+    )
+    first_step = simulation.highest_version
+    simulation.scheduler.run_until(lambda: False, 0.05)
+    simulation.faults.inject_fault(Fault("drain", spare))
+    result = simulation.run()
+    assert result.violations == [] and result.get_records("server_drained")
+    closed = [item for item in result.get_records("step_closed") if item["step"] >= first_step]
+    assert {item["worker_count"] for item in closed if item["hop"] == "shard"} == {6}
+    assert sum(item["hop"] == "aggregator" and item["step"] == 23 for item in closed) == 6

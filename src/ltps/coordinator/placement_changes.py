@@ -17,6 +17,7 @@ from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.errors import format_names
 from ltps.coordinator.generation import RunningGeneration
 from ltps.coordinator.rebalancing import plan_routes, plan_shard_moves
+from ltps.coordinator.retiring_aggregators import RetiringAggregators
 from ltps.link.interfaces import Message, Peer
 from ltps.logs.control_events import HandoverCancelled, HandoverStarted, PlacementChanged
 
@@ -42,6 +43,7 @@ class PlacementController:
         self._retry_time = 0.0
         self._plan_inputs: object = None
         self._moves: dict[int, Peer] = {}
+        self._retiring = RetiringAggregators(generation, cluster.config.sync.get_pipeline_depth())
 
     @property
     def has_handovers(self) -> bool:
@@ -83,10 +85,13 @@ class PlacementController:
             reasons.append(f"shard {handover.shard} moved from {names}")
         if not reasons and generation.get_final_step() is not None:
             return  # Workers that read final rows get no further epoch once the job has ended.
+        if self._retiring.remove_retired():
+            self._plan_inputs = None
         if (inputs := (servers, owners, eligible, aggregator_servers)) == self._plan_inputs:
             return
         self._plan_inputs, self._moves = inputs, plan_shard_moves(owners, eligible)
         routes = plan_routes(previous, owners, aggregator_servers, should_balance=not self._moves)
+        self._retiring.bypass_in_routes(routes, owners)
         if reasons or routes != previous.routes:
             placement = msgspec.structs.replace(
                 previous,
@@ -102,6 +107,7 @@ class PlacementController:
             self._cluster.events.emit(
                 PlacementChanged(generation.number, placement.epoch, reason, indexes)
             )
+            self._retiring.record_change(previous, placement, self._clock.now)
             generation.set_placement(placement)
 
     def start_handovers(self) -> None:
