@@ -93,9 +93,12 @@ class TracedCluster:
         """Start the hosts that are not running."""
         jobs = self._jobs
         faults = jobs.write_faults(self._rules, self._seed)
+        # A job may finish during a failure's injection, and then restarts only with --resume.
+        has_finished = "a" in self._hosts and self._hosts["a"].read_events("job_ended", exit_code=0)
+        arguments = ["--resume"] if has_finished else []
         if not self._is_multi_host:
             self._hosts["a"] = jobs.start_job(
-                self._job_file, faults=faults, command_prefix=self._command_prefix
+                self._job_file, *arguments, faults=faults, command_prefix=self._command_prefix
             )
             return
         settings = self._settings
@@ -106,6 +109,7 @@ class TracedCluster:
                     self._job_file,
                     f"output-{site}",
                     *("--data-directory", jobs.directory / f"data-{site}"),
+                    *arguments,
                     site=site,
                     worker_count=settings["cluster.worker_count"] // len(SITES),
                     server_count=server_count // len(SITES),
