@@ -237,6 +237,25 @@ def test_report_does_not_depend_on_the_order_of_logs():
     assert reports[0] == reports[1]
 
 
+def build_burst_report(step_count: int, server_count: int, first_step: int, stop_step: int):
+    records = list(SyntheticJob(step_count=step_count, worker_count=3).generate_records())
+    tags = {first_step: "link_degraded", stop_step: "link_recovered"}
+    for record in records:
+        is_closed_step = record["event"] == "step_closed"
+        if is_closed_step and record["shard"] < server_count and record["step"] in tags:
+            record.update(event=tags[record["step"]], loss_fraction=0.2)
+            record.update(source="site:a", destination=record["node"])
+    return build_report(summarize_records(records), is_alive=False)
+
+
+@pytest.mark.parametrize(("first_step", "expected_level"), [(90, "good"), (50, "warning")])
+def test_link_that_is_degraded_at_the_last_step_warns_unless_briefly(first_step, expected_level):
+    verdict = build_burst_report(100, 1, first_step, stop_step=100).verdict
+    assert verdict.level == expected_level
+    (message,) = verdict.problems + verdict.notes
+    assert "link site:a -> server:0" in message
+
+
 @pytest.mark.parametrize(
     ("server_count", "stop_step", "expected_level", "expected_text"),
     [
@@ -248,14 +267,7 @@ def test_report_does_not_depend_on_the_order_of_logs():
 def test_only_a_persistently_degraded_link_lowers_the_verdict(
     server_count, stop_step, expected_level, expected_text
 ):
-    records = list(SyntheticJob(step_count=400, worker_count=3).generate_records())
-    tags = {20: "link_degraded", stop_step: "link_recovered"}
-    for record in records:
-        is_closed_step = record["event"] == "step_closed"
-        if is_closed_step and record["shard"] < server_count and record["step"] in tags:
-            record.update(event=tags[record["step"]], loss_fraction=0.2)
-            record.update(source="site:a", destination=record["node"])
-    report = build_report(summarize_records(records), is_alive=False)
+    report = build_burst_report(400, server_count, 20, stop_step)
     assert (len(report.degraded_links), report.verdict.level) == (server_count, expected_level)
     (message,) = report.verdict.problems + report.verdict.notes
     assert expected_text in message

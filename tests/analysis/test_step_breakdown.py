@@ -66,6 +66,17 @@ def test_throttled_server_is_the_only_server_that_is_named():
     assert {last.node for last in breakdown.last_nodes if "server" in last.node} <= {"server:1"}
 
 
+def test_run_queue_delay_after_the_last_completed_step_names_no_server():
+    summary = summarize_records(
+        run_scenario(Scenario(1, create_config(SETTINGS), WORKLOAD)).records
+    )
+    samples = summary.step_samples
+    generation, step = max(key for key, sample in samples.samples.items() if sample.worker_count)
+    for _ in range(300):  # 2% of a job stall of 300 s.
+        samples.add_stall(generation, step - 1, "server:1", 20)
+    assert build_report(summary, False).step_breakdown.stalled_nodes == {}
+
+
 def test_slow_link_between_servers(baseline):
     report = run_report(rules=[FaultRule(source="server:1", destination="server:2", delay_ms=60)])
     assert_increases(report, baseline, shard=60)

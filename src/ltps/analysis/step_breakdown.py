@@ -134,7 +134,8 @@ def build_breakdown(
         key: defaultdict(float) for key in (*_HOPS, "worker")
     }
     stalled_ms: dict[str, float] = defaultdict(float)
-    for sample in samples:
+    intervals_ms = [sample.interval_sum / sample.worker_count for sample in samples]
+    for index, sample in enumerate(samples):
         step_parts = _split_step(sample)
         for name, duration_ms in step_parts.items():
             parts[name] += duration_ms / len(samples)
@@ -143,8 +144,11 @@ def build_breakdown(
         for shard, count in sample.last_shards.items():
             server = shard_servers.get(shard, f"shard {shard}")
             last_times["worker"][server] += count * step_parts["transfer"]
+        # The time between two closes lies within two worker intervals. Any excess accumulated
+        # during a step that never completed, whose duration is in no sample.
+        max_stall_ms = sum(intervals_ms[index : index + 2])
         for node, duration_ms in sample.stalls.items():
-            stalled_ms[node] += duration_ms / len(samples)
+            stalled_ms[node] += min(duration_ms, max_stall_ms) / len(samples)
     step_ms = sum(parts.values())
     stalled_nodes = {
         node: round(min(1.0, duration_ms / step_ms), 3)

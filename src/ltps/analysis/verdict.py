@@ -23,6 +23,8 @@ MAX_HEALTHY_DISCARDED_FRACTION = 0.01
 MAX_HARMLESS_DISCARDED_FRACTION = 0.0005
 """Of the whole gradient. One site's share of one shard is about 0.5% of it in a large job."""
 MAX_HEALTHY_RECOMPUTED_FRACTION = 0.5
+MAX_FINAL_BURST_FRACTION = 0.25
+"""Of the training time, for a link that was still above the loss limit when the job finished."""
 
 
 class Verdict(msgspec.Struct):
@@ -44,6 +46,10 @@ def build_verdict(
     links, active_links = summary.degraded_links.values(), get_active_degraded_links(summary)
     if len(active_links) > MAX_SEPARATE_LINK_COUNT:  # The job ended, or is, in a burst.
         active_links = []
+    elif state == "finished":
+        spans = summary.step_history.generations.values()
+        max_burst_s = MAX_FINAL_BURST_FRACTION * sum(s.last_time - s.first_time for s in spans)
+        active_links = [link for link in active_links if link.max_duration_s > max_burst_s]
     faulty_links = [link for link in links if link.is_persistent or link in active_links]
     notes = describe_degraded_links(link for link in links if link not in faulty_links)
     problems = [finding.format_message() for finding in findings]
