@@ -2,7 +2,7 @@
 
 ## Problem
 
-At full size a step took 565 ms without loss, and the p99 was 2,860 ms with bursts of loss. `benchmarks.transport.step_cost` reproduces one server's
+At full size a step took 565 ms without loss, and the p99 was 2,860 ms with bursts of loss. The benchmark `step_cost`, since replaced by `benchmarks.transport.worker_cost`, reproduced one server's
 and one worker's load. Without loss, a pair exchanged 11 statuses per step, and each side made about 1,200 Python calls for it. No function dominated.
 
 Real figures come from 10 vCPUs of a loaded machine, where identical runs differ by up to 40%. *Virtual* ones come from `tests/link/virtual_network.py`, one seed each.
