@@ -48,3 +48,34 @@ That wait now counts as the worker's own time, like slow computation.
 
 Progress lines showed the loss of an untrained model after every rollback, which looked like a lost table. The mean over workers in steps 100-109 was 1.600 both before and
 after the restore. A few workers had logged the step that the rollback interrupted, whose lookups return zeros. Such steps now log no metrics.
+
+## The first release's figures
+
+Commit `77bc637`, on 209 three-core machines, with 192 servers, int8 and pipelining: p50 534 and p99 824 ms
+with bursts, 616 and 869 ms at 10% loss, and 2,270 ms for 7 steps of TCP. With its defaults on the layout
+below, it took 511 and 1,441 ms.
+
+## Synchronous steps with relays
+
+The runs behind docs/full-size.md, in order. One machine failed during the TCP run.
+
+| Run | Code | Difference from the method |
+|---|---|---|
+| Bursts, mean 512, p50 500, p99 887 (not in the table) | Before the second stage | Tracing was on |
+| Bursts, 510 ms; the model for the quality comparison | `2344e38`: int4 cold gradients | Its final checkpoint took 136 s |
+| 1,000 steps at 10% loss | `a222c96` | Files were copied to the hosts during its last minute |
+| Exact mode, 1.2 s per step | `a222c96` with a first version of the rate fixes | No injected loss, but the network dropped 4%; `loss_limit = 0` repaired it |
+| TCP | | Stopped by the failed machine. No pacing rate was set |
+| Bursts, 522 ms, then the failures | The link layer of `b74762d`, as below | 504 workers |
+| Bursts, 498 ms; pipelined; 10% loss | | 63 worker hosts, 8 of them with 9 workers, while 121 other machines started |
+| 2,048 workers | | No checkpoint completed within the run |
+
+The slow final checkpoint and steps of 3 s during checkpoints led to three fixes (congestion-control.md).
+After them, the longest step during a checkpoint at 10% loss took 1.1 s.
+
+Open:
+
+- **Handovers do not converge.** Serving the shard from its target at once, and fetching missing rows on
+  demand, would bound the freeze. Why the slowed server missed its heartbeats is not known.
+- **The first step** takes twice as long as the others, also on machines that have run the job before.
+- **Per-peer cost.** A server sends 7,000 datagrams per step, and a relay has a sender and a cache per shard.

@@ -165,3 +165,15 @@ hops it bounds only their sum; the logged fraction of each is checked as well.
 - Rescaled values cannot be decoded, so `rescale` has only the bias measurement above.
 - A coordinator's host that restarts after it wrote the model finds no peers, and exits with 5 or 6.
   The model is kept.
+
+## Twelve machines, with relays and the second stage
+
+The checker ran unchanged; an author of the exchange chose the failures. The code was `a222c96`; hosts that
+restarted later got the link layer of `b74762d` or a draft of it. 24 workers and 24 servers trained 1,800 steps in
+21 minutes at 10% kernel loss, under 29 scheduled random failures: power loss of one host, of the coordinator's, of a site
+and of all; pauses; SIGTERM; one-way and two-way partitions. Power loss dropped the stores' unsynced writes,
+but not those of the output directory.
+
+There was no violation in 46,963 worker steps, 25 generations and 144 checkpoints. On the worst link, 0.06% of the
+elements were never applied. `ltps verify` passed promises 1, 2, 4, 5 and 7, and reported 4 misses of a 1 s deadline,
+each during a partition or a pause.
