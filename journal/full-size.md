@@ -73,6 +73,9 @@ The runs behind docs/full-size.md, in order. One machine failed during the TCP r
 The slow final checkpoint and steps of 3 s during checkpoints led to three fixes (congestion-control.md).
 After them, the longest step during a checkpoint at 10% loss took 1.1 s.
 
+Twice, a server that was 81-87% busy during a long checkpoint was named slow, which cost a handover and left it
+idle. Such load no longer counts while replicas are copied. That change is tested only in the simulator.
+
 Open:
 
 - **Handovers do not converge.** Serving the shard from its target at once, and fetching missing rows on

@@ -2,6 +2,7 @@
 
 import pytest
 
+from ltps.coordinator.slow_servers import SlowServerDetector
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Scenario, Simulation, create_config
 from ltps.simulation.scenario import create_site_links
@@ -84,3 +85,28 @@ def test_slow_disk_is_named(monkeypatch):
 def test_shared_or_brief_slowdown_moves_nothing(rules, step_count):
     """On the slow links, each step fills one of the detector's 12 windows."""
     assert_detections(start_simulation(*rules, step_count=step_count), [])
+
+
+def add_load(simulation: Simulation, name: str, fraction: float) -> None:
+    if process := simulation.cluster.select_slots(name)[0].process:
+        process.endpoint.busy_time += 0.01 * fraction
+        simulation.scheduler.call_later(0.01, add_load, simulation, name, fraction)
+
+
+@pytest.mark.parametrize(
+    ("is_copying", "fraction", "expected"),
+    [(False, 0.87, [("server:1", "cpu")]), (True, 0.87, []), (True, 1, [("server:1", "cpu")])],
+)
+def test_moderate_load_during_a_checkpoint_moves_nothing(
+    monkeypatch, is_copying, fraction, expected
+):
+    exclude_slow_servers = SlowServerDetector.exclude_slow_servers
+    monkeypatch.setattr(
+        SlowServerDetector,
+        "exclude_slow_servers",
+        lambda self, placement, step, _: exclude_slow_servers(self, placement, step, is_copying),
+    )
+    simulation = start_simulation()
+    for name in SERVERS:
+        add_load(simulation, name, fraction if name == "server:1" else 0.42)
+    assert_detections(simulation, expected)

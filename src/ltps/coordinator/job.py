@@ -232,7 +232,9 @@ class JobController:
         if not (failure or is_ending) and generation.is_assignment_applied():
             if not checkpoints.is_due:
                 placement.start_handovers()
-            self._slow_servers.exclude_slow_servers(generation.placement, self.step or 0)
+            self._slow_servers.exclude_slow_servers(
+                generation.placement, self.step or 0, checkpoints.is_copying()
+            )
             self._drains.advance_drains(generation, checkpoints)
 
     def _adopt_generation(self) -> None:

@@ -21,6 +21,8 @@ _MIN_SLOW_WINDOW_COUNT = 10
 _MIN_RATIO = 2.5
 _MIN_DIFFERENCE = 0.4
 """Suffices in place of the ratio, which no fraction can reach if the others are 40% or more."""
+_SATURATED_FRACTION = 0.95
+"""Replicas load the servers unevenly, so while they are copied, the difference also needs this."""
 _MIN_FRACTIONS: dict[SlowCause, float] = {"cpu": 0.15, "link": 0.2, "disk": 0.5}
 _MAX_SLOW_SERVER_FRACTION = 0.25
 _DESCRIPTIONS = {
@@ -42,7 +44,7 @@ class SlowServerDetector:
         """By window: the server's fraction, and that of comparable servers."""
         self._detections: dict[Slot, list[SlowCause]] = defaultdict(list)
 
-    def exclude_slow_servers(self, placement: Placement, step: int) -> None:
+    def exclude_slow_servers(self, placement: Placement, step: int, is_copying: bool) -> None:
         start_time, start_step = self._window_start
         if step == start_step or not self._clock.has_elapsed(start_time, _WINDOW_TIMEOUT_COUNT):
             return
@@ -51,9 +53,9 @@ class SlowServerDetector:
         self._reports = {item: list(item.load_reports) for item in members if item.load_reports}
         for member in self._reports:
             member.load_reports.clear()
-        self._close_window(placement)
+        self._close_window(placement, is_copying)
 
-    def _close_window(self, placement: Placement) -> None:
+    def _close_window(self, placement: Placement, is_copying: bool) -> None:
         for member in self._cluster.servers:
             # A restart gives a slow server its work back once.
             if not member.exclusion and len(causes := self._detections[member.slot]) > 1:
@@ -71,6 +73,9 @@ class SlowServerDetector:
                 reference = math.inf
                 if values[member] >= _MIN_FRACTIONS[cause]:
                     reference = _compute_reference(member, cause, values, placement, sender_counts)
+                if is_copying and cause == "cpu":
+                    limit = min(_MIN_RATIO * reference, _SATURATED_FRACTION)
+                    reference = reference if values[member] > limit else math.inf
                 history = previous.get((member, cause), deque(maxlen=_WINDOW_COUNT))
                 history.append((values[member], reference))
                 self._history[member, cause] = history
