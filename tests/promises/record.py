@@ -26,6 +26,7 @@ READ_STEP_COUNT = 10
 """A worker reads the elements of at least this many previous steps."""
 SEGMENT_WINDOW_COUNT = 20
 THROTTLE_FILE_NAME = "throttle"
+THROTTLED_STEP_TIME_S = 0.35
 SEEDS = [int(seed) for seed in os.getenv("PROMISE_SEEDS", "0").split()]
 
 

@@ -15,7 +15,6 @@ sys.path.insert(0, str(Path(__file__).parents[2]))
 
 from tests.promises import record
 
-THROTTLED_STEP_TIME_S = 0.35
 FREQUENT_STEP_COUNT = 40
 """With skewed ids: how many steps before their window the frequent rows are first looked up."""
 MAX_EXACT_WORKER_COUNT = 6
@@ -86,7 +85,7 @@ with ltps.torch.Trainer(model, optimizer, scheduler, state, get_ids=get_ids) as 
             ),
         )
         is_throttled = (arguments.directory / record.THROTTLE_FILE_NAME).exists()
-        time.sleep(THROTTLED_STEP_TIME_S if is_throttled else arguments.step_time_s)
+        time.sleep(record.THROTTLED_STEP_TIME_S if is_throttled else arguments.step_time_s)
         time.sleep(arguments.straggle_s * (index == 0 and step % 30 == 15))
         state["previous_push"] = [generation, step]
         trainer.step()

@@ -1,10 +1,16 @@
 """A model whose gradients depend on its parameters, and whose optimizers have state."""
 
+import sys
 import time
+from pathlib import Path
 
 import torch
 
 import ltps
+
+sys.path.insert(0, str(Path(__file__).parents[2]))
+
+from tests.promises import record
 
 TABLE_ROW_COUNT = 500
 
@@ -36,5 +42,6 @@ if __name__ == "__main__":
     with ltps.torch.Trainer(model, optimizers) as trainer:
         for batch in trainer.iterate_batches(load_batch):
             compute_loss(model, batch).backward()
-            time.sleep(0.1)
+            is_throttled = sys.argv[1:] and Path(sys.argv[1], record.THROTTLE_FILE_NAME).exists()
+            time.sleep(record.THROTTLED_STEP_TIME_S if is_throttled else 0.1)
             trainer.step()
