@@ -154,6 +154,7 @@ Each now has a test on the virtual clock that fails without its fix.
 - **One replica of 65 took 136 s instead of 5.** Its rate fell in a sawtooth, as it does when two clocks
   drift faster than the base delay may follow. One of 22 bulk senders keeps only 450 bytes in the queue, so
   a false delay of 2 ms means 0.2 MB/s. A one-way delay that clearly exceeds the rise of the RTT is now
-  replaced by it. Always taking the lower of the two raised the drops with a 64 KiB queue to 4.3%.
+  replaced by it. Always taking the lower of the two raised the drops with a 64 KiB queue to 4.3%. Replacing it at any
+  rate made `wide-site-link` drop 2.6% instead of 1.2%, and 6-8% under load, so it applies only below 4 MB/s.
 - **A route that becomes up to 2 ms longer** had the same effect for 40 s. Below 4 MB/s, the target delay now
   rises as the rate falls. From 8 MB/s, the 64 KiB queue dropped 7.2%.

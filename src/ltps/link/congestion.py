@@ -19,7 +19,7 @@ _EMPTY_QUEUE_DELAY_S = 0.0003
 _MAX_NOISE_DELAY_S = 0.03
 _BASE_DELAY_ERROR_S = 0.001
 """A small route change or host wake-ups add a steady delay like this, which no rate reduces."""
-_LOW_RATE = 4e6
+LOW_RATE = 4e6
 """Below this rate, the target delay increasingly allows for `_BASE_DELAY_ERROR_S`."""
 _INTEGRAL_GAIN = 0.18
 _START_HORIZON_COUNT = 10.0
@@ -184,7 +184,7 @@ def _update_target(controller: RateController, delay: float) -> float:
     noise_delay *= math.sqrt(controller.ceiling.queue_fraction)
     # A slower sender tolerates a longer queue, so the rates converge.
     own_delay = min(controller.queue_size, get_burst_size(controller)) / controller.base_rate
-    error_delay = _BASE_DELAY_ERROR_S * (1 - controller.base_rate / _LOW_RATE)
+    error_delay = _BASE_DELAY_ERROR_S * (1 - controller.base_rate / LOW_RATE)
     noise_delay = max(noise_delay, controller.noise_factor * error_delay)
     controller.target_delay = max(own_delay, noise_delay, controller.min_target_delay)
     return controller.target_delay

@@ -4,7 +4,7 @@ import math
 
 from ltps.link.burst import BurstHeader
 from ltps.link.compilation import jitable
-from ltps.link.congestion import add_delay_sample, add_loss_sample
+from ltps.link.congestion import LOW_RATE, add_delay_sample, add_loss_sample
 from ltps.link.credit import INCAST_PEER_COUNT
 from ltps.link.frames import (
     ACK_DELAYED,
@@ -88,7 +88,8 @@ def record_feedback(
         controller = path.send_scheduler.controllers[connection.send_class]
         delay, min_rtt = status.queue_delay_us * 1e-6, connection.probe.min_rtt
         # The drift between two clocks inflates a one-way delay, but cancels in the RTT.
-        if delay > rtt - min_rtt + _MIN_RTT_ERROR_S:
+        # A fast sender keeps the one-way delay, since its minimum RTT may include a queue.
+        if controller.base_rate < LOW_RATE and delay > rtt - min_rtt + _MIN_RTT_ERROR_S:
             delay = max(rtt - min_rtt, 0.0)
         send_time = min(connection.send_time, burst.arrival_time - rtt)
         sender_count, site_count = max(status.site_peer_count, 1), status.site_packet_count
