@@ -34,7 +34,7 @@ def run_script(sources: SourceSnapshot, arguments: Sequence[str]) -> BaseExcepti
     module.__file__ = str(path)
     gc.collect()  # Frees the model of an earlier run.
     if isinstance(sys.stdout, io.TextIOWrapper):
-        sys.stdout.reconfigure(line_buffering=True)
+        sys.stdout.reconfigure(line_buffering=True, write_through=False)
     # Forked processes would otherwise all draw the same random numbers.
     np.random.seed()
     if torch := sys.modules.get("torch"):
