@@ -27,6 +27,7 @@ from ltps.exchange.chunks import (
 from ltps.exchange.context import DataContext
 from ltps.exchange.stripes import DENSE_STRIPE
 from ltps.link.interfaces import ChunkBatch
+from ltps.tensors.alignment import allocate_rows
 from ltps.tensors.codec import (
     ADAPTIVE,
     INLINED,
@@ -36,7 +37,7 @@ from ltps.tensors.codec import (
     encode_block,
     get_encoded_size,
 )
-from ltps.tensors.layout import MAX_BLOCK_WIDTH, Ids, Values
+from ltps.tensors.layout import DENSE_WIDTH, MAX_BLOCK_WIDTH, Ids, Values
 from ltps.tensors.memory import NO_ALLOCATION, get_pointer, memmove
 
 NO_VALUES: Values = np.empty((0, 0), np.float32)
@@ -76,13 +77,13 @@ NO_FEEDBACK = Feedback()
 
 @njit(**INLINED)
 def _subtract_errors(block: Values, errors: np.ndarray, result: Values) -> None:
-    for column in range(len(result)):
+    for column in range(DENSE_WIDTH):
         result[column] = block[column] - np.uint32(errors[column] << 16).view(np.float32)
 
 
 @njit(**INLINED)
 def _store_errors(residuals: Values, phase: int, errors: np.ndarray) -> None:
-    for column in range(len(residuals)):
+    for column in range(DENSE_WIDTH):
         dither = np.uint16((phase + column) * 0x9E37)
         errors[column] = np.uint32(np.float32(-residuals[column]).view(np.uint32) + dither) >> 16
 
@@ -161,7 +162,7 @@ def _write_records(
                 _store_errors(scratch, phase, row_errors)
             else:
                 previous = reference[np.uint32(block_id) // np.uint32(id_divisor)]
-                for column in range(width):
+                for column in range(DENSE_WIDTH):
                     scratch[column] = block[column] - previous[column]
                 encoding = encode_block(scratch, encoding, 0, encoded)
                 add_block(encoded, encoding, np.float32(1), previous)
@@ -269,7 +270,7 @@ class ChunkWriter:
             columns,
             layout.widths,
         )
-        scratch, start = np.empty(MAX_BLOCK_WIDTH, np.float32), 0
+        scratch, start = allocate_rows(1, DENSE_WIDTH)[0], 0
         while start < len(ids):
             self._reserve_chunks(len(ids) - start)
             state = self._pool, self._chunk_states, self._chunk_count, self._bucket_states

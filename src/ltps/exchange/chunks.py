@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from ltps.exchange.stripes import ANY_ID, DENSE_STRIPE, Stripes
 from ltps.link.interfaces import ChunkBatch
 from ltps.tensors.codec import FP32, INLINED, Bytes, add_block, get_encoded_size
-from ltps.tensors.layout import Ids, Values
+from ltps.tensors.layout import MAX_BLOCK_WIDTH, Ids, Values
 from ltps.tensors.memory import NO_ALLOCATION
 
 # Header fields as (offset, size); unsigned and little-endian.
@@ -133,12 +133,22 @@ def read_keys(payloads: Bytes, widths: Ids, step_factor: int) -> tuple[Ids, Ids]
     return groups, ids
 
 
-@njit("void(u1[:, ::1], i8[::1], f4, f4[:, ::1], i8[::1])", cache=True, nogil=True, **NO_ALLOCATION)
-def add_values(payloads: Bytes, widths: Ids, scale: float, target: Values, positions: Ids) -> None:
-    """Add `scale` times block i to `target[positions[i]]`, unless that position is negative."""
-    index = 0
+@njit("f4(u1[:, ::1], i8[::1], f4, f4[:, ::1], i8[::1])", cache=True, nogil=True, **NO_ALLOCATION)
+def add_values(
+    payloads: Bytes, widths: Ids, scale: float, target: Values, positions: Ids
+) -> np.float32:
+    """Add `scale` times block i to `target[positions[i]]`, unless that position is negative.
+
+    The result only keeps the compiler from removing the loads that prefetch `target`.
+    """
+    index, prefetched_sum = 0, np.float32(0)
     for chunk in range(len(payloads)):
         data, offset, stripe = payloads[chunk], HEADER_SIZE, 0
+        # The cache misses of this short loop overlap, unlike those of the decoding loop.
+        for position in positions[index : index + read_integer(data, BLOCK_COUNT)]:
+            if position >= 0 and target.shape[1] == MAX_BLOCK_WIDTH:
+                row = target[position]
+                prefetched_sum += row[0] + row[16] + row[32] + row[48]
         for _ in range(read_integer(data, BLOCK_COUNT)):
             offset, encoding, stripe, _ = read_key(data, offset, stripe, 0)
             if positions[index] >= 0:
@@ -146,6 +156,7 @@ def add_values(payloads: Bytes, widths: Ids, scale: float, target: Values, posit
                 add_block(data[offset:], encoding, np.float32(scale), block)
             offset += get_encoded_size(encoding, widths[stripe])
             index += 1
+    return prefetched_sum
 
 
 @njit(**INLINED)

@@ -17,6 +17,7 @@ from ltps.exchange.chunk_writer import NO_FEEDBACK, Bucket, ChunkWriter, Feedbac
 from ltps.exchange.chunks import ChunkKind, MessageKey, add_values, create_empty_chunk, read_keys
 from ltps.exchange.context import DataContext
 from ltps.link.interfaces import ChunkBatch
+from ltps.tensors.alignment import allocate_rows
 from ltps.tensors.codec import ADAPTIVE, FP32
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout, Values
 from ltps.tensors.memory import NO_ALLOCATION
@@ -48,7 +49,7 @@ class DenseCopy:
         self._context = context
         layout = context.layout
         row_count = layout.segments[DENSE_SEGMENT].local_row_count
-        self.values: Values = np.zeros((len(shards) * row_count, DENSE_WIDTH), np.float32)
+        self.values: Values = allocate_rows(len(shards) * row_count, DENSE_WIDTH, np.zeros)
         """By shard and local row, so that a chunk's rows are adjacent in memory."""
         self._offsets = {shard: index * row_count for index, shard in enumerate(shards)}
         self._id_divisor = layout.shard_count

@@ -8,7 +8,8 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from ltps.tensors.id_index import IdIndex, extend_array
+from ltps.tensors.alignment import allocate_rows
+from ltps.tensors.id_index import IdIndex
 from ltps.tensors.layout import MAX_BLOCK_WIDTH, Ids, Layout, Values
 
 DENSE_STRIPE = 0
@@ -69,12 +70,13 @@ class BlockTable(IdIndex):
 
     def __init__(self, capacity: int = 0) -> None:
         super().__init__(capacity)
-        self.values: Values = np.empty((capacity, MAX_BLOCK_WIDTH), np.float32)
+        self.values: Values = allocate_rows(capacity, MAX_BLOCK_WIDTH)
 
     def insert_keys(self, ids: Ids, groups: Ids | int = 0) -> Ids:
         start = self.count
         positions = super().insert_keys(ids, groups)
         if self.count > len(self.values):
-            self.values = extend_array(self.values[:start], self.capacity)
+            stored, self.values = self.values[:start], allocate_rows(self.capacity, MAX_BLOCK_WIDTH)
+            self.values[:start] = stored
         self.values[start : self.count] = 0
         return positions

@@ -12,7 +12,7 @@ from numba import njit
 from numpy.typing import NDArray
 
 from ltps.config.schema import RowEncoding
-from ltps.tensors.layout import Values
+from ltps.tensors.layout import MAX_BLOCK_WIDTH, Values
 from ltps.tensors.memory import NO_ALLOCATION
 
 ZERO, INT4, INT8, INT16, BF16, FP32 = range(6)
@@ -22,6 +22,8 @@ ENCODING_CODES: dict[RowEncoding, int] = {"fp32": FP32, "bf16": BF16, "int8": IN
 MAX_GRADIENT_MAGNITUDE = np.float32(1e18)
 """Optimizers square gradients, so a much larger value would make their state infinite."""
 INLINED: dict[str, Any] = NO_ALLOCATION | {"forceinline": True, "no_cfunc_wrapper": True}
+_FULL_WIDTH: Any = np.int64(MAX_BLOCK_WIDTH)
+"""Numba would compile a second version of a function for a built-in integer literal."""
 _DOMINANCE_RATIO = 8
 """Half of the values of a normal distribution are below a quarter of the largest of 64."""
 _MIN_MAGNITUDE = 1e-33
@@ -56,10 +58,10 @@ def _get_magnitude_bits(value: np.float32) -> np.uint32:
 
 
 @njit(**INLINED)
-def _is_dominated(block: Values, limit: np.float32) -> bool:
+def _is_dominated(block: Values, width: int, limit: np.float32) -> bool:
     """Return whether most of the nonzero values of `block` have a magnitude below `limit`."""
     balance = np.int32(0)
-    for column in range(len(block)):
+    for column in range(width):
         magnitude = abs(block[column])
         balance = np.int32(balance + np.int32(magnitude > 0) - 2 * np.int32(magnitude >= limit))
     return bool(balance > 0)
@@ -72,10 +74,10 @@ def _round_level(level: np.float32, phase: int, amplitude: np.float32) -> np.int
 
 
 @njit(**INLINED)
-def _encode_int4(block: Values, scale: np.float32, phase: int, levels: Bytes) -> None:
+def _encode_int4(block: Values, width: int, scale: np.float32, phase: int, levels: Bytes) -> None:
     # Just under half a level, so that a value on a level stays there.
     amplitude = np.float32(0.9999 / 2**32 if phase else 0)
-    pair_count, byte_count = len(block) // 2, (len(block) + 1) // 2
+    pair_count, byte_count = width // 2, (width + 1) // 2
     for column in range(pair_count):
         low = _round_level(block[column] * scale, phase + column, amplitude)
         other = byte_count + column
@@ -86,32 +88,27 @@ def _encode_int4(block: Values, scale: np.float32, phase: int, levels: Bytes) ->
 
 
 @njit(**INLINED)
-def encode_block(block: Values, encoding: int, phase: int, data: Bytes) -> int:
-    """Write `block` to the start of `data`, and return the encoding that was used.
-
-    With a random nonzero `phase`, int4 rounds stochastically, which is unbiased. Encoding a decoded
-    int4 or int8 block again does not change it.
-    """
+def _encode_columns(block: Values, width: int, encoding: int, phase: int, data: Bytes) -> int:
     if encoding == FP32:
-        for column in range(len(block)):
+        for column in range(width):
             bits = np.float32(block[column]).view(np.uint32)
             _write_uint16(data, 4 * column, bits)
             _write_uint16(data, 4 * column + 2, bits >> 16)
         return FP32
     if encoding == BF16:
-        for column in range(len(block)):
+        for column in range(width):
             bits = np.float32(block[column]).view(np.uint32)
             _write_uint16(data, 2 * column, np.uint32(bits + 0x7FFF + (bits >> 16 & 1)) >> 16)
         return BF16
     largest_bits = np.uint32(0)
-    for column in range(len(block)):
+    for column in range(width):
         largest_bits = max(largest_bits, _get_magnitude_bits(block[column]))
     magnitude = np.uint32(largest_bits).view(np.float32)
     if magnitude < _MIN_MAGNITUDE:
         return ZERO
     if encoding & ADAPTIVE:
         encoding, limit = encoding - ADAPTIVE, np.float32(magnitude / _DOMINANCE_RATIO)
-        while encoding < INT16 and _is_dominated(block, limit):
+        while encoding < INT16 and _is_dominated(block, width, limit):
             encoding, limit = encoding + 1, np.float32(limit / 3)
     if encoding == INT4 and phase:
         # The magnitude is rounded stochastically too, so the largest value keeps the top level.
@@ -122,27 +119,38 @@ def encode_block(block: Values, encoding: int, phase: int, data: Bytes) -> int:
         magnitude = np.uint32(rounded_bits << 16).view(np.float32)
     levels = data[2:]
     if encoding == INT4:
-        _encode_int4(block, np.float32(7) / magnitude, phase, levels)
+        _encode_int4(block, width, np.float32(7) / magnitude, phase, levels)
     elif encoding == INT8:
         scale = np.float32(127) / magnitude
-        for column in range(len(block)):
+        for column in range(width):
             levels[column] = np.int32(np.rint(block[column] * scale))
     else:
         scale = np.float32(32767) / magnitude
-        for column in range(len(block)):
+        for column in range(width):
             _write_uint16(levels, 2 * column, np.int32(np.rint(block[column] * scale)))
     return encoding
 
 
 @njit(**INLINED)
-def add_block(data: Bytes, encoding: int, scale: np.float32, block: Values) -> None:
-    """Add `scale` times the values at the start of `data` to `block`."""
+def encode_block(block: Values, encoding: int, phase: int, data: Bytes) -> int:
+    """Write `block` to the start of `data`, and return the encoding that was used.
+
+    With a random nonzero `phase`, int4 rounds stochastically, which is unbiased. Encoding a decoded
+    int4 or int8 block again does not change it.
+    """
+    if len(block) == _FULL_WIDTH:  # A constant width unrolls the loops, which halves the time.
+        return _encode_columns(block, _FULL_WIDTH, encoding, phase, data)
+    return _encode_columns(block, len(block), encoding, phase, data)
+
+
+@njit(**INLINED)
+def _add_columns(data: Bytes, encoding: int, scale: np.float32, block: Values, width: int) -> None:
     if encoding == FP32:
-        for column in range(len(block)):
+        for column in range(width):
             bits = _read_uint16(data, 4 * column) | _read_uint16(data, 4 * column + 2) << 16
             block[column] += scale * np.uint32(bits).view(np.float32)
     elif encoding == BF16:
-        for column in range(len(block)):
+        for column in range(width):
             bits = np.uint32(_read_uint16(data, 2 * column) << 16)
             block[column] += scale * np.uint32(bits).view(np.float32)
     elif encoding != ZERO:
@@ -152,20 +160,30 @@ def add_block(data: Bytes, encoding: int, scale: np.float32, block: Values) -> N
         )
         if encoding == INT16:
             unit = magnitude / np.float32(32767)
-            for column in range(len(block)):
+            for column in range(width):
                 block[column] += unit * np.float32(np.int16(_read_uint16(levels, 2 * column)))
         elif encoding == INT8:
             unit = magnitude / np.float32(127)
-            for column in range(len(block)):
+            for column in range(width):
                 block[column] += unit * np.float32(np.int8(levels[column]))
         else:
             # A nibble in the high half of an int8 is 16 times its signed value.
-            unit, byte_count = magnitude / np.float32(7 * 16), (len(block) + 1) // 2
-            for column in range(byte_count):
-                block[column] += unit * np.float32(np.int8(levels[column] << 4))
-            second_half = block[byte_count:]
-            for column in range(len(second_half)):
-                second_half[column] += unit * np.float32(np.int8(levels[column] & 0xF0))
+            unit, byte_count = magnitude / np.float32(7 * 16), (width + 1) // 2
+            for column in range(width // 2):
+                pair = levels[column]
+                block[column] += unit * np.float32(np.int8(pair << 4))
+                block[np.uint64(byte_count + column)] += unit * np.float32(np.int8(pair & 0xF0))
+            if width % 2:
+                block[width // 2] += unit * np.float32(np.int8(levels[width // 2] << 4))
+
+
+@njit(**INLINED)
+def add_block(data: Bytes, encoding: int, scale: np.float32, block: Values) -> None:
+    """Add `scale` times the values at the start of `data` to `block`."""
+    if len(block) == _FULL_WIDTH:
+        _add_columns(data, encoding, scale, block, _FULL_WIDTH)
+    else:
+        _add_columns(data, encoding, scale, block, len(block))
 
 
 @njit("b1[::1](f4[:, ::1])", cache=True, nogil=True)

@@ -24,6 +24,7 @@ from ltps.link.interfaces import (
     Peer,
     PeerId,
 )
+from ltps.tensors.alignment import allocate_rows
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, ModelSpec
 from ltps.worker.control import WorkerControl
@@ -102,7 +103,7 @@ class WorkerNode:
     ) -> Layout:
         self._layout = Layout(model, self.context.config.cluster.shard_count)
         row_count = self._layout.segments[DENSE_SEGMENT].row_count
-        self.dense = np.zeros((row_count, DENSE_WIDTH), np.float32)
+        self.dense = allocate_rows(row_count, DENSE_WIDTH, np.zeros)
         self.control.declare_model(model, initial_values, data_scope, initial_state)
         return self._layout
 
