@@ -1,4 +1,4 @@
-"""The gradient that a restored checkpoint lacks is logged, reported and verified."""
+"""The gradient that a restore or a killed process loses is logged, reported and verified."""
 
 import msgspec
 import numpy as np
@@ -63,3 +63,21 @@ def test_only_a_restore_discards_what_was_carried(faults):
     assert summary.count_discarded_blocks().get("restore", 0) == expected
     notes = " ".join(result.verification.promises[2].notes)
     assert (f"restores discarded {expected} gradient blocks" in notes) == bool(faults)
+
+
+@pytest.mark.parametrize("target", ["server:3", "worker:1", None])
+def test_report_counts_what_a_killed_process_had_pending(target):
+    settings = {"cluster.shard_count": 3, "cluster.server_count": 6, "checkpoint.interval_s": 1}
+    faults = [Fault("kill", target, trigger_event="checkpoint_saved")] if target else []
+    result = run_job(settings, faults)
+    assert len(result.get_records("generation_started")) == 1
+    records = [item for item in result.records if item["node"] == target and "account" in item]
+    pending_counts = {
+        record.get("shard"): record["account"]["pending"]
+        for record in records
+        if record["incarnation"] == records[0]["incarnation"]
+    }
+    expected = sum(pending_counts.values())
+    assert bool(expected) == bool(target)
+    counts = summarize_records(result.records).count_discarded_blocks()
+    assert counts.get("lost_process", 0) == expected

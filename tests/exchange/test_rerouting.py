@@ -101,3 +101,16 @@ def test_amended_flush_waits_for_earlier_receipts():
     assert connection.take_traffic() == ([], [])
     sender.handle_receipt(Receipt(0, 0, 1, [0], 0, 0))
     assert connection.close_step(1, []) == {10: 1, 11: 1, 12: 1}
+
+
+def test_oldest_pending_step_covers_late_receipts_and_the_residual():
+    connection = Connection()
+    sender, bound = connection.sender, connection.context.config.sync.staleness_bound
+    for step in 10, 11:
+        sender.queue_message(EndMarker(0, step), [connection.encode_row(1, step - bound)])
+    assert sender.find_oldest_pending_step(12) == 10 - bound
+    sender.handle_receipt(Receipt(0, 10, 1, [], 0, 10))
+    sender.handle_receipt(Receipt(0, 11, 1, [0], 0, 11))
+    assert sender.find_oldest_pending_step(12) == 11 - bound
+    sender.queue_message(EndMarker(0, 12), [])
+    assert sender.find_oldest_pending_step(13) == 12 - bound

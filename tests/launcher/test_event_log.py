@@ -12,7 +12,12 @@ from ltps.link.transport.faults_file import FaultFile, FaultRule
 from ltps.logs import segments as log_segments
 from ltps.logs.control_events import NodeLost
 from ltps.logs.event_log import EventFollower, EventWriter, get_log_root, read_events
-from ltps.logs.exchange_events import AccountClosed, GradientAccount
+from ltps.logs.exchange_events import (
+    AccountClosed,
+    GradientAccount,
+    GradientDiscarded,
+    StepsSkipped,
+)
 from ltps.logs.link_events import PeerUnresponsive
 from ltps.logs.segments import SegmentWriter
 from ltps.logs.training_events import MetricsLogged
@@ -52,11 +57,22 @@ def test_writer_adds_metadata_and_writes_rare_events_at_once(tmp_path):
     assert list(read_events(tmp_path))[-1]["event"] == "log_closed"
 
 
+@pytest.mark.parametrize(
+    "event", [GradientDiscarded(1, 0, 47, "expired", 2, {}), StepsSkipped(1, 47, 2)]
+)
+def test_lost_data_is_in_the_file_without_the_background_thread(tmp_path, monkeypatch, event):
+    monkeypatch.setattr(EventWriter, "_flush_periodically", lambda _: None)
+    writer = EventWriter(tmp_path, "worker", "a")
+    writer.emit(event)
+    assert read_sequences(tmp_path) == [0]
+
+
 def test_events_of_a_server_in_recovery_do_not_wait_for_the_disk(tmp_path, monkeypatch):
     flushing_threads = set()
     monkeypatch.setattr(EventWriter, "flush", lambda _: flushing_threads.add(threading.get_ident()))
     writer = EventWriter(tmp_path, "server", "a")
     writer.emit(PeerUnresponsive("server:1", 100))
+    writer.emit(GradientDiscarded(1, 0, 47, "rollback", 2, {}))
     writer.emit(AccountClosed(1, 0, GradientAccount()))
     assert threading.get_ident() not in flushing_threads
     writer.close()

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from tests.promises import record
+from tests.promises.claims import UnclosedAccount
 from tests.promises.cluster import WORKER_COUNT, TracedCluster
 from tests.promises.history import NEVER
 from tests.promises.test_promises import LOSSY_NETWORK, ROW_SETTINGS
@@ -133,3 +134,38 @@ def test_checker_allows_each_hop_its_limit_and_only_logged_loss(lossy_checker):
     history.applied_steps[:] = history.slot_versions[:, 1, None, None]
     claims.max_missing_fraction = 4 / 25
     assert list_kinds(checker.delivery.check_links()) == {"over the loss limit"}
+
+
+def test_checker_allows_a_killed_process_to_lose_only_what_it_can_have_held(lossy_checker):
+    checker = copy.deepcopy(lossy_checker)
+    assert checker.find_violations() == []
+    history, claims = checker.history, checker.claims
+    assert not claims.unclosed_accounts
+    generation = history.checkpoints[-1].generation
+    history.applied_steps[:] = history.slot_versions[:, 1, None, None]
+    row = np.flatnonzero(checker.shards[55] == 0)[0]
+    history.applied_steps[history.slots[generation, 55], 2, row] = NEVER
+    claims.discarded_counts, claims.missing_counts = {}, {}
+    for site, shard, worker_index, oldest_pending_step, step, is_allowed in [
+        ("b", 0, None, 55, 59, True),
+        ("b", None, None, 55, 59, True),
+        ("b", None, 2, 55, 59, True),
+        ("b", 0, None, 56, 59, False),
+        ("b", 0, None, 50, 54, False),
+        ("b", 1, None, 55, 59, False),
+        ("b", None, 3, 55, 59, False),
+        ("c", None, None, 55, 59, False),
+    ]:
+        account = UnclosedAccount(generation, site, shard, worker_index, oldest_pending_step, step)
+        claims.unclosed_accounts = [account]
+        kinds = list_kinds(checker.delivery.check_links())
+        assert ("unlogged discard" not in kinds) == is_allowed, account
+    claims.unclosed_accounts = []
+    for lost_step, expected in [
+        (56, set()),
+        (57, {"unlogged loss"}),
+        (60, {"unlogged loss"}),
+        (61, {"unlogged loss", "unlogged discard"}),
+    ]:
+        claims.aggregator_losses = [(generation, "b", 0, lost_step)]
+        assert list_kinds(checker.delivery.check_links()) == expected, lost_step

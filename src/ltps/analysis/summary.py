@@ -111,8 +111,22 @@ class JobSummary(MetricSummary, msgspec.Struct):
 
     def count_discarded_blocks(self) -> dict[str, int]:
         """Return the counts by reason."""
-        restore_count = self.restore_discards.count_blocks()
-        return self.discarded_block_counts | ({"restore": restore_count} if restore_count else {})
+        counts = {
+            "restore": self.restore_discards.count_blocks(),
+            "lost_process": self._count_blocks_of_lost_processes(),
+        }
+        return self.discarded_block_counts | {key: count for key, count in counts.items() if count}
+
+    def _count_blocks_of_lost_processes(self) -> int:
+        """Return what lost or replaced processes had pending in their last logged accounts."""
+        processes = sorted(self.processes.values(), key=lambda process: process.start_time)
+        newest = {process.header.node: process for process in processes}
+        return sum(
+            account.pending
+            for process in processes
+            if process is not newest[process.header.node] or process.header.node in self.lost_nodes
+            for _, account in process.accounts.values()
+        )
 
     def describe_wait(self) -> str | None:
         """Say why training waits for readers, if it does."""
@@ -352,6 +366,8 @@ class JobSummary(MetricSummary, msgspec.Struct):
         key = -1 if shard is None else shard
         entry = process.accounts.get(key)
         previous = entry[1] if entry and entry[0] == generation else GradientAccount()
+        if account.computed < previous.computed:  # A retired aggregator has a successor.
+            previous = GradientAccount()
         process.accounts[key] = (generation, account)
         sent_count = account.sent_chunk_count - previous.sent_chunk_count
         accepted_count = account.accepted_chunk_count - previous.accepted_chunk_count

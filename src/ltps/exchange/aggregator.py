@@ -4,7 +4,6 @@ It sums its clients' gradients and forwards them as one message, taking over the
 it accepted. It forwards dense parameters and caches rows, both with their versions unchanged.
 """
 
-import copy
 import math
 from collections.abc import Container
 
@@ -169,9 +168,7 @@ class Aggregator:
         upstream.send_message(marker, *parts)
         context.log_carried_blocks()
         context.events.emit(
-            GradientForwarded(
-                context.generation, self._shard, marker.step, copy.copy(upstream.account)
-            )
+            GradientForwarded(context.generation, self._shard, marker.step, upstream.copy_account())
         )
 
     def _withdraw_departed_workers(self, service: Service) -> None:

@@ -93,6 +93,17 @@ class GradientSender:
         """Return the markers of the messages without a receipt, in order."""
         return [item.marker for item in self._sent.values()] + [item[0] for item in self._queued]
 
+    def find_oldest_pending_step(self, next_step: int) -> int:
+        """Return a lower bound on the origin steps of the chunks held now, or added later."""
+        if self._sent:
+            next_step, _ = next(iter(self._sent))
+        elif self._queued:
+            next_step = self._queued[0][0].step
+        oldest_step = next_step - self._context.config.sync.staleness_bound
+        for chunks in self._residual:
+            oldest_step = min(oldest_step, int(read_field(chunks, OLDEST_STEP).min()))
+        return oldest_step
+
     def needs_flush(self) -> bool:
         """Return whether chunks can be left over once the pending messages have their receipts."""
         if (markers := self.list_pending_markers()) and not markers[-1].is_flush:

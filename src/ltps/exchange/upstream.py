@@ -8,6 +8,8 @@ import itertools
 import weakref
 from dataclasses import dataclass
 
+import msgspec
+
 from ltps.exchange.chunk_writer import Bucket, ChunkWriter
 from ltps.exchange.chunks import ALL_SHARDS, PREFETCH, ChunkKind, MessageKey
 from ltps.exchange.context import DataContext
@@ -216,6 +218,11 @@ class Upstream:
     def handle_rows(self, key: MessageKey, chunks: ChunkBatch) -> None:
         if row_set := self._row_sets.get(key.message_id):
             row_set.add_chunks(chunks)
+
+    def copy_account(self) -> GradientAccount:
+        """Return the account for the log."""
+        step = min(sender.find_oldest_pending_step(self.next_step or 0) for sender in self.senders)
+        return msgspec.structs.replace(self.account, oldest_pending_step=max(step, 0))
 
     def close_account(self, reason: DiscardReason, logged_shard: int | None) -> None:
         for sender in self.senders:

@@ -4,7 +4,6 @@ Invariant: step t starts only with dense parameters of version `t - staleness_bo
 and rows for it are requested with at least that minimum version.
 """
 
-import copy
 import math
 
 import msgspec
@@ -266,7 +265,7 @@ class WorkerExchange:
                 wait_ms=round(self.wait_s * 1000, 3),
                 dense_version=self._dense_version,
                 row_version=self._rows.end_step(step),
-                account=copy.copy(self._upstream.account),
+                account=self._upstream.copy_account(),
                 is_flush=is_flush,
                 script_ms=None if self.script_s is None else round(self.script_s * 1000, 3),
                 last_shard=self._last_shard,

@@ -14,6 +14,7 @@ import msgspec
 
 from ltps.config.schema import LogsSection
 from ltps.logs.base import Event
+from ltps.logs.exchange_events import GradientDiscarded, StepsSkipped
 from ltps.logs.segments import SegmentReader, SegmentWriter, is_per_step
 
 LOG_NAME_PATTERN = re.compile(r"[a-z]+-[^/]+")
@@ -47,12 +48,19 @@ def _encode_unknown(value: Any) -> Any:
     return value.tolist() if hasattr(value, "tolist") else str(value)
 
 
+def _reports_lost_data(event: Event) -> bool:
+    """No other process knows of these losses. A rollback's discards are computed again."""
+    if isinstance(event, GradientDiscarded):
+        return event.reason != "rollback"
+    return isinstance(event, StepsSkipped)
+
+
 class EventWriter:
     """The EventSink of a real process.
 
     A background thread writes per-step events, so that a slow disk delays no step. Any other
-    event is in the file when `emit` returns, and therefore survives SIGKILL. Lines that cannot be
-    written are dropped, which leaves a gap in `sequence`.
+    event, and any that reports lost data, is in the file when `emit` returns, and therefore
+    survives SIGKILL. Lines that cannot be written are dropped, which leaves a gap in `sequence`.
     """
 
     def __init__(
@@ -96,7 +104,7 @@ class EventWriter:
                 self._pending_lines.append(line)
             if isinstance(event, LogClosed):
                 self._closed.set()
-        if not is_per_step(line):
+        if not is_per_step(line) or _reports_lost_data(event):
             self.flush()
 
     def flush(self) -> None:

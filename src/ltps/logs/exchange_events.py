@@ -125,6 +125,8 @@ class GradientAccount(msgspec.Struct):
     """The chunks of all messages that have a receipt."""
     repaired_chunk_count: int = 0
     """Accepted chunks that were retransmitted or recovered from parity."""
+    oldest_pending_step: int | None = None
+    """No pending block has an earlier origin step, so a killed process loses no earlier one."""
 
 
 class WorkerStep(Event, tag="worker_step"):
