@@ -33,8 +33,8 @@ class Claims(msgspec.Struct):
     has_failures: bool = False
     has_relays: bool = False
     saved_versions: list[tuple[int, int]] = []
-    shard_sites: dict[tuple[int, int, int], str] = {}
-    """By generation, shard and step. A killed process loses its last events."""
+    direct_sites: dict[tuple[int, int, int], set[str]] = {}
+    """Those that used no aggregator, by generation, shard and step, unless the event was lost."""
     missing_counts: dict[tuple[int, str, int, str, int], int] = {}
     """Chunks by generation, source site, shard, hop and step."""
     max_missing_fraction: float = 0.0
@@ -46,6 +46,13 @@ class Claims(msgspec.Struct):
     aggregator_losses: list[tuple[int, str, int, int]] = []
     """The generation, site, shard and step at which a lost aggregator was replaced."""
     unclosed_accounts: list[UnclosedAccount] = []
+
+
+def _find_direct_sites(event: dict[str, Any]) -> set[str]:
+    """After a handover, the shard's own site may still use an aggregator."""
+    groups = [group for group in event["messages"] if group["step"] == event["step"]]
+    aggregated_sites = {group["site"] for group in groups if group["sender_role"] == "server"}
+    return {group["site"] for group in groups} - aggregated_sites
 
 
 def collect_claims(output_directory: Path) -> Claims:
@@ -67,7 +74,7 @@ def collect_claims(output_directory: Path) -> Claims:
                 fraction = counts["missing"] / max(counts["expected"], 1)
                 claims.max_missing_fraction = max(claims.max_missing_fraction, fraction)
             if hop == "shard":
-                claims.shard_sites[generation, shard, step] = site
+                claims.direct_sites[generation, shard, step] = _find_direct_sites(event)
                 if event["hyperparameter_checksum"] is None:
                     claims.empty_steps.append((generation, shard, step))
         elif event["event"] == "account_closed":

@@ -126,8 +126,8 @@ class DeliveryChecker:
     ) -> Iterator[tuple[str, int, int]]:
         """Yield how many elements were late, and how many the limit or the logs allow."""
         claims, key = self.claims, (link.generation, link.site, link.shard)
-        shard_site = claims.shard_sites.get((link.generation, link.shard, step))
-        has_aggregator = self.sync.aggregation and shard_site != link.site
+        direct_sites = claims.direct_sites.get((link.generation, link.shard, step), ())
+        has_aggregator = self.sync.aggregation and link.site not in direct_sites
         is_late, limits, logged_counts = applied > step, [0, 0], [0, 0]
         for index, hop in enumerate(["aggregator", "shard"] if has_aggregator else ["shard"]):
             limits[index] = self._compute_chunk_limit(link, step, is_second_hop=index > 0)
