@@ -135,7 +135,9 @@ class RowPrefetcher:
     def load_batches(self, source: BatchSource, step: int) -> None:
         """Do the local work of `request_rows` early, while parameters are in transit."""
         for offset in self._offsets:
-            self._collect_ids(source.peek_batches(step, offset))
+            for name, ids in self._collect_ids(source.peek_batches(step, offset)).items():
+                if offset == 0:
+                    self._tables[name].prepare_ids(ids)
 
     def request_rows(self, source: BatchSource, step: int) -> None:
         """Request the rows of `step` and of the following `sync.prefetch_depth` steps."""

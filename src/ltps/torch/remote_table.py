@@ -133,6 +133,10 @@ class RemoteTable:
         self._reset_count += 1
         self.set_sparse_gradient(None)
 
+    def prepare_ids(self, ids: Ids) -> None:
+        """Shorten the first lookup of the step that announces `ids`."""
+        self._cache.prepare_index(ids)
+
     def announce_ids(self, ids: Ids) -> None:
         """Make the next lookup pull `ids` (sorted, unique), so that later lookups pull nothing."""
         if self._announced_ids is not None:
@@ -238,7 +242,8 @@ class RemoteTable:
             raise ValueError(f"every lookup in {self.name!r} must use the max_norm of its module")
         if (announced := self._announced_ids) is not None:
             self._announced_ids = None
-            announced = announced[self._cache.find_positions(announced) == ABSENT]
+            if len(self._cache):
+                announced = announced[self._cache.find_positions(announced) == ABSENT]
             if len(announced):
                 self._cache.append_rows(announced)
         flat_ids, row_count = ids.reshape(-1).long().numpy(), len(self._cache)

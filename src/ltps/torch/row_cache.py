@@ -1,7 +1,7 @@
 """The rows of one table that the current step uses, and their summed gradients.
 
 Rows have consecutive *positions*, found through an IdIndex. Each row is pulled once per step, so
-all lookups of a step read the same values. Buffers are reused across steps.
+all lookups of a step read the same values. The gradient's buffer is reused across steps.
 """
 
 from collections.abc import Callable
@@ -10,6 +10,7 @@ import numba
 import numpy as np
 from numpy.typing import NDArray
 
+from ltps.tensors.alignment import allocate_rows
 from ltps.tensors.id_index import IdIndex
 from ltps.tensors.id_probe import ABSENT
 from ltps.tensors.layout import Ids, Values
@@ -27,10 +28,11 @@ class RowCache:
     def __init__(self, width: int, pull_rows: Callable[[Ids], Values]) -> None:
         self._pull_rows = pull_rows
         self._index = IdIndex()
+        self._prepared: tuple[Ids, IdIndex] | None = None
         self._has_gradient: NDArray[np.bool_] = np.zeros(1, np.bool_)
         self._gradient: Values = np.zeros((1, width), np.float32)
         self.values: Values = np.zeros((1, width), np.float32)
-        """Row values by position. The last row is never assigned to an id."""
+        """Row values by position. It has at least one row, as PyTorch's kernels require."""
 
     def __len__(self) -> int:
         return self._index.count
@@ -57,14 +59,30 @@ class RowCache:
             positions = self.find_positions(ids)
         return positions
 
+    def prepare_index(self, ids: Ids) -> None:
+        """Index `ids` now, for a later step whose first `append_rows` gets the same array."""
+        self._prepared = ids, IdIndex(2 * len(ids))
+        self._prepared[1].insert_keys(ids)
+
     def append_rows(self, ids: Ids) -> None:
-        """Pull `ids`, which are sorted, unique and absent."""
+        """Pull `ids`, which are sorted, unique, absent and not empty."""
         values = self._pull_rows(ids)
         start, stop = len(self), len(self) + len(ids)
-        if stop >= len(self.values):
-            self._grow_buffers(1 << stop.bit_length())
-        self.values[start:stop] = values
-        self._index.insert_keys(ids)
+        if stop > len(self._gradient):
+            self._gradient = _extend_rows(self._gradient[:start], 1 << stop.bit_length())
+            self._has_gradient = np.pad(
+                self._has_gradient[:start], (0, len(self._gradient) - start)
+            )
+        if start:
+            if stop > len(self.values):
+                self.values = _extend_rows(self.values[:start], len(self._gradient))
+            self.values[start:stop] = values
+        else:  # Most steps pull once. The array is full, so it is never written.
+            self.values = values
+        if not start and self._prepared and self._prepared[0] is ids:
+            self._index, self._prepared = self._prepared[1], None
+        else:
+            self._index.insert_keys(ids)
 
     def add_gradient(
         self, positions: Ids, offsets: Ids, weights: Values, padding: int, gradient: Values
@@ -86,11 +104,11 @@ class RowCache:
         positions = positions[np.argsort(ids[positions], kind="stable")]
         return ids[positions], self._gradient.take(positions, axis=0)
 
-    def _grow_buffers(self, capacity: int) -> None:
-        extension = (0, capacity - len(self.values))
-        self._has_gradient = np.pad(self._has_gradient, extension)
-        self._gradient = np.pad(self._gradient, (extension, (0, 0)))
-        self.values = np.pad(self.values, (extension, (0, 0)))
+
+def _extend_rows(values: Values, row_count: int) -> Values:
+    extended = allocate_rows(row_count, values.shape[1])
+    extended[: len(values)] = values
+    return extended
 
 
 @numba.njit(

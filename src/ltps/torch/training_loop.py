@@ -233,8 +233,8 @@ class TrainingLoop:
 
     def _begin_step(self) -> StepStart | None:
         with self._client.script_clock.exclude_time():
-            self._start = self._client.begin_step()
             self._replica.reset_step()
+            self._start = self._client.begin_step()
         return self._start
 
     def _restore_generation(self, start: StepStart) -> None:

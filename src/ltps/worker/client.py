@@ -1,11 +1,13 @@
 """The blocking interface between a training script's thread and its WorkerNode."""
 
 import contextlib
+import dataclasses
 import functools
 import os
+import threading
 from collections.abc import Callable
 from concurrent.futures import Future
-from typing import Any, NoReturn, Protocol
+from typing import Any, NoReturn, Protocol, TypeVar
 
 import numpy as np
 
@@ -25,6 +27,8 @@ from ltps.worker.script_clock import ScriptClock
 
 OUTCOME_POLL_INTERVAL_S = 0.05
 
+T = TypeVar("T")
+
 
 class Scheduler(Protocol):
     def call_soon(self, function: Callable[[float], Any], /) -> None:
@@ -41,6 +45,17 @@ class JobEndedError(SystemExit):
 
 class ScriptRestart(BaseException):
     """Unwinds the script, which the launcher then runs again in the same process."""
+
+
+def _cache_result(function: Callable[[], T]) -> Callable[[], T]:
+    """Return a function that calls `function` only once, also from concurrent threads."""
+    lock, cached_function = threading.Lock(), functools.cache(function)
+
+    def get_result() -> T:
+        with lock:
+            return cached_function()
+
+    return get_result
 
 
 class WorkerClient:
@@ -202,6 +217,7 @@ class WorkerClient:
         encoded = self._node.encode_gradient(
             gradient, lambda batches: self._loop.call_soon(lambda _: self._node.send_slice(batches))
         )
+        encoded = dataclasses.replace(encoded, encode_cold=_cache_result(encoded.encode_cold))
         self._loop.call_soon(
             functools.partial(
                 self._node.push_gradient,
@@ -215,6 +231,7 @@ class WorkerClient:
         )
         # Until the loop has sent the gradient, the script's Python code would delay it.
         self._run_operation(lambda set_result, _: self._loop.call_soon(set_result))
+        encoded.encode_cold()  # The loop would do it only when the next step is ready to start.
         for table, (ids, values) in gradient.tables.items() if encoded.is_finite else ():
             if self._start and (lookahead := self._row_lookaheads.get(table)):
                 lookahead.record_gradient(self._start.step, ids, values, hyperparameters)
