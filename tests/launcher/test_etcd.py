@@ -2,7 +2,6 @@
 
 import base64
 import contextlib
-import socket
 import time
 
 import numpy as np
@@ -14,6 +13,7 @@ from ltps.coordinator.metadata import MetadataAccessError, MetadataError
 from ltps.coordinator.metadata_etcd import COMPACTION_WRITE_COUNT, EtcdMetadataStore
 from ltps.coordinator.metadata_etcd_client import EtcdClient, EtcdFiles
 from ltps.exchange.assignment import ExitCode
+from ltps.launcher.addresses import find_free_port
 from tests.launcher.scripts import ENDLESS_STEP_COUNT, EXACT_SETTINGS, create_script
 from tests.support.etcd import EtcdCluster
 from tests.support.jobs import run_ltps
@@ -41,9 +41,7 @@ def secured_etcd(tmp_path_factory):
     authority.cert_pem.write_to_path(files.ca)
     certificate.cert_chain_pems[0].write_to_path(files.certificate)
     certificate.private_key_pem.write_to_path(files.key)
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        cluster = EtcdCluster(directory)
-        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    cluster, address = EtcdCluster(directory), f"127.0.0.1:{find_free_port()}"
     [endpoint] = cluster.endpoints
     cluster.options = [
         f"--listen-client-urls={endpoint},https://{address}",

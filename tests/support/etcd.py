@@ -1,7 +1,6 @@
 """A real etcd cluster on loopback."""
 
 import contextlib
-import socket
 import subprocess
 import time
 from collections.abc import Sequence
@@ -10,6 +9,7 @@ from typing import Self
 
 from ltps.coordinator.metadata import MetadataError
 from ltps.coordinator.metadata_etcd import EtcdMetadataStore
+from ltps.launcher.addresses import LOOPBACK_HOST, find_free_port
 
 
 class EtcdCluster:
@@ -17,12 +17,7 @@ class EtcdCluster:
         directory.mkdir(parents=True, exist_ok=True)
         self._directory = directory
         self.options = options
-        with contextlib.ExitStack() as stack:
-            listeners = [
-                stack.enter_context(socket.create_server(("127.0.0.1", 0)))
-                for _ in range(2 * member_count)
-            ]
-            urls = [f"http://127.0.0.1:{listener.getsockname()[1]}" for listener in listeners]
+        urls = [f"http://{LOOPBACK_HOST}:{find_free_port()}" for _ in range(2 * member_count)]
         self.endpoints, self._peer_urls = urls[:member_count], urls[member_count:]
         self.processes: dict[int, subprocess.Popen] = {}
 

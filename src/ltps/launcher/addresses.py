@@ -20,6 +20,7 @@ from ltps.link.interfaces import Address
 LOOPBACK_HOST = "127.0.0.1"
 STABLE_PORTS = range(2000, 16384)
 """Below the ephemeral ports, so that no socket takes a restarting coordinator's port."""
+_port_reservations: list[socket.socket] = []
 
 
 def _is_port(text: str) -> bool:
@@ -117,9 +118,25 @@ def get_bind_error(address: Address) -> OSError | None:
     return None
 
 
+def _reserve_port(address: Address) -> bool:
+    """Bind an abstract Unix socket, whose name belongs to the network namespace as a port does."""
+    reservation = socket.socket(socket.AF_UNIX)
+    try:
+        reservation.bind(f"\0ltps-port-{address[0]}:{address[1]}")
+    except OSError:
+        reservation.close()
+        return False
+    _port_reservations.append(reservation)
+    return True
+
+
 def find_free_port(host: str = LOOPBACK_HOST, ports: range = STABLE_PORTS) -> int:
+    """Return an unbound UDP port that no other call returns until this process exits.
+
+    A coordinator's port is unbound while its launcher loads the kernels, and while it restarts.
+    """
     for port in random.SystemRandom().sample(ports, len(ports)):
-        if get_bind_error((host, port)) is None:
+        if get_bind_error((host, port)) is None and _reserve_port((host, port)):
             return port
     raise ConfigError(f"no free UDP port on {host} from {ports[0]} to {ports[-1]}")
 
