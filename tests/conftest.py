@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from pathlib import Path
 
+import hypothesis
 import pytest
 
 from ltps.launcher.runtime import configure_environment
@@ -10,6 +11,9 @@ from ltps.launcher.runtime import configure_environment
 configure_environment()
 
 from tests.support.jobs import JobRunner  # noqa: E402  (imports NumPy)
+
+# Fixed examples and no time limits. `--hypothesis-profile=default` draws random examples.
+hypothesis.settings.load_profile("ci")
 
 
 @pytest.fixture

@@ -7,7 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.jobs import run_ltps
+from tests.support.jobs import PRIORITY_PREFIX, run_ltps
+from tests.support.slow_steps import delay_steps
 
 SCRIPT = Path(__file__).with_name("dense_script.py")
 DELAY_S = 4
@@ -50,15 +51,21 @@ def test_delay_planted_in_ltps_is_a_violation(jobs, tmp_path, target, function):
     source = PLANTED_DELAY.format(*target, function=function, delay_s=DELAY_S)
     (tmp_path / "sitecustomize.py").write_text(source)
     settings = SETTINGS | {"cluster.shard_count": 1, "cluster.server_count": 2}
-    job = jobs.run_job(jobs.write_job(SCRIPT, settings), environment={"PYTHONPATH": str(tmp_path)})
+    job = jobs.run_job(
+        jobs.write_job(SCRIPT, settings),
+        environment={"PYTHONPATH": str(tmp_path)},
+        command_prefix=PRIORITY_PREFIX,
+    )
     violation = get_deadline_result(job, expected_exit_code=1)["violations"][0]
     assert ("ltps blocked server:" if target == SHARD else "step 10 took") in violation
 
 
 def test_paused_server_explains_a_miss_but_the_deadline_does_not_pass(jobs):
-    job = jobs.start_job(jobs.write_job(SCRIPT, SETTINGS | {"job.step_count": 150}))
-    job.wait_for_step(10)
-    job.signal_node("server:0", signal.SIGSTOP)
+    job_file = jobs.write_job(SCRIPT, SETTINGS | {"job.step_count": 150})
+    with delay_steps(jobs.directory, first_step=50) as prefix:
+        job = jobs.start_job(job_file, command_prefix=[*PRIORITY_PREFIX, *prefix])
+        job.wait_for_step(10)
+        job.signal_node("server:0", signal.SIGSTOP)
     time.sleep(DELAY_S)
     job.signal_node("server:0", signal.SIGCONT)
     job.wait_for_exit()

@@ -3,6 +3,8 @@
 import signal
 
 from tests.exchange.test_relay import COUNTING_SCRIPT
+from tests.support.jobs import PRIORITY_PREFIX
+from tests.support.slow_steps import delay_steps
 
 SETTINGS = {
     "job.step_count": 150,
@@ -16,12 +18,17 @@ SETTINGS = {
 
 def test_paused_host_contributes_again_after_its_workers_skip_steps(jobs):
     job_file = jobs.write_job(COUNTING_SCRIPT, SETTINGS)
-    job = jobs.start_node(job_file, "first", worker_count=2, server_count=2, run_coordinator=True)
-    host = jobs.start_node(job_file, "second", worker_count=2)
-    job.wait_for_step(5)
-    host.signal_host(signal.SIGSTOP)
-    job.wait_for_step(70)
-    host.signal_host(signal.SIGCONT)
+    with delay_steps(jobs.directory, first_step=71) as prefix:
+        options = {"worker_count": 2, "command_prefix": [*PRIORITY_PREFIX, *prefix]}
+        with delay_steps(jobs.directory, first_step=20):
+            job = jobs.start_node(
+                job_file, "first", server_count=2, run_coordinator=True, **options
+            )
+            host = jobs.start_node(job_file, "second", **options)
+            job.wait_for_step(5)
+            host.signal_host(signal.SIGSTOP)
+        job.wait_for_step(70)
+        host.signal_host(signal.SIGCONT)
     job.wait_for_exit()
     assert job.read_events("steps_skipped") and not job.read_events("node_lost")
     counts = job.load_model()["counters"].reshape(150, 4).round()

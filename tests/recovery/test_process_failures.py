@@ -20,6 +20,7 @@ from tests.recovery.support import (
     wait_for_placement,
     write_job,
 )
+from tests.support.slow_steps import delay_steps
 
 
 def test_finished_job_saves_its_last_step_in_two_sites_and_trains_no_further(jobs):
@@ -187,8 +188,9 @@ def test_processes_that_stay_stopped_are_restarted(jobs):
 
 
 def test_finished_job_exits_although_a_worker_is_stopped(jobs):
-    job = jobs.start_job(write_job(jobs, {"job.step_count": 150}))
-    job.wait_for_step(5)
-    job.signal_node("worker:1", signal.SIGSTOP)
+    with delay_steps(jobs.directory, first_step=50) as prefix:
+        job = jobs.start_job(write_job(jobs, {"job.step_count": 150}), command_prefix=prefix)
+        job.wait_for_step(5)
+        job.signal_node("worker:1", signal.SIGSTOP)
     job.wait_for_exit()
     assert "worker process 1 is killed" in job.read_output()

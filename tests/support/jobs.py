@@ -30,6 +30,8 @@ Settings = Mapping[str, Any]
 
 TIMEOUT_S = 300.0
 LTPS_COMMAND = (sys.executable, "-m", "ltps")
+PRIORITY_PREFIX = ("nice", "-n", "-20")
+"""For a job whose test assumes that processes get a CPU when they need one, as promise 3 does."""
 DEFAULT_SETTINGS = {"cluster.worker_count": 2, "cluster.shard_count": 2}
 
 

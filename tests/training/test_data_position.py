@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from ltps.analysis.status import read_status
+from tests.support.slow_steps import delay_steps
 from tests.training.scripts.count_items import (
     BATCHES_PER_STEP,
     DECAY,
@@ -17,23 +18,24 @@ PARTITION_SIZE = 120
 STEP_COUNT = PARTITION_SIZE * EPOCH_COUNT // BATCHES_PER_STEP
 
 
-def start_counting_job(jobs, loop_style, partition_sizes):
+def start_counting_job(jobs, loop_style, partition_sizes, **options):
     settings = {
         **EXACT_MODE,
         "job.arguments": [loop_style, *map(str, partition_sizes)],
         "cluster.worker_count": len(partition_sizes),
         "checkpoint.interval_s": 1,
     }
-    return jobs.start_job(jobs.write_job(PATH, settings))
+    return jobs.start_job(jobs.write_job(PATH, settings), **options)
 
 
 def run_job_with_kill(jobs, loop_style, node):
     """Kill `node` a few steps after a checkpoint of the second epoch."""
-    job = start_counting_job(jobs, loop_style, [PARTITION_SIZE] * 2)
-    saved = job.wait_for_event("checkpoint_saved", lambda event: event["step"] > STEP_COUNT / 3)
-    job.wait_for_step(saved["step"] + 3)
-    status = read_status(job.output_directory)
-    job.signal_node(node)
+    with delay_steps(jobs.directory, first_step=STEP_COUNT // 2 + 5) as prefix:
+        job = start_counting_job(jobs, loop_style, [PARTITION_SIZE] * 2, command_prefix=prefix)
+        saved = job.wait_for_event("checkpoint_saved", lambda event: event["step"] > STEP_COUNT / 3)
+        job.wait_for_step(saved["step"] + 3)
+        status = read_status(job.output_directory)
+        job.signal_node(node)
     assert status.target_step_count == (STEP_COUNT if loop_style == "single_loop" else None)
     job.wait_for_exit()
     closed_steps = {event["step"]: event for event in job.read_events("step_closed", shard=0)}

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from ltps.exchange.assignment import ExitCode
+from tests.support.slow_steps import delay_steps
 from tests.training.scripts import data_cases
 from tests.training.scripts.data_cases import Case
 from tests.training.settings import EXACT_MODE
@@ -98,9 +99,10 @@ def test_steps_equal_plain_pytorch_after_a_resume_and_a_rollback(jobs, case):
     settings = {**EXACT_MODE, "job.arguments": [json.dumps(dataclasses.asdict(case))]}
     job_file = jobs.write_job(data_cases.PATH, settings)
     jobs.run_job(job_file, overrides={"job.step_count": 10})
-    job = jobs.start_job(job_file)
-    job.wait_for_step(19)
-    job.signal_node("server:1")
+    with delay_steps(jobs.directory, first_step=30) as prefix:
+        job = jobs.start_job(job_file, command_prefix=prefix)
+        job.wait_for_step(19)
+        job.signal_node("server:1")
     job.wait_for_exit()
     assert [event["first_step"] for event in job.read_events("generation_started")] == [0, 10, 10]
     for index, hashes in enumerate(job.load_model()["weight"].reshape(2, -1)):
