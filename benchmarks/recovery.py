@@ -3,10 +3,13 @@
 python -m benchmarks.recovery reference server:1 worker:2=pause server:0=drain server:2=slow
 """
 
+import math
 import signal
 import statistics
+import subprocess
 import tempfile
 import time
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated
 
@@ -14,22 +17,22 @@ import typer
 
 from ltps.logs.event_log import Record
 from tests.recovery.support import throttle_process
-from tests.support.jobs import Job, JobRunner, run_ltps
+from tests.support.jobs import LTPS_COMMAND, Job, JobRunner
 
 WARM_UP_STEP_COUNT = 30
 SLOWDOWN_FACTOR = 7
 SLOWDOWN_DURATION_S = 25
 
 
-def describe_steps(job: Job, start: float, excluded_node: str | None) -> str:
-    """Summarize the steps that shards and the other workers have completed since `start`."""
+def describe_steps(job: Job, start: float, excluded_node: str | None, end: float = math.inf) -> str:
+    """Summarize the steps that shards and the other workers completed from `start` to `end`."""
     deadline_ms = job.read_events("job_started")[0]["config"]["sync"]["step_deadline_ms"]
     records: list[Record] = job.read_events("step_closed", hop="shard")
     records += job.read_events("worker_step")
     intervals_ms = sorted(
         record["interval_ms"]
         for record in records
-        if record["time"] > start and record["interval_ms"] and record["node"] != excluded_node
+        if start < record["time"] < end and record["interval_ms"] and record["node"] != excluded_node
     )
     miss_count = sum(interval_ms > deadline_ms for interval_ms in intervals_ms)
     return (
@@ -54,13 +57,15 @@ def measure_slowdown(job: Job, node: str, window_s: float) -> str:
     return "\n  ".join([slowed, *changes, f"from {SLOWDOWN_DURATION_S} s: {recovered}"])
 
 
-def measure_fault(job: Job, fault: str, window_s: float) -> str:
+def measure_fault(job: Job, fault: str, window_s: float, command_prefix: Sequence[str] = ()) -> str:
+    """`command_prefix` runs a command on the host of `job`."""
     node, _, action = fault.partition("=")
     if action == "slow":
         return measure_slowdown(job, node, window_s)
     start = time.time()
     if action == "drain":
-        run_ltps("drain", job.output_directory, node)
+        command = [*command_prefix, *LTPS_COMMAND, "drain", job.output_directory, node]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
     job.signal_node(node, signal.SIGSTOP if action == "pause" else signal.SIGKILL)
     time.sleep(window_s)
     if action == "pause":
@@ -76,6 +81,19 @@ def measure_fault(job: Job, fault: str, window_s: float) -> str:
     return (
         f"next step on all shards after {max(item['time'] for item in first_steps) - start:.2f} s"
     )
+
+
+def print_summary(job: Job) -> None:
+    durations_s = sorted(item["duration_s"] for item in job.read_events("checkpoint_saved"))
+    print(
+        f"checkpoints: p50 {statistics.median(durations_s):.1f} s, max {durations_s[-1]:.1f} s"
+    )
+    if frozen_ms := sorted(item["frozen_ms"] for item in job.read_events("shard_released")):
+        median_ms = statistics.median(frozen_ms)
+        print(f"{len(frozen_ms)} freezes: p50 {median_ms:.0f} ms, max {frozen_ms[-1]:.0f} ms")
+    counters = job.read_events("transport_counters")
+    peak = max(item["max_rss_bytes"] for item in counters if item["node"].startswith("server"))
+    print(f"peak server memory: {peak >> 20} MiB")
 
 
 def run_benchmark(
@@ -96,16 +114,7 @@ def run_benchmark(
         print(f"no fault: {describe_steps(job, start, None)}")
         for fault in faults:
             print(f"{fault}: {measure_fault(job, fault, window_s)}", flush=True)
-        durations_s = sorted(item["duration_s"] for item in job.read_events("checkpoint_saved"))
-        print(
-            f"checkpoints: p50 {statistics.median(durations_s):.1f} s, max {durations_s[-1]:.1f} s"
-        )
-        if frozen_ms := sorted(item["frozen_ms"] for item in job.read_events("shard_released")):
-            median_ms = statistics.median(frozen_ms)
-            print(f"{len(frozen_ms)} freezes: p50 {median_ms:.0f} ms, max {frozen_ms[-1]:.0f} ms")
-        counters = job.read_events("transport_counters")
-        peak = max(item["max_rss_bytes"] for item in counters if item["node"].startswith("server"))
-        print(f"peak server memory: {peak >> 20} MiB")
+        print_summary(job)
 
 
 if __name__ == "__main__":
