@@ -32,7 +32,9 @@ def describe_steps(job: Job, start: float, excluded_node: str | None, end: float
     intervals_ms = sorted(
         record["interval_ms"]
         for record in records
-        if start < record["time"] < end and record["interval_ms"] and record["node"] != excluded_node
+        if start < record["time"] < end
+        and record["interval_ms"]
+        and record["node"] != excluded_node
     )
     miss_count = sum(interval_ms > deadline_ms for interval_ms in intervals_ms)
     return (
@@ -85,9 +87,7 @@ def measure_fault(job: Job, fault: str, window_s: float, command_prefix: Sequenc
 
 def print_summary(job: Job) -> None:
     durations_s = sorted(item["duration_s"] for item in job.read_events("checkpoint_saved"))
-    print(
-        f"checkpoints: p50 {statistics.median(durations_s):.1f} s, max {durations_s[-1]:.1f} s"
-    )
+    print(f"checkpoints: p50 {statistics.median(durations_s):.1f} s, max {durations_s[-1]:.1f} s")
     if frozen_ms := sorted(item["frozen_ms"] for item in job.read_events("shard_released")):
         median_ms = statistics.median(frozen_ms)
         print(f"{len(frozen_ms)} freezes: p50 {median_ms:.0f} ms, max {frozen_ms[-1]:.0f} ms")

@@ -67,7 +67,10 @@ def run_benchmark(
     output_directory: Path | None = None,
 ) -> None:
     """Measure a checkpoint, then inject each fault in turn. Requires root."""
-    arguments = [f"--segment-count={ROWS_PER_SHARD * shard_count}", f"--hidden-sizes={hidden_sizes}"]
+    arguments = [
+        f"--segment-count={ROWS_PER_SHARD * shard_count}",
+        f"--hidden-sizes={hidden_sizes}",
+    ]
     assignments = [
         "job.step_count=1000000",
         "checkpoint.interval_s=20",

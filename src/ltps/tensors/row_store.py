@@ -36,7 +36,7 @@ class RowStore:
             for snapshot in self.snapshots:
                 snapshot.preserve_rows(rows)
             for changes in self.trackers:
-                changes.written_rows.append(rows)
+                changes.add_rows(rows, self.row_count)
 
     def copy_rows(self, name: str, rows: Ids) -> np.ndarray:
         """Return the current `rows` of a column. Thread-safe."""
@@ -48,9 +48,20 @@ class StoreChanges:
     """Records the changes of a store until it is garbage collected."""
 
     def __init__(self, store: RowStore) -> None:
-        self.written_rows: list[Ids] = [NO_ROWS]
+        self.written_count = 0
         self.removed_ids: list[Ids] = [NO_ROWS]
+        self._is_written = np.zeros(store.row_count, np.bool_)
         store.trackers.add(self)
+
+    def add_rows(self, rows: Ids, row_count: int) -> None:
+        """Record a write of `rows` (unique) in a store that now has `row_count` rows."""
+        if row_count > len(self._is_written):
+            self._is_written = np.pad(self._is_written, (0, 2 * row_count - len(self._is_written)))
+        self.written_count += len(rows) - int(np.count_nonzero(self._is_written[rows]))
+        self._is_written[rows] = True
+
+    def list_written_rows(self) -> Ids:
+        return np.flatnonzero(self._is_written)
 
 
 class StoreSnapshot:

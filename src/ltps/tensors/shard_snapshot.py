@@ -36,7 +36,7 @@ class ShardSnapshot:
         store = self.stores[store_name]
         rows: Ids | range = range(store.row_count)
         if self.changes:
-            rows = np.unique(np.concatenate(self.changes[store_name].written_rows))
+            rows = self.changes[store_name].list_written_rows()
         if (min_live_step := self.min_live_steps.get(store_name)) is None:
             return rows
         live_rows = [
@@ -54,10 +54,9 @@ class ShardChanges:
         self._changes = self._start_recording()
 
     def get_size(self) -> int:
-        """Return an upper bound of the bytes of the rows in the next snapshot."""
+        """Return the bytes of the changed rows."""
         return sum(
-            min(sum(map(len, self._changes[name].written_rows)), store.row_count)
-            * store.get_row_size()
+            self._changes[name].written_count * store.get_row_size()
             for name, store in self._state.stores.items()
         )
 
