@@ -3,6 +3,7 @@
     python -m benchmarks.shard_slice server:1=drain server:2=slow
 
 Each shard has a server host and a host of 8 workers, which gives it the row load of the full job.
+A spare server in each site stands for the many that would share the work of a missing one.
 """
 
 import contextlib
@@ -26,18 +27,19 @@ WORKERS_PER_HOST = _FULL_CLUSTER.worker_count // _FULL_CLUSTER.shard_count
 ROWS_PER_SHARD = PRESETS["full"].segment_count // _FULL_CLUSTER.shard_count
 
 
-def start_hosts(jobs: JobRunner, testbed: Testbed, shard_count: int, settings: list[str]) -> Job:
+def start_hosts(jobs: JobRunner, testbed: Testbed, server_count: int, settings: list[str]) -> Job:
     """Start the servers' hosts, then the workers', and return the coordinator's."""
-    jobs.coordinator = f"{testbed.get_address(2 * shard_count)}:7000"
+    last_host = testbed.host_count - 1
+    jobs.coordinator = f"{testbed.get_address(last_host)}:7000"
     hosts = [
         jobs.start_node(
             "full",
             f"host-{host}",
             *(f"--set={assignment}" for assignment in settings),
             site=SITES[host % len(SITES)],
-            server_count=int(host < shard_count),
-            worker_count=WORKERS_PER_HOST * (shard_count <= host < 2 * shard_count),
-            run_coordinator=host == 2 * shard_count,
+            server_count=int(host < server_count),
+            worker_count=WORKERS_PER_HOST * (server_count <= host < last_host),
+            run_coordinator=host == last_host,
             command_prefix=testbed.build_command(host, []),
         )
         for host in range(testbed.host_count)
@@ -71,24 +73,27 @@ def run_benchmark(
         f"--segment-count={ROWS_PER_SHARD * shard_count}",
         f"--hidden-sizes={hidden_sizes}",
     ]
+    server_count = shard_count + len(SITES)
+    last_host = server_count + shard_count
     assignments = [
         "job.step_count=1000000",
         "checkpoint.interval_s=20",
         f"job.arguments={json.dumps(['full', *arguments])}",
         f"cluster.sites={json.dumps(SITES)}",
         f"cluster.shard_count={shard_count}",
+        f"cluster.server_count={server_count}",
         f"cluster.worker_count={WORKERS_PER_HOST * shard_count}",
         *(settings or []),
     ]
-    testbed = Testbed(f"slice{os.getpid()}", 2 * shard_count + 1, len(SITES), host_mbit=host_mbit)
+    testbed = Testbed(f"slice{os.getpid()}", last_host + 1, len(SITES), host_mbit=host_mbit)
     with testbed, contextlib.ExitStack() as stack:
         directory = output_directory or Path(stack.enter_context(tempfile.TemporaryDirectory()))
         testbed.set_loss(loss_percent)
         jobs = stack.enter_context(JobRunner(directory))
-        job = start_hosts(jobs, testbed, shard_count, assignments)
+        job = start_hosts(jobs, testbed, server_count, assignments)
         measure_checkpoint(job)
         for fault in faults or []:
-            result = measure_fault(job, fault, window_s, testbed.build_command(2 * shard_count, []))
+            result = measure_fault(job, fault, window_s, testbed.build_command(last_host, []))
             print(f"{fault}: {result}", flush=True)
         print_summary(job)
 

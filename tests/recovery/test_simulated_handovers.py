@@ -2,6 +2,7 @@
 
 import pytest
 
+from ltps.exchange.server_exchange import ServerExchange
 from ltps.server.handover import OutgoingHandover
 from ltps.simulation import Fault, Scenario, Simulation, create_config, run_scenario
 from ltps.simulation.handover_generator import generate_handover_scenario
@@ -46,6 +47,28 @@ def test_oracle_finds_a_copy_that_lacks_the_last_changes(monkeypatch):
     monkeypatch.setattr(OutgoingHandover, "_send_last_round", drop_changes_and_send)
     result = run_scenario(Scenario(faults=[DRAIN]))
     assert any("a handover changed shard 1" in text for text in result.violations)
+
+
+def test_replay_that_differs_in_one_bit_is_replaced_by_a_larger_copy_of_the_rows(monkeypatch):
+    config = create_config({"job.step_count": 80})
+    scenario = Scenario(
+        config=config, workload=WorkloadOptions(weight_row_count=300), faults=[DRAIN]
+    )
+    replayed, replay_updates = run_scenario(scenario), ServerExchange.replay_updates
+
+    def replay_and_flip_bit(exchange, state, read_bytes):
+        replay_updates(exchange, state, read_bytes)
+        state.slots[0][1].view("int32")[0, 0] ^= 1
+
+    monkeypatch.setattr(ServerExchange, "replay_updates", replay_and_flip_bit)
+    copied = run_scenario(scenario)
+    assert replayed.violations == copied.violations == []
+    assert replayed.get_records("server_drained") and copied.get_records("server_drained")
+    assert replayed.get_records("handover_cancelled") == []
+    (cancelled,) = copied.get_records("handover_cancelled")
+    assert cancelled["reason"] == "server:0 computed other rows from the same gradients"
+    sizes = [item.get_records("shard_frozen")[-1]["delta_bytes"] for item in (replayed, copied)]
+    assert 2 * sizes[0] < sizes[1]
 
 
 def test_site_is_in_every_step_although_its_route_changes_twice_in_one():

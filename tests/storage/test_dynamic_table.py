@@ -145,6 +145,25 @@ def test_snapshot_and_deltas_copy_a_live_shard(group_index):
         train_states([target], [step])
 
 
+@pytest.mark.parametrize("group_index", [1, SGD_GROUP])
+def test_checksum_of_changes_tells_whether_a_copy_made_the_same_steps(group_index):
+    [source] = train_states(
+        create_states(1, create_dynamic_model(group_index, **POLICY)), range(30)
+    )
+    target = ShardState(source.layout, 0)
+    load_shard_part([target], 0, 1, [encode_state(source)])
+
+    def compute_checksum(state, steps):
+        changes = state.track_changes()
+        train_states([state], steps)
+        return changes.take_snapshot().compute_checksum()
+
+    for steps in (range(30, 31), range(31, 55), range(0)):
+        assert compute_checksum(source, steps) == compute_checksum(target, steps)
+    target.stores[str(SEGMENT)].columns["slot0"].view(np.int32)[:] ^= 4
+    assert compute_checksum(source, [55]) != compute_checksum(target, [55])
+
+
 def test_snapshot_is_consistent_while_another_thread_grows_the_table():
     states = create_states(1, create_dynamic_model(SGD_GROUP, expiry_step_count=30))
     with ThreadPoolExecutor(1) as pool:

@@ -47,17 +47,21 @@ class FrozenState(msgspec.Struct, frozen=True, array_like=True):
 
 
 class HandoverData(Message, frozen=True):
-    """A piece of one round: the whole shard first, then the rows that changed meanwhile."""
+    """A piece of one round: the whole shard first, then what changed meanwhile."""
 
     handover: Handover
     data: bytes
-    is_round_end: bool
-    frozen_state: FrozenState | None
+    is_round_end: bool = False
+    frozen_state: FrozenState | None = None
     """Ends the last round."""
+    replay_checksum: int | None = None
+    """Ends a round that is an update log instead of rows: the checksum of the rows it changes."""
 
 
 class HandoverDataAcknowledged(Message, frozen=True):
     handover: Handover
+    has_diverged: bool = False
+    """Whether replaying the round gave the target other rows than the source's."""
 
 
 class ExcludeServer(Message, frozen=True):

@@ -24,6 +24,7 @@ from ltps.exchange.messages import (
     WorkersRelayed,
 )
 from ltps.exchange.shard import FrozenShard, Shard, SnapshotCallback
+from ltps.exchange.update_log import UpdateLog, replay_updates
 from ltps.exchange.upstream import Upstream
 from ltps.link.interfaces import ChunkBatch, Message, NodeContext, Peer, PeerId
 from ltps.logs.exchange_events import DiscardReason
@@ -152,6 +153,14 @@ class ServerExchange:
         """Let every shard reach version `step` although no worker is left."""
         for shard in self._shards.values():
             shard.handle_join(step)
+
+    def set_update_log(self, shard: int, log: UpdateLog | None) -> None:
+        """Record the later updates of `shard` in `log`, if this server still owns the shard."""
+        if shard in self._shards:
+            self._shards[shard].update_log = log
+
+    def replay_updates(self, state: ShardState, read_bytes: Callable[[int], bytes]) -> None:
+        replay_updates(self._context, state, read_bytes)
 
     def freeze_shard(self, shard: int, on_frozen: Callable[[bytes], None]) -> None:
         """Stop `shard` at a step boundary, and call `on_frozen` with the data for `stage_shard`."""

@@ -13,10 +13,11 @@ from ltps.exchange.closed_step import ClosedStep
 from ltps.exchange.context import DataContext
 from ltps.exchange.dense_copy import DenseCopy
 from ltps.exchange.gradient_norms import GradientNorms, compute_norm
-from ltps.exchange.messages import EndMarker, PartialNorm
+from ltps.exchange.messages import PartialNorm
 from ltps.exchange.row_requests import BACKGROUND, ReplyWriter, RowRequest
 from ltps.exchange.service import Service
-from ltps.exchange.shard_update import SegmentRows, average_rows
+from ltps.exchange.shard_update import SegmentRows, apply_segments, average_rows
+from ltps.exchange.update_log import UpdateLog
 from ltps.link.interfaces import Peer
 from ltps.tensors.layout import DENSE_SEGMENT
 from ltps.tensors.model import Hyperparameters
@@ -64,11 +65,12 @@ class Shard:
             self.service.clients.set_clients(frozen.aggregators, ())
         self._row_requests: list[RowRequest] = []
         self._has_new_requests = False
-        self._unapplied: tuple[EndMarker, SegmentRows] | None = None
+        self._unapplied: tuple[ClosedStep, SegmentRows] | None = None
         """A closed step, until its norm is known."""
         self._snapshot_request: tuple[int, SnapshotCallback] | None = None
         self._on_frozen: Callable[[bytes], None] | None = None
         self._is_frozen = False
+        self.update_log: UpdateLog | None = None
 
     @property
     def published_version(self) -> int:
@@ -129,25 +131,22 @@ class Shard:
         marker = closed.marker
         if marker.hyperparameters:
             self._hyperparameters = msgspec.msgpack.decode(marker.hyperparameters)
-        self._unapplied = marker, (rows := average_rows(self._context, self._shard, closed))
+        self._unapplied = closed, (rows := average_rows(self._context, self._shard, closed))
         if marker.norm_limit:
             norm = compute_norm([values for _, values in rows.values()], marker.norm_limit[1])
             self._norms.report_norm(PartialNorm(self._shard, marker.step, norm))
 
-    def _apply_step(self, marker: EndMarker, rows: SegmentRows) -> bool:
-        limit = marker.norm_limit
+    def _apply_step(self, closed: ClosedStep, rows: SegmentRows) -> bool:
+        marker, limit = closed.marker, closed.marker.norm_limit
         scale = self._norms.get_scale(self._shard, marker.step, *limit) if limit else 1
         if scale is None:
             return False
         sync, published = self._context.config.sync, self._state.parameters[DENSE_SEGMENT]
         age = sync.get_pipeline_depth() if sync.extrapolation and not marker.is_flush else 0
         previous = published.copy() if age else published
-        for segment, (ids, gradient) in rows.items():
-            if scale < 1:
-                gradient *= np.float32(scale)
-            self._state.apply_rows(
-                segment, ids, gradient, self._hyperparameters, marker.step, marker.is_cold
-            )
+        apply_segments(self._state, marker, rows, self._hyperparameters, scale)
+        if self.update_log:
+            self.update_log.add_update(closed, self._hyperparameters, scale)
         self._unapplied, self._has_new_requests, version = None, True, marker.step + 1
         if not marker.is_cold:
             if age:  # Workers use this version `age` steps from now.

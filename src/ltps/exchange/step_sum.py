@@ -39,9 +39,12 @@ class StepSum:
         self.oldest_origin_step: int | None = None
         self.batches: dict[int, ChunkBatch] = {}
         """Everything that was added, by object id."""
+        self.scales: list[float] = []
+        """Of `batches`. Adding them again in this order gives the same sum, bit for bit."""
 
     def add_batch(self, batch: ChunkBatch, scale: float = 1.0) -> None:
         self.batches[id(batch)], payloads = batch, batch.payloads
+        self.scales.append(scale)
         step = self._step if self.oldest_origin_step is None else self.oldest_origin_step
         cold_count, self.oldest_origin_step = _describe_chunks(payloads, step)
         if self._hop == "shard" or not cold_count:

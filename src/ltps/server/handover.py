@@ -1,21 +1,27 @@
-"""Moves a live shard: a copy in the background, rounds of changed rows, and a last one frozen."""
+"""Moves a live shard: a copy in the background, rounds of its changes, and a last one frozen.
 
-from collections.abc import Callable, Iterator
-from concurrent.futures import Future
+A round carries the changed rows or, if it is smaller, the log of the updates, which the target
+replays. A checksum of the changed rows verifies each replay (journal/placement-changes.md).
+"""
+
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 
+from ltps.checkpoint.file_system import Buffer
 from ltps.checkpoint.format import CheckpointError
 from ltps.checkpoint.parts import encode_shard_part, load_shard_part
 from ltps.checkpoint.replication import RANGE_SIZE, WINDOW_RANGE_COUNT, MemorySink
+from ltps.checkpoint.tensor_stream import PieceReader
 from ltps.control import placement_messages as messages
 from ltps.control.clock import ActiveClock
 from ltps.exchange.assignment import Assignment
 from ltps.exchange.server_exchange import ServerExchange
+from ltps.exchange.update_log import UpdateLog
 from ltps.link.interfaces import Message, NodeContext, PeerId, Priority
 from ltps.logs.control_events import ShardActivated, ShardFrozen, ShardReleased, ShardStaged
 from ltps.server.checkpointing import PartCreator
 from ltps.tensors.layout import Layout
-from ltps.tensors.shard_state import ShardSnapshot, ShardState
+from ltps.tensors.shard_state import ShardState
 
 _MAX_ROUND_COUNT = 8
 _MIN_SHRINK_FACTOR = 0.9
@@ -23,7 +29,7 @@ _MIN_SHRINK_FACTOR = 0.9
 _COPY_TIMEOUT_COUNT = 5
 
 
-@dataclass(frozen=True)
+@dataclass
 class ShardHost:
     """The parts of a server that a handover uses."""
 
@@ -33,6 +39,8 @@ class ShardHost:
     exchange: ServerExchange
     part_creator: PartCreator
     send_to_leader: Callable[[Message], None]
+    has_replay_diverged: bool = False
+    """After that, this server's handovers send only rows."""
 
 
 class OutgoingHandover:
@@ -47,9 +55,15 @@ class OutgoingHandover:
         state = host.exchange.states[handover.shard]
         self._changes = state.track_changes()
         host.context.network.add_peer(handover.target)
-        self._start_round(state.take_snapshot(), None)
+        self._start_log()
+        self._start_round(encode_shard_part(state.take_snapshot()), None, None)
 
-    def handle_acknowledgment(self) -> None:
+    def handle_acknowledgment(self, has_diverged: bool) -> None:
+        if has_diverged:
+            self._host.has_replay_diverged = True
+            self._report_failure(
+                f"{self._handover.target.name} computed other rows from the same gradients"
+            )
         self._unacknowledged_count -= 1
         self._activity_time = self._host.clock.now
         self._send_pieces()
@@ -64,36 +78,57 @@ class OutgoingHandover:
             if host.clock.has_elapsed(self._activity_time, timeout_count):
                 self._report_failure(f"{self._handover.target.name} acknowledges no data")
         elif not self._has_requested_freeze and not host.part_creator.is_awaiting_shard(shard):
-            is_shrinking = (
-                RANGE_SIZE < self._changes.get_size() < _MIN_SHRINK_FACTOR * self._round_size
-            )
+            size = log.size if (log := self._select_log()) else self._changes.get_size()
+            is_shrinking = RANGE_SIZE < size < _MIN_SHRINK_FACTOR * self._round_size
             if is_shrinking and self._round_count < _MAX_ROUND_COUNT:
-                self._start_round(self._changes.take_snapshot(), None)
+                self._send_changes(None)
             else:
                 self._has_requested_freeze = True
                 host.exchange.freeze_shard(shard, self._send_last_round)
 
     def resume_shard(self) -> None:
+        self._host.exchange.set_update_log(self._handover.shard, None)
         if self._has_requested_freeze:
             self._host.exchange.resume_shard(self._handover.shard)
 
     def _send_last_round(self, exchange_state: bytes) -> None:
         host, shard = self._host, self._handover.shard
         self.freeze_time = host.clock.now
-        step, size = (
-            host.exchange.get_steps()[shard],
-            self._changes.get_size() + len(exchange_state),
-        )
+        step, log = host.exchange.get_steps()[shard], self._select_log()
+        size = (log.size if log else self._changes.get_size()) + len(exchange_state)
         host.context.events.emit(ShardFrozen(self._handover.generation, shard, step, size))
         worker_states = host.part_creator.worker_states.encode_table() if shard == 0 else None
-        self._start_round(
-            self._changes.take_snapshot(), messages.FrozenState(step, exchange_state, worker_states)
-        )
+        self._send_changes(messages.FrozenState(step, exchange_state, worker_states))
 
-    def _start_round(self, snapshot: ShardSnapshot, frozen: messages.FrozenState | None) -> None:
+    def _start_log(self) -> None:
+        host, shard = self._host, self._handover.shard
+        state = host.exchange.states[shard]
+        # A row limit evicts from a sample, which depends on where a store keeps its rows.
+        is_replayable = not host.has_replay_diverged and not any(
+            table.options.max_row_count for table in state.dynamic_tables.values()
+        )
+        self._log = UpdateLog(state.get_size()) if is_replayable else None
+        host.exchange.set_update_log(shard, self._log)
+
+    def _select_log(self) -> UpdateLog | None:
+        """Return the log since the last round's start, if it is smaller than the changed rows."""
+        log = self._log
+        return log if log and log.is_complete and log.size < self._changes.get_size() else None
+
+    def _send_changes(self, frozen: messages.FrozenState | None) -> None:
+        log, changes = self._select_log(), self._changes.take_snapshot()
+        self._start_log()
+        if log:
+            self._start_round(log.encode_updates(), frozen, changes.compute_checksum())
+        else:
+            self._start_round(encode_shard_part(changes), frozen, None)
+
+    def _start_round(
+        self, data: Iterable[Buffer], frozen: messages.FrozenState | None, checksum: int | None
+    ) -> None:
         self._round_count, self._round_size = self._round_count + 1, 0
         self._activity_time = self._host.clock.now
-        self._pieces = _split_round(self._handover, snapshot, frozen)
+        self._pieces = _split_round(self._handover, data, frozen, checksum)
         self._send_pieces()
 
     def _send_pieces(self) -> None:
@@ -132,33 +167,37 @@ class IncomingHandover:
 
     def handle_data(self, piece: messages.HandoverData) -> None:
         host, handover = self._host, self._handover
-
-        def finish_round(future: Future[ShardState], now: float) -> None:
-            future.result()
-            self._acknowledge_piece()
-
         self._sink.append(piece.data)
         if piece.frozen_state:
-            self.frozen_state = piece.frozen_state
-            host.exchange.stage_shard(
-                handover.shard, self._load_round(), piece.frozen_state.exchange_state
-            )
-            host.context.events.emit(ShardStaged(handover.generation, handover.shard))
-            host.send_to_leader(messages.HandoverReport(handover, "staged"))
-            self._acknowledge_piece()
+            if state := self._load_round(piece.replay_checksum):
+                self.frozen_state = piece.frozen_state
+                for table in state.dynamic_tables.values():
+                    table.start_logging(host.context.events)
+                host.exchange.stage_shard(handover.shard, state, piece.frozen_state.exchange_state)
+                host.context.events.emit(ShardStaged(handover.generation, handover.shard))
+                host.send_to_leader(messages.HandoverReport(handover, "staged"))
+            self._acknowledge_piece(has_diverged=state is None)
         elif piece.is_round_end:
-            host.context.executor.submit(self._load_round, finish_round)
+            host.context.executor.submit(
+                lambda: self._load_round(piece.replay_checksum),
+                lambda future, now: self._acknowledge_piece(has_diverged=future.result() is None),
+            )
         else:
-            self._acknowledge_piece()
+            self._acknowledge_piece(has_diverged=False)
 
-    def _load_round(self) -> ShardState:
-        host, shard = self._host, self._handover.shard
-        self._state = self._state or ShardState(host.layout, shard, host.context.events)
-        load_shard_part([self._state], shard, host.layout.shard_count, self._sink.take_pieces())
-        return self._state
+    def _load_round(self, replay_checksum: int | None) -> ShardState | None:
+        """Return the updated copy, or None if a replay does not match `replay_checksum`."""
+        host, shard, pieces = self._host, self._handover.shard, self._sink.take_pieces()
+        state = self._state = self._state or ShardState(host.layout, shard)
+        if replay_checksum is None:
+            load_shard_part([state], shard, host.layout.shard_count, pieces)
+            return state
+        changes = state.track_changes()
+        host.exchange.replay_updates(state, PieceReader(pieces).read_bytes)
+        return state if changes.take_snapshot().compute_checksum() == replay_checksum else None
 
-    def _acknowledge_piece(self) -> None:
-        acknowledgment = messages.HandoverDataAcknowledged(self._handover)
+    def _acknowledge_piece(self, has_diverged: bool) -> None:
+        acknowledgment = messages.HandoverDataAcknowledged(self._handover, has_diverged)
         self._host.context.network.send_message(self._handover.source.peer_id, acknowledgment)
 
 
@@ -190,7 +229,7 @@ class HandoverService:
             if incoming := self._incoming.get(message.handover):
                 incoming.handle_data(message)
         elif outgoing := self._outgoing.get(message.handover):
-            outgoing.handle_acknowledgment()
+            outgoing.handle_acknowledgment(message.has_diverged)
 
     def advance_copies(self) -> None:
         for outgoing in self._outgoing.values():
@@ -232,12 +271,15 @@ class HandoverService:
 
 
 def _split_round(
-    handover: messages.Handover, snapshot: ShardSnapshot, frozen: messages.FrozenState | None
+    handover: messages.Handover,
+    pieces: Iterable[Buffer],
+    frozen: messages.FrozenState | None,
+    checksum: int | None,
 ) -> Iterator[messages.HandoverData]:
     data = bytearray()
-    for piece in encode_shard_part(snapshot):
+    for piece in pieces:
         data += piece
         while len(data) > RANGE_SIZE:
-            yield messages.HandoverData(handover, bytes(data[:RANGE_SIZE]), False, None)
+            yield messages.HandoverData(handover, bytes(data[:RANGE_SIZE]))
             del data[:RANGE_SIZE]
-    yield messages.HandoverData(handover, bytes(data), True, frozen)
+    yield messages.HandoverData(handover, bytes(data), True, frozen, checksum)

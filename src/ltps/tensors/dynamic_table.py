@@ -57,6 +57,11 @@ class DynamicTable:
         self._next_log_step = 0
         self._has_evicted = False
 
+    def start_logging(self, events: EventSink) -> None:
+        """Log the changes from now on; the earlier ones are in another server's log."""
+        self._events, self._logged_row_count = events, None
+        self._admitted_count = self._evicted_count = 0
+
     def use_ids(self, ids: Ids, step: int) -> tuple[Ids, Ids]:
         """Record a use of `ids` (unique) in `step`; a repeated use in one step counts once.
 

@@ -61,14 +61,19 @@ def mark_large_rows(values: Values, rows: Ids, threshold: float, is_large: np.nd
                 break
 
 
-@numba.njit(
-    float32(_GRADIENT, int64), cache=True, nogil=True, error_model="numpy", fastmath={"reassoc"}
-)
+@numba.njit(float32(_GRADIENT, int64), cache=True, nogil=True, error_model="numpy")
 def _compute_mean_square(values: Values, row: int) -> np.float32:
-    total = np.float32(0)
-    for j in range(values.shape[1]):
-        total += values[row, j] * values[row, j]
-    return total / np.float32(values.shape[1])
+    """Four explicit partial sums: `fastmath` would round differently for each vector width."""
+    width = values.shape[1]
+    sum0 = sum1 = sum2 = sum3 = np.float32(0)
+    for j in range(width // 4):
+        sum0 += values[row, 4 * j] * values[row, 4 * j]
+        sum1 += values[row, 4 * j + 1] * values[row, 4 * j + 1]
+        sum2 += values[row, 4 * j + 2] * values[row, 4 * j + 2]
+        sum3 += values[row, 4 * j + 3] * values[row, 4 * j + 3]
+    for j in range(width // 4 * 4, width):
+        sum0 += values[row, j] * values[row, j]
+    return (sum0 + sum1 + (sum2 + sum3)) / np.float32(width)
 
 
 @_compile_kernel(_INDICES, _MATRIX, float64, float64, float32)

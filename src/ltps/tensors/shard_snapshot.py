@@ -1,10 +1,11 @@
 """Copy-on-write snapshots of a shard: of all its rows, or of those changed since the last one."""
 
+import zlib
 from typing import TYPE_CHECKING
 
 import numpy as np
 
-from ltps.tensors.keyed_store import LAST_STEPS, KeyedRowStore
+from ltps.tensors.keyed_store import IDS, LAST_STEPS, KeyedRowStore
 from ltps.tensors.layout import Ids
 from ltps.tensors.row_store import NO_ROWS, StoreChanges, StoreSnapshot, split_rows
 
@@ -12,6 +13,7 @@ if TYPE_CHECKING:
     from ltps.tensors.shard_state import ShardState
 
 _WINDOW_ROW_COUNT = 1 << 18
+_CHECKSUM_ROW_COUNT = 1 << 11
 
 
 class ShardSnapshot:
@@ -44,6 +46,21 @@ class ShardSnapshot:
             for window in split_rows(rows, _WINDOW_ROW_COUNT)
         ]
         return np.concatenate([NO_ROWS, *live_rows])
+
+    def compute_checksum(self) -> int:
+        """Return a CRC of the snapshot's rows that does not depend on where a store keeps them."""
+        checksum = zlib.crc32(np.concatenate(self.update_counts).data)
+        for name, store in self.stores.items():
+            rows = np.asarray(self.list_rows(name))
+            if len(rows) and IDS in store.templates:
+                rows = rows[store.read_rows(IDS, rows).argsort()]
+            for window in split_rows(rows, _CHECKSUM_ROW_COUNT):
+                sorted_rows, order = np.unique_inverse(window)
+                for column in sorted(store.templates):
+                    checksum = zlib.crc32(
+                        store.read_rows(column, sorted_rows)[order].data, checksum
+                    )
+        return checksum
 
 
 class ShardChanges:
