@@ -11,8 +11,11 @@ demo: $(VENV)/runtime.stamp
 	$(VENV)/bin/ltps run demo --faults src/ltps/workloads/faults/demo.toml \
 		--output-directory runs/demo
 
+# The bytecode and the kernels are compiled once, instead of by every process that the tests start.
 test: system-packages $(VENV)/development.stamp
-	$(VENV)/bin/pytest -q -n $(TEST_PROCESS_COUNT) --dist worksteal $(PYTEST_ARGUMENTS)
+	$(VENV)/bin/python -m compileall -q src
+	$(VENV)/bin/python -c 'import ltps.launcher.host, ltps.torch'
+	$(VENV)/bin/pytest -q -n $(TEST_PROCESS_COUNT) --dist loadgroup $(PYTEST_ARGUMENTS)
 
 lint: $(VENV)/development.stamp
 	$(VENV)/bin/ruff check .

@@ -11,9 +11,16 @@ from ltps.launcher.runtime import configure_environment
 configure_environment()
 
 from tests.support.jobs import JobRunner  # noqa: E402  (imports NumPy)
+from tests.support.ordering import order_tests  # noqa: E402
 
 # Fixed examples and no time limits. `--hypothesis-profile=default` draws random examples.
 hypothesis.settings.load_profile("ci")
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Function]) -> None:
+    if config.getoption("loadgroup", False):
+        order_tests(items)
 
 
 @pytest.fixture
