@@ -8,8 +8,11 @@ class PartitionsAssigned(Message, frozen=True):
     number: int
     substitutions: dict[int, int]
     """By partition of an absent worker: the first step in which another worker may read it."""
-    is_waiting: bool
-    """Whether so many partitions have no reader that only steps before `stop_step` may start."""
+    is_waiting: bool | None
+    """Whether so many partitions have no reader that only steps before `stop_step` may start.
+
+    None keeps the previous leader's decision, until enough workers have reported to the new one.
+    """
     stop_step: int | None = None
     """The latest first step of the rejoining workers, if their first pushes end the wait."""
 
@@ -21,6 +24,6 @@ class ReaderStatus(Message, frozen=True):
     substitution_stop_step: int
     """Follows the last step for which the worker has chosen another worker's partition."""
     is_loading: bool
-    """Whether a rejoining worker has yet to push its first gradient."""
+    """Whether the worker lacks the generation, or has rejoined it and not pushed yet."""
     first_step: int | None = None
     """A rejoining worker's first step, once its next hops have decided it."""

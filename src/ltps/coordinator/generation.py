@@ -36,6 +36,7 @@ class RunningGeneration:
         self._workers: DeltaEncoder | None = None
         self._initial_workers: set[PeerId] = set()
         self._change_number = 0
+        self._has_unannounced_evictions = False
         self._applied_numbers: dict[Member, int] = {}
         self._finish_steps: dict[int, int] = {}
         self.readers = ReaderTracker(cluster, placement, self._finish_steps)
@@ -169,16 +170,19 @@ class RunningGeneration:
         if self.get_final_step() is None:
             self._admit_workers(workers)
         if workers != encoder.peers:
+            self._has_unannounced_evictions |= bool(encoder.peers.keys() - workers.keys())
             encoder = DeltaEncoder(workers)
             self._change_number += 1
         self._workers = encoder
-        self._send_changes(self.servers, encoder)
         is_applied = self.is_assignment_applied()
         self.readers.update_readers(
             {peer.index: self._membership.members.get(key) for key, peer in workers.items()},
             self.shard_servers if is_applied else [],
             self.get_step_range(),
         )
+        if not self._has_unannounced_evictions or self.readers.may_announce_evictions():
+            self._has_unannounced_evictions = False
+            self._send_changes(self.servers, encoder)
         if is_applied:
             self._send_changes(self.get_worker_members() + self.get_server_members(), encoder)
         self._evict_hung_workers()

@@ -1,7 +1,10 @@
 """Tracks the partitions of absent workers during one generation (journal/same-data.md).
 
-Invariant: other workers read a partition only in steps after the last one that its own worker may
-have trained, and before the first one of that worker's next incarnation.
+Invariants:
+- Other workers read a partition only in steps after the last one that its own worker may have
+  trained, and before the first one of that worker's next incarnation.
+- The coordinator may fail between any two messages. Hops wait for a lost worker until they learn of
+  its eviction, so that is withheld until every reader has acknowledged the wait that replaces it.
 """
 
 import math
@@ -29,8 +32,11 @@ class ReaderTracker:
         self._readers: dict[int, Member | None] = {}
         self._absent: set[int] = set()
         self._returning: set[int] = set()
-        self._rejoin_steps: dict[int, int] = {}
-        """By partition: the estimated first step of the worker that was admitted last."""
+        self._rejoined: set[int] = set()
+        """The partitions whose worker this leader has admitted to the running generation."""
+        self._is_adopted = True
+        self._wait_number = 0
+        """Of the first PartitionsAssigned with the current `is_waiting`."""
         self._substituted = set(range(len(self._sites)))
         """Partitions that another worker may have chosen. A new leader must assume all."""
         self._orphaned: set[int] = set()
@@ -42,6 +48,7 @@ class ReaderTracker:
 
     def start_generation(self, workers: Iterable[int]) -> None:
         """Nobody has read the partitions that lack one of the first `workers`."""
+        self._is_adopted = False
         self._substituted.clear()
         self._absent = set(range(len(self._sites))).difference(workers)
         self._fence_step = self._logged.step
@@ -53,8 +60,7 @@ class ReaderTracker:
     def reclaim_partition(self, partition: int, lowest_step: int) -> bool:
         """End the substitution of `partition`, and return whether its own worker may rejoin."""
         if is_reclaimed := self._end_substitution(partition, lowest_step):
-            staleness_bound = self._cluster.config.sync.staleness_bound
-            self._rejoin_steps[partition] = lowest_step + staleness_bound + 1
+            self._rejoined.add(partition)
         return is_reclaimed
 
     def _end_substitution(self, partition: int, lowest_step: int) -> bool:
@@ -88,30 +94,55 @@ class ReaderTracker:
         self._update_fence(servers, steps[1])
         substitutions = self._select_substitutions()
         self._substituted = self._substituted.difference(workers).union(substitutions)
-        self._returning.clear()
+        returning, self._returning = self._returning & absent, set()
 
         # Nobody substitutes for a rejoining worker, and no hop waits for it before its first push.
-        first_steps, admitted = self._find_rejoining_workers(), {*workers, *self._finished}
-        unread = sorted({*first_steps, *self.find_unread_partitions(admitted - first_steps.keys())})
-        is_waiting = self._exceeds_limit(unread)
-        self._log_change(steps[0], unread, is_waiting)
-        lacks_workers = self._exceeds_limit(self.find_unread_partitions(admitted))
-        if self._fence_step is None:  # Many short steps could pass before a substitution begins.
-            lacks_workers |= self._exceeds_limit(sorted(absent - substitutions.keys()))
-        stop_step = max(first_steps.values()) if is_waiting and not lacks_workers else None
-        self._send_assignment(
-            workers.values(), substitutions, is_waiting or lacks_workers, stop_step
-        )
+        first_steps, admitted = self._find_rejoining_workers(returning), {*workers, *self._finished}
+        unread = self._list_unread_without(admitted, first_steps)
+        self._log_change(steps[0], unread, self._exceeds_limit(unread))
+        # Many short steps could pass before a substitution begins.
+        unassigned = absent - returning - substitutions.keys()
+        undecided = {index for index, step in first_steps.items() if step is None}
+        unknown = {key for key, item in self._readers.items() if item not in self._statuses}
 
-    def _find_rejoining_workers(self) -> dict[int, int]:
-        """Return the first step of each admitted worker that has not pushed yet, by index."""
-        first_steps = {}
+        def exceeds_limit_without(indexes: Collection[int]) -> bool:
+            return self._exceeds_limit(self._list_unread_without(admitted, {*unassigned, *indexes}))
+
+        is_waiting: bool | None = exceeds_limit_without(first_steps)
+        stop_step = None
+        if is_waiting and not exceeds_limit_without(undecided):
+            stop_step = max(step for step in first_steps.values() if step is not None)
+        elif not is_waiting and self._is_adopted and unknown:
+            is_waiting = None if exceeds_limit_without({*first_steps, *unknown}) else False
+        self._send_assignment(workers.values(), substitutions, is_waiting, stop_step)
+
+    def may_announce_evictions(self) -> bool:
+        """Return whether training needs no wait, or every reader has acknowledged it."""
+        if not self._assigned.is_waiting:
+            return self._assigned.is_waiting is not None
+        statuses = (member and self._statuses.get(member) for member in self._readers.values())
+        return all(status and status.number >= self._wait_number for status in statuses)
+
+    def _find_rejoining_workers(self, returning: set[int]) -> dict[int, int | None]:
+        """Return the version that each worker needs before its first push; None until known.
+
+        The `returning` workers need it for their admission.
+        """
+        first_steps: dict[int, int | None] = {}
+        admission_step = self._fence_step or 0
         for index, member in self._readers.items():
-            status = self._statuses.get(member) if member else None
-            if status.is_loading if status else index in self._rejoin_steps:
-                step = status.first_step if status else None
-                first_steps[index] = self._rejoin_steps.get(index, 0) if step is None else step
-        return first_steps
+            if (status := self._statuses.get(member) if member else None) is None:
+                if index in self._rejoined:
+                    first_steps[index] = None
+                continue
+            admission_step = max(admission_step, status.substitution_stop_step)
+            if status.is_loading and (self._is_adopted or index in self._rejoined):
+                first_steps[index] = status.first_step
+        return first_steps | dict.fromkeys(returning, admission_step)
+
+    def _list_unread_without(self, admitted: set[int], indexes: Collection[int]) -> list[int]:
+        """Return `indexes`, and the partitions that no other worker of `admitted` can read."""
+        return sorted({*indexes, *self.find_unread_partitions(admitted.difference(indexes))})
 
     def find_unread_partitions(self, readers: Iterable[int]) -> list[int]:
         """Return the unfinished partitions that none of the workers `readers` can read."""
@@ -190,12 +221,14 @@ class ReaderTracker:
         self,
         members: Iterable[Member | None],
         substitutions: dict[int, int],
-        is_waiting: bool,
+        is_waiting: bool | None,
         stop_step: int | None,
     ) -> None:
         previous, fields = self._assigned, (substitutions, is_waiting, stop_step)
         if fields != (previous.substitutions, previous.is_waiting, previous.stop_step):
             self._assigned = PartitionsAssigned(previous.generation, previous.number + 1, *fields)
+        if is_waiting != previous.is_waiting:
+            self._wait_number = self._assigned.number
         for member in members:
             if member and self._sent.get(member) is not self._assigned:
                 self._sent[member] = self._assigned

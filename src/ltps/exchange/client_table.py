@@ -104,12 +104,13 @@ class ClientTable:
             self._record_departure(sender.peer.index, sender)
 
     def _record_departure(self, index: int, sender: Sender) -> None:
+        if not sender.is_established:  # Another hop fences any step that it has pushed.
+            return
         # No version above open_step exists, so the worker cannot have computed rejoin_step.
         open_step, history = self._receiver.open_step, self.history
         rejoin_step = open_step + self._context.config.sync.staleness_bound + 1
         absent_step = history.by_index.get(index, history.default)[1]
-        if sender.is_established:
-            absent_step = max(absent_step, min(sender.last_ended_step + 1, open_step))
+        absent_step = max(absent_step, min(sender.last_ended_step + 1, open_step))
         history.by_index[index] = rejoin_step, absent_step
 
     def remove_departed_aggregators(self) -> None:

@@ -17,9 +17,6 @@ from ltps.link.interfaces import Address, ChunkBatch, Message, NodeContext, Peer
 from ltps.logs.exchange_events import DiscardReason
 from ltps.tensors.layout import Layout
 
-REMOVAL_TIMEOUT_COUNT = 3
-"""In failure timeouts. A server announces no removal that precedes the relay's subscription."""
-
 
 class RelayNode:
     def __init__(self, node_context: NodeContext, address: Address) -> None:
@@ -30,8 +27,8 @@ class RelayNode:
         self._connected_workers: set[PeerId] = set()
         self._workers: dict[PeerId, Peer] = {}
         """Those of `_connected_workers` that belong to the generation."""
-        self._removal_times: dict[PeerId, float | None] = {}
-        """For the workers that have exited but are still members; `poll` sets the time."""
+        self._members: set[PeerId] = set()
+        """The workers in the assignment that arrived last."""
         self._now = 0.0
         self._initial_workers: frozenset[PeerId] = frozenset()
         self._context: DataContext
@@ -48,12 +45,16 @@ class RelayNode:
         """
         self._connected_workers.discard(peer_id)
         if peer_id in self._workers:
-            self._removal_times[peer_id] = None
             self._exit_without_workers()
+            self._remove_evicted_workers()
+
+    def _remove_evicted_workers(self) -> None:
+        """A server announces no removal that precedes the relay's subscription."""
+        for peer_id in sorted(self._workers.keys() - self._connected_workers - self._members):
+            self._remove_member(peer_id)
 
     def _remove_member(self, peer_id: PeerId) -> None:
         self._connected_workers.discard(peer_id)
-        self._removal_times.pop(peer_id, None)
         if self._workers.pop(peer_id, None) and self._aggregator:
             self._update_clients(self._aggregator)
             self._exit_without_workers()
@@ -78,7 +79,7 @@ class RelayNode:
             if (service := self._aggregator.service) and service.receiver.has_accepted_messages:
                 service.receiver.close_without_senders(self._now)  # Logs their receipts.
             self._aggregator.close_account(reason)
-        self._aggregator, self._workers, self._removal_times = None, {}, {}
+        self._aggregator, self._workers = None, {}
 
     def _handle_assignment(self, source: PeerId, message: RelayAssignment, now: float) -> None:
         assignment = message.assignment
@@ -86,9 +87,8 @@ class RelayNode:
             return
         if self._aggregator and assignment.generation > self._context.generation:
             self._close_aggregator("rollback")
-        for peer_id in list(self._removal_times):
-            if self._workers.get(peer_id) not in assignment.workers:
-                self._remove_member(peer_id)
+        self._members = {worker.peer_id for worker in assignment.workers}
+        self._remove_evicted_workers()
         if self.outcome:
             return
         worker_count = len(self._workers)
@@ -143,12 +143,6 @@ class RelayNode:
 
     def poll(self, now: float) -> float:
         self._now = now
-        for peer_id, removal_time in list(self._removal_times.items()):
-            if removal_time is None:
-                timeout_s = self._node_context.config.cluster.failure_timeout_s
-                self._removal_times[peer_id] = now + REMOVAL_TIMEOUT_COUNT * timeout_s
-            elif removal_time <= now:
-                self._remove_member(peer_id)
         if self._aggregator is None:
             return math.inf
         try:
@@ -158,4 +152,4 @@ class RelayNode:
             self.outcome = Outcome(ExitCode.FAILED, str(error))
             return math.inf
         self._context.outbox.send_pending()
-        return min([timer, *filter(None, self._removal_times.values())])
+        return timer

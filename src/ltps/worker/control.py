@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import Callable, Mapping
 
+import msgspec
 import numpy as np
 
 from ltps.checkpoint.format import WORKERS_PART, CheckpointError, get_part_names
@@ -112,7 +113,7 @@ class WorkerControl(ScriptSession):
         partitions = self._partitions
         if partitions.stop_step is not None and (self._is_loading or step < partitions.stop_step):
             return False
-        return partitions.is_waiting and partitions.generation == self._generation
+        return partitions.is_waiting is not False and partitions.generation == self._generation
 
     @property
     def is_initial_worker(self) -> bool:
@@ -198,17 +199,13 @@ class WorkerControl(ScriptSession):
 
     def _report_reader_status(self) -> None:
         partitions = self._partitions
-        if self._rotation and partitions.generation == self._generation:
+        generation, number = partitions.generation, partitions.number
+        if self._rotation and generation == self._generation:
             stop_step = self._rotation.set_substitutions(partitions.substitutions)
-            self._send_to_leader(
-                ReaderStatus(
-                    self._generation,
-                    partitions.number,
-                    stop_step,
-                    self._is_loading,
-                    self._first_step,
-                )
-            )
+            status = ReaderStatus(generation, number, stop_step, self._is_loading, self._first_step)
+        else:  # The coordinator may withhold the assignment until it has this acknowledgment.
+            status = ReaderStatus(generation, number, 0, is_loading=True)
+        self._send_to_leader(status)
 
     def _is_script_waiting(self) -> bool:
         return self.is_script_waiting()
@@ -249,7 +246,11 @@ class WorkerControl(ScriptSession):
                 self.checkpoint_step = message.checkpoint_id.step
                 self._announcement_time, self._is_immediate = self._clock.now, message.is_immediate
             case PartitionsAssigned():
-                self._partitions = message
+                previous, self._partitions = self._partitions, message
+                if message.is_waiting is None and message.generation == previous.generation:
+                    self._partitions = msgspec.structs.replace(
+                        message, is_waiting=previous.is_waiting, stop_step=previous.stop_step
+                    )
                 self._report_reader_status()
             case messages.EndJob():
                 self._defer_outcome(message.outcome)

@@ -1,0 +1,106 @@
+"""Training waits for readers wherever the coordinator fails, and for nothing else."""
+
+import pytest
+
+from ltps.exchange.assignment import ExitCode
+from ltps.simulation import Fault, Scenario, Simulation, WorkloadOptions, create_config
+
+SETTINGS = {
+    "cluster.worker_count": 3,
+    "cluster.shard_count": 1,
+    "cluster.sites": ["a"],
+    "data.scope": "worker",
+    "job.step_count": 60,
+    "sync.staleness_bound": 1,
+}
+
+
+def create_simulation(faults, settings=None, **options):
+    config = create_config(SETTINGS | (settings or {}))
+    options = {"workload": WorkloadOptions(compute_s=0.03)} | options
+    return Simulation(Scenario(config=config, faults=faults, **options))
+
+
+def run_to_end(simulation):
+    result = simulation.run()
+    assert not result.violations
+    assert result.outcome.exit_code == ExitCode.FINISHED
+    assert len(result.injected_faults) >= len(simulation.scenario.faults)
+    return result
+
+
+def count_batches(result, partition):
+    return sum(record["partition"] == partition for record in result.get_records("worker_step"))
+
+
+@pytest.mark.parametrize("scope", ["worker", "global"])
+def test_coordinator_pauses_before_the_wait_reaches_the_workers(scope):
+    faults = [
+        Fault("partition", "coordinator", 0.2, delay_s=0.2, peer="worker"),
+        Fault("kill", "worker:0", 2),
+        Fault("pause", "coordinator", 0.8, delay_s=0.01, trigger_event="node_lost"),
+    ]
+    run_to_end(create_simulation(faults, {"data.scope": scope}, hosts_per_site=3))
+
+
+def test_relay_counts_an_exited_worker_for_as_long_as_the_coordinator_is_paused():
+    faults = [Fault("pause", "coordinator", 5, delay_s=0.2), Fault("kill", "worker:0", 5)]
+    result = run_to_end(create_simulation(faults, {"transport.host_relay": True}))
+    assert count_batches(result, 0) >= 57
+
+
+@pytest.mark.parametrize("delay_s", [0.0001, 0.001, 0.01, 0.05])
+def test_coordinator_pauses_after_ending_a_substitution(delay_s):
+    simulation = create_simulation([Fault("kill", "worker:0", 0.5)], {"data.scope": "global"})
+    simulation.run_until_version(6)
+    control = simulation.cluster.select_slots("worker:1")[0].process.node.control
+    assert control._partitions.substitutions
+    assert simulation.scheduler.run_until(lambda: not control._partitions.substitutions, 5)
+    pause = Fault("pause", "coordinator", 0.8)
+    simulation.scheduler.call_later(delay_s, simulation.faults.inject_fault, pause)
+    assert count_batches(run_to_end(simulation), 0) >= 50
+
+
+def test_new_leader_keeps_the_wait_until_it_knows_the_rejoining_worker():
+    simulation = create_simulation([Fault("kill", "worker:0", 0.2)], coordinator_count=3)
+    simulation.run_until_version(3)  # The first step of the restarted worker.
+    simulation.faults.inject_fault(Fault("pause", "worker:0", 4))
+    simulation.faults.inject_fault(Fault("kill", "coordinator", 0.1))
+    assert count_batches(run_to_end(simulation), 0) >= 57
+
+
+@pytest.mark.parametrize("has_relay", [False, True])
+def test_restarts_before_the_first_push_skip_no_further_batches(has_relay):
+    faults = [Fault("kill", "worker:0", 0.1)]
+    faults += [Fault("kill", "worker:0", 0.1, delay_s=0.25, trigger_event="node_joined")] * 4
+    workload = WorkloadOptions(compute_s=0.01, lag_factors={0: 30})
+    settings = {"transport.host_relay": has_relay, "job.step_count": 20}
+    result = run_to_end(create_simulation(faults, settings, workload=workload))
+    assert count_batches(result, 0) >= 17
+
+
+def test_nobody_trains_before_the_last_required_worker_has_its_first_step():
+    faults = [Fault("kill", "worker:0,worker:1", 0.1), Fault("kill", "worker:2", 0.6)]
+    simulation = create_simulation(faults, {"job.step_count": 20})
+    simulation.run_until_version(3)
+    [slot] = simulation.cluster.select_slots("worker:2")
+    assert simulation.scheduler.run_until(
+        lambda: (
+            slot.process
+            and slot.process.is_alive
+            and slot.process.node.control._partitions.generation
+        ),
+        5,
+    )
+    simulation.faults.inject_fault(Fault("pause", "worker:2", 0.5))
+    result = run_to_end(simulation)
+    assert [count_batches(result, partition) for partition in range(3)] == [18] * 3
+
+
+@pytest.mark.parametrize("has_relay", [False, True])
+def test_lost_coordinator_delays_no_step(has_relay):
+    simulation = create_simulation([], {"transport.host_relay": has_relay})
+    simulation.run_until_version(5)
+    simulation.faults.inject_fault(Fault("kill", "coordinator", 0.2))
+    result = run_to_end(simulation)
+    assert max(record["interval_ms"] or 0 for record in result.get_records("worker_step")) < 50
