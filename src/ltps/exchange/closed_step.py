@@ -65,6 +65,7 @@ def combine_markers(
         select_hyperparameters(messages, step),
         sorted({segment for message in messages for segment in message.marker.segments}),
         is_flush=all(marker.is_flush for marker in markers) if markers else not worker_count,
+        awaits_all_workers=all(marker.is_flush or marker.awaits_all_workers for marker in markers),
         has_cold_message=any(marker.has_cold_message for marker in markers),
         norm_limit=norm_limits[-1] if norm_limits else None,
         worker_count=worker_count,

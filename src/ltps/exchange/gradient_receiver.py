@@ -103,9 +103,10 @@ class GradientReceiver:
                 self._awaited[site].add(sender)
 
     def _record_flush(self, message: IncomingMessage) -> None:
-        """A worker's last step may be the job's, so it waits for every sender."""
+        """Wait for every sender in a worker's last step, and in its first after a pause."""
         marker = message.marker
-        if marker.is_flush and marker.worker_count and message.sender.peer.role != "server":
+        needs_all = marker.is_flush or marker.awaits_all_workers
+        if needs_all and marker.worker_count and message.sender.peer.role != "server":
             self._is_flushing = True
 
     @property

@@ -64,6 +64,8 @@ class EndMarker(ShardMessage, frozen=True, tag=7):
     """The segments that have a gradient on any shard."""
     is_flush: bool = False
     """No message follows to carry a residual, so the receiver must obtain every chunk."""
+    awaits_all_workers: bool = False
+    """The step follows a pause, so it waits for every worker, as a flush does."""
     has_cold_message: bool = False
     """A second message of this step follows, with the gradients of cold rows."""
     is_cold: bool = False

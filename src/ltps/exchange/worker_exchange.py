@@ -212,6 +212,7 @@ class WorkerExchange:
         partition: int,
         now: float,
         norm_limit: tuple[float, float] | None = None,
+        awaits_all_workers: bool = False,
     ) -> None:
         """Send the current step's gradient, or an empty one if it is not finite."""
         context, upstream, step = self.context, self._upstream, self.step
@@ -238,6 +239,7 @@ class WorkerExchange:
         marker = EndMarker(
             *(0, step, options, gradient.segments),
             is_flush=is_flush or is_last,
+            awaits_all_workers=awaits_all_workers,
             has_cold_message=has_cold_message,
             norm_limit=norm_limit,
         )
@@ -250,7 +252,7 @@ class WorkerExchange:
             self.leave()
         if self._lookahead:
             self._lookahead.set_hyperparameters(hyperparameters, step)
-        self._record_step(step, partition, marker.is_flush, now)
+        self._record_step(step, partition, marker.is_flush or awaits_all_workers, now)
 
     def _record_step(self, step: int, partition: int, is_flush: bool, now: float) -> None:
         context = self.context

@@ -109,6 +109,7 @@ class _DryRunClient(WorkerClient):
         is_last: bool = False,
         is_flush: bool = False,
         norm_limit: tuple[float, float] | None = None,
+        awaits_all_workers: bool = False,
     ) -> bool:
         self.durations.append(time.monotonic() - self._start_time)
         rows = {

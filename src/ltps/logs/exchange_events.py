@@ -145,7 +145,7 @@ class WorkerStep(Event, tag="worker_step"):
     """The step of the oldest row used."""
     account: GradientAccount
     is_flush: bool = False
-    """Whether the step may be the worker's last, so that it waits for every worker."""
+    """Whether the step waits for every worker: it starts a loop, or may be the worker's last."""
     script_ms: float | None = None
     """The part of the interval spent in the user's script, outside of ltps calls."""
     last_shard: int | None = None

@@ -270,13 +270,13 @@ class TrainingLoop:
     def _push_gradient(self, loss: float | None, end: DataEnd) -> None:
         gradient = self._replica.collect_gradient()
         is_final = end is not DataEnd.NO or self._client.is_finish_requested(self.step_index + 1)
-        is_flush = is_final or self._awaits_all_workers
         is_finite = self._client.push_gradient(
             gradient,
             self._schedule.get_hyperparameters(),
             is_last=end is DataEnd.CERTAIN and self._is_last_loop,
-            is_flush=is_flush,
+            is_flush=is_final,
             norm_limit=self.norm_limit,
+            awaits_all_workers=self._awaits_all_workers,
         )
         self.norm_limit = None
         divergence = self.state.divergence

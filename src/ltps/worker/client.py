@@ -208,11 +208,13 @@ class WorkerClient:
         is_last: bool = False,
         is_flush: bool = False,
         norm_limit: tuple[float, float] | None = None,
+        awaits_all_workers: bool = False,
     ) -> bool:
         """Encode and queue `gradient`. Return False if it is refused as non-finite.
 
         `is_flush` marks a step that may be the last, so that it leaves no residual.
         `norm_limit` is the `max_norm` and `norm_type` with which to clip the averaged gradient.
+        `awaits_all_workers` makes the step wait for every worker, as a flush does.
         """
         encoded = self._node.encode_gradient(
             gradient, lambda batches: self._loop.call_soon(lambda _: self._node.send_slice(batches))
@@ -226,6 +228,7 @@ class WorkerClient:
                 is_last,
                 is_flush,
                 norm_limit=norm_limit,
+                awaits_all_workers=awaits_all_workers,
                 script_s=self.script_clock.pop_elapsed_time(),
             )
         )

@@ -236,6 +236,7 @@ class WorkerNode:
         is_flush: bool,
         now: float,
         norm_limit: tuple[float, float] | None = None,
+        awaits_all_workers: bool = False,
         script_s: float | None = None,
     ) -> None:
         if plane := self._get_caller_data_plane():
@@ -243,7 +244,14 @@ class WorkerNode:
             plane.script_s = script_s
             partition = self.get_partition(plane.step)
             plane.push_gradient(
-                gradient, hyperparameters, is_last, is_flush, partition, now, norm_limit
+                gradient,
+                hyperparameters,
+                is_last,
+                is_flush,
+                partition,
+                now,
+                norm_limit,
+                awaits_all_workers,
             )
 
     def average_metrics(
