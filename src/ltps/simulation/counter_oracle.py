@@ -101,11 +101,10 @@ class CounterOracle:
             amounts = (values - previous) * closed.divisor
             local_rows, columns = np.nonzero(~(np.abs(amounts) < INCREMENT_TOLERANCE))
             rows = self._layout.get_global_rows(state.shard, local_rows)
-            for row, column, row_amounts in zip(
-                rows.tolist(), columns.tolist(), amounts[local_rows].tolist(), strict=True
-            ):
-                if segment != DENSE_SEGMENT or row >= self._first_dense_row:
-                    self._check_increment(closed, (segment, row, column), row_amounts)
+            first_row = self._first_dense_row if segment == DENSE_SEGMENT else 0
+            cells = np.column_stack([local_rows, rows, columns])[rows >= first_row]
+            for local_row, row, column in cells.tolist():
+                self._check_increment(closed, (segment, row, column), amounts[local_row].tolist())
         if closed:
             self._prune_increments(state.shard, closed.step - self._bound)
 
