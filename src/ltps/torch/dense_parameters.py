@@ -11,6 +11,9 @@ from ltps.tensors.memory import libc
 
 MIN_VIEW_ROW_COUNT = 4096
 """A smaller gradient costs less to copy than to encode with calls of its own."""
+_MIN_TRIM_BYTES = 16 << 20
+"""Aligned gradients do not fit the storage that the parameters leave, so it is released. That also
+releases the heap whose page faults the launcher has taken, which a smaller model needs more."""
 
 
 class DenseParameters:
@@ -21,7 +24,7 @@ class DenseParameters:
         for name, parameter in parameters.items():
             values = torch.from_numpy(snapshot[self._rows[name].start :]).flatten()
             parameter.data = values[: parameter.numel()].view(parameter.shape)
-        if hasattr(libc, "malloc_trim"):  # Aligned gradients do not fit the freed storage.
+        if snapshot.nbytes >= _MIN_TRIM_BYTES and hasattr(libc, "malloc_trim"):
             libc.malloc_trim(0)
         self._identities = [_get_identity(parameter) for parameter in parameters.values()]
         self._arrange_views({})
