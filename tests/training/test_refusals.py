@@ -73,13 +73,6 @@ def convert_model(model):
     return replica
 
 
-def test_nested_ids():
-    model = nn.EmbeddingBag(9, 3, sparse=True)
-    convert_model(model)
-    with pytest.raises(TypeError, match="'weight' cannot look up a nested tensor"):
-        model(torch.nested.nested_tensor_from_jagged(torch.arange(3), torch.tensor([0, 1, 3])))
-
-
 def test_parameter_modified_in_place():
     model = nn.Linear(2, 2)
     replica = convert_model(model)

@@ -179,11 +179,6 @@ class RemoteTable:
         self._has_cached_gradient = False
         self._sparse_gradient = gradient
 
-    def refuse_nested_ids(self, module: nn.Module, arguments: tuple[Any, ...]) -> None:
-        """A forward pre-hook: a nested tensor's own dispatch would bypass the RemoteWeight's."""
-        if arguments and getattr(arguments[0], "is_nested", False):
-            raise TypeError(f"{self.name!r} cannot look up a nested tensor; pass its values()")
-
     def look_up_rows(self, ids: Tensor, padding_idx: int | None, **options: Any) -> Tensor:
         positions = self._load_rows(ids, options)
         local_ids = torch.from_numpy(positions).view(ids.shape)

@@ -13,6 +13,7 @@ from ltps.tensors.model import ModelSpec
 from ltps.torch.dense_parameters import DenseParameters
 from ltps.torch.id_prediction import IdPredictor
 from ltps.torch.module_names import get_owner
+from ltps.torch.nested_ids import support_nested_ids
 from ltps.torch.remote_table import RemoteTable
 
 _NORM_SAMPLE_ROW_COUNT = 256
@@ -41,9 +42,8 @@ class ModelReplica:
                 self.tables[name] = table
                 for alias in (name, *parameter_spec.aliases):
                     owner = get_owner(model, alias)
-                    owner.register_forward_pre_hook(table.refuse_nested_ids)
                     # A lookup performs network I/O, so torch.compile must not trace it.
-                    owner.forward = torch.compiler.disable(owner.forward)
+                    owner.forward = torch.compiler.disable(support_nested_ids(owner.forward))
             else:
                 self._dense_parameters[name] = parameter
         self.predictor = IdPredictor(self.tables.values())
