@@ -141,7 +141,7 @@ def test_unread_partition_stops_the_job_with_its_name(jobs):
     ended = job.wait_for_event("job_ended")
     job.wait_for_exit(ExitCode.STALLED)
     assert "partition 2 (worker:2)" in ended["reason"]
-    assert ended["saved_step"] > 10
+    assert ended["saved_step"] == len(job.read_events("step_closed", hop="shard", shard=0)) > 10
 
 
 def test_loss_of_a_majority_stops_the_job_and_names_the_servers(jobs):

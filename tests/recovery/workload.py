@@ -4,6 +4,7 @@ Gradients are small integers that depend on the parameters, so their sums are ex
 Synchronous training without missing chunks therefore has exactly one trajectory.
 """
 
+import functools
 import os
 import time
 from collections.abc import Iterator
@@ -99,6 +100,8 @@ def main() -> None:
             time.sleep(float(os.environ.get("COMPUTE_TIME_S", 0.02)))
             gradient = Gradient(DENSE_ROWS, dense_gradient, {"table": (rows, table_gradient)})
             client.push_gradient(gradient, [ADAM, ADAGRAD])
+            encode_state = functools.partial(WorkerState, step + 1, b"", b"")
+            client.offer_state(start.generation, step + 1, encode_state)
         if client.finish(WorkerState(client.config.job.step_count, b"", b"")):
             return
 
