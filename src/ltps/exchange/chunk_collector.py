@@ -10,44 +10,40 @@ from ltps.exchange.chunks import (
     NO_STEP,
     OLDEST_STEP,
     RETRANSMITTED,
-    Lengths,
     read_integer,
 )
 from ltps.link.interfaces import ChunkBatch
 from ltps.tensors.codec import Bytes
-from ltps.tensors.memory import get_pointer, memmove
+from ltps.tensors.memory import NO_ALLOCATION
 
 _FIRST_TRANSMISSION, _REPAIR = 1, 2
 
 
-@njit("Tuple((u1[:, ::1], i4[::1], i8, i8, i8, i8))(u1[:, ::1], i4[::1], b1, u1[::1])", cache=True)
-def _copy_new_chunks(
-    payloads: Bytes, lengths: Lengths, is_recovered: bool, marks: Bytes
-) -> tuple[Bytes, Lengths, int, int, int, int]:
-    """Mark the chunks by index, unless `marks` is too short.
+@njit("UniTuple(i8, 5)(u1[:, ::1], b1, u1[::1], b1[::1])", cache=True, **NO_ALLOCATION)
+def _mark_chunks(
+    payloads: Bytes, is_recovered: bool, marks: Bytes, is_new: np.ndarray
+) -> tuple[int, int, int, int, int]:
+    """Mark the chunks by index and fill `is_new`, unless `marks` is too short.
 
-    Return the previously unmarked chunks, their block count and oldest step, the number of new
-    first transmissions, and the highest chunk index plus 1.
+    Return the number of new chunks, their block count and oldest step, the number of new first
+    transmissions, and the highest chunk index plus 1.
     """
     count = block_count = first_transmission_count = stop_index = 0
     oldest_step = NO_STEP
-    new_payloads, new_lengths = np.empty_like(payloads), np.empty_like(lengths)
     for chunk in range(len(payloads)):
         stop_index = max(stop_index, read_integer(payloads[chunk], CHUNK_INDEX) + 1)
     for chunk in range(len(payloads) if stop_index <= len(marks) else 0):
         data = payloads[chunk]
         index = read_integer(data, CHUNK_INDEX)
         is_repair = is_recovered or read_integer(data, FLAGS) & RETRANSMITTED != 0
-        if not marks[index]:
-            memmove(get_pointer(new_payloads[count]), get_pointer(data), lengths[chunk])
-            new_lengths[count] = lengths[chunk]
+        is_new[chunk] = not marks[index]
+        if is_new[chunk]:
             count += 1
             block_count += read_integer(data, BLOCK_COUNT)
             oldest_step = min(oldest_step, read_integer(data, OLDEST_STEP))
         first_transmission_count += not is_repair and not marks[index] & _FIRST_TRANSMISSION
         marks[index] |= _REPAIR if is_repair else _FIRST_TRANSMISSION
-    counts = block_count, oldest_step, first_transmission_count, stop_index
-    return (new_payloads[:count], new_lengths[:count], *counts)
+    return count, block_count, oldest_step, first_transmission_count, stop_index
 
 
 class ChunkCollector:
@@ -63,17 +59,23 @@ class ChunkCollector:
         self._marks = np.zeros(512, np.uint8)
 
     def add_chunks(self, chunks: ChunkBatch) -> ChunkBatch:
-        """Copy the chunks that are new, and return them."""
-        payloads, lengths, block_count, oldest_step, first_transmission_count, stop_index = (
-            _copy_new_chunks(chunks.payloads, chunks.lengths, chunks.is_recovered, self._marks)
+        """Keep the chunks that are new, and return them."""
+        is_new = np.empty(len(chunks.lengths), np.bool_)
+        count, block_count, oldest_step, first_transmission_count, stop_index = _mark_chunks(
+            chunks.payloads, chunks.is_recovered, self._marks, is_new
         )
         if stop_index > len(self._marks):
             self._marks = np.concatenate((self._marks, np.zeros(2 * stop_index, np.uint8)))
             return self.add_chunks(chunks)
-        batch = ChunkBatch(payloads, lengths)
-        if len(lengths):
+        if count < len(is_new):
+            batch = ChunkBatch(chunks.payloads[is_new], chunks.lengths[is_new])
+        elif chunks.is_local:
+            batch = chunks
+        else:
+            batch = ChunkBatch(chunks.payloads.copy(), chunks.lengths.copy())
+        if count:
             self.batches.append(batch)
-            self.chunk_count += len(lengths)
+            self.chunk_count += count
             self.block_count += block_count
             self.stop_index = max(self.stop_index, stop_index)
             self.oldest_step = min(self.oldest_step, oldest_step)

@@ -34,6 +34,8 @@ HEADER_SIZE = 21
 RETRANSMITTED = 1
 COLD = 2
 PREFETCH = 4
+EARLY = 8
+"""A requested row may have the version before the minimum, if that step did not read it."""
 
 # A record is a tag byte, a stripe of 2 bytes if it differs from the previous record's, the zigzag
 # code of the difference from the previous record's id, and the encoded block.
@@ -182,12 +184,12 @@ def _is_valid(data: Bytes, length: int, widths: Ids, row_counts: Ids) -> bool:
 
 
 @njit(
-    "Tuple((i8, UniTuple(i8, 4)))(u1[:, ::1], i4[::1], i8[::1], i8[::1], i8)",
+    "Tuple((i8, UniTuple(i8, 4)))(u1[:, ::1], i4[::1], i8[::1], i8[::1], i8, b1)",
     cache=True,
     **NO_ALLOCATION,
 )
 def _find_run(
-    payloads: Bytes, lengths: Lengths, widths: Ids, row_counts: Ids, start: int
+    payloads: Bytes, lengths: Lengths, widths: Ids, row_counts: Ids, start: int, is_local: bool
 ) -> tuple[int, tuple[int, ...]]:
     """Return the end and the `MessageKey` of the run of one message's chunks from `start`.
 
@@ -196,7 +198,7 @@ def _find_run(
     run_key = invalid_key = (-1, -1, -1, -1)
     for chunk in range(start, len(payloads)):
         data, key = payloads[chunk], invalid_key
-        if _is_valid(data, lengths[chunk], widths, row_counts):
+        if is_local or _is_valid(data, lengths[chunk], widths, row_counts):
             key = (
                 read_integer(data, KIND),
                 read_integer(data, GENERATION),
@@ -214,10 +216,9 @@ def split_runs(
 ) -> Iterator[tuple[MessageKey, ChunkBatch]]:
     """Yield each run of one message's chunks, omitting invalid ones and other generations."""
     start, count = 0, len(chunks.lengths)
+    arrays = chunks.payloads, chunks.lengths, stripes.widths, stripes.row_counts
     while start < count:
-        stop, fields = _find_run(
-            chunks.payloads, chunks.lengths, stripes.widths, stripes.row_counts, start
-        )
+        stop, fields = _find_run(*arrays, start, chunks.is_local)
         if fields[1] == generation:
             yield MessageKey(*fields), chunks if stop - start == count else chunks[start:stop]
         start = stop

@@ -18,6 +18,8 @@ from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Values
 
 SLICE_ROW_COUNT = 32_768
 """Large dense gradients leave in slices, so that summing overlaps with encoding."""
+RELAY_SLICE_ROW_COUNT = 4096
+"""A relay has the gradients of many workers to sum, and a slice of this size stays in the cache."""
 SliceCallback = Callable[[list[ChunkBatch]], None]
 
 
@@ -43,6 +45,7 @@ class GradientEncoder:
     def __init__(self, context: DataContext, shards: list[int]) -> None:
         self._context = context
         self._shards = shards
+        self._slice_row_count = RELAY_SLICE_ROW_COUNT if context.relay else SLICE_ROW_COUNT
         self._feedback = Feedback()
         if shards != [ALL_SHARDS] and context.get_encodings(shards[0], None).dense != FP32:
             id_divisor = context.layout.shard_count // len(shards)
@@ -129,14 +132,14 @@ class GradientEncoder:
     ) -> ChunkWriter:
         """Return the writer of the last slice."""
         parts = [
-            (first_row + start, values[start : start + SLICE_ROW_COUNT])
+            (first_row + start, values[start : start + self._slice_row_count])
             for first_row, values in views
-            for start in range(0, len(values), SLICE_ROW_COUNT)
+            for start in range(0, len(values), self._slice_row_count)
         ]
         writer, row_count = self._create_writer(range(step, step + 1), 0), 0
         # In a random order, loss at the end of a message does not always hit the same rows.
         for index in self._generator.permutation(len(parts)):
-            if send_slice and row_count >= SLICE_ROW_COUNT:
+            if send_slice and row_count >= self._slice_row_count:
                 send_slice(writer.build_messages())
                 writer, row_count = self._create_writer(range(step, step + 1), 0), 0
             first_row, values = parts[index]

@@ -36,10 +36,11 @@ class Outbox:
         priority: Priority,
         repair: bool = True,
         on_sent: Callback | None = None,
+        is_first: bool = False,
     ) -> None:
-        """Like `Network.send_chunks`."""
+        """Like `Network.send_chunks`. With `is_first`, `chunks` precede the pending ones."""
         batches, callbacks = self._transfers[peer_id, priority, repair]
-        batches.append(chunks)
+        batches.insert(0 if is_first else len(batches), chunks)
         if on_sent:
             callbacks.append(on_sent)
 

@@ -30,6 +30,15 @@ class RowRequest(NamedTuple):
     stripes: Ids
     ids: Ids
 
+    @property
+    def is_background(self) -> bool:
+        return self.flags & BACKGROUND == BACKGROUND
+
+    @property
+    def step(self) -> int:
+        """The step that uses the rows, in a synchronous job that prefetches one step ahead."""
+        return self.min_version + self.is_background
+
 
 def parse_requests(client: Peer, set_id: int, chunks: ChunkBatch, widths: Ids) -> list[RowRequest]:
     """Return a request for each run of chunks with equal flags and minimum version."""
@@ -69,6 +78,7 @@ class ReplyWriter:
 
     def send_replies(self) -> None:
         for request, chunks in zip(self._requests, self._writer.build_messages(), strict=True):
-            priority = Priority.ROWS if request.flags == BACKGROUND else Priority.PARAMETERS
+            priority = Priority.ROWS if request.is_background else Priority.PARAMETERS
             if len(chunks.lengths):
-                self._outbox.add_chunks(request.client.peer_id, chunks, priority)
+                # Rows take longer to forward than the dense chunks that share their transfer.
+                self._outbox.add_chunks(request.client.peer_id, chunks, priority, is_first=True)

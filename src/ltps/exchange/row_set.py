@@ -18,7 +18,7 @@ from ltps.exchange.chunks import (
     read_keys,
 )
 from ltps.exchange.stripes import Stripes
-from ltps.link.interfaces import ChunkBatch, Priority
+from ltps.link.interfaces import ChunkBatch
 from ltps.tensors.codec import Bytes, add_block, get_encoded_size
 from ltps.tensors.id_index import IdIndex, extend_array
 from ltps.tensors.id_probe import ABSENT
@@ -79,7 +79,7 @@ class RowSet(IdIndex):
         self._data_size = 0
         self.arrived_count = 0
         """Every block below this position has arrived."""
-        self.requests: list[tuple[Priority, list[ChunkBatch]]] = []
+        self.requests: list[list[ChunkBatch]] = []
         """The chunks of the unanswered requests by shard, to repeat after a change of route."""
 
     @property

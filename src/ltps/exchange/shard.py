@@ -1,21 +1,20 @@
 """A shard: applies each closed step and serves the resulting parameters."""
 
-import itertools
 import math
 from collections.abc import Callable
 
 import msgspec
 import numpy as np
 
-from ltps.exchange.chunks import COLD
 from ltps.exchange.client_table import RejoinHistory
 from ltps.exchange.closed_step import ClosedStep
 from ltps.exchange.context import DataContext
 from ltps.exchange.dense_copy import DenseCopy
 from ltps.exchange.gradient_norms import GradientNorms, compute_norm
 from ltps.exchange.messages import PartialNorm
-from ltps.exchange.row_requests import BACKGROUND, ReplyWriter, RowRequest
+from ltps.exchange.row_requests import RowRequest
 from ltps.exchange.service import Service
+from ltps.exchange.shard_rows import ShardRows
 from ltps.exchange.shard_update import SegmentRows, apply_segments, average_rows
 from ltps.exchange.update_log import UpdateLog
 from ltps.link.interfaces import Peer
@@ -23,8 +22,6 @@ from ltps.tensors.layout import DENSE_SEGMENT
 from ltps.tensors.model import Hyperparameters
 from ltps.tensors.shard_state import ShardState
 
-MAX_BLOCK_COUNT_PER_POLL = 8192
-"""Of background work, since the pacer sends nothing meanwhile."""
 FREEZE_POLL_INTERVAL_S = 0.05
 
 SnapshotCallback = Callable[[int, ShardState], None]
@@ -63,8 +60,7 @@ class Shard:
             self._dense.values.flat[:] = np.frombuffer(frozen.published_dense, np.float32)
             self.service.clients.history.by_index = frozen.history.by_index
             self.service.clients.set_clients(frozen.aggregators, ())
-        self._row_requests: list[RowRequest] = []
-        self._has_new_requests = False
+        self._rows = ShardRows(context, state)
         self._unapplied: tuple[ClosedStep, SegmentRows] | None = None
         """A closed step, until its norm is known."""
         self._snapshot_request: tuple[int, SnapshotCallback] | None = None
@@ -80,8 +76,7 @@ class Shard:
         self.service.receiver.allow_empty_steps(first_step)
 
     def handle_row_request(self, request: RowRequest, now: float) -> None:
-        self._row_requests.append(request)
-        self._has_new_requests = True
+        self._rows.add_request(request, self.version)
 
     def request_snapshot(self, step: int, on_reached: SnapshotCallback) -> None:
         self._snapshot_request = (step, on_reached)
@@ -123,9 +118,9 @@ class Shard:
         if self._unapplied and self._apply_step(*self._unapplied):
             timer = now
         self._norms.report_unclipped_steps(self._shard, self.version)
-        if self._has_new_requests:
-            self._serve_rows()
-        return now if self._has_new_requests else timer
+        if self._rows.has_work:
+            self._rows.serve_requests(self.version, self.published_version)
+        return now if self._rows.has_work else timer
 
     def _prepare_update(self, closed: ClosedStep) -> None:
         marker = closed.marker
@@ -147,7 +142,7 @@ class Shard:
         apply_segments(self._state, marker, rows, self._hyperparameters, scale)
         if self.update_log:
             self.update_log.add_update(closed, self._hyperparameters, scale)
-        self._unapplied, self._has_new_requests, version = None, True, marker.step + 1
+        self._unapplied, self._rows.has_work, version = None, True, marker.step + 1
         if not marker.is_cold:
             if age:  # Workers use this version `age` steps from now.
                 published = published + age * (published - previous)
@@ -163,25 +158,3 @@ class Shard:
         self._serve_snapshot_request()
         self._serve_freeze_request()
         return True
-
-    def _serve_rows(self) -> None:
-        """Answer the critical requests for the current version, or else some background ones."""
-        ready = [
-            item
-            for item in self._row_requests
-            if item.min_version <= (self.version if item.flags & COLD else self.published_version)
-        ]
-        requests = [item for item in ready if item.flags != BACKGROUND]
-        if not requests:
-            sizes = itertools.accumulate((len(item.ids) for item in ready), initial=0)
-            requests = ready[: sum(size < MAX_BLOCK_COUNT_PER_POLL for size in sizes)]
-        self._has_new_requests = len(requests) < len(ready)
-        if not requests:
-            return
-        answered = set(map(id, requests))
-        self._row_requests = [item for item in self._row_requests if id(item) not in answered]
-        writer = ReplyWriter(self._context, self._shard, requests, itertools.repeat(self.version))
-        for segment, indices in self._context.stripes.group_blocks(writer.stripes):
-            values = self._state.read_rows(segment, writer.ids.take(indices))
-            writer.add_blocks(indices, values, np.arange(len(indices)))
-        writer.send_replies()

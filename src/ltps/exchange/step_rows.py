@@ -7,10 +7,9 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from ltps.exchange.chunks import COLD, PREFETCH
+from ltps.exchange.chunks import COLD, EARLY, PREFETCH
 from ltps.exchange.context import DataContext
 from ltps.exchange.hot_rows import HotRowDetector
-from ltps.exchange.row_requests import BACKGROUND
 from ltps.exchange.row_set import VERSION, RowSet
 from ltps.exchange.upstream import Upstream
 from ltps.tensors.id_probe import ABSENT
@@ -106,18 +105,20 @@ class StepRows:
                 hot_version = max(step - sync.get_pipeline_depth(), cold_version)
             request_blocks(rows, hot, hot_version, flags)
             is_late = flags and cold_version > dense_version
-            request_blocks(rows, cold, cold_version, COLD if is_late else flags | COLD)
+            is_early = step == cold_version + 1 and sync.prefetch_depth == 1 < sync.staleness_bound
+            flags |= COLD | (EARLY if flags and is_early else 0)
+            request_blocks(rows, cold, cold_version, COLD if is_late else flags)
             if hot_version > cold_version and sync.step_deadline_ms and state.needs_spare_rows:
-                self._request_spare_rows(step, hot, cold_version)
+                self._request_spare_rows(step, hot, cold_version, flags)
 
-    def _request_spare_rows(self, step: int, positions: Ids, version: int) -> None:
+    def _request_spare_rows(self, step: int, positions: Ids, version: int, flags: int) -> None:
         state = self._steps[step]
         ids, stripes = state.rows.ids.take(positions), state.rows.groups.take(positions)
         if previous := self._steps.get(step - 1):
             is_absent = previous.rows.find_positions(ids, stripes) == ABSENT
             ids, stripes = ids[is_absent], stripes[is_absent]
         spare = state.spare_rows = state.spare_rows or self._upstream.create_row_set(0)
-        self._upstream.request_blocks(spare, spare.insert_keys(ids, stripes), version, BACKGROUND)
+        self._upstream.request_blocks(spare, spare.insert_keys(ids, stripes), version, flags)
 
     def has_rows(self, step: int) -> bool:
         return step not in self._steps or self._steps[step].rows.is_complete

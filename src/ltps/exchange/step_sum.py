@@ -1,16 +1,29 @@
 """Sums one step's gradient chunks as they arrive."""
 
+import numpy as np
 from numba import njit
 
-from ltps.exchange.chunks import COLD, FLAGS, OLDEST_STEP, add_values, read_integer, read_keys
+from ltps.exchange.chunks import (
+    COLD,
+    FLAGS,
+    OLDEST_STEP,
+    add_values,
+    count_blocks,
+    read_integer,
+    read_keys,
+)
 from ltps.exchange.context import DataContext
 from ltps.exchange.stripes import BlockTable
 from ltps.link.interfaces import ChunkBatch
 from ltps.logs.exchange_events import Hop
 from ltps.tensors.codec import Bytes
+from ltps.tensors.id_index import look_up_keys
+from ltps.tensors.layout import MAX_BLOCK_WIDTH, Ids, Values
 
 ORIGIN_FACTOR = 1 << 16
 """A sum that is forwarded has the group `origin step * ORIGIN_FACTOR + stripe`."""
+_GROUP_CHUNK_COUNT = 8
+"""So many chunks and their sums stay in the first-level cache between two passes."""
 
 
 @njit("UniTuple(i8, 2)(u1[:, ::1], i8)", cache=True)
@@ -21,6 +34,38 @@ def _describe_chunks(payloads: Bytes, step: int) -> tuple[int, int]:
         cold_count += read_integer(payloads[chunk], FLAGS) & COLD != 0
         step = min(step, read_integer(payloads[chunk], OLDEST_STEP))
     return cold_count, step
+
+
+@njit(
+    "UniTuple(i8, 2)(u1[:, ::1], i8[::1], i8, f4, i4[::1], i8[:, ::1], f4[:, ::1], i8)",
+    cache=True,
+    nogil=True,
+)
+def _add_chunks(
+    payloads: Bytes,
+    widths: Ids,
+    origin_factor: int,
+    scale: float,
+    slots: np.ndarray,
+    keys: Ids,
+    values: Values,
+    count: int,
+) -> tuple[int, int]:
+    """Return the table's new `count`, and a checksum that keeps the prefetching loads."""
+    checksum = 0
+    for start in range(0, len(payloads), _GROUP_CHUNK_COUNT):
+        chunks = payloads[start : start + _GROUP_CHUNK_COUNT]
+        for chunk in range(len(chunks)):  # Parsing would wait for one cache line at a time.
+            for offset in range(0, chunks.shape[1], 64):
+                checksum += chunks[chunk, offset]
+        groups, ids = read_keys(chunks, widths, origin_factor)
+        positions, previous_count = np.empty_like(ids), count
+        count = look_up_keys(slots, keys, count, groups, ids, positions, True)
+        for position in range(previous_count, count):
+            for column in range(MAX_BLOCK_WIDTH):
+                values[position, column] = 0
+        checksum += int(add_values(chunks, widths, scale, values, positions) > 0)
+    return count, checksum
 
 
 class StepSum:
@@ -65,7 +110,7 @@ class StepSum:
         return self._cold
 
     def _add_payloads(self, table: BlockTable, payloads: Bytes, scale: float) -> None:
-        groups, ids = read_keys(payloads, self._widths, self._origin_factor)
-        positions = table.insert_keys(ids, groups)
-        add_values(payloads, self._widths, scale, table.values, positions)
+        table.reserve_keys(count_blocks(payloads))
+        state = table.slots, table.keys, table.values, table.count
+        table.count, _ = _add_chunks(payloads, self._widths, self._origin_factor, scale, *state)
         self._capacities[table is self._cold] = table.capacity

@@ -66,17 +66,14 @@ class Stripes:
 
 
 class BlockTable(IdIndex):
-    """Blocks by key. A new block is zero, and a narrow block uses the first columns."""
+    """Blocks by key. A new block is uninitialized, and a narrow block uses the first columns."""
 
     def __init__(self, capacity: int = 0) -> None:
         super().__init__(capacity)
         self.values: Values = allocate_rows(capacity, MAX_BLOCK_WIDTH)
 
-    def insert_keys(self, ids: Ids, groups: Ids | int = 0) -> Ids:
-        start = self.count
-        positions = super().insert_keys(ids, groups)
-        if self.count > len(self.values):
-            stored, self.values = self.values[:start], allocate_rows(self.capacity, MAX_BLOCK_WIDTH)
-            self.values[:start] = stored
-        self.values[start : self.count] = 0
-        return positions
+    def reserve_keys(self, added_count: int) -> None:
+        if self.count + added_count > len(self.values):
+            super().reserve_keys(added_count)
+            stored, self.values = self.values, allocate_rows(self.capacity, MAX_BLOCK_WIDTH)
+            self.values[: self.count] = stored[: self.count]

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 import msgspec
 
 from ltps.exchange.chunk_writer import Bucket, ChunkWriter
-from ltps.exchange.chunks import ALL_SHARDS, PREFETCH, ChunkKind, MessageKey
+from ltps.exchange.chunks import ALL_SHARDS, ChunkKind, MessageKey
 from ltps.exchange.context import DataContext
 from ltps.exchange.dense_copy import DenseCopy
 from ltps.exchange.gradient_encoder import GradientEncoder, locate_shards
@@ -136,9 +136,8 @@ class Upstream:
         connection.sender.connect_receiver(connection.server_id)
         index = self._shards.index(connection.shard)
         for row_set in self._row_sets.values():
-            for priority, requests in row_set.requests:
-                if requests[index]:
-                    self._context.outbox.add_chunks(connection.server_id, requests[index], priority)
+            for requests in row_set.requests:
+                self._send_request(connection, requests[index])
         replies = [item.subscription for item in self._connections.values() if item.subscription]
         if self.next_step is None and len(replies) == len(self._connections):
             first_step = max(reply.first_step for reply in replies)
@@ -208,12 +207,13 @@ class Upstream:
         stripes = row_set.groups[positions]
         writer.add_blocks(stripes, ids, locate_shards(context, self._shards, ids))
         requests = writer.build_messages()
-        priority = Priority.ROWS if flags & PREFETCH else Priority.PARAMETERS
-        row_set.requests.append((priority, requests))
+        row_set.requests.append(requests)
         for index in self._send_order:
-            connection = self._connections[self._shards[index]]
-            if connection.subscription and len(requests[index].lengths):
-                context.outbox.add_chunks(connection.server_id, requests[index], priority)
+            self._send_request(self._connections[self._shards[index]], requests[index])
+
+    def _send_request(self, connection: _Connection, chunks: ChunkBatch) -> None:
+        if connection.subscription and len(chunks.lengths):
+            self._context.outbox.add_chunks(connection.server_id, chunks, Priority.PARAMETERS)
 
     def handle_rows(self, key: MessageKey, chunks: ChunkBatch) -> None:
         if row_set := self._row_sets.get(key.message_id):

@@ -52,8 +52,9 @@ class Priority(enum.IntEnum):
     GRADIENTS = 1
     """A late gradient delays all parameters of its shard."""
     PARAMETERS = 2
-    ROWS = 3
-    DEFERRED_GRADIENTS = 4
+    DEFERRED_GRADIENTS = 3
+    """Some prefetched rows wait for these."""
+    ROWS = 4
     BULK = 5
 
 
@@ -65,12 +66,15 @@ class ChunkBatch:
     lengths: NDArray[np.int32]
     is_recovered: bool = False
     """The datagrams were lost, and the receiver computed these chunks from parity."""
+    is_local: bool = False
+    """The chunks came through shared memory. They are well-formed, and need no copy."""
 
     def __len__(self) -> int:
         return len(self.lengths)
 
     def __getitem__(self, selection: slice | np.ndarray) -> "ChunkBatch":
-        return ChunkBatch(self.payloads[selection], self.lengths[selection], self.is_recovered)
+        payloads, lengths = self.payloads[selection], self.lengths[selection]
+        return ChunkBatch(payloads, lengths, self.is_recovered, self.is_local)
 
 
 class Network(Protocol):
@@ -149,7 +153,7 @@ class Node(Protocol):
         """Handle `message`, or ignore it if its type belongs to another component."""
 
     def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
-        """Handle authenticated chunks. `chunks` is valid only during the call."""
+        """Handle authenticated chunks. Unless `is_local`, they are valid only during the call."""
 
     def poll(self, now: float) -> float:
         """Do pending work and return the time of the next timer, or `math.inf`.

@@ -7,7 +7,7 @@ from ltps.link.interfaces import ChunkBatch
 from ltps.link.transport.shared_memory import SentCallback
 from ltps.simulation.process import SimulatedProcess
 
-RING_RECORD_COUNT = 16
+MAX_RECORD_COUNT = 16
 """Small, so that a paused reader blocks its writer."""
 
 
@@ -36,10 +36,10 @@ class SimulatedChannel:
 
     def write_records(self) -> list[Callable[[], None]]:
         callbacks = []
-        while self._queue and len(self._outgoing) < RING_RECORD_COUNT:
+        while self._queue and len(self._outgoing) < MAX_RECORD_COUNT:
             item, on_sent = self._queue.popleft()
             if isinstance(item, ChunkBatch):
-                item = ChunkBatch(item.payloads.copy(), item.lengths.copy())
+                item = ChunkBatch(item.payloads.copy(), item.lengths.copy(), is_local=True)
             self._outgoing.append(item)
             self._needs_announcement = True
             if on_sent:
@@ -47,11 +47,11 @@ class SimulatedChannel:
         return callbacks
 
     def read_records(self) -> Iterator[bytes | ChunkBatch]:
-        self._needs_announcement |= len(self._incoming) == RING_RECORD_COUNT
+        self._needs_announcement |= len(self._incoming) == MAX_RECORD_COUNT
         while self._incoming:
             yield self._incoming.popleft()
 
-    def announce_positions(self) -> bool:
+    def send_descriptors(self) -> bool:
         if self._needs_announcement:
             self._needs_announcement = False
             self._remote.call_later(0, lambda _: None)

@@ -20,7 +20,7 @@ _GROUP_STRIDE = 0x3C79AC492BA7B653
     nogil=True,
     **NO_ALLOCATION,
 )
-def _look_up_keys(
+def look_up_keys(
     slots: NDArray[np.int32],
     keys: Ids,
     count: int,
@@ -29,6 +29,7 @@ def _look_up_keys(
     positions: Ids,
     inserts: bool,
 ) -> int:
+    """Fill `positions`, and return the new `count` of keys."""
     mask, position = len(slots) - 1, ABSENT
     for index in range(len(ids)):
         group, key_id = groups[min(index, len(groups) - 1)], ids[index]
@@ -59,22 +60,22 @@ def extend_array(array: np.ndarray, length: int) -> np.ndarray:
 class IdIndex:
     def __init__(self, capacity: int = 0) -> None:
         self.count = 0
-        self._keys: Ids = np.empty((capacity, 2), np.int64)
-        self._slots = np.full(1 << (3 * capacity // 2).bit_length(), ABSENT, np.int32)
+        self.keys: Ids = np.empty((capacity, 2), np.int64)
+        self.slots = np.full(1 << (3 * capacity // 2).bit_length(), ABSENT, np.int32)
 
     @property
     def groups(self) -> Ids:
         """By position."""
-        return self._keys[: self.count, 1]
+        return self.keys[: self.count, 1]
 
     @property
     def ids(self) -> Ids:
         """By position."""
-        return self._keys[: self.count, 0]
+        return self.keys[: self.count, 0]
 
     @property
     def capacity(self) -> int:
-        return len(self._keys)
+        return len(self.keys)
 
     def find_positions(self, ids: Ids, groups: Ids | int = 0) -> Ids:
         """Return the position of each key, or ABSENT."""
@@ -82,16 +83,19 @@ class IdIndex:
 
     def insert_keys(self, ids: Ids, groups: Ids | int = 0) -> Ids:
         """Add the keys that are absent, and return the position of each key."""
-        if self.count + len(ids) > self.capacity:
-            stored_ids, stored_groups = self.ids, self.groups
-            IdIndex.__init__(self, 2 * self.count + len(ids))
-            self._look_up_keys(stored_ids, stored_groups, True)
+        self.reserve_keys(len(ids))
         return self._look_up_keys(ids, groups, True)
+
+    def reserve_keys(self, added_count: int) -> None:
+        if self.count + added_count > len(self.keys):
+            stored_ids, stored_groups = self.ids, self.groups
+            IdIndex.__init__(self, 2 * self.count + added_count)
+            self._look_up_keys(stored_ids, stored_groups, True)
 
     def _look_up_keys(self, ids: Ids, groups: Ids | int, inserts: bool) -> Ids:
         positions = np.empty(len(ids), np.int64)
         groups = groups if isinstance(groups, np.ndarray) else np.array([groups])
-        self.count = _look_up_keys(
-            self._slots, self._keys, self.count, groups, ids, positions, inserts
+        self.count = look_up_keys(
+            self.slots, self.keys, self.count, groups, ids, positions, inserts
         )
         return positions

@@ -93,8 +93,10 @@ class Layout:
 
     def locate_rows(self, rows: Ids) -> tuple[Ids, Ids]:
         """Return the shard and the local row of each of `rows`, which may be any int64."""
-        local_rows, offsets = np.divmod(rows, self.shard_count)
-        return (offsets + _hash_rows(local_rows)) % self.shard_count, local_rows
+        count = self.shard_count  # NumPy vectorizes the division by a scalar, but not `%`.
+        local_rows = rows // count
+        offsets = rows - local_rows * count + _hash_rows(local_rows)
+        return offsets - offsets // count * count, local_rows
 
     def get_global_rows(self, shard: int, local_rows: Ids) -> Ids:
         """Invert `locate_rows`. A result at or above the segment's row_count is padding."""

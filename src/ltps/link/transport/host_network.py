@@ -41,7 +41,7 @@ class Channel(Protocol):
     def queue_chunks(self, chunks: ChunkBatch, on_sent: SentCallback) -> None: ...
     def write_records(self) -> list[Callable[[], None]]: ...
     def read_records(self) -> Iterator[bytes | ChunkBatch]: ...
-    def announce_positions(self) -> bool: ...
+    def send_descriptors(self) -> bool: ...
 
 
 class HostNetwork:
@@ -149,6 +149,6 @@ class HostNetwork:
             for on_sent in callbacks:
                 on_sent()
         for channel in self._channels.values():
-            if not channel.announce_positions():
+            if not channel.send_descriptors():
                 timer = min(timer, now + _RETRY_INTERVAL_S)
         return timer

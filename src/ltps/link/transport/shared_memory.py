@@ -1,13 +1,15 @@
 """A reliable, ordered channel between two processes of one host.
 
-Each direction is a ring of records in shared memory. A Unix socket carries only the rings'
-positions: it wakes the reader, orders the memory accesses, and reveals the peer's exit.
+Each direction has a few slots of shared memory. The writer fills one with records at a time, and
+the reader releases it once no array refers to it. A Unix socket carries the descriptors of records
+and of released slots: it wakes the reader, orders the memory accesses, and reveals the peer's exit.
 """
 
 import mmap
 import os
 import socket
 import struct
+import weakref
 from collections import deque
 from collections.abc import Callable, Iterator
 
@@ -15,73 +17,73 @@ import numpy as np
 
 from ltps.link.interfaces import ChunkBatch, PeerId
 
-RING_SIZE = 8 << 20
-MAX_RECORD_SIZE = RING_SIZE // 4
+SLOT_SIZE = MAX_RECORD_SIZE = 1 << 20
+SLOT_COUNT = 8
+_MAX_LENT_SLOT_COUNT = SLOT_COUNT - 2
+"""The reader copies the records of further slots, so that the writer never waits for its caller."""
+_MEMORY_SIZE = SLOT_COUNT * SLOT_SIZE
 _MAP_FLAGS = mmap.MAP_SHARED | mmap.MAP_POPULATE
 _ALIGNMENT = 64
-_RECORD_HEADER = struct.Struct("<qq")
-"""The chunk count and the row size; 0 and the size for a message; or 0 and 0 for a skip."""
-_POSITIONS = struct.Struct("<qq")
-"""The sender's write position and read position. Positions never wrap."""
+_DESCRIPTOR = struct.Struct("<iii")
+"""An offset, and the chunk count and row size; `_MESSAGE` and its size; or `_RELEASE` and 0."""
+_MESSAGE, _RELEASE = 0, -1
+_MAX_PACKET_SIZE = 256 * _DESCRIPTOR.size
 
 SentCallback = Callable[[], None] | None
 
 
-def _align_position(position: int, alignment: int) -> int:
-    return -(-position // alignment) * alignment
-
-
-def _get_record_size(chunk_count: int, row_size: int) -> int:
-    size = chunk_count * (4 + row_size) if chunk_count else row_size
-    return _align_position(_RECORD_HEADER.size + size, _ALIGNMENT)
-
-
-def _map_chunks(ring: mmap.mmap, offset: int, chunk_count: int, row_size: int) -> ChunkBatch:
-    lengths = np.ndarray(chunk_count, np.int32, ring, offset)
-    offset += lengths.nbytes
-    return ChunkBatch(np.ndarray((chunk_count, row_size), np.uint8, ring, offset), lengths)
+def _map_chunks(data: np.ndarray, chunk_count: int, row_size: int) -> ChunkBatch:
+    start = 4 * chunk_count
+    payloads = data[start : start + chunk_count * row_size].reshape(chunk_count, row_size)
+    return ChunkBatch(payloads, data[:start].view(np.int32), is_local=True)
 
 
 class SharedMemoryChannel:
     def __init__(self, connection: socket.socket, local_id: PeerId) -> None:
-        """Exchange rings with the process at the other end, or raise ConnectionError."""
+        """Exchange memory with the process at the other end, or raise ConnectionError."""
         credentials = connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12)
         if (user_id := struct.unpack("iII", credentials)[1]) != os.geteuid():
             raise ConnectionError(f"the process at the socket's other end has user id {user_id}")
         self._connection = connection
-        with open(os.memfd_create("ltps-ring"), "wb") as file:
-            file.truncate(RING_SIZE)
-            self._output = mmap.mmap(file.fileno(), RING_SIZE, _MAP_FLAGS)
+        with open(os.memfd_create("ltps-channel"), "wb") as file:
+            file.truncate(_MEMORY_SIZE)
+            memory = mmap.mmap(file.fileno(), _MEMORY_SIZE, _MAP_FLAGS)
+            self._output: np.ndarray = np.ndarray(_MEMORY_SIZE, np.uint8, memory)
             socket.send_fds(connection, [local_id], [file.fileno()])
-        self.peer_id, descriptors, _, _ = socket.recv_fds(connection, len(local_id), 1)
-        if not descriptors:
+        self.peer_id, file_descriptors, _, _ = socket.recv_fds(connection, len(local_id), 1)
+        if not file_descriptors:
             raise ConnectionError("the process at the socket's other end has exited")
-        with open(descriptors[0], "rb") as file:
-            self._input = mmap.mmap(file.fileno(), RING_SIZE, _MAP_FLAGS)
+        with open(file_descriptors[0], "rb") as file:
+            self._input = mmap.mmap(file.fileno(), _MEMORY_SIZE, _MAP_FLAGS)
         self._queue: deque[tuple[bytes | ChunkBatch, SentCallback]] = deque()
-        self._write_position = self._read_position = self._announced_position = 0
-        self._needs_announcement = False
-        self._peer_positions = (0, 0)
+        self._free_offsets = list(range(0, _MEMORY_SIZE, SLOT_SIZE))
+        self._write_offset = self._write_stop = 0
+        self._unsent_descriptors = bytearray()
+        self._received_descriptors: deque[tuple[int, ...]] = deque()
+        self._input_slot: np.ndarray | None = None
+        """Every view of the slot that is being read has this array as its base."""
+        self._unreleased_slot_count = 0
+        self._released_offsets: deque[int] = deque()
+        """Appended by whichever thread drops the last view of a slot."""
 
     def close_socket(self) -> None:
         self._connection.close()
 
     def wait_for_input(self) -> bool:
-        """Block until the peer has written or read. Return False once it has exited.
+        """Block until the peer has written or released a slot. Return False once it has exited.
 
         This is the only method for another thread.
         """
         try:
-            data = self._connection.recv(_POSITIONS.size)
+            data = self._connection.recv(_MAX_PACKET_SIZE)
         except OSError:
             return False
-        if data:
-            self._peer_positions = _POSITIONS.unpack(data)
+        self._received_descriptors.extend(_DESCRIPTOR.iter_unpack(data))
         return bool(data)
 
     @property
     def has_work(self) -> bool:
-        return bool(self._queue) or self._read_position < self._peer_positions[0]
+        return bool(self._queue or self._received_descriptors)
 
     def queue_message(self, data: bytes) -> None:
         self._queue.append((data, None))
@@ -93,7 +95,7 @@ class SharedMemoryChannel:
             self._queue.append((chunks[start : start + count], on_sent if is_last else None))
 
     def write_records(self) -> list[Callable[[], None]]:
-        """Write what fits in the ring, and return the callbacks of the completed transfers."""
+        """Write what fits in the slots, and return the callbacks of the completed transfers."""
         callbacks = []
         while self._queue and self._write_record(self._queue[0][0]):
             if on_sent := self._queue.popleft()[1]:
@@ -101,50 +103,61 @@ class SharedMemoryChannel:
         return callbacks
 
     def _write_record(self, item: bytes | ChunkBatch) -> bool:
-        shape = (0, len(item)) if isinstance(item, bytes) else item.payloads.shape
-        size, position = _get_record_size(*shape), self._write_position
-        if position % RING_SIZE + size > RING_SIZE:
-            position = _align_position(position, RING_SIZE)
-        if position + size > self._peer_positions[1] + RING_SIZE:
-            return False
-        if position > self._write_position:
-            _RECORD_HEADER.pack_into(self._output, self._write_position % RING_SIZE, 0, 0)
-        _RECORD_HEADER.pack_into(self._output, position % RING_SIZE, *shape)
-        offset = position % RING_SIZE + _RECORD_HEADER.size
         if isinstance(item, bytes):
-            self._output[offset : offset + len(item)] = item
+            shape, size = (_MESSAGE, len(item)), len(item)
         else:
-            target = _map_chunks(self._output, offset, *shape)
+            shape, size = item.payloads.shape, item.payloads.nbytes + item.lengths.nbytes
+        if self._write_offset + size > self._write_stop:
+            if not self._free_offsets:
+                return False
+            self._write_offset = self._free_offsets.pop()
+            self._write_stop = self._write_offset + SLOT_SIZE
+        data = self._output[self._write_offset :][:size]
+        if isinstance(item, bytes):
+            data.data[:] = item
+        else:
+            target = _map_chunks(data, *shape)
             target.payloads[:], target.lengths[:] = item.payloads, item.lengths
-        self._write_position, self._needs_announcement = position + size, True
+        self._unsent_descriptors += _DESCRIPTOR.pack(self._write_offset, *shape)
+        self._write_offset += size + -size % _ALIGNMENT
         return True
 
     def read_records(self) -> Iterator[bytes | ChunkBatch]:
-        """Yield the new messages and chunks. Chunks are valid until the next item."""
-        while self._read_position < self._peer_positions[0]:
-            offset = self._read_position % RING_SIZE
-            chunk_count, size = _RECORD_HEADER.unpack_from(self._input, offset)
-            offset += _RECORD_HEADER.size
-            if not size:
-                self._read_position = _align_position(self._read_position, RING_SIZE)
-                continue
-            if chunk_count:
-                yield _map_chunks(self._input, offset, chunk_count, size)
+        """Yield the new messages and chunks."""
+        while self._received_descriptors:
+            offset, chunk_count, size = self._received_descriptors.popleft()
+            if chunk_count == _RELEASE:
+                self._free_offsets.append(offset)
+            elif chunk_count == _MESSAGE:
+                yield self._map_record(offset, size).tobytes()
             else:
-                yield self._input[offset : offset + size]
-            self._read_position += _get_record_size(chunk_count, size)
-        # A writer is blocked only with more than this in the ring.
-        self._needs_announcement |= self._read_position >= self._announced_position + RING_SIZE // 4
+                record_size = chunk_count * (4 + size)
+                yield _map_chunks(self._map_record(offset, record_size), chunk_count, size)
 
-    def announce_positions(self) -> bool:
+    def _map_record(self, offset: int, size: int) -> np.ndarray:
+        if self._input_slot is None or offset % SLOT_SIZE == 0:
+            self._input_slot = np.ndarray(SLOT_SIZE, np.uint8, self._input, offset)
+            weakref.finalize(self._input_slot, self._released_offsets.append, offset)
+            self._unreleased_slot_count += 1
+            self._queue_releases()
+        data = self._input_slot[offset % SLOT_SIZE :][:size]
+        return data if self._unreleased_slot_count <= _MAX_LENT_SLOT_COUNT else data.copy()
+
+    def _queue_releases(self) -> None:
+        while self._released_offsets:
+            offset = self._released_offsets.popleft()
+            self._unsent_descriptors += _DESCRIPTOR.pack(offset, _RELEASE, 0)
+            self._unreleased_slot_count -= 1
+
+    def send_descriptors(self) -> bool:
         """Wake the peer if it has anything to do. Return False if that must be tried again."""
-        if self._needs_announcement:
-            positions = _POSITIONS.pack(self._write_position, self._read_position)
+        self._queue_releases()
+        while packet := self._unsent_descriptors[:_MAX_PACKET_SIZE]:
             try:
-                self._connection.send(positions, socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
+                self._connection.send(packet, socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
             except BlockingIOError:
                 return False
             except ConnectionError:  # `wait_for_input` reports the peer's exit.
                 pass
-            self._needs_announcement, self._announced_position = False, self._read_position
+            del self._unsent_descriptors[:_MAX_PACKET_SIZE]
         return True
