@@ -127,7 +127,7 @@ def _create_peers(role: Role, count: int, sites: list[str]) -> list[Peer]:
     ]
 
 
-def _create_cluster(config: JobConfig, layout: Layout) -> LocalCluster:
+def create_cluster(config: JobConfig, layout: Layout) -> LocalCluster:
     workers = _create_peers("worker", config.cluster.worker_count, config.cluster.sites)
     servers = _create_peers("server", layout.shard_count, config.cluster.sites)
     assignment = Assignment(
@@ -159,7 +159,7 @@ def measure_sizes(config: JobConfig) -> Sizes:
     schedule = Schedule([ranker.table_optimizer, ranker.tower_optimizer], [])
     model = describe_model(ranker.model, schedule, train.INITIALIZERS, has_warm_start=False)
     layout = Layout(model, config.cluster.shard_count)
-    cluster = _create_cluster(config, layout)
+    cluster = create_cluster(config, layout)
     dense = np.zeros((layout.segments[DENSE_SEGMENT].row_count, TABLE_WIDTH), np.float32)
 
     # The values select each block's encoding, so they come from a real backward pass.

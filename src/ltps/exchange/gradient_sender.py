@@ -251,7 +251,8 @@ class GradientSender:
             chunks = concatenate_chunks(message.batches)[np.array(request.chunk_indices)]
             chunks.payloads[:, FLAGS[0]] |= RETRANSMITTED
             self._account.retransmitted_chunk_count += len(chunks)
-            self._context.outbox.add_chunks(self._receiver, chunks, Priority.GRADIENTS)
+            priority = Priority.DEFERRED_GRADIENTS if request.is_cold else Priority.GRADIENTS
+            self._context.outbox.add_chunks(self._receiver, chunks, priority)
 
     def handle_receipt(self, receipt: Receipt) -> None:
         context, account = self._context, self._account
