@@ -164,3 +164,17 @@ def test_verifier_attributes_a_miss_to_a_straggler_in_a_last_step(monkeypatch, s
     assert_finished(result)
     assert result.verification.exit_code == 3
     assert "slow, starting or absent workers" in result.verification.promises[2].notes[0]
+
+
+@pytest.mark.parametrize(
+    ("duration_s", "expected_exit_code"), [(2, ExitCode.FINISHED), (100, ExitCode.STALLED)]
+)
+def test_new_job_waits_for_stores_that_are_full(duration_s, expected_exit_code):
+    scenario = Scenario(
+        config=create_config({"job.step_count": 5, "cluster.stall_timeout_s": 6}),
+        faults=[Fault("full_disk", "server", duration_s)],
+        has_start_up_faults=True,
+    )
+    result = run_scenario(scenario)
+    assert result.outcome.exit_code == expected_exit_code
+    assert ("No space left" in result.outcome.reason) == (expected_exit_code == ExitCode.STALLED)

@@ -83,6 +83,8 @@ class StoreReport(msgspec.Struct, frozen=True):
     """The newest manifests, except those that the coordinator is known to have."""
     parts: list[tuple[CheckpointId, list[str]]]
     error: str | None = None
+    is_readable: bool = True
+    """If so, the other fields are valid, and `error` is that of a write."""
 
 
 class ServerStatus(msgspec.Struct, frozen=True):

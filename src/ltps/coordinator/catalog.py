@@ -133,11 +133,9 @@ class Catalog:
             for report in reports
             if any(key > newest_id and self._is_valid(key) for key in report.corrupt_manifest_ids)
         }
-        intact = {
-            report.store_id for report in reports if report.record or not report.error
-        } - corrupt
+        intact = {report.store_id for report in reports if report.is_readable} - corrupt
         if self.record is None:
-            is_known = not corrupt and not any(report.error for report in reports)
+            is_known = not corrupt and all(report.is_readable for report in reports)
         else:
             is_known = (self.record.base is None or self.record.base <= newest_id) and (
                 self.has_committed or quorum.intersects_every_quorum(self.record.voter_sets, intact)

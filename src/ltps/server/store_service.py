@@ -228,7 +228,9 @@ def read_store_report(
     try:
         manifests, parts = store.read_manifests(), store.list_parts()
     except STORAGE_ERRORS as error:
-        return messages.StoreReport(store.store_id, None, [], [], [], [], str(error))
+        return messages.StoreReport(
+            store.store_id, None, [], [], [], [], str(error), is_readable=False
+        )
     intact = [manifest for manifest in manifests.values() if manifest]
     unknown = [item for item in intact if known_id is None or item.checkpoint_id > known_id]
     return messages.StoreReport(
