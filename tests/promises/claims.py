@@ -45,6 +45,8 @@ class Claims(msgspec.Struct):
     """The generation, shard and step of each step that closed without a worker."""
     aggregator_losses: list[tuple[int, str, int, int]] = []
     """The generation, site, shard and step at which a lost aggregator was replaced."""
+    abandoned_messages: set[tuple[int, str, int, int]] = set()
+    """The generation, site, shard and step of each message that was discarded as `lost_server`."""
     unclosed_accounts: list[UnclosedAccount] = []
 
 
@@ -89,6 +91,8 @@ def collect_claims(output_directory: Path) -> Claims:
                 event["account"]["oldest_pending_step"],
                 event["step"],
             )
+        elif event["event"] == "message_abandoned":
+            claims.abandoned_messages.add((generation, site, shard, event["step"]))
         elif event["event"] == "aggregator_lost":
             claims.aggregator_losses.append(
                 (generation, event["source_site"], shard, event["step"])

@@ -117,6 +117,8 @@ class DeliveryChecker:
             last_step = step + self.sync.staleness_bound
             if unapplied_row_count > logged_count and self._is_retained(link, last_step + 1):
                 yield f"unlogged discard: {description} {unapplied_row_count=} {logged_count=}"
+            if (*key, step) in self.claims.abandoned_messages:
+                continue
             for name, late_count, allowed_count in self._measure_lateness(link, step, applied):
                 if late_count > allowed_count:
                     yield f"{name}: {description} {late_count=} {allowed_count=}"
