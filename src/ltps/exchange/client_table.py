@@ -46,6 +46,8 @@ class ClientTable:
             self.history.default = step + context.config.sync.staleness_bound + 1, step
         self.subscribers: set[PeerId] = set()
         self._routed: dict[PeerId, Peer] = {}
+        self._deferred_clients: list[Peer] | None = None
+        """The argument of `set_clients`, while a cold stage still needs previous clients."""
         self._departing: set[PeerId] = set()
         """Aggregators that still deliver what they accepted before their route changed."""
         self._relays: dict[PeerId, Sender] = {}
@@ -56,6 +58,11 @@ class ClientTable:
         """Serve `peers`. Steps wait for each new one, except `joining_workers`."""
         context, senders = self._context, self._receiver.senders
         previous, self._routed = self._routed, {peer.peer_id: peer for peer in peers}
+        self._deferred_clients = None
+        if self._receiver.has_cold_stage:  # Rerouted workers send its cold rows only to this hop.
+            for worker in context.assignment.workers:
+                if worker.peer_id in previous and worker.peer_id not in self._routed:
+                    self._routed[worker.peer_id], self._deferred_clients = worker, peers
         for peer_id in previous.keys() - self._routed.keys():
             if relay := self._relays.pop(peer_id, None):
                 self._record_departure(previous[peer_id].index, relay)
@@ -114,6 +121,8 @@ class ClientTable:
         history.by_index[index] = rejoin_step, absent_step
 
     def remove_departed_aggregators(self) -> None:
+        if self._deferred_clients is not None:
+            self.set_clients(self._deferred_clients, ())
         senders, open_step = self._receiver.senders, self._receiver.open_step
         if departed := [key for key in self._departing if senders[key].stop_step <= open_step]:
             for peer_id in departed:

@@ -65,6 +65,9 @@ def enforce_loss_limit(status: SiteStatus, sync: SyncSection, inbox: Inbox) -> D
     allowed_count = math.floor(sync.loss_limit * status.counts.expected)
     if status.counts.absent > allowed_count or not status.messages:
         return "absent_senders"
+    # A retired aggregator's last message has only residuals, so it cannot stand for its site.
+    if status.absent_senders and not any(item.marker.worker_count for item in status.messages):
+        return "absent_senders"
     cause: DelayCause | None = None
     if sync.get_compensation() == "rescale":
         # Each message is scaled by itself, so the limit also bounds the weight of its batch.

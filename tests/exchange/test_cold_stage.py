@@ -1,0 +1,45 @@
+"""Routes that change between the two stages of a step, on the simulated clock."""
+
+from collections import defaultdict
+
+from ltps.link.transport.faults_file import FaultRule
+from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
+from ltps.simulation.counter_oracle import CounterOracle
+from ltps.simulation.workload import CELL_REUSE_PERIOD, ROW_COUNTER_SEGMENT
+
+SETTINGS = {
+    "job.step_count": 30,
+    "cluster.shard_count": 2,
+    "cluster.server_count": 3,
+    "sync.stale_hot_rows": True,
+    "checkpoint.interval_s": 60,
+    "sync.step_deadline_ms": None,
+}
+
+
+def test_shard_waits_for_the_cold_rows_of_workers_that_get_an_aggregator(monkeypatch):
+    """Site c has one server, so its worker uses the shards directly while that restarts."""
+    check_increment, ages = CounterOracle._check_increment, defaultdict(set)
+
+    def record_age(self, closed, cell, amounts):
+        if cell[0] == ROW_COUNTER_SEGMENT:
+            origin_step = cell[1] // WorkloadOptions.counter_rows_per_step
+            ages[(closed.step - origin_step) % CELL_REUSE_PERIOD].add(closed.step)
+        check_increment(self, closed, cell, amounts)
+
+    monkeypatch.setattr(CounterOracle, "_check_increment", record_age)
+    # With this delay, shards spend most of a step in its cold stage.
+    rules = [FaultRule(source="worker", delay_ms=50)]
+    faults = [Fault("kill", "server:2", duration_s=0.5, delay_s=0.3)]
+    workload = WorkloadOptions(compute_s=0.01)
+    result = run_scenario(Scenario(0, create_config(SETTINGS), workload, rules, faults))
+    assert not result.violations
+    steps_by_role = defaultdict(list)
+    for record in result.get_records("step_closed"):
+        for group in record["messages"] if record["hop"] == "shard" else ():
+            if group["site"] == "c":
+                steps_by_role[group["sender_role"]].append(record["step"])
+    last_direct_step = max(steps_by_role["worker"])
+    assert max(steps_by_role["server"]) > last_direct_step
+    assert last_direct_step in ages.pop(0)
+    assert [step for steps in ages.values() for step in steps if step >= last_direct_step] == []
