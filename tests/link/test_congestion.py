@@ -33,6 +33,26 @@ def test_bursts_fill_a_site_link_despite_random_loss(loss, receive_capacity):
     assert network.get_overflow_fraction() < 0.005
 
 
+@pytest.mark.parametrize("previous_mbit", [200, 10_000])
+def test_irregular_short_bursts_do_not_overflow_a_site_link(previous_mbit):
+    network = VirtualNetwork(Conditions(0.1, site_mbit=previous_mbit))
+    pairs, chunks = [network.add_pair(sender_count=2) for _ in range(2)], create_chunks(230)
+    phases = [(Priority.GRADIENTS, 90), (Priority.PARAMETERS, 110)] + [(Priority.ROWS, 230)] * 2
+    for step in range(60):
+        if step == 10:
+            network.conditions.site_mbit = 200
+        if step == 30:
+            network.sent_count = network.overflow_count = 0
+        for priority, count in phases:
+            for sender, receiver in pairs:
+                sender.endpoint.send_chunks(receiver.peer.peer_id, chunks[:count], priority)
+                receiver.block(network.random.uniform(0, 0.006))
+                network.run_for(network.random.uniform(0, 0.008))
+            network.run_for(0.027)
+    assert network.sent_count > 30 * 2 * 660
+    assert network.get_overflow_fraction() < 0.01
+
+
 def test_the_rate_follows_the_capacity():
     network = VirtualNetwork(Conditions(0.02))
     results = network.start_traffic(Traffic(SATURATING_PROCESSES, 0.1, 120), site_count=2)

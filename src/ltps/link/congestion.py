@@ -4,6 +4,7 @@
 - The base rate follows the rate, until the delay equals the target.
 - A burst starts at the base rate that the start of the previous one arrived at. Later rates are
   forgotten, because they include the shares of senders that have finished.
+- Bursts that end before their feedback are limited by the delivery rate instead.
 - `RateCeiling` handles overflow that the delay does not reveal.
 """
 
@@ -34,6 +35,8 @@ _MEMORY_COUNT = 48
 _MIN_FAIR_SHARE = 0.8
 _FAIRNESS_EXPONENT = 0.3
 _DRAIN_PERIOD_S = 0.45
+_MIN_OWN_QUEUE_SIZE = 50_000
+"""With fewer bytes in the queue, a low delivery rate only shows that there was little to send."""
 
 
 class RateController(Record):
@@ -168,6 +171,14 @@ def add_delay_sample(
     elif drain_duration > 0:
         gain = min(gain, 1 / 4)  # Receivers need an empty queue to measure the base delay.
     controller.gain, controller.gain_expiry = gain, send_time + delay + 2 * max(horizon, delay)
+
+
+@jitable
+def limit_to_delivery_rate(controller: RateController, queued_size: float, max_rate: float) -> None:
+    """Apply `max_rate` if this sender's `queued_size` bytes show that it exceeded the capacity."""
+    if queued_size > _MIN_OWN_QUEUE_SIZE:
+        controller.base_rate = max(min(controller.base_rate, max_rate), MIN_RATE)
+        controller.start_rate = max(min(controller.start_rate, max_rate), MIN_RATE)
 
 
 @jitable

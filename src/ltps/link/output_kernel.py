@@ -65,7 +65,7 @@ def fill_batch(
     ring holds `unsent_count` datagrams; `output_delay`, the oldest one's age, extends timeouts.
     """
     shared, connections = link.shared, link.connections
-    shared.has_due_callback, shared.output_delay = False, output_delay
+    shared.has_due_callback, shared.output_time, shared.output_delay = False, now, output_delay
     if shared.is_output_taken:
         shared.is_output_taken = False
         shared.output_burst_count = shared.output_row_count = 0

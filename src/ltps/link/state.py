@@ -7,6 +7,7 @@ import numpy as np
 
 from ltps.link.compilation import Record, Words, jitable
 from ltps.link.credit import CreditAccount, CreditPool
+from ltps.link.delivery_rate import DeliveryRate
 from ltps.link.erasure_code import Interpolator, SymbolSet
 from ltps.link.frames import GROUP_WINDOW_SIZE, PRIORITY_COUNT, STATUS_FIELD_COUNT
 from ltps.link.path_mtu import PathMtu
@@ -125,6 +126,7 @@ class Path(Record):
     send_loss: LossCounter
     receive_loss: LossCounter
     """Cumulative."""
+    delivery_rate: DeliveryRate
     send_scheduler: Scheduler
     grant_scheduler: Scheduler
 
@@ -197,6 +199,7 @@ class SharedState(Record):
     connection_count: int
     notification_count: int
     has_due_callback: bool
+    output_time: float
     output_delay: float
     """How long datagrams currently wait in this process before they are sent."""
     is_output_taken: bool

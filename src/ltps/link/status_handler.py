@@ -4,8 +4,9 @@ import math
 
 from ltps.link.burst import BurstHeader
 from ltps.link.compilation import jitable
-from ltps.link.congestion import LOW_RATE, add_delay_sample, add_loss_sample
+from ltps.link.congestion import LOW_RATE, add_delay_sample, add_loss_sample, limit_to_delivery_rate
 from ltps.link.credit import INCAST_PEER_COUNT
+from ltps.link.delivery_rate import add_delivery_sample
 from ltps.link.frames import (
     ACK_DELAYED,
     ACK_IMMEDIATE,
@@ -105,6 +106,9 @@ def record_feedback(
             now,
         )
         add_delay_sample(controller, delay, send_time, min_rtt, now)
+        estimator, mtu = path.delivery_rate, path.send_scheduler.mtu
+        rate = add_delivery_sample(estimator, connection.index, status.largest, delay, mtu)
+        limit_to_delivery_rate(controller, rate * delay, estimator.max_rate)
     connection.acknowledged_time = burst.arrival_time - rtt - _ACK_TIMER_RESOLUTION_S
 
 

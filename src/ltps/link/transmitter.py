@@ -2,6 +2,7 @@
 
 from ltps.link.burst import MAX_BATCH_SIZE, PACKET_OVERHEAD, BatchArrays, Kind
 from ltps.link.compilation import NULL, jitable
+from ltps.link.delivery_rate import record_datagrams
 from ltps.link.frames import (
     ACK_DELAYED,
     ACK_IMMEDIATE,
@@ -78,7 +79,10 @@ def emit_datagram(
         batch.lengths[row] = size
     record_sent_size(connection.path_mtu, size, connection.last_number)
     shared.sent_count += copy_count
-    link.paths[connection.path_index].sent_bytes += (size + PACKET_OVERHEAD) * copy_count
+    path, wire_size = link.paths[connection.path_index], (size + PACKET_OVERHEAD) * copy_count
+    path.sent_bytes += wire_size
+    index, number = connection.index, connection.last_number
+    record_datagrams(path.delivery_rate, index, number, copy_count, wire_size, shared.output_time)
 
 
 @jitable
