@@ -24,6 +24,7 @@ from ltps.link.interfaces import (
     Peer,
     PeerId,
 )
+from ltps.logs.training_events import BatchesSkipped
 from ltps.tensors.alignment import allocate_rows
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, ModelSpec
@@ -137,11 +138,21 @@ class WorkerNode:
             if plane.has_steps_left and (start_time := plane.prepare_step(now)) > now:
                 return start_time
             step_start = self._start_step(plane) if plane.has_steps_left else None
+            if step_start is None and self._caller_generation != plane.context.generation:
+                self._log_final_absence(plane)
             self._caller_generation = plane.context.generation
             on_ready(step_start)
             return None
 
         self._operation = try_begin
+
+    def _log_final_absence(self, plane: WorkerExchange) -> None:
+        """A worker that rejoins with no step left gets no StepStart from which to log this."""
+        context, first_step = plane.context, plane.first_absent_step
+        if (step_count := plane.step - first_step) > 0:
+            context.events.emit(
+                BatchesSkipped(first_step, step_count, context.generation, context.identity.index)
+            )
 
     def _start_step(self, plane: WorkerExchange) -> StepStart:
         generation, checkpoint_step = plane.context.generation, self.control.checkpoint_step

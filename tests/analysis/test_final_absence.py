@@ -1,0 +1,19 @@
+"""A worker that restarts too late to compute another step, on the simulated clock."""
+
+from ltps.analysis.status import count_batches
+from ltps.simulation import Fault, Scenario, create_config, run_scenario
+from tests.analysis.synthetic_job import summarize_records
+
+STEP_COUNT = 8
+
+
+def test_report_counts_the_batches_of_a_worker_that_rejoins_after_the_last_step():
+    config = create_config({"job.step_count": STEP_COUNT, "sync.staleness_bound": STEP_COUNT})
+    result = run_scenario(Scenario(config=config, faults=[Fault("kill", "worker:1", delay_s=0.1)]))
+    assert not result.violations
+    steps = [item["step"] for item in result.get_records("worker_step") if item["partition"] == 1]
+    assert max(steps) < STEP_COUNT - 2
+    [skipped] = result.get_records("batches_skipped")
+    assert (skipped["first_step"], skipped["step_count"]) == (len(steps), STEP_COUNT - len(steps))
+    counts = count_batches(summarize_records(result.records))[1]
+    assert counts.skipped_count >= STEP_COUNT - len(steps)
