@@ -69,9 +69,12 @@ class DenseCopy:
     def _positions(self) -> Ids:
         """By global id, in a copy of all shards."""
         layout = self._context.layout
-        segment = layout.segments[DENSE_SEGMENT]
-        shards, local_rows = layout.locate_rows(np.arange(segment.row_count))
-        return shards * segment.local_row_count + local_rows
+        positions = np.empty(layout.segments[DENSE_SEGMENT].row_count, np.int64)
+        for shard, offset in self._offsets.items():
+            positions[list_dense_rows(layout, shard)] = offset + np.arange(
+                self._block_counts[shard]
+            )
+        return positions
 
     def read_values(self, dense: Values) -> None:
         """Write the rows of all shards to `dense`, in the order of their ids."""

@@ -69,7 +69,7 @@ class ProcessMain:
         """Run the process and return its exit code."""
         runtime.configure_allocator()
         if not self._launch.is_whole_cluster:
-            heap_sizes_mib = {"relay": 24 * self._launch.worker_count, "server": 64, "worker": 48}
+            heap_sizes_mib = {"relay": 24 * self._launch.worker_count, "server": 64, "worker": 96}
             runtime.reserve_heap(heap_sizes_mib.get(self._spec.role, 0))
         niceness = runtime.compute_niceness(self._launch.worker_count + self._launch.server_count)
         os.nice({"worker": niceness, "server": niceness // 2}.get(self._spec.role, 0))
@@ -145,8 +145,6 @@ class ProcessMain:
         node_outcome: Future[Outcome] = Future()
 
         def run_loop() -> None:
-            if not self._launch.is_whole_cluster:
-                runtime.reserve_heap(24)  # Each thread has its own heap.
             try:
                 outcome = process.run_node(
                     node,
