@@ -3,14 +3,17 @@
 To arm one, create the file $CRASH_DIRECTORY/NAME.process or NAME.host. The first process that
 reaches the point removes the file and sends SIGKILL to itself or to its whole process group.
 With NAME.pause, it writes its pid to $CRASH_DIRECTORY/paused and stops itself instead.
+With NAME.busy, it computes for the seconds in that file.
 """
 
+import contextlib
 import functools
 import os
 import pkgutil
 import runpy
 import signal
 import sys
+import time
 from pathlib import Path
 
 from ltps.launcher.runtime import configure_environment
@@ -57,6 +60,12 @@ HANDOVER_POINTS = {
 
 
 def crash_if_armed(name: str) -> None:
+    with contextlib.suppress(FileNotFoundError):
+        path = Path(os.environ["CRASH_DIRECTORY"]) / f"{name}.busy"
+        end_time = time.monotonic() + float(path.read_text())
+        path.unlink()
+        while time.monotonic() < end_time:
+            pass
     for scope, pid in (("process", os.getpid()), ("host", -os.getpgrp()), ("pause", os.getpid())):
         try:
             (Path(os.environ["CRASH_DIRECTORY"]) / f"{name}.{scope}").unlink()

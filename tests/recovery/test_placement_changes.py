@@ -14,6 +14,7 @@ from tests.recovery.support import (
     wait_for_placement,
     write_job,
 )
+from tests.recovery.test_checkpoint_phases import start_job
 from tests.recovery.test_hosts import start_sites
 from tests.support.jobs import run_ltps
 
@@ -47,6 +48,17 @@ def test_sigterm_of_a_host_moves_its_shard_without_a_rollback(jobs):
     stop_job(job)
     assert len(job.read_events("server_drained")) == 1
     assert len(job.read_events("generation_started")) == 1
+
+
+def test_server_that_computes_for_several_failure_timeouts_is_not_lost(jobs):
+    job = start_job(jobs, EXACT)
+    (trigger := jobs.directory / "copy_sent.busy").write_text("12")
+    run_ltps("drain", job.output_directory, "server:1")
+    stop_job(job)
+    assert not trigger.exists()
+    assert job.read_events("node_lost", name="server:1") == []
+    assert len(job.read_events("generation_started")) == 1
+    assert_states_match_reference(job)
 
 
 def test_throttled_server_is_named_and_loses_its_work(jobs):

@@ -169,8 +169,8 @@ class SessionProbe(Message, frozen=True):
     leader_time: float
 
 
-class WorkersBlocked(Message, frozen=True):
-    """A launcher's workers that are running, but cannot send: their scripts hold the GIL."""
+class ProcessesBlocked(Message, frozen=True):
+    """A launcher's workers whose scripts hold the GIL, and its overloaded servers."""
 
     peer_ids: list[PeerId]
 

@@ -64,12 +64,14 @@ class FailureDetector:
             member.last_echo = max(member.last_echo, probe.leader_time)
             member.round_trip_s = self._clock.now - probe.leader_time
 
-    def handle_blocked_workers(self, report: messages.WorkersBlocked) -> None:
-        """Count the launcher's report as a heartbeat of each worker that it names."""
+    def handle_blocked_processes(self, report: messages.ProcessesBlocked) -> None:
+        """Count the launcher's report as a heartbeat of each process that it names."""
         for peer_id in report.peer_ids:
             if (member := self._members.get(peer_id)) and member.is_responsive:
                 member.last_heard = member.last_echo = self._clock.now
                 member.is_script_waiting = False
+                if member.peer.role == "server":  # Its unanswered probes show no partition.
+                    member.responsive_since = self._clock.now
 
     def update_responsiveness(self) -> dict[Member, str | None]:
         """Return the members that changed, with the reason for each that became unresponsive."""

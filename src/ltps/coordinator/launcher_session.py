@@ -46,8 +46,8 @@ class CoordinatorClient(SessionNode):
     def __init__(self, context: NodeContext, is_collector: bool = False) -> None:
         super().__init__(context, "launcher", is_collector)
         self.drain_result: DrainEnded | None = None
-        self.blocked_workers: list[PeerId] = []
-        """Set by the owner: the workers that are running, although their event loops are not."""
+        self.blocked_processes: list[PeerId] = []
+        """Set by the owner: the processes that are running, although their event loops are not."""
         self.keeps_best_checkpoint = False
         """Set by the owner, which then answers each `score` with `acknowledge_score`."""
         self.score: CheckpointScored | None = None
@@ -139,7 +139,7 @@ class CoordinatorClient(SessionNode):
         self._exchange.handle_message(source, message)
 
     def _handle_tick(self) -> None:
-        self._report_blocked_workers()
+        self._report_blocked_processes()
         clock = self._clock
         self._exchange.expire_downloads(clock.tick_interval_s, 3 * clock.failure_timeout_s)
         if self.saved_step is not None:
@@ -156,10 +156,10 @@ class CoordinatorClient(SessionNode):
         ):
             self._finish_download(None, "the job has ended and no coordinator answers")
 
-    def _report_blocked_workers(self) -> None:
-        peer_ids = self.blocked_workers
+    def _report_blocked_processes(self) -> None:
+        peer_ids = self.blocked_processes
         for start in range(0, len(peer_ids), _PEER_IDS_PER_DATAGRAM):
-            report = messages.WorkersBlocked(peer_ids[start : start + _PEER_IDS_PER_DATAGRAM])
+            report = messages.ProcessesBlocked(peer_ids[start : start + _PEER_IDS_PER_DATAGRAM])
             if self._leader:
                 self._network.send_unreliable(self._leader, report)
 

@@ -73,8 +73,8 @@ class Coordinator:
         membership = job.cluster.membership
         if isinstance(message, messages.SessionProbe):
             membership.detector.handle_probe(source, message)
-        elif isinstance(message, messages.WorkersBlocked):
-            membership.detector.handle_blocked_workers(message)
+        elif isinstance(message, messages.ProcessesBlocked):
+            membership.detector.handle_blocked_processes(message)
         elif not isinstance(message, messages.Heartbeat):
             job.handle_message(source, message)
             self._has_input = True

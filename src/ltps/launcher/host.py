@@ -156,7 +156,7 @@ class HostLauncher:
         self._scores.poll_scores()
         for process in self._supervisor.wait_for_exits(POLL_INTERVAL_S):
             self._handle_exit(process)
-        self._client.blocked_workers = self._supervisor.find_blocked_workers()
+        self._client.blocked_processes = self._supervisor.find_blocked_processes()
 
     def _handle_exit(self, process: Process) -> None:
         spec, role, reason = process.spec, process.spec.role, process.describe_exit()

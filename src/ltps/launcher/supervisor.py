@@ -1,5 +1,6 @@
 """Starts a host's processes, follows their reports and restarts the ones that die."""
 
+import math
 import signal
 import time
 from collections.abc import Mapping
@@ -36,7 +37,9 @@ MAX_CRASH_COUNT = 5
 HANG_TIMEOUT_COUNT = 10
 """Failure timeouts after which a process whose event loop does not run is killed."""
 BLOCKED_TIMEOUT_COUNT = 0.65
-"""Failure timeouts without a report after which a worker's event loop counts as blocked."""
+"""Failure timeouts without a report after which an event loop counts as blocked."""
+PROGRESS_TIMEOUT_COUNT = 0.25
+"""Failure timeouts without CPU time after which a blocked server no longer counts as running."""
 END_TIMEOUT_COUNT = 3
 """Failure timeouts that a worker has to learn of the job's end."""
 
@@ -54,6 +57,10 @@ class Process:
     has_job_ended: bool = False
     poll_time: float | None = None
     """When the event loop last ran; None before its start."""
+    cpu_sample: tuple[float, float] | None = None
+    """Of a server whose event loop is blocked: its `poll_time`, and that thread's CPU time."""
+    progress_time: float = -math.inf
+    """When the CPU time of `cpu_sample` last grew."""
     kill_reason: str | None = None
     job_stop_reason: str | None = None
     outcome: Outcome | None = None
@@ -71,6 +78,14 @@ class Process:
         except psutil.NoSuchProcess:
             return True
         return status in (psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP, psutil.STATUS_ZOMBIE)
+
+    def read_main_thread_time(self) -> float:
+        """Return the main thread's CPU time in seconds, or 0 if the process has exited."""
+        try:
+            threads = psutil.Process(self.pid).threads()
+        except psutil.NoSuchProcess:
+            return 0.0
+        return sum(item.user_time + item.system_time for item in threads if item.id == self.pid)
 
     def describe_exit(self) -> str:
         if self.outcome:
@@ -181,13 +196,29 @@ class Supervisor:
                 self._fork_servers[process.spec.role].kill_process(name)
         return exited
 
-    def find_blocked_workers(self) -> list[PeerId]:
-        """Return the workers that cannot send heartbeats because their scripts hold the GIL."""
+    def find_blocked_processes(self) -> list[PeerId]:
+        """Return the processes that are running, but cannot send heartbeats."""
         return [
             process.peer_id
             for process in self.running.values()
-            if process.peer_id and self._is_blocked_worker(process)
+            if process.peer_id
+            and (self._is_blocked_worker(process) or self._is_overloaded_server(process))
         ]
+
+    def _is_overloaded_server(self, process: Process) -> bool:
+        """Return whether a server's event loop is in a long iteration, and still uses CPU time.
+
+        The process state is no evidence: a throttled process is stopped most of the time.
+        """
+        clock, poll_time = self._clock, process.poll_time
+        if process.spec.role != "server" or poll_time is None:
+            return False
+        if clock.has_elapsed(poll_time, BLOCKED_TIMEOUT_COUNT):
+            previous, cpu_s = process.cpu_sample, process.read_main_thread_time()
+            process.cpu_sample = poll_time, cpu_s
+            if previous and previous[0] == poll_time and previous[1] < cpu_s:
+                process.progress_time = clock.now
+        return not clock.has_elapsed(process.progress_time, PROGRESS_TIMEOUT_COUNT)
 
     def _is_blocked_worker(self, process: Process) -> bool:
         return (
