@@ -4,7 +4,7 @@ import pytest
 
 from ltps.coordinator.slow_servers import SlowServerDetector
 from ltps.link.transport.faults_file import FaultRule
-from ltps.simulation import Scenario, Simulation, create_config
+from ltps.simulation import Fault, Scenario, Simulation, create_config
 from ltps.simulation.scenario import create_site_links
 from ltps.simulation.workload import WorkloadOptions
 
@@ -58,6 +58,38 @@ def test_lack_of_cpu_time_counts_only_against_faster_servers(names, expected):
     for name in names:
         throttle_server(simulation, name)
     assert_detections(simulation, expected)
+
+
+@pytest.mark.parametrize("victim", [None, "coordinator", "target"])
+def test_saturated_server_pauses_its_shard_during_a_long_copy(monkeypatch, victim):
+    simulation = start_simulation()
+    throttle_server(simulation, "server:1")
+
+    def run_until_event(event: str) -> dict:
+        start = len(simulation.records)
+
+        def find_records() -> list[dict]:
+            return [item for item in simulation.records[start:][-8:] if item["event"] == event]
+
+        assert simulation.scheduler.run_until(find_records, 20)
+        return find_records()[0]
+
+    target = run_until_event("handover_started")["target"]
+    with monkeypatch.context() as patch:
+        process = simulation.cluster.select_slots(target)[0].process
+        patch.setattr(process, "_draw_task_delay", lambda: 1.0)
+        assert run_until_event("shard_paused")["node"] == "server:1"
+        simulation.scheduler.run_until(lambda: False, 0.8)
+        steps = (
+            source := simulation.cluster.select_slots("server:1")[0].process.node
+        ).data_plane.get_steps()
+        simulation.scheduler.run_until(lambda: False, 0.5)
+        assert source.data_plane.get_steps() == steps
+    if victim:
+        simulation.faults.inject_fault(Fault("kill", target if victim == "target" else victim))
+    result = simulation.run()
+    assert result.violations == []
+    assert len(result.get_records("generation_started")) == 1 + (victim == "target")
 
 
 @pytest.mark.parametrize("direction", ["source", "destination"])

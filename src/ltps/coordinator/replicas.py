@@ -35,8 +35,12 @@ def list_replicas(servers: list[Member], checkpoint_id: CheckpointId) -> dict[st
 
 
 def sort_replicas(stores: Stores, reader: Member) -> list[Replica]:
-    """Return the replicas in `stores`, nearest to `reader` first."""
+    """Return the replicas in `stores`, nearest to `reader` first.
+
+    Another server that is slow or drained comes last: its link is needed for its handovers.
+    """
     nearest = sorted(stores.items(), key=lambda item: -_get_proximity(item[1], reader))
+    nearest.sort(key=lambda item: bool(item[1].exclusion) and item[1] is not reader)
     return [Replica(member.peer, store_id) for store_id, member in nearest]
 
 

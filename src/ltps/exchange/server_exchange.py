@@ -133,6 +133,9 @@ class ServerExchange:
             owned.service.clients.set_clients(clients, joining_workers)
         self._hops = [*self._aggregators.values(), *self._shards.values()]
 
+    def has_aggregator_for(self, server: Peer) -> bool:
+        return any(self.assignment.shard_servers[shard] == server for shard in self._aggregators)
+
     def get_steps(self) -> dict[int, int]:
         return {index: shard.version for index, shard in self._shards.items()}
 

@@ -127,6 +127,13 @@ class HandoverCancelled(Event, tag="handover_cancelled"):
     reason: str
 
 
+class ShardPaused(Event, tag="shard_paused"):
+    """A slow owner stops the shard's steps for a while, to leave its CPU time to the handover."""
+
+    generation: int
+    shard: int
+
+
 class ShardFrozen(Event, tag="shard_frozen"):
     """The owner stopped the shard at version `step`, and sends its last changes."""
 

@@ -13,12 +13,18 @@ from ltps.checkpoint.parts import encode_shard_part, load_shard_part
 from ltps.checkpoint.replication import RANGE_SIZE, WINDOW_RANGE_COUNT, MemorySink
 from ltps.checkpoint.tensor_stream import PieceReader
 from ltps.control import placement_messages as messages
-from ltps.control.clock import ActiveClock
+from ltps.control.clock import ActiveClock, get_hang_timeout
 from ltps.exchange.assignment import Assignment
 from ltps.exchange.server_exchange import ServerExchange
 from ltps.exchange.update_log import UpdateLog
 from ltps.link.interfaces import Message, NodeContext, PeerId, Priority
-from ltps.logs.control_events import ShardActivated, ShardFrozen, ShardReleased, ShardStaged
+from ltps.logs.control_events import (
+    ShardActivated,
+    ShardFrozen,
+    ShardPaused,
+    ShardReleased,
+    ShardStaged,
+)
 from ltps.server.checkpointing import PartCreator
 from ltps.tensors.layout import Layout
 from ltps.tensors.shard_state import ShardState
@@ -27,6 +33,9 @@ _MAX_ROUND_COUNT = 8
 _MIN_SHRINK_FACTOR = 0.9
 """Another round is worthwhile only if it is smaller than the previous one by this factor."""
 _COPY_TIMEOUT_COUNT = 5
+_SATURATED_FRACTION = 0.85
+_RUN_TIMEOUT_COUNT, _PAUSE_TIMEOUT_COUNT = 0.5, 5
+"""Failure timeouts for which the shard of a saturated source runs and pauses in turn."""
 
 
 @dataclass
@@ -51,7 +60,8 @@ class OutgoingHandover:
         self._activity_time = host.clock.now
         self._unacknowledged_count = self._round_count = self._round_size = 0
         self._pieces: Iterator[messages.HandoverData] = iter(())
-        self._has_requested_freeze = self._has_failed = False
+        self._has_requested_freeze = self._has_failed = self._is_paused = False
+        self._period_start = host.clock.now, host.context.network.get_busy_time()
         state = host.exchange.states[handover.shard]
         self._changes = state.track_changes()
         host.context.network.add_peer(handover.target)
@@ -71,6 +81,8 @@ class OutgoingHandover:
 
     def advance_copy(self) -> None:
         host, shard = self._host, self._handover.shard
+        if self._handover.is_urgent and not self._has_requested_freeze:
+            self._throttle_steps()
         if self._has_failed:
             return
         if self._unacknowledged_count:
@@ -88,8 +100,27 @@ class OutgoingHandover:
 
     def resume_shard(self) -> None:
         self._host.exchange.set_update_log(self._handover.shard, None)
-        if self._has_requested_freeze:
+        if self._has_requested_freeze or self._is_paused:
             self._host.exchange.resume_shard(self._handover.shard)
+
+    def _throttle_steps(self) -> None:
+        """Pause the shard for a while if its steps leave the copy no CPU time."""
+        host, shard = self._host, self._handover.shard
+        clock, busy_s = host.clock, host.context.network.get_busy_time()
+        elapsed_s = clock.now - self._period_start[0]
+        timeout_count = _PAUSE_TIMEOUT_COUNT if self._is_paused else _RUN_TIMEOUT_COUNT
+        max_period_s = get_hang_timeout(host.context.config) / 4
+        if elapsed_s < min(timeout_count * clock.failure_timeout_s, max_period_s):
+            return
+        is_saturated = busy_s - self._period_start[1] > _SATURATED_FRACTION * elapsed_s
+        self._period_start = clock.now, busy_s
+        if self._is_paused:
+            self._is_paused = False
+            host.exchange.resume_shard(shard)
+        elif is_saturated and not (self._has_failed or host.part_creator.is_awaiting_shard(shard)):
+            self._is_paused = True
+            host.context.events.emit(ShardPaused(self._handover.generation, shard))
+            host.exchange.freeze_shard(shard, lambda exchange_state: None)
 
     def _send_last_round(self, exchange_state: bytes) -> None:
         host, shard = self._host, self._handover.shard
@@ -127,16 +158,22 @@ class OutgoingHandover:
         self, data: Iterable[Buffer], frozen: messages.FrozenState | None, checksum: int | None
     ) -> None:
         self._round_count, self._round_size = self._round_count + 1, 0
-        self._activity_time = self._host.clock.now
+        self._activity_time, self._priority = self._host.clock.now, self._choose_priority()
         self._pieces = _split_round(self._handover, data, frozen, checksum)
         self._send_pieces()
 
+    def _choose_priority(self) -> Priority:
+        if self.freeze_time is not None:
+            return Priority.PARAMETERS
+        # Bulk traffic may be slower than the changes. But at the priority of cold gradients, a
+        # round would hold up those for the target until its end.
+        is_bulk = self._round_count == 1 or self._host.exchange.has_aggregator_for(
+            self._handover.target
+        )
+        return Priority.BULK if is_bulk else Priority.DEFERRED_GRADIENTS
+
     def _send_pieces(self) -> None:
         """Encode on the event loop: the executor may be waiting for the very disk that is slow."""
-        # Bulk traffic is capped below the rate at which steps can change rows.
-        is_bulk = self._round_count == 1 and not self._handover.is_urgent
-        priority = Priority.BULK if is_bulk else Priority.DEFERRED_GRADIENTS
-        priority = priority if self.freeze_time is None else Priority.PARAMETERS
         try:
             while self._unacknowledged_count < WINDOW_RANGE_COUNT and (
                 piece := next(self._pieces, None)
@@ -144,7 +181,7 @@ class OutgoingHandover:
                 self._unacknowledged_count += 1
                 self._round_size += len(piece.data)
                 self._host.context.network.send_message(
-                    self._handover.target.peer_id, piece, priority
+                    self._handover.target.peer_id, piece, self._priority
                 )
         except CheckpointError as error:
             self._report_failure(str(error))
