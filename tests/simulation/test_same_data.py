@@ -82,3 +82,18 @@ def test_overweighted_batch_is_found(monkeypatch):
 def test_training_without_a_site_is_found(monkeypatch):
     monkeypatch.setattr(WorkerControl, "must_wait_for_readers", lambda *_: False)
     assert_violation(SITE_OUTAGE, "no batch of partitions [2] had a reader")
+
+
+@pytest.mark.parametrize("stop_step", [0, 3])
+def test_finished_worker_that_restarts_before_a_rollback_was_not_missed(stop_step):
+    scenario = Scenario(
+        workload=WorkloadOptions(stop_steps=(40, 40, stop_step)),
+        faults=[
+            Fault("pause", "server:0", 2, delay_s=1.5),
+            Fault("kill", "worker:2", 0.01),
+        ],
+    )
+    result = run_scenario(scenario)
+    events = [item for item in result.get_records("readers_changed") if item["generation"] == 1]
+    assert events[-1]["absent"] == {"c": [2]}
+    assert not result.violations

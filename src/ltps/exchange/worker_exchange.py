@@ -19,6 +19,7 @@ from ltps.exchange.upstream import Upstream
 from ltps.exchange.worker_gradient import Gradient
 from ltps.link.interfaces import ChunkBatch, Message, PeerId
 from ltps.logs.exchange_events import DiscardReason, GradientDiscarded, StepsSkipped, WorkerStep
+from ltps.logs.training_events import DataEnded
 from ltps.tensors.layout import Ids, Values
 from ltps.tensors.model import Hyperparameters
 from ltps.tensors.shard_state import can_split_step
@@ -291,6 +292,7 @@ class WorkerExchange:
         """Tell every hop that this worker pushes no further step."""
         if self._upstream.next_step is not None and self._upstream.stop_step is None:
             self._stop_step = self.step
+            self.context.events.emit(DataEnded(self.context.generation, self.step))
             self._send_cold_message()
             self._upstream.announce_leave(self.step)
 

@@ -39,6 +39,13 @@ class BatchesSkipped(Event, tag="batches_skipped"):
     partition: int | None = None
 
 
+class DataEnded(Event, tag="data_ended"):
+    """A worker pushes neither `step` nor any later step of the generation."""
+
+    generation: int
+    step: int
+
+
 class ReadersChanged(Event, tag="readers_changed"):
     """The coordinator's view of the unfinished partitions, until the generation's next such event.
 

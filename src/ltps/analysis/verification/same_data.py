@@ -11,7 +11,7 @@ from ltps.analysis.verification.history import History, ProcessLog
 from ltps.analysis.verification.masks import create_mask, list_indices
 from ltps.logs.base import Event
 from ltps.logs.exchange_events import StepClosed, StepsSkipped, WorkerStep
-from ltps.logs.training_events import BatchesSkipped, ReadersChanged
+from ltps.logs.training_events import BatchesSkipped, DataEnded, ReadersChanged
 
 WEIGHT_TOLERANCE = 1.01
 MIN_UNREAD_STEP_COUNT = 8
@@ -36,6 +36,8 @@ class _Generation:
     steps: dict[int, _Step] = field(default_factory=lambda: defaultdict(_Step))
     last_steps: dict[int, int] = field(default_factory=dict)
     """By worker."""
+    stop_steps: dict[int, int] = field(default_factory=dict)
+    """By worker: the first step for which it had no data."""
     readers: ReadersChanged | None = None
     divisors: dict[int, str] = field(default_factory=dict)
     """A step that used each divisor."""
@@ -62,6 +64,10 @@ class SameDataCheck(PromiseCheck):
             self._skipped_counts[log.header.site] += event.step_count
             if isinstance(event, StepsSkipped):
                 self._advance_worker(log, event.generation, event.first_step, event.step_count)
+        elif isinstance(event, DataEnded):
+            stop_steps = self._generations[event.generation].stop_steps
+            worker = parse_node_index(log.node)
+            stop_steps[worker] = min(event.step, stop_steps.get(worker, event.step))
         elif isinstance(event, ReadersChanged):
             self._check_readers(event)
 
@@ -146,7 +152,11 @@ class SameDataCheck(PromiseCheck):
             window = [*window, step] if is_short and (step.own_readers or step.substitutes) else []
             if len(window) < settings.sync.staleness_bound + MIN_UNREAD_STEP_COUNT:
                 continue
-            unfinished_mask = absent_mask | create_mask(
+            # A finished worker that restarts is absent until it finds the end of its data again.
+            finished_mask = create_mask(
+                (worker, worker) for worker, stop in generation.stop_steps.items() if stop <= index
+            )
+            unfinished_mask = absent_mask & ~finished_mask | create_mask(
                 (worker, worker) for worker, last in generation.last_steps.items() if last > index
             )
             read_mask = self._find_read_partitions(window, settings.data.scope)
