@@ -3,6 +3,8 @@ import pytest
 
 from ltps.analysis.status import find_bias, find_current_bias
 from ltps.analysis.summary import JobSummary
+from ltps.link.transport.faults_file import FaultRule
+from ltps.simulation import Scenario, WorkloadOptions, create_config, run_scenario
 from tests.analysis.synthetic_job import SyntheticJob, create_loss_matrix, summarize_records
 
 SITE_C_WORKERS = slice(8, 12)
@@ -132,3 +134,22 @@ def test_unbiased_job_has_no_finding_at_any_time(name, seed):
         if record["event"] == "checkpoint_saved":
             findings += find_current_bias(summary)
     assert findings + find_bias(summary, summary.delivery) == []
+
+
+def test_reordering_does_not_make_the_last_workers_of_a_step_lossy():
+    settings = {
+        "cluster.worker_count": 6,
+        "job.step_count": 120,
+        "checkpoint.interval_s": 100,
+        "sync.loss_limit": 0.3,
+        "transport.encoding": "fp32",
+        "transport.error_correction": False,
+    }
+    scenario = Scenario(
+        config=create_config(settings),
+        rules=[FaultRule(drop=0.1, reorder=0.12), FaultRule(source="worker:4", drop=0.15)],
+        workload=WorkloadOptions(weight_row_count=200, lag_factors={1: 1.2, 3: 1.2}),
+    )
+    summary = summarize_records(run_scenario(scenario).records)
+    findings = find_bias(summary, summary.delivery)
+    assert [(item.subject, item.cause) for item in findings] == [("worker:4", "network_loss")]

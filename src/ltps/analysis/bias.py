@@ -27,6 +27,8 @@ MIN_PERSISTENCE = 0.75
 MIN_WINDOW_BUCKET_COUNT = 8
 MIN_OVERFLOW_SHARE = 0.01
 """Of a link's excess loss. The kernel counts up to 64 coalesced datagrams as one overflow."""
+MIN_DATAGRAM_LOSS_SHARE = 0.25
+"""Of a worker's excess chunk loss. Its datagrams include small ones, which a full queue spares."""
 MIN_SLOW_EXCESS_FRACTION = 0.25
 MIN_SLOW_EXCESS_MS = 20.0
 """A worker is slow if its script time exceeds the median worker's by both."""
@@ -131,9 +133,11 @@ def detect_bias(
         ]
         workers += [worker for worker in late_workers if worker not in workers]
         for worker in workers:
-            if worker.name not in slow_names:
-                cause: BiasCause = "slow_worker" if worker in late_workers else "network_loss"
-                groups[worker.name, cause].append(worker)
+            if worker not in late_workers:
+                if _has_lost_datagrams(series.sent_datagrams, worker, site_workers):
+                    groups[worker.name, "network_loss"].append(worker)
+            elif worker.name not in slow_names:
+                groups[worker.name, "slow_worker"].append(worker)
         if explained := sum(worker.excess_fraction for worker in workers) / len(site_workers):
             links = [
                 link
@@ -173,6 +177,22 @@ def _is_socket_overflow(sockets: StepSeries, link: _Outlier) -> bool:
     samples = sockets.select_values(server, link.steps) or sockets.select_last_value(server)
     fraction = statistics.median([divide_or_zero(*sample) for sample in samples] or [0])
     return fraction >= MIN_OVERFLOW_SHARE * link.excess_fraction
+
+
+def _has_lost_datagrams(datagrams: StepSeries, worker: _Outlier, site_workers: list[str]) -> bool:
+    """Return False if acknowledgments show that the worker's missing chunks were only late.
+
+    A step closes on its last worker's end marker, and so without the chunks that this overtook.
+    """
+    fractions = {
+        name: datagrams.get_ratio(name, worker.steps)
+        for name in site_workers
+        if any(total_count for _, total_count in datagrams.select_values(name, worker.steps))
+    }
+    if (fraction := fractions.pop(worker.name, None)) is None or not fractions:
+        return True
+    excess_fraction = fraction - statistics.median_low(fractions.values())
+    return excess_fraction >= MIN_DATAGRAM_LOSS_SHARE * worker.excess_fraction
 
 
 def _select_individual_outliers(

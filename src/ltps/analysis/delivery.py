@@ -3,6 +3,7 @@
 import msgspec
 
 from ltps.analysis.series import StepSeries
+from ltps.logs.link_events import TransportCounters
 
 _LINK_SEPARATOR = " -> "
 _MIN_BUCKET_WIDTH = 5
@@ -15,6 +16,18 @@ def format_link(source: str, destination: str) -> str:
 def parse_link(name: str) -> tuple[str, str]:
     source, _, destination = name.rpartition(_LINK_SEPARATOR)
     return source, destination
+
+
+def count_overflows(counters: TransportCounters) -> tuple[int, int]:
+    """Return the datagrams that the receive buffer dropped, and all that reached it."""
+    overflow_count = counters.socket_overflow_count
+    return overflow_count, overflow_count + counters.received_datagram_count
+
+
+def count_lost_datagrams(counters: TransportCounters) -> tuple[int, int]:
+    """Return the sent datagrams that never arrived, and all that acknowledgments cover."""
+    lost_count = sum(counters.lost_datagrams_by_site.values())
+    return lost_count, lost_count + sum(counters.acknowledged_datagrams_by_site.values())
 
 
 def _create_history_series() -> StepSeries:
@@ -34,11 +47,13 @@ class DeliverySeries(msgspec.Struct):
     """Skipped steps, by worker."""
     script_times: StepSeries = msgspec.field(default_factory=_create_history_series)
     """(milliseconds in the script, step count) by worker."""
+    sent_datagrams: StepSeries = msgspec.field(default_factory=_create_history_series)
+    """Datagrams that never arrived, by worker or relay, spread over the counters' steps."""
 
 
 def create_delivery_history() -> DeliverySeries:
-    return DeliverySeries(*(_create_history_series() for _ in range(5)))
+    return DeliverySeries(*(_create_history_series() for _ in range(6)))
 
 
 def create_recent_delivery() -> DeliverySeries:
-    return DeliverySeries(*(StepSeries(_MIN_BUCKET_WIDTH, 12, is_sliding=True) for _ in range(5)))
+    return DeliverySeries(*(StepSeries(_MIN_BUCKET_WIDTH, 12, is_sliding=True) for _ in range(6)))

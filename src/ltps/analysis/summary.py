@@ -14,6 +14,8 @@ from ltps.analysis.data_coverage import DataAccount, PartitionCounts, describe_u
 from ltps.analysis.degraded_links import DegradedLink
 from ltps.analysis.delivery import (
     DeliverySeries,
+    count_lost_datagrams,
+    count_overflows,
     create_delivery_history,
     create_recent_delivery,
     format_link,
@@ -169,7 +171,7 @@ class JobSummary(MetricSummary, msgspec.Struct):
                 self.add_metrics(event)
             case exchange_events.GradientForwarded() | exchange_events.AccountClosed():
                 self._add_account(process, event.generation, event.shard, event.account)
-            case exchange_events.StepDelayed():
+            case exchange_events.StepDelayed() if event.hop != "relay":
                 self.delayed_steps.add(event.generation, event.step)
                 self._get_shard(event.shard).delayed_steps.add(event.generation, event.step)
             case TransportCounters():
@@ -327,6 +329,7 @@ class JobSummary(MetricSummary, msgspec.Struct):
         node, script_ms = process.header.node, get_script_ms(event)
         if process.generation != event.generation:
             self._get_partition(process).site = process.header.site
+            process.counters_step = event.step
         process.generation, process.step = event.generation, event.step
         process.is_flushed = event.is_flush
         partition = self.data.get_partition(event.partition)
@@ -392,18 +395,23 @@ class JobSummary(MetricSummary, msgspec.Struct):
                 self.recent_delivery.worker_steps.add_pair(step, worker, 1, 1)
 
     def _add_counters(self, process: ProcessSummary, event: TransportCounters) -> None:
-        overflow_count, received_count = event.socket_overflow_count, event.received_datagram_count
-        if process.counters:
-            overflow_count -= process.counters.socket_overflow_count
-            received_count -= process.counters.received_datagram_count
-        process.counters = event
-        if process.header.node.startswith("server:"):
-            steps = range(min(process.counters_step, process.step), process.step + 1)
-            process.counters_step = steps.stop
-            counts = (overflow_count / len(steps), (overflow_count + received_count) / len(steps))
-            for series in self._get_delivery_series(process):
-                for step in steps:
-                    series.sockets.add_pair(step, process.header.node, *counts)
+        node = process.header.node
+        previous, process.counters = process.counters, event
+        if not node.startswith(("server:", "worker:", "relay:")):
+            return
+        is_server = node.startswith("server:")
+        count_datagrams = count_overflows if is_server else count_lost_datagrams
+        steps = range(min(process.counters_step, process.step), process.step + 1)
+        process.counters_step = steps.stop
+        previous_counts = count_datagrams(previous) if previous else (0, 0)
+        failed_count, total_count = (
+            (count - previous_count) / len(steps)
+            for count, previous_count in zip(count_datagrams(event), previous_counts, strict=True)
+        )
+        for delivery in self._get_delivery_series(process):
+            series = delivery.sockets if is_server else delivery.sent_datagrams
+            for step in steps:
+                series.add_pair(step, node, failed_count, total_count)
 
     def _add_link_event(self, process: ProcessSummary, event: exchange_events.LinkEvent) -> None:
         link = self.degraded_links.setdefault(
