@@ -9,7 +9,7 @@ from ltps.exchange.chunk_writer import Bucket, ChunkWriter
 from ltps.exchange.chunks import ChunkKind, MessageKey, concatenate_chunks
 from ltps.exchange.stripes import ANY_ID
 from ltps.link.interfaces import ChunkBatch
-from ltps.tensors.codec import ADAPTIVE, BF16, FP32, INT4, INT8, INT16, ZERO, find_finite_rows
+from ltps.tensors.codec import ADAPTIVE, BF16, FP32, INT4, INT6, INT8, INT16, ZERO, find_finite_rows
 from tests.exchange.support import GENERATION, create_context, decode_chunks
 
 
@@ -31,7 +31,7 @@ def round_values(values, encoding, seed=0):
     ids=st.lists(st.integers(0, 300) | st.integers(-(2**63), 2**63 - 1), min_size=1, max_size=200),
     width=st.integers(1, 64),
     chunk_size=st.integers(400, 9000),
-    encoding=st.sampled_from([FP32, BF16, INT16, INT8, INT4]),
+    encoding=st.sampled_from([FP32, BF16, INT16, INT8, INT6, INT4]),
 )
 def test_chunks_round_trip_with_any_int64_ids(ids, width, chunk_size, encoding):
     context, ids = create_context(width=width, chunk_size=chunk_size), np.array(ids, np.int64)
@@ -42,7 +42,7 @@ def test_chunks_round_trip_with_any_int64_ids(ids, width, chunk_size, encoding):
     assert key == MessageKey(ChunkKind.GRADIENT, GENERATION, 300, 100_000)
     assert chunks.lengths.max() <= chunk_size
     assert np.array_equal(decoded_ids, ids)
-    if divisor := {INT16: 64_000, INT8: 251, INT4: 13.8}.get(encoding):
+    if divisor := {INT16: 64_000, INT8: 251, INT6: 61, INT4: 13.8}.get(encoding):
         limits = abs(values).max(axis=1, keepdims=True) / divisor
         assert (abs(decoded[:, :width] - values) <= limits).all()
     else:
@@ -88,19 +88,20 @@ def test_collector_keeps_one_copy_and_counts_first_transmissions():
     assert len(decode_chunks(context, concatenate_chunks(collector.batches))[1]) == 25
 
 
-def test_stochastic_int4_is_unbiased_and_keeps_the_largest_value():
-    values = np.tile(np.float32([1.003, 0.01, -0.05, 0.3, 0]), (20_000, 1))
-    decoded = round_values(values, INT4, seed=12345)
+@pytest.mark.parametrize(("encoding", "width"), [(INT4, 5), (INT6, 4)])
+def test_stochastic_rounding_is_unbiased_and_keeps_the_largest_value(encoding, width):
+    values = np.tile(np.float32([1.003, 0.01, -0.05, 0.3, 0][:width]), (20_000, 1))
+    decoded = round_values(values, encoding, seed=12345)
     assert decoded.mean(axis=0, dtype=np.float64) == pytest.approx(values[0], abs=3e-4)
     assert abs(decoded[:, 0] - 1.003).max() < 2**-7
 
 
-@pytest.mark.parametrize("encoding", [INT4, INT8])
+@pytest.mark.parametrize("encoding", [INT4 | ADAPTIVE, INT6, INT8 | ADAPTIVE])
 @pytest.mark.parametrize("width", [4, 16, 64])
 def test_dominant_column_does_not_erase_the_others(encoding, width):
     values = np.random.default_rng(0).uniform(0.5, 1, (100, width)).astype(np.float32)
     values[:, 0] = 100
-    assert abs(round_values(values, encoding | ADAPTIVE) - values).max() < 0.002
+    assert abs(round_values(values, encoding) - values).max() < 0.002
 
 
 def test_adaptive_encoding_spends_no_bits_on_normal_or_sparse_blocks():

@@ -42,7 +42,11 @@ from ltps.tensors.memory import NO_ALLOCATION, get_pointer, memmove
 
 NO_VALUES: Values = np.empty((0, 0), np.float32)
 _NO_BYTES: Bytes = np.empty(0, np.uint8)
-_MAX_RECORD_SIZE = MAX_KEY_SIZE + 4 * MAX_BLOCK_WIDTH
+_RECORD_SIZES = [
+    MAX_KEY_SIZE + get_encoded_size.py_func(encoding, MAX_BLOCK_WIDTH)
+    for encoding in range(ADAPTIVE)
+]
+_MAX_RECORD_SIZE = max(_RECORD_SIZES)
 # Columns of a bucket's state, after the fields of `Bucket`; and of a chunk's state.
 _SHARD, _MESSAGE_ID, _FLAGS, _STEP, _DENSE_ENCODING, _ROW_ENCODING, _CHUNK, _STRIPE, _ID = range(9)
 _BUCKET, _LENGTH, _BLOCK_COUNT = range(3)
@@ -237,7 +241,7 @@ class ChunkWriter:
     def __init__(
         self, context: DataContext, kind: int, buckets: list[Bucket] | Ids, seed: int = 0
     ) -> None:
-        """A nonzero `seed` shuffles the chunks, and rounds int4 table rows stochastically."""
+        """A nonzero `seed` shuffles the chunks, and is the `phase` of table rows' encoding."""
         self._context = context
         self._kind = int(kind)
         self._seed = seed
@@ -289,8 +293,8 @@ class ChunkWriter:
         self._seed += self._seed and len(ids) * MAX_BLOCK_WIDTH
 
     def _reserve_chunks(self, block_count: int) -> None:
-        encoding = max(self._bucket_states[0, _DENSE_ENCODING:_CHUNK] % ADAPTIVE)
-        size = block_count * (MAX_KEY_SIZE + (MAX_BLOCK_WIDTH << encoding) // 4)
+        encodings = self._bucket_states[0, _DENSE_ENCODING:_CHUNK].tolist()
+        size = block_count * max(_RECORD_SIZES[encoding % ADAPTIVE] for encoding in encodings)
         count = self._chunk_count + size // self._context.chunk_size + 2
         if count > len(self._pool):
             count += self._chunk_count + len(self._bucket_states)

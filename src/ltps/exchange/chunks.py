@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from ltps.exchange.stripes import ANY_ID, DENSE_STRIPE, Stripes
 from ltps.link.interfaces import ChunkBatch
-from ltps.tensors.codec import FP32, INLINED, Bytes, add_block, get_encoded_size
+from ltps.tensors.codec import INLINED, INT6, Bytes, add_block, get_encoded_size
 from ltps.tensors.layout import MAX_BLOCK_WIDTH, Ids, Values
 from ltps.tensors.memory import NO_ALLOCATION
 
@@ -175,7 +175,7 @@ def _is_valid(data: Bytes, length: int, widths: Ids, row_counts: Ids) -> bool:
         if id_size > 8 or offset + id_size + 2 * (data[offset] >= TAG_HAS_STRIPE) >= length:
             return False
         offset, encoding, stripe, block_id = read_key(data, offset, stripe, block_id)
-        if encoding > FP32 or stripe >= stripe_count:
+        if encoding > INT6 or stripe >= stripe_count:
             return False
         if row_counts[stripe] != ANY_ID and not 0 <= block_id < row_counts[stripe]:
             return False

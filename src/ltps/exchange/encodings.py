@@ -3,13 +3,15 @@
 from typing import NamedTuple
 
 from ltps.config.schema import TransportSection
-from ltps.tensors.codec import ADAPTIVE, ENCODING_CODES, FP32, INT4, INT8, INT16
+from ltps.tensors.codec import ADAPTIVE, ENCODING_CODES, FP32, INT4, INT6, INT8, INT16
 
 
 class Encodings(NamedTuple):
     dense: int = INT4 | ADAPTIVE
     """Of gradients and of parameter deltas. Both carry their rounding errors to the next step."""
     row_gradients: int = INT8 | ADAPTIVE
+    cold_gradients: int = INT6
+    """Replaces `row_gradients` for cold rows, on the hop between two sites."""
     hot_rows: int = INT16
     cold_rows: int = INT8 | ADAPTIVE
 
@@ -18,7 +20,7 @@ def select_encodings(transport: TransportSection, is_inter_site: bool) -> Encodi
     dense_name = transport.get_encoding(is_inter_site, is_table=False)
     row_name = transport.get_encoding(is_inter_site, is_table=True)
     encodings = Encodings(ENCODING_CODES[dense_name]) if dense_name else Encodings()
-    return Encodings(encodings.dense, *[ENCODING_CODES[row_name]] * 3) if row_name else encodings
+    return Encodings(encodings.dense, *[ENCODING_CODES[row_name]] * 4) if row_name else encodings
 
 
 def select_relay_encodings(transport: TransportSection) -> Encodings:

@@ -64,8 +64,11 @@ class GradientEncoder:
         context, buckets = self._context, []
         for shard in self._shards:
             encodings = context.get_encodings(shard, context.identity.site)
+            row_encoding = encodings.row_gradients
+            if flags & COLD and context.get_next_hop(shard).site != context.identity.site:
+                row_encoding = encodings.cold_gradients
             buckets += [
-                Bucket(shard, 0, flags, step, encodings.dense, encodings.row_gradients)
+                Bucket(shard, 0, flags, step, encodings.dense, row_encoding)
                 for step in origin_steps
             ]
         seed = 0 if context.relay else 1 + int(self._generator.random() * 2**32)

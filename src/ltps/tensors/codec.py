@@ -1,8 +1,9 @@
 """Wire encodings of one block of values.
 
 fp32 and bf16 are little-endian values. An integer encoding is the block's largest magnitude as
-bf16, followed by each value as a multiple of 1/7, 1/127 or 1/32767 of it. int4 has the first half
-of the block in the low nibbles, and the rest in the high nibbles. `ZERO` has no bytes.
+bf16, followed by each value as a multiple of 1/7, 1/31, 1/127 or 1/32767 of it. int4 has the first
+half of the block in the low nibbles, and the rest in the high nibbles. int6 has three quarters of
+the block in the high 6 bits of its bytes, and the rest in their low bits. `ZERO` has no bytes.
 """
 
 from typing import Any
@@ -15,7 +16,7 @@ from ltps.config.schema import RowEncoding
 from ltps.tensors.layout import MAX_BLOCK_WIDTH, Values
 from ltps.tensors.memory import NO_ALLOCATION
 
-ZERO, INT4, INT8, INT16, BF16, FP32 = range(6)
+ZERO, INT4, INT8, INT16, BF16, FP32, INT6 = range(7)
 ADAPTIVE = 8
 """A flag: the encoding gets wider for a block in which most values are far below the largest."""
 ENCODING_CODES: dict[RowEncoding, int] = {"fp32": FP32, "bf16": BF16, "int8": INT8, "int4": INT4}
@@ -26,6 +27,8 @@ _FULL_WIDTH: Any = np.int64(MAX_BLOCK_WIDTH)
 """Numba would compile a second version of a function for a built-in integer literal."""
 _DOMINANCE_RATIO = 8
 """Half of the values of a normal distribution are below a quarter of the largest of 64."""
+_DITHER_AMPLITUDE = 0.9999 / 2**32
+"""Just under half a level, so that a value on a level stays there."""
 _MIN_MAGNITUDE = 1e-33
 """The scale of a smaller block would overflow, so it is encoded as zero."""
 
@@ -38,6 +41,8 @@ def get_encoded_size(encoding: int, width: int) -> int:
         return 0
     if encoding <= INT16:
         return 2 + ((width << encoding) + 3) // 4
+    if encoding == INT6:
+        return 2 + width // 4 * 3
     return width * (4 if encoding == FP32 else 2)
 
 
@@ -75,8 +80,7 @@ def _round_level(level: np.float32, phase: int, amplitude: np.float32) -> np.int
 
 @njit(**INLINED)
 def _encode_int4(block: Values, width: int, scale: np.float32, phase: int, levels: Bytes) -> None:
-    # Just under half a level, so that a value on a level stays there.
-    amplitude = np.float32(0.9999 / 2**32 if phase else 0)
+    amplitude = np.float32(_DITHER_AMPLITUDE if phase else 0)
     pair_count, byte_count = width // 2, (width + 1) // 2
     for column in range(pair_count):
         low = _round_level(block[column] * scale, phase + column, amplitude)
@@ -85,6 +89,30 @@ def _encode_int4(block: Values, width: int, scale: np.float32, phase: int, level
         levels[column] = low & 0xF | high << 4
     if pair_count < byte_count:
         levels[pair_count] = _round_level(block[pair_count] * scale, phase - 1, amplitude) & 0xF
+
+
+@njit(**INLINED)
+def _encode_int6(block: Values, width: int, scale: np.float32, phase: int, levels: Bytes) -> None:
+    amplitude, quarter = np.float32(_DITHER_AMPLITUDE if phase else 0), width // 4
+    for column in range(3 * quarter):
+        levels[column] = _round_level(block[column] * scale, phase + column, amplitude) << 2
+    for column in range(quarter):
+        last = 3 * quarter + column
+        level = _round_level(block[np.uint64(last)] * scale, phase + last, amplitude)
+        levels[column] |= level & 3
+        levels[np.uint64(quarter + column)] |= level >> 2 & 3
+        levels[np.uint64(2 * quarter + column)] |= level >> 4 & 3
+
+
+@njit(**INLINED)
+def _add_int6(levels: Bytes, magnitude: np.float32, block: Values, width: int) -> None:
+    unit, quarter = magnitude / np.float32(31 * 4), width // 4
+    for column in range(3 * quarter):
+        block[column] += unit * np.float32(np.int8(levels[column] & 0xFC))
+    for column in range(quarter):
+        middle, high = levels[np.uint64(quarter + column)], levels[np.uint64(2 * quarter + column)]
+        level = np.int8((levels[column] & 3) << 2 | (middle & 3) << 4 | high << 6)
+        block[np.uint64(3 * quarter + column)] += unit * np.float32(level)
 
 
 @njit(**INLINED)
@@ -106,11 +134,14 @@ def _encode_columns(block: Values, width: int, encoding: int, phase: int, data: 
     magnitude = np.uint32(largest_bits).view(np.float32)
     if magnitude < _MIN_MAGNITUDE:
         return ZERO
+    limit = np.float32(magnitude / _DOMINANCE_RATIO)
+    if encoding == INT6 and (width % 4 or _is_dominated(block, width, limit)):
+        encoding = INT8 | ADAPTIVE
     if encoding & ADAPTIVE:
-        encoding, limit = encoding - ADAPTIVE, np.float32(magnitude / _DOMINANCE_RATIO)
+        encoding -= ADAPTIVE
         while encoding < INT16 and _is_dominated(block, width, limit):
             encoding, limit = encoding + 1, np.float32(limit / 3)
-    if encoding == INT4 and phase:
+    if encoding in (INT4, INT6) and phase:
         # The magnitude is rounded stochastically too, so the largest value keeps the top level.
         _write_uint16(data, 0, (largest_bits + (phase * 0x6A09E667 >> 16 & 0xFFFF)) >> 16)
     else:
@@ -120,6 +151,8 @@ def _encode_columns(block: Values, width: int, encoding: int, phase: int, data: 
     levels = data[2:]
     if encoding == INT4:
         _encode_int4(block, width, np.float32(7) / magnitude, phase, levels)
+    elif encoding == INT6:
+        _encode_int6(block, width, np.float32(31) / magnitude, phase, levels)
     elif encoding == INT8:
         scale = np.float32(127) / magnitude
         for column in range(width):
@@ -135,8 +168,8 @@ def _encode_columns(block: Values, width: int, encoding: int, phase: int, data: 
 def encode_block(block: Values, encoding: int, phase: int, data: Bytes) -> int:
     """Write `block` to the start of `data`, and return the encoding that was used.
 
-    With a random nonzero `phase`, int4 rounds stochastically, which is unbiased. Encoding a decoded
-    int4 or int8 block again does not change it.
+    With a random nonzero `phase`, int4 and int6 round stochastically, which is unbiased. Encoding
+    a decoded int4 or int8 block again does not change it. int6 is always adaptive.
     """
     if len(block) == _FULL_WIDTH:  # A constant width unrolls the loops, which halves the time.
         return _encode_columns(block, _FULL_WIDTH, encoding, phase, data)
@@ -166,6 +199,8 @@ def _add_columns(data: Bytes, encoding: int, scale: np.float32, block: Values, w
             unit = magnitude / np.float32(127)
             for column in range(width):
                 block[column] += unit * np.float32(np.int8(levels[column]))
+        elif encoding == INT6:
+            _add_int6(levels, magnitude, block, width)
         else:
             # A nibble in the high half of an int8 is 16 times its signed value.
             unit, byte_count = magnitude / np.float32(7 * 16), (width + 1) // 2
