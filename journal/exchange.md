@@ -56,6 +56,5 @@ forward-error-correction.md, and for pushing during the backward pass dense-mode
 
 - Hot rows as differences, which would nearly halve the critical bytes.
 - fp32 without a codec over shared memory.
-- Backpressure for a relay on a slow uplink. A third of its blocks then expire, all logged.
 - A worker's cost still grows with the number of servers, from 16 ms with 1 to 157 ms with 256: each peer
   costs Python calls in the link layer and in its sender. With a relay, only the relay pays it.

@@ -157,10 +157,40 @@ The loss limit was checked with the product's own counts. A message holds at mos
 the earlier ones that are still pending, and values show both, so the bound needs no log. With two
 hops it bounds only their sum; the logged fraction of each is checked as well.
 
+## Fourth round
+
+The tests ran in a loop, with seed 0 and new seeds, at a load average of 50 to 160 on 32 cores.
+
+| Observed | Cause | Fix |
+|---|---|---|
+| 2 rows were never applied nor logged, 6 steps before an aggregator's loss | It discarded them as expired, and was killed before its log thread wrote the event | Discards and skipped steps are written before `emit` returns |
+| The same for up to 13 rows of killed workers, with `staleness_bound = 1` | The checker was wrong. A row stays pending until the message after its last receipt, which no number of steps bounds | Accounts log their oldest pending step. Only an account that was never closed explains a row, from that step on. The report counts what was pending |
+| A step lacked all of a site's cold rows, and logged none as missing | The site got an aggregator between the step's two stages, so the shard dropped its relay | The shard keeps rerouted workers until the stage closes |
+| With a loss limit of 0.5 or more, a step could close without a site's workers (found by reading) | A retired aggregator's residuals counted as half of the site | Messages without workers cannot stand for absent senders |
+| More late rows than the shard had logged, just after a handover (3 of 6 runs of seed 0) | The checker was wrong. It assumed that a shard's own site has no aggregator | It takes the hops from the step's senders, so a site without servers now gets one hop's limit too |
+| The report lacked a partition's last 2 batches | Its worker rejoined with no step left, and only a first step logged an absence | The worker logs it without a step too |
+
+Lateness is now also checked in the `staleness_bound` steps before an aggregator's loss. A logged
+`message_abandoned` explains the lateness of its step, but its discards must be logged too.
+
+Having shards log a lost aggregator's discards exactly was rejected: every end marker would need counts by
+origin step, and only the clients know what it accepted after its last marker.
+
+A relay now withholds the new dense version while its older messages are unsent. In the scenario of
+`test_backpressure.py`, over 100 steps:
+
+| Uplink | Setting | Expired blocks, before and after | Steps of its worker |
+|---|---|---|---|
+| 600 kB/s | Default | 34%, 0% | 56, 52 |
+| 600 kB/s | `pipeline_depth = 1` | 32%, 25% | 50, 46 |
+| 600 kB/s | Only cold rows | 47%, 42% | 55, 51 |
+| 1,200 kB/s | Default | 0%, 0% | 91, 76 |
+| 1,200 kB/s | Only cold rows | 8.3%, 1.5% | 93, 89 |
+
 ## Not covered
 
-- A relay has no backpressure. With the slow uplink of `test_backpressure.py`, 33% of its blocks
-  expired, against under 10% of a direct worker's. All were logged.
+- A cold message that misses its stage is refused whole and sent again, which doubles the load on a slow
+  uplink. With only cold rows, 77% of a direct worker's blocks expired at 350 kB/s. All were logged.
 - Power loss, full disks, etcd and clock steps; see the simulator and `tests/recovery`.
 - Rescaled values cannot be decoded, so `rescale` has only the bias measurement above.
 - A coordinator's host that restarts after it wrote the model finds no peers, and exits with 5 or 6.

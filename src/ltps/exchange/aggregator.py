@@ -118,9 +118,16 @@ class Aggregator:
             # Without clients, the next hop's open step gets an empty message.
             self.service.receiver.allow_empty_steps(self._dense_version + 1)
 
+    def _has_backlog(self) -> bool:
+        """A relay then withholds the new version, so that its workers wait as direct ones do."""
+        upstream = self.upstream
+        return self._shard == ALL_SHARDS and upstream.has_unsent_chunks(
+            upstream.dense.get_oldest_version()
+        )
+
     def poll(self, now: float) -> float:
         """Do at most one long task. Return `now` if more work may be pending."""
-        if self._has_due_dense:
+        if self._has_due_dense and not self._has_backlog():
             self._publish_dense()
         if self.service is None:
             return math.inf

@@ -175,6 +175,14 @@ class Upstream:
         self.stop_step = step
         self._send_participation()
 
+    def has_unsent_chunks(self, stop_step: int) -> bool:
+        """Return whether the network still holds a message that was due before `stop_step`.
+
+        Steps close without a sender whose uplink is too slow. Its workers must wait and skip some,
+        or its queue grows without bound and everything in it arrives stale.
+        """
+        return any(sender.has_unsent_chunks(stop_step) for sender in self.senders)
+
     def has_receipts(self, stop_step: int) -> bool:
         """Return whether every message of a step below `stop_step` has its receipt."""
         markers = (marker for sender in self.senders for marker in sender.list_pending_markers())
