@@ -34,7 +34,7 @@ class ScriptedClient:
         self.restrict_data_scope = self.prefetch_rows = self.release_shards = lambda *_: None
         self.steps = {}
         """The `next_record` of each step that no rollback has undone."""
-        self.next_record = None
+        self.next_record = self.averaged_norm = None
         self.saved_state = self._newest_state = saved_state
         self._faults = dict(faults)
         self._index = worker_index

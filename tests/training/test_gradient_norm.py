@@ -1,7 +1,10 @@
-"""The logged norm is the one that `clip_grad_norm_` returns under DistributedDataParallel."""
+"""The norm is the one that `clip_grad_norm_` returns under DistributedDataParallel."""
+
+import math
 
 import pytest
 
+from ltps.torch.gradient_norm import NormResults
 from tests.training.settings import EXACT_MODE
 
 SCRIPT = """
@@ -12,13 +15,32 @@ SCRIPT = """
     with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters())) as trainer:
         for batch in trainer.iterate_batches(lambda index, step: gradients[index] * (step + 1)):
             model(batch).backward()
-            trainer.clip_gradient_norm(7)
+            norm = trainer.clip_gradient_norm(torch.inf if trainer.step_index == 1 else 7)
+            estimate = norm.item()
             trainer.step()
+            trainer.log_metrics({"estimate": estimate, "norm": norm})
 """
 
 
-def test_shards_log_the_norm_of_the_averaged_gradient(jobs):
-    job = jobs.run_job(jobs.write_job(SCRIPT, {**EXACT_MODE, "job.step_count": 3}))
-    norms = [event["values"]["averaged_gradient_norm"] for event in job.read_events("metrics")]
-    assert norms == pytest.approx([5, 10, 15])
+@pytest.mark.parametrize("hops", [{"cluster.sites": ["a", "b"]}, {"transport.host_relay": True}])
+def test_shards_log_and_workers_get_the_norm_of_the_averaged_gradient(jobs, hops):
+    job = jobs.run_job(jobs.write_job(SCRIPT, {**EXACT_MODE, **hops, "job.step_count": 3}))
+
+    def read_metric(name, **fields):
+        events = job.read_events("metrics", **fields)
+        return [event["values"][name] for event in events if name in event["values"]]
+
+    assert read_metric("averaged_gradient_norm") == pytest.approx([5, 10, 15])
+    assert read_metric("norm", node="worker:0") == pytest.approx([5, 10, 15])
+    assert read_metric("norm", node="worker:1") == pytest.approx([5, 10, 15])
+    assert read_metric("estimate", node="worker:1") == pytest.approx([10, 10, 15])
     assert "averaged_gradient_norm" in str(job.get_status())
+
+
+def test_result_of_a_pipelined_step_arrives_later_and_a_non_finite_one_remains():
+    results = NormResults()
+    norms = [results.create_result(step, norm) for step, norm in enumerate([8, math.inf])]
+    results.set_averaged_norm(0, 2)
+    results.set_averaged_norm(1, 3)
+    norms.append(results.create_result(2, 400))
+    assert list(map(float, norms)) == [2, math.inf, 100]

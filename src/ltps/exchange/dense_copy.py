@@ -5,16 +5,27 @@ and in order, so every receiver's copy is bit-identical to the shard's own.
 
 A worker applies chunks as they arrive, so its rows can be newer than their shard's version. Other
 receivers pass their copy on to subscribers, and apply only complete versions.
+
+The OLDEST_STEP field of a version's chunks holds the fp32 norm of the gradient that led to it, or
+NaN if that step was not clipped. So the norm needs no message, and never arrives late.
 """
 
 import functools
+import math
 
 import numpy as np
 from numba import njit
 
 from ltps.exchange.chunk_collector import ChunkCollector
 from ltps.exchange.chunk_writer import NO_FEEDBACK, Bucket, ChunkWriter, Feedback
-from ltps.exchange.chunks import ChunkKind, MessageKey, add_values, create_empty_chunk, read_keys
+from ltps.exchange.chunks import (
+    OLDEST_STEP,
+    ChunkKind,
+    MessageKey,
+    add_values,
+    create_empty_chunk,
+    read_keys,
+)
 from ltps.exchange.context import DataContext
 from ltps.link.interfaces import ChunkBatch
 from ltps.tensors.alignment import allocate_rows
@@ -37,6 +48,11 @@ def _prepare_rows(
             values[position, column] = 0
 
 
+def _view_norms(chunks: ChunkBatch) -> Values:
+    offset, size = OLDEST_STEP
+    return chunks.payloads[:, offset : offset + size].view("<f4")
+
+
 def list_dense_rows(layout: Layout, shard: int) -> Ids:
     """Return the global id of each of the shard's dense rows."""
     segment = layout.segments[DENSE_SEGMENT]
@@ -54,6 +70,8 @@ class DenseCopy:
         self._offsets = {shard: index * row_count for index, shard in enumerate(shards)}
         self._id_divisor = layout.shard_count
         self.versions = dict.fromkeys(shards, -1)
+        self.averaged_norm: tuple[int, float] | None = None
+        """The newest step that is known to be clipped, and its averaged gradient's norm."""
         self._row_versions = np.full(len(self.values), -1, np.int32)
         self._block_counts = {shard: len(list_dense_rows(layout, shard)) for shard in shards}
         self._get_ids = functools.cache(functools.partial(list_dense_rows, layout))
@@ -87,6 +105,9 @@ class DenseCopy:
         collectors, collector_key = self._collectors[key.shard], (key.message_id, key.kind)
         if not (collector := collectors.get(collector_key)):
             collector = collectors[collector_key] = ChunkCollector()
+            norm, step = float(_view_norms(chunks)[0, 0]), key.message_id - 1
+            if not math.isnan(norm):
+                self.averaged_norm = max(self.averaged_norm or (-1, 0), (step, norm))
         new_chunks = collector.add_chunks(chunks)
         if self._context.identity.role == "worker" and self._can_apply(key.shard, *collector_key):
             self._apply_chunks(key.shard, *collector_key, collector)
@@ -139,9 +160,15 @@ class DenseCopy:
     ) -> ChunkBatch:
         ids, version = self._get_ids(shard), self.versions[shard]
         if not len(ids):
-            return create_empty_chunk(MessageKey(kind, self._context.generation, shard, version))
+            key = MessageKey(kind, self._context.generation, shard, version)
+            return self._write_norm(create_empty_chunk(key), version)
         writer = ChunkWriter(self._context, kind, [Bucket(shard, version, 0, version, encoding)])
         zeros = np.zeros(len(ids), np.int64)
         positions = ids // self._id_divisor + self._offsets[shard]
         writer.add_blocks(zeros, ids, zeros, values, positions, feedback)
-        return writer.build_messages()[0]
+        return self._write_norm(writer.build_messages()[0], version)
+
+    def _write_norm(self, chunks: ChunkBatch, version: int) -> ChunkBatch:
+        step, norm = self.averaged_norm or (None, math.nan)
+        _view_norms(chunks)[:] = norm if step == version - 1 else math.nan
+        return chunks

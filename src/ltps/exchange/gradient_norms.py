@@ -49,8 +49,8 @@ class GradientNorms:
             for shard, norm in norms.items():
                 self.report_norm(PartialNorm(shard, step, norm))
 
-    def get_scale(self, shard: int, step: int, max_norm: float, norm_type: float) -> float | None:
-        """Return the factor of `clip_grad_norm_`, or None while a shard has not reported."""
+    def get_norm(self, shard: int, step: int, norm_type: float) -> float | None:
+        """Return the norm of the averaged gradient, or None while a shard has not reported."""
         norms = self._norms[step]
         if len(norms) < self._context.layout.shard_count:
             return None
@@ -59,4 +59,4 @@ class GradientNorms:
         norm = float(np.linalg.norm([norms[shard] for shard in sorted(norms)], norm_type))
         if shard == 0:
             self._context.events.emit(MetricsLogged(step, "training", {NORM_METRIC_NAME: norm}))
-        return min(max_norm / (norm + 1e-6), 1.0)
+        return norm

@@ -132,10 +132,13 @@ class Shard:
             self._norms.report_norm(PartialNorm(self._shard, marker.step, norm))
 
     def _apply_step(self, closed: ClosedStep, rows: SegmentRows) -> bool:
-        marker, limit = closed.marker, closed.marker.norm_limit
-        scale = self._norms.get_scale(self._shard, marker.step, *limit) if limit else 1
-        if scale is None:
-            return False
+        marker, scale = closed.marker, 1.0
+        if marker.norm_limit:
+            max_norm, norm_type = marker.norm_limit
+            if (norm := self._norms.get_norm(self._shard, marker.step, norm_type)) is None:
+                return False
+            scale = min(max_norm / (norm + 1e-6), 1.0)  # As in `clip_grad_norm_`.
+            self._dense.averaged_norm = marker.step, norm
         sync, published = self._context.config.sync, self._state.parameters[DENSE_SEGMENT]
         age = sync.get_pipeline_depth() if sync.extrapolation and not marker.is_flush else 0
         previous = published.copy() if age else published
@@ -147,9 +150,7 @@ class Shard:
             if age:  # Workers use this version `age` steps from now.
                 published = published + age * (published - previous)
             # A version that may be the last is exact, because scripts keep it.
-            is_last = version == self._context.config.job.step_count
-            is_exact = marker.is_flush and (is_last or marker.step > self._context.first_step)
-            chunks = self._dense.set_version(self._shard, version, published, is_exact)
+            chunks = self._dense.set_version(self._shard, version, published, marker.is_flush)
             self.service.publisher.publish_chunks(version, chunks)
         if marker.has_cold_message:
             return True

@@ -36,6 +36,7 @@ class WorkerExchange:
         self._sync = sync = context.config.sync
         shards = [ALL_SHARDS] if context.relay else list(range(context.layout.shard_count))
         self._upstream = Upstream(context, shards, context.first_step if is_initial else None)
+        self.dense_copy = self._upstream.dense
         self._rows = StepRows(context, self._upstream)
         self._stop_step: float = context.config.job.step_count or math.inf
         self._dense_version = context.first_step

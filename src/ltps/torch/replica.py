@@ -83,15 +83,11 @@ class ModelReplica:
 
     @torch.no_grad()
     def compute_gradient_norm(self, norm_type: float) -> float:
-        gradients = []
-        for parameter in self._dense_parameters.values():
-            if parameter.grad is not None:
-                parameter.grad = parameter.grad.to_dense()
-                gradients.append(parameter.grad)
+        parameters = self._dense_parameters.values()
+        gradients = [item.grad.to_dense() for item in parameters if item.grad is not None]
         for table in self.tables.values():
-            if (gradient := table.get_sparse_gradient()) is not None:
-                table.set_sparse_gradient(gradient := gradient.coalesce())
-                gradients.append(gradient.values())
+            if (rows := table.get_gradient()) is not None:
+                gradients.append(torch.from_numpy(rows[1]))
         norms = [torch.linalg.vector_norm(item, norm_type) for item in gradients if item.numel()]
         return float(torch.linalg.vector_norm(torch.stack(norms), norm_type)) if norms else 0.0
 

@@ -179,17 +179,19 @@ class Trainer:
             self.log_metrics({"loss": loss})
         self._loop.push_step(loss)
 
-    def clip_gradient_norm(self, max_norm: float, norm_type: float = 2.0) -> float:
+    def clip_gradient_norm(self, max_norm: float, norm_type: float = 2.0) -> Tensor:
         """Limit the total norm of this step's averaged gradient, tables included, to `max_norm`.
 
-        Returns the norm of this worker's own gradient, since the average does not exist yet.
-        The shards log the average's norm as the metric "averaged_gradient_norm".
+        Returns that norm before clipping. The average does not exist yet, so the tensor holds an
+        estimate from this worker's gradient until `step` receives the step's result.
         """
         if not (max_norm > 0 and float(norm_type) > 0):
             raise ValueError(f"max_norm={max_norm} and norm_type={norm_type} must be positive")
-        if not self.is_skipping and max_norm < math.inf:
-            self._loop.norm_limit = (float(max_norm), float(norm_type))
-        return self._replica.compute_gradient_norm(float(norm_type))
+        own_norm = self._replica.compute_gradient_norm(float(norm_type))
+        if self.is_skipping:
+            return torch.tensor(own_norm)
+        self._loop.norm_limit = (float(max_norm), float(norm_type))
+        return self._loop.norm_results.create_result(self.step_index, own_norm)
 
     def log_metrics(self, values: Mapping[str, SupportsFloat]) -> None:
         """Record scalars for the current step. Name a slice "metric/slice"."""

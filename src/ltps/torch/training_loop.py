@@ -12,6 +12,7 @@ from ltps.logs.training_events import StepCountEstimated
 from ltps.tensors.layout import Ids
 from ltps.torch.batches import Batch, BatchSource, DataEnd, FunctionSource, RowPrefetcher
 from ltps.torch.divergence import MAX_BAD_STEP_COUNT, MAX_FINAL_BAD_STEP_COUNT
+from ltps.torch.gradient_norm import NormResults
 from ltps.torch.loader_adapter import estimate_length
 from ltps.torch.loader_source import LoaderSource
 from ltps.torch.local_state import LocalState, Stateful
@@ -48,6 +49,7 @@ class TrainingLoop:
         """Whether the script is in the Trainer's `with` block."""
         self.norm_limit: tuple[float, float] | None = None
         """The `max_norm` and `norm_type` with which the shards clip the open step."""
+        self.norm_results = NormResults()
         self._client = client
         self._replica = replica
         self._schedule = schedule
@@ -235,6 +237,8 @@ class TrainingLoop:
         with self._client.script_clock.exclude_time():
             self._replica.reset_step()
             self._start = self._client.begin_step()
+        if averaged_norm := self._client.averaged_norm:
+            self.norm_results.set_averaged_norm(*averaged_norm)
         return self._start
 
     def _restore_generation(self, start: StepStart) -> None:

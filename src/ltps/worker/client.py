@@ -61,6 +61,8 @@ def _cache_result(function: Callable[[], T]) -> Callable[[], T]:
 class WorkerClient:
     is_restarting = False
     """True from `restart_script` until the next run of the script has completed a step."""
+    averaged_norm: tuple[int, float] | None = None
+    """The newest clipped step whose result `begin_step` has received, and its gradient's norm."""
     script_clock = ScriptClock()
     """Shared by all instances, since a process runs one script."""
     _control: WorkerControl | None = None
@@ -153,6 +155,7 @@ class WorkerClient:
             return self._start
         self.is_restarting, self._requested_rows = False, {}
         self._start = self._run_operation(lambda set_result, _: self._node.begin_step(set_result))
+        self.averaged_norm = self._node.get_averaged_norm()
         if self._start and self._start.is_restore:
             self._row_lookaheads = create_row_lookaheads(self._layout.model, self.config.sync)
         return self._start

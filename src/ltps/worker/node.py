@@ -119,6 +119,11 @@ class WorkerNode:
         """Return whether the generation of the caller's step has ended. Safe on its thread."""
         return self._get_caller_data_plane() is None
 
+    def get_averaged_norm(self) -> tuple[int, float] | None:
+        """Safe on the caller's thread."""
+        plane = self._get_caller_data_plane()
+        return plane.dense_copy.averaged_norm if plane else None
+
     def _may_proceed(self, plane: WorkerExchange) -> bool:
         """Return whether a step may start or, if none is left, the last one's result is read."""
         self._is_idle = plane.has_steps_left and self.control.must_wait_for_readers(plane.step)
