@@ -174,7 +174,8 @@ class ShardState:
             raise ValueError(f"gradient has shape {gradient.shape}, expected {shape}")
         gradient = np.ascontiguousarray(gradient, np.float32)
         looked_up_rows, table = rows, self._tables.get(segment)
-        if table is None and (rows[1:] < rows[:-1]).any():
+        needs_bounds = table is None and not _is_one_group(groups, rows)
+        if needs_bounds and (rows[1:] < rows[:-1]).any():
             order = rows.argsort()
             rows, gradient = rows[order], gradient[order]
         elif table and any(hyperparameters[index].get("momentum") for index, _ in groups):
@@ -188,7 +189,9 @@ class ShardState:
             kind = self.layout.model.groups[group_index].optimizer
             options = hyperparameters[group_index]
             self._allocate_group_slots(segment, kind, options)
-            bounds = (None,) if table else rows.searchsorted((group_rows.start, group_rows.stop))
+            bounds = (
+                rows.searchsorted((group_rows.start, group_rows.stop)) if needs_bounds else (None,)
+            )
             optimizers.apply_update(
                 kind,
                 options,
@@ -232,6 +235,13 @@ class ShardState:
         if initial_value := group.options.get("initial_accumulator_value"):
             accumulators = self._segment_stores[segment].columns[SLOT_NAMES[0]]
             accumulators[rows.start : rows.stop] = initial_value
+
+
+def _is_one_group(groups: list[tuple[int, range]], rows: Ids) -> bool:
+    """Return whether `groups` has one entry, which contains all `rows`."""
+    if len(groups) != 1 or not len(rows):
+        return False
+    return groups[0][1].start <= int(rows.min()) and int(rows.max()) < groups[0][1].stop
 
 
 def can_split_step(layout: Layout, segment: int, hyperparameters: Hyperparameters) -> bool:
