@@ -1,6 +1,7 @@
 """Event loops on loopback sockets, each in its own thread."""
 
 import functools
+import math
 import os
 import socket
 import threading
@@ -13,6 +14,7 @@ import pytest
 from benchmarks.transport.processes import STOCK_BUFFER_SIZE
 from benchmarks.transport.traffic import create_config
 from ltps.link.interfaces import Peer, Priority
+from ltps.link.transport import event_loop
 from ltps.link.transport.event_loop import EventLoop
 from ltps.link.transport.faults import FaultInjector
 from ltps.link.transport.faults_file import FaultFile, FaultRule
@@ -61,13 +63,24 @@ class Host:
         self.loop.close()
 
 
-@pytest.fixture(params=["worker", "server"])
-def create_host(request):
+@pytest.fixture(
+    params=[[], ["sender"], ["receiver", "sender"]],
+    ids=lambda names: "-".join(names) or "unthreaded",
+)
+def thread_names(request, monkeypatch):
+    min_rate = -1 if "receiver" in request.param else math.inf
+    monkeypatch.setattr(event_loop, "_MIN_READER_THREAD_RATE", min_rate)
+    monkeypatch.setattr(event_loop, "_RATE_INTERVAL_S", 0)
+    return request.param
+
+
+@pytest.fixture
+def create_host(thread_names):
     """A server uses I/O threads and a worker does not."""
     hosts = []
 
     def create(**options):
-        hosts.append(Host(len(hosts), request.param, **options))
+        hosts.append(Host(len(hosts), "server" if thread_names else "worker", **options))
         return hosts[-1]
 
     yield create
@@ -130,13 +143,26 @@ def test_parity_recovers_lost_chunks_of_several_senders(create_host):
     assert receiver.node.recovered_count > 0.05 * len(expected)
 
 
-def test_fault_rules_leave_the_io_threads_on(create_host):
+def test_fault_rules_leave_the_io_threads_on(create_host, thread_names):
     previous_threads = set(threading.enumerate())
     host = create_host(rule=FaultRule(drop=0.1))
     host.get_counters()
     names = {thread.name for thread in set(threading.enumerate()) - previous_threads}
-    has_threads = host.peer.role == "server" and len(os.sched_getaffinity(0)) >= 3
-    assert ({"ltps-sender", "ltps-receiver"} <= names) == has_threads
+    expected = {f"ltps-{name}" for name in thread_names if len(os.sched_getaffinity(0)) >= 3}
+    assert names & {"ltps-sender", "ltps-receiver"} == expected
+
+
+@pytest.mark.parametrize("thread_names", [["sender"]], indirect=True)
+def test_a_reader_thread_that_starts_during_a_transfer_loses_nothing(create_host, monkeypatch):
+    monkeypatch.setattr(event_loop, "_MIN_IO_THREAD_CPU_COUNT", 1)
+    sender, receiver, chunks = create_host(), create_host(), create_chunks(20_000, 16)
+    sender.send_chunks(receiver.peer, chunks, repair=True)
+    wait_until(lambda: receiver.node.chunks)
+    monkeypatch.setattr(event_loop, "_MIN_READER_THREAD_RATE", -1)
+    wait_until(lambda: receiver.loop._socket._reader)
+    wait_until(lambda: len(set(receiver.node.chunks)) == len(chunks))
+    assert set(receiver.node.chunks) == set(list_chunks(chunks))
+    assert receiver.get_counters().duplicate_datagram_count == 0
 
 
 def test_duplicates_are_identical_except_for_one_corrupt_bit(create_host, plain_socket):

@@ -13,9 +13,11 @@ from ltps.link.transport.io_thread import NO_DESCRIPTOR
 from ltps.tensors.memory import get_pointer, memmove
 
 RING_SIZE = 2048
-_MAX_SLICE_SIZE = 256
+_MAX_SLICE_SIZE = 128
 _MIN_SYSCALL_ROW_COUNT = 16
 """Rows are timestamped per system call, so a call is short enough to keep timestamps accurate."""
+_MAX_INLINE_ROW_COUNT = 24
+"""Sending this many rows costs the event loop little more than waking an idle sender thread."""
 _ENCRYPTED = 0
 """The descriptor of a row that is ready to send. No datagram has packet number 0."""
 
@@ -146,6 +148,9 @@ def flush_rows(ring: SendRing) -> None:
     if state.filled_descriptor == NO_DESCRIPTOR:
         _transmit_rows(ring, state.next_row - count, count)
         state.next_row = 0
+    elif not state.unsent_count and count <= min(_MAX_INLINE_ROW_COUNT, state.next_row):
+        state.next_row -= count  # The thread's position stays the same.
+        _transmit_rows(ring, state.next_row, state.next_row + count)
     elif count:
         state.unsent_count += count
         io_thread.add_count(state.filled_descriptor, count)

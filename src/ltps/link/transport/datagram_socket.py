@@ -66,7 +66,8 @@ class DatagramSocket:
         self._table = RouteTable(key_context)
         self._delayed = create_delay_queue(self._ring.rows.shape[1])
         self._loop_state = io_kernel.LoopState.create_array(1)
-        self._threads: tuple[IoThread, IoThread] | None = None
+        self._sender: IoThread | None = None
+        self._reader: IoThread | None = None
 
     def exchange_datagrams(self, node: Node, faults: FaultInjector, timer: float) -> float:
         """Send and receive until `node` should be polled. Return when the wait ended."""
@@ -113,14 +114,15 @@ class DatagramSocket:
             return _MEMORY_INFO.unpack(data)[-1]
         return 0
 
-    def start_threads(self) -> None:
-        """Move encryption and system calls to one thread per direction."""
-        ring, receiver, state = self._ring, self._receiver, self._receiver.state[0]
+    def start_sender_thread(self) -> None:
+        """Move encryption and `sendmmsg` of all but small batches to a thread."""
+        self._sender = IoThread("ltps-sender", self._ring.state[0], run_sender, self._ring)
+
+    def start_reader_thread(self) -> None:
+        """Move `recvmmsg` and decryption to a thread."""
+        receiver, state = self._receiver, self._receiver.state[0]
         owned_rows = state.first_row, state.row_count
-        self._threads = (
-            IoThread("ltps-sender", ring.state[0], run_sender, ring),
-            IoThread("ltps-receiver", state, run_reader, receiver, *owned_rows),
-        )
+        self._reader = IoThread("ltps-receiver", state, run_reader, receiver, *owned_rows)
         self.network.set_ring_capacity(socket_reader.RING_SIZE)
 
     def wait_until_sent(self) -> None:
@@ -129,9 +131,9 @@ class DatagramSocket:
             state.unsent_count -= wait_for_count(state.freed_descriptor, TIMEOUT_S)
 
     def close(self) -> None:
-        if self._threads is not None:
-            sender, reader = self._threads
+        if sender := self._sender:
             sender.stop_thread(sender.filled_rows)
+        if reader := self._reader:
             with contextlib.suppress(OSError):  # Fails with ENOTCONN, but wakes the reader thread.
                 self._socket.shutdown(socket.SHUT_RD)
             reader.stop_thread(reader.freed_rows)

@@ -12,6 +12,7 @@ from typing import TypeVar
 
 from ltps.config.schema import JobConfig
 from ltps.link.interfaces import Address, ChunkBatch, Message, Node, Peer, PeerId
+from ltps.link.receive_history import UNDELAYED_PEER_COUNT
 from ltps.link.transport.datagram_socket import DEFAULT_BUFFER_SIZE, DatagramSocket
 from ltps.link.transport.faults import FaultInjector
 from ltps.link.transport.stalls import StallDetector
@@ -26,6 +27,9 @@ _MAX_WAIT_S = 0.25
 _LINGER_S = 0.3
 _LINGER_POLL_INTERVAL_S = 0.002
 _MIN_IO_THREAD_CPU_COUNT = 3
+_MIN_READER_THREAD_RATE = 60_000
+"""Datagrams per second. Below this, a reader thread's wake-ups cost more than the work it takes."""
+_RATE_INTERVAL_S = 0.25
 _COORDINATOR_BATCH_INTERVAL_S = 0.02
 _GIL_SWITCH_INTERVAL_S = 0.0005
 """Python's default of 5 ms would delay every acknowledgment while the script runs bytecode."""
@@ -83,6 +87,8 @@ class EventLoop:
         self._callbacks: deque[Callable[[float], object]] = deque()
         self._is_stopping = False
         self._has_chosen_threads = False
+        self._rate_sample: tuple[float, int] | None = None
+        """A time and the received datagram count, while a reader thread may still be started."""
 
     def call_soon(self, callback: Callable[[float], object]) -> None:
         """Run `callback(now)` on the loop's thread. Safe in other threads and signal handlers."""
@@ -135,6 +141,9 @@ class EventLoop:
         """Send what is queued, wait for input until `timer`, and return the node's next timer."""
         if not self._has_chosen_threads and self.network.identity is not None:
             self._choose_threads(self.network.identity)
+        if self._rate_sample and self._needs_reader_thread(*self._rate_sample):
+            self._rate_sample = None
+            self._socket.start_reader_thread()
         input_time = self._socket.exchange_datagrams(node, self.faults, timer)
         for _ in range(len(self._callbacks)):
             self._callbacks.popleft()(time.monotonic())
@@ -147,6 +156,16 @@ class EventLoop:
         self._has_chosen_threads = True
         has_enough_cpus = len(os.sched_getaffinity(0)) >= _MIN_IO_THREAD_CPU_COUNT
         if identity.role in ("server", "relay") and has_enough_cpus:
-            self._socket.start_threads()
+            self._socket.start_sender_thread()
+            self._rate_sample = time.monotonic(), 0
         elif identity.role == "coordinator":
             self._socket.set_quiet_interval(_COORDINATOR_BATCH_INTERVAL_S)
+
+    def _needs_reader_thread(self, sample_time: float, sample_count: int) -> bool:
+        if self.network.peer_count > UNDELAYED_PEER_COUNT:  # Their credit needs the thread's ring.
+            return True
+        if (now := time.monotonic()) < sample_time + _RATE_INTERVAL_S:
+            return False
+        count, _ = self.network.get_receive_counts()
+        self._rate_sample = now, count
+        return count - sample_count > _MIN_READER_THREAD_RATE * (now - sample_time)
