@@ -60,6 +60,9 @@ class CounterOracle:
             self._pending.setdefault((shard, batch.step), {})[cell] = _Increment(
                 batch, is_explained
             )
+            if self._is_rescaled and cell[0] == DENSE_SEGMENT:
+                # Error feedback also corrects an increment whose chunk is lost, of unknown scale.
+                self._rounding_errors[cell] = MAX_ROUNDING_ERROR
         self._counts["pushed_cells"] += len(cells)
 
     def record_discard(self, discard: GradientDiscarded) -> None:
