@@ -50,7 +50,7 @@ def test_irregular_short_bursts_do_not_overflow_a_site_link(previous_mbit):
                 network.run_for(network.random.uniform(0, 0.008))
             network.run_for(0.027)
     assert network.sent_count > 30 * 2 * 660
-    assert network.get_overflow_fraction() < 0.01
+    assert network.get_overflow_fraction() < 0.003
 
 
 def test_the_rate_follows_the_capacity():

@@ -106,19 +106,20 @@ def test_about_one_percent_stays_lost_and_counters_show_the_raw_loss(count, loss
     assert lost_fraction == pytest.approx(loss, rel=0.1)
 
 
-def test_recovered_chunks_are_not_retransmitted():
-    datagram_counts = []
-    for lost_indices in (set(), {1, 2}):
+@pytest.mark.parametrize(("count", "indices"), [(8, {1, 2}), (150, {1, 2, 90, 180})])
+def test_recovered_chunks_are_not_retransmitted(count, indices):
+    datagram_counts, chunks = [], create_chunks(count)
+    for lost_indices in (set(), indices):
         network, sender, receiver = create_pair(0.2, delay_s=0.01)
         network.conditions.loss = 0
         kinds = intercept_data(network, lost_indices.__contains__)
-        assert len(send_protected(network, sender, receiver, create_chunks(8), repair=True)) == 8
+        assert len(send_protected(network, sender, receiver, chunks, repair=True)) == count
         network.run_for(1)
         datagram_counts.append(len(kinds))
     assert datagram_counts[0] == datagram_counts[1]
 
 
-@pytest.mark.parametrize("count", [1, 7, 40])
+@pytest.mark.parametrize("count", [1, 7, 40, 90])
 def test_repaired_transfers_rarely_need_a_round_trip(count):
     network, sender, receiver = create_pair(0.2, delay_s=0.002)
     chunks, late_count = create_chunks(count), 0

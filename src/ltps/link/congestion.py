@@ -11,6 +11,7 @@
 import math
 
 from ltps.link.compilation import Record, jitable
+from ltps.link.noise_limit import NoiseLimit
 from ltps.link.rate_ceiling import MAX_RATE, MIN_RATE, LossCounter, RateCeiling, update_ceiling
 
 HORIZON_S = 0.003
@@ -75,6 +76,7 @@ class RateController(Record):
     fair_count: float
     """The recent packets of this sender, and the mean of all senders in its site."""
     ceiling: RateCeiling
+    noise_limit: NoiseLimit
 
 
 @jitable
@@ -192,7 +194,9 @@ def _update_target(controller: RateController, delay: float) -> float:
     controller.peak_delay = peak
     # A delay that stays near its peak may be a full buffer, however short.
     noise_delay = min(controller.noise_factor * controller.jitter, peak / 2, _MAX_NOISE_DELAY_S)
-    noise_delay *= math.sqrt(controller.ceiling.queue_fraction)
+    noise_delay *= min(
+        math.sqrt(controller.ceiling.queue_fraction), controller.noise_limit.fraction
+    )
     # A slower sender tolerates a longer queue, so the rates converge.
     own_delay = min(controller.queue_size, get_burst_size(controller)) / controller.base_rate
     error_delay = _BASE_DELAY_ERROR_S * (1 - controller.base_rate / LOW_RATE)

@@ -4,10 +4,11 @@ import math
 
 from ltps.link.burst import BatchArrays
 from ltps.link.compilation import jitable
-from ltps.link.frames import CRITICAL_PRIORITIES, PRIORITY_COUNT
+from ltps.link.frames import CRITICAL_PRIORITIES
 from ltps.link.grants import schedule_grant, serve_grants
 from ltps.link.recovery import get_recovery_timer, handle_timeouts
 from ltps.link.scheduler import (
+    CRITICAL,
     Scheduler,
     charge_bytes,
     get_quantum,
@@ -37,13 +38,52 @@ _RING_CHECK_INTERVAL_S = 0.0005
 
 
 @jitable
-def _has_ring_room(link: Link, scheduler: Scheduler, unsent_count: int) -> bool:
+def _has_ring_room(link: Link, scheduler: Scheduler, unsent_count: int, must_yield: bool) -> bool:
     """The send ring is FIFO, so background data in it would delay markers and critical data."""
     backlog = unsent_count + link.shared.output_row_count
-    for priority in range(PRIORITY_COUNT):
-        if scheduler.heads[priority] and CRITICAL_PRIORITIES >> priority:
-            return backlog < _MAX_CRITICAL_BACKLOG
+    if scheduler.traffic_class == CRITICAL and not must_yield:
+        return backlog < _MAX_CRITICAL_BACKLOG
     return backlog < _MAX_BACKGROUND_BACKLOG and not link.shared.has_due_callback
+
+
+@jitable
+def _serve_path(
+    link: Link,
+    batch: BatchArrays,
+    scheduler: Scheduler,
+    unsent_count: int,
+    must_yield: bool,
+    now: float,
+) -> float:
+    """Send the quanta that are due, and return when to continue."""
+    while select_priority(scheduler, now):
+        if link.shared.output_row_count >= _MAX_DATA_ROW_COUNT or not has_output_room(link):
+            return now
+        if not _has_ring_room(link, scheduler, unsent_count, must_yield):
+            return now + _RING_CHECK_INTERVAL_S * (unsent_count > 0)
+        connection = link.connections[pop_item(scheduler, link.successors)]
+        quantum, connection.send_class = get_quantum(scheduler), scheduler.traffic_class
+        size = send_queued(link, batch, connection, scheduler.priority, quantum, now)
+        charge_bytes(scheduler, size, now)
+        if CRITICAL_PRIORITIES >> scheduler.priority & 1:
+            for path_index in range(len(link.paths)):
+                pause_bulk_data(link.paths[path_index].send_scheduler, now)
+    return scheduler.resume_time
+
+
+@jitable
+def _serve_paths(link: Link, batch: BatchArrays, unsent_count: int, now: float) -> float:
+    """Critical data for other sites goes first: its link is slower, and another hop follows."""
+    next_time, has_inter_site_burst = math.inf, False
+    for is_inter_site in (True, False):
+        must_yield = has_inter_site_burst
+        for index in range(len(link.paths)):
+            scheduler = link.paths[index].send_scheduler
+            if link.paths[index].is_inter_site == is_inter_site:
+                resume_time = _serve_path(link, batch, scheduler, unsent_count, must_yield, now)
+                next_time = min(next_time, resume_time)
+                has_inter_site_burst |= scheduler.controllers[CRITICAL].release_time > now
+    return next_time
 
 
 @jitable
@@ -77,26 +117,10 @@ def fill_batch(
     grant_time, has_waiting_senders = serve_grants(link, now)
     next_time, has_flushed = now, True
     while has_flushed:  # A flush hands long messages to the pacer.
-        next_time, has_flushed = grant_time, False
-        for index in range(len(link.paths)):
-            scheduler = link.paths[index].send_scheduler
-            if not scheduler.item_count:
-                continue
-            while select_priority(scheduler, now):
-                if shared.output_row_count >= _MAX_DATA_ROW_COUNT or not has_output_room(link):
-                    next_time = now
-                    break
-                if not _has_ring_room(link, scheduler, unsent_count):
-                    next_time = min(next_time, now + _RING_CHECK_INTERVAL_S * (unsent_count > 0))
-                    break
-                connection = connections[pop_item(scheduler, link.successors)]
-                quantum, connection.send_class = get_quantum(scheduler), scheduler.traffic_class
-                size = send_queued(link, batch, connection, scheduler.priority, quantum, now)
-                charge_bytes(scheduler, size, now)
-                if CRITICAL_PRIORITIES >> scheduler.priority & 1:
-                    for path_index in range(len(link.paths)):
-                        pause_bulk_data(link.paths[path_index].send_scheduler, now)
-            next_time = min(next_time, scheduler.resume_time)
+        next_time, has_flushed = (
+            min(grant_time, _serve_paths(link, batch, unsent_count, now)),
+            False,
+        )
         for index in range(0 if shared.has_due_callback else shared.connection_count):
             connection = connections[index]
             while connection.timer == -math.inf and has_output_room(link):

@@ -32,6 +32,8 @@ _MAX_REPAIR_PROBABILITY = 0.002
 """Of a transfer with `repair` still needing a retransmission. A step waits for many transfers."""
 _MAX_RESIDUAL_LOSS_RATE = 0.01
 """The expected fraction of chunks that a transfer without `repair` loses."""
+_MAX_REPAIRED_TAIL_COUNT = 3 * MAX_GROUP_SIZE
+"""About the chunks that a 256 KiB queue holds, whose retransmission would wait behind it."""
 _MAX_LOSS_RATE = 0.3
 """Higher rates come from outages and overload, against which parity is useless."""
 _WAKE_UP_DELAY_S = 0.0005
@@ -67,7 +69,7 @@ def enqueue_groups(link: Link, connection: Connection, transfer_index: int) -> b
     transfer = link.transfers[transfer_index]
     chunk_count, is_repaired = transfer.chunk_count, transfer.mode == CHUNKS_REPAIRED
     # Retransmission is cheaper, and repairs the earlier chunks while the last ones are sent.
-    protected_count = min(chunk_count, MAX_GROUP_SIZE) if is_repaired else chunk_count
+    protected_count = min(chunk_count, _MAX_REPAIRED_TAIL_COUNT) if is_repaired else chunk_count
     group_size = (protected_count - 1) // ((protected_count - 1) // MAX_GROUP_SIZE + 1) + 1
     loss_rate = estimate_send_loss_rate(connection, link.paths[connection.path_index])
     parity_count = choose_parity_count(group_size, loss_rate, is_repaired, 0.0)
@@ -87,9 +89,9 @@ def enqueue_groups(link: Link, connection: Connection, transfer_index: int) -> b
 
 
 @jitable
-def _count_free_rounds(link: Link, connection: Connection, priority: int) -> float:
-    """Return how many repairs fit in the time that the site's other peers still take."""
-    scheduler, count = link.paths[connection.path_index].send_scheduler, 0
+def _count_free_rounds(link: Link, connection: Connection, priority: int, count: int) -> float:
+    """Return how many repairs fit in the time for `count` datagrams and the site's other peers."""
+    scheduler = link.paths[connection.path_index].send_scheduler
     previous, index = NULL, scheduler.heads[priority]
     while index != previous:
         count += count_datagrams(link.connections[index], priority)
@@ -104,8 +106,10 @@ def resize_parity(link: Link, connection: Connection, spans: SpanList) -> bool:
     span = link.spans[spans.head]
     transfer = link.transfers[span.transfer_index]
     loss_rate = estimate_send_loss_rate(connection, link.paths[connection.path_index])
-    round_count = _count_free_rounds(link, connection, transfer.priority)
-    chunk_count = min(transfer.span_count - 1, MAX_GROUP_SIZE)
+    later_count = spans.item_count - (span.stop - span.start)
+    round_count = _count_free_rounds(link, connection, transfer.priority, later_count)
+    queued_span_count = 1 + 2 * (transfer.last_span_start - span.start) // MAX_PARITY_COUNT
+    chunk_count = min(transfer.span_count - queued_span_count, transfer.group_size)
     count = choose_parity_count(chunk_count, loss_rate, True, round_count)
     if count:
         spans.item_count += span.start + count - span.stop

@@ -47,7 +47,7 @@ def get_loss_rate(counter: LossCounter) -> float:
 
 
 @jitable
-def _has_more_loss(counter: LossCounter, other: LossCounter, min_deviation: float) -> bool:
+def has_more_loss(counter: LossCounter, other: LossCounter, min_deviation: float) -> bool:
     """A one-sided two-proportion z-test."""
     lost_count = max(counter.lost_count + other.lost_count, 0.0)
     variance = lost_count * (1 - lost_count / (counter.packet_count + other.packet_count))
@@ -97,11 +97,11 @@ def update_ceiling(
         deviation = math.sqrt(math.pi) * decrease
         ceiling.deviation += (deviation - ceiling.deviation) / (2 * _BASELINE_EPOCH_COUNT)
     ceiling.previous_loss_rate = get_loss_rate(epoch)
-    if _has_more_loss(epoch, baseline, ceiling.deviation):
+    if has_more_loss(epoch, baseline, ceiling.deviation):
         _handle_excess_loss(ceiling, baseline, rate, is_queue_empty, now)
     else:
         epoch_count = (
-            1 if _has_more_loss(baseline, epoch, ceiling.deviation) else _BASELINE_EPOCH_COUNT
+            1 if has_more_loss(baseline, epoch, ceiling.deviation) else _BASELINE_EPOCH_COUNT
         )
         memory = epoch_count * epoch.packet_count
         count_packets(baseline, epoch.packet_count, epoch.lost_count, memory)

@@ -44,9 +44,10 @@ def apply_bitmap(
             received_count += data[offset + (bit >> 3)] >> (bit & 7) & 1
         transfer = link.transfers[span.transfer_index]
         is_protected = transfer.parity_number > 0 and span.start >= transfer.first_protected
-        if received_count or (
-            is_protected and is_group_complete(status, transfer.first_group_number)
-        ):
+        if is_protected:
+            group_index = (span.start - transfer.first_protected) // transfer.group_size
+            received_count += is_group_complete(status, transfer.first_group_number + group_index)
+        if received_count:
             connection.repairable_count -= int(not span.is_in_status)
             free_span(link, remove_span(link, connection.sent_spans, predecessor))
         else:

@@ -14,6 +14,7 @@ from ltps.link.frames import (
     PRIORITY_COUNT,
     Status,
 )
+from ltps.link.noise_limit import update_noise_limit
 from ltps.link.probe_timer import record_acknowledgment
 from ltps.link.receive_history import UNDELAYED_PEER_COUNT, convert_timestamp_difference
 from ltps.link.send_queue import count_datagrams, schedule_queue
@@ -94,18 +95,20 @@ def record_feedback(
             delay = max(rtt - min_rtt, 0.0)
         send_time = min(connection.send_time, burst.arrival_time - rtt)
         sender_count, site_count = max(status.site_peer_count, 1), status.site_packet_count
-        lost_count = min(status.site_lost_count, site_count)
         add_loss_sample(
             controller,
             path.send_scheduler.baseline_loss,
             packet_count,
             sender_count,
             site_count,
-            lost_count,
+            min(status.site_lost_count, site_count),
             send_time,
             now,
         )
         add_delay_sample(controller, delay, send_time, min_rtt, now)
+        update_noise_limit(
+            controller.noise_limit, delay / controller.peak_delay, packet_count, lost_count
+        )
         estimator, mtu = path.delivery_rate, path.send_scheduler.mtu
         rate = add_delivery_sample(estimator, connection.index, status.largest, delay, mtu)
         limit_to_delivery_rate(controller, rate * delay, estimator.max_rate)

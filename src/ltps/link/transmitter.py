@@ -3,6 +3,7 @@
 from ltps.link.burst import MAX_BATCH_SIZE, PACKET_OVERHEAD, BatchArrays, Kind
 from ltps.link.compilation import NULL, jitable
 from ltps.link.delivery_rate import record_datagrams
+from ltps.link.erasure_code import MAX_PARITY_COUNT
 from ltps.link.frames import (
     ACK_DELAYED,
     ACK_IMMEDIATE,
@@ -152,11 +153,8 @@ def _send_chunk(
         return False
     row_pointer = get_pointer(batch.data) + shared.output_row_count * batch.row_size
     memmove(row_pointer, transfer.data_pointer + span.start * transfer.row_size, size)
-    if (
-        is_repaired
-        and span.start == transfer.chunk_count
-        and not resize_parity(link, connection, spans)
-    ):
+    is_first_parity = is_parity and not (span.start - transfer.chunk_count) % MAX_PARITY_COUNT
+    if is_repaired and is_first_parity and not resize_parity(link, connection, spans):
         free_span(link, _take_items(link, spans, span.stop - span.start))
         return False
     if is_protected:
