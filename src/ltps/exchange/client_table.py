@@ -120,7 +120,7 @@ class ClientTable:
         absent_step = max(absent_step, min(sender.last_ended_step + 1, open_step))
         history.by_index[index] = rejoin_step, absent_step
 
-    def remove_departed_aggregators(self) -> None:
+    def remove_departed_clients(self) -> None:
         if self._deferred_clients is not None:
             self.set_clients(self._deferred_clients, ())
         senders, open_step = self._receiver.senders, self._receiver.open_step
@@ -195,7 +195,7 @@ class ClientTable:
             sender.stop_step = message.stop_step
             if sender.peer.role == "server":
                 self._departing.add(sender.peer.peer_id)
-                self.remove_departed_aggregators()
+                self.remove_departed_clients()
         elif sender.is_joining:
             sender.first_step, sender.is_joining = message.first_step, False
         self._receiver.select_expected_senders()

@@ -155,7 +155,7 @@ class Shard:
         if marker.has_cold_message:
             return True
         self.version = version
-        self.service.clients.remove_departed_aggregators()
+        self.service.clients.remove_departed_clients()
         self._serve_snapshot_request()
         self._serve_freeze_request()
         return True
