@@ -25,6 +25,7 @@ from ltps.exchange.link_monitor import LinkMonitor
 from ltps.exchange.loss_limit import (
     SiteStatus,
     enforce_loss_limit,
+    has_enough_relayed_workers,
     measure_site,
     request_excess,
 )
@@ -153,7 +154,10 @@ class GradientReceiver:
         self._timer.record_message(now)
         self._has_changed = True
         if message.step < self.open_step:
-            self._joined_messages.append(self._inbox.seal_message(message, self.open_step))
+            step = self.open_step
+            if self._hop == "relay" and not self._context.config.sync.staleness_bound:
+                step -= 1  # The next hops may still be waiting for the message.
+            self._joined_messages.append(self._inbox.seal_message(message, step))
             if self.forward_late_message:
                 self.forward_late_message(self._joined_messages[-1])
         if message.step < self.open_step or not sender.is_established:
@@ -271,11 +275,12 @@ class GradientReceiver:
         """Return whether the site lets the step close, and log the delay if it does not."""
         context, counts = self._context, status.counts
         sync = context.config.sync
-        if self._hop == "relay":
-            can_omit_workers = sync.staleness_bound > 0 and not self._is_flushing
-            return len(status.absent_senders) <= len(status.messages) * can_omit_workers
         inbox = self._cold_inbox if self._cold_stage else self._inbox
-        cause = enforce_loss_limit(status, sync, inbox)
+        cause: DelayCause | None
+        if self._hop == "relay":
+            cause = None if has_enough_relayed_workers(status, sync) else "absent_senders"
+        else:
+            cause = enforce_loss_limit(status, sync, inbox)
         if self._is_flushing and status.absent_senders and not self._cold_stage:
             cause = "absent_senders"
         if cause is None:

@@ -60,6 +60,13 @@ def measure_site(site: str, senders: list[Sender], step: int) -> SiteStatus:
     return SiteStatus(counts, messages, absent_senders)
 
 
+def has_enough_relayed_workers(status: SiteStatus, sync: SyncSection) -> bool:
+    """A relay waits for half of its workers, since it forwards each late one in its own chunks."""
+    absent_count, present_count = len(status.absent_senders), len(status.messages)
+    allowed_count = max(0.5, sync.loss_limit) * (absent_count + present_count)
+    return present_count > 0 and absent_count <= allowed_count
+
+
 def enforce_loss_limit(status: SiteStatus, sync: SyncSection, inbox: Inbox) -> DelayCause | None:
     """Return why the step cannot close, after requesting the retransmissions that can help."""
     allowed_count = math.floor(sync.loss_limit * status.counts.expected)

@@ -101,11 +101,13 @@ class ValueHistory:
             int4_differences = _subtract_int4(self._int4_segment, values, candidates)
             differences = np.concatenate([differences, int4_differences])
             candidates = np.concatenate([candidates, candidates])
-        if max_offsets is not None:
-            factors = np.vecdot(differences, max_offsets) / np.vecdot(max_offsets, max_offsets)
-            differences -= factors.clip(0, 1)[..., None] * max_offsets
         max_errors = tolerance * np.abs(candidates).max(axis=3)
         max_errors += self._max_errors[versions % VERSION_CAPACITY, rows]
+        if max_offsets is not None:
+            # The least factor that suffices for every value. Least squares can overshoot one.
+            distances = differences * np.sign(max_offsets) - 0.999 * max_errors[..., None]
+            factors = (distances / np.maximum(np.abs(max_offsets), 1e-30)).max(axis=3)
+            differences -= factors.clip(0, 1)[..., None] * max_offsets
         # A request that is repeated on a new route may get a wide row's blocks from two versions.
         errors = np.maximum.reduceat(np.abs(differences), self._block_starts, axis=3)
         is_match = errors <= max_errors[..., None]

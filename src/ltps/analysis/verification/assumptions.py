@@ -9,9 +9,10 @@ import math
 from collections import Counter, defaultdict
 from typing import Literal, NamedTuple
 
+from ltps.analysis.records import parse_node_index
 from ltps.analysis.text import format_names
-from ltps.analysis.verification.evidence import GenerationEvidence
-from ltps.analysis.verification.history import History
+from ltps.analysis.verification.evidence import MAX_SCRIPT_DEADLINE_FRACTION, GenerationEvidence
+from ltps.analysis.verification.history import History, ProcessLog
 from ltps.analysis.verification.loss_statistics import (
     MIN_LOG_LIKELIHOOD_RATIO,
     compute_log_likelihood_ratio,
@@ -57,6 +58,7 @@ class DeadlineMiss:
         self._external_ms: dict[str, float] = defaultdict(float)
         self._busy_ms: dict[str, float] = defaultdict(float)
         self._sum_delays()
+        self._add_backlogs()
 
     def _sum_delays(self) -> None:
         """A pause can be logged in parts on either side of a step, so pairs of steps are summed."""
@@ -80,6 +82,37 @@ class DeadlineMiss:
                     self._external_ms[node], script_ms, lag_ms, paused_ms[node]
                 )
 
+    def _add_backlogs(self) -> None:
+        """An awaited worker can be behind since long before the window, while steps omitted it."""
+        allowed_ms = MAX_SCRIPT_DEADLINE_FRACTION * (self._settings.step_deadline_ms or 0)
+        for log, participation in self._evidence.participations.items():
+            if log.node not in self._awaited_nodes or _is_server(log.node):
+                continue
+            delays_ms, index = [self._external_ms[log.node]], parse_node_index(log.node)
+            for step, evidence in self._window.items():
+                if (
+                    log.node in evidence.awaited_nodes
+                    and 0 <= self._step - step <= 1 + self._evidence.max_staleness
+                ):
+                    delays_ms += [
+                        participation.script_history.sum_uninterrupted_ms(group.step, step)
+                        - allowed_ms
+                        for group in evidence.late_messages
+                        if any(first <= index <= last for first, last in group.senders)
+                    ]
+            if self._is_last_incarnation(log) and participation.spans[-1][1] < self._step:
+                delays_ms.append(participation.final_pause_ms)
+            self._external_ms[log.node] = max(delays_ms)
+
+    def _is_last_incarnation(self, log: ProcessLog) -> bool:
+        """Return whether no successor of the worker had pushed before this step."""
+        participations = self._evidence.participations
+        last_step = participations[log].spans[-1][1]
+        return not any(
+            other.node == log.node and last_step < participation.spans[0][0] < self._step
+            for other, participation in participations.items()
+        )
+
     def find_cause(self) -> Diagnosis:
         sites, absent_nodes, unknown_nodes = self._find_participants()
         if servers := [node for node in absent_nodes if _is_server(node)]:
@@ -101,7 +134,10 @@ class DeadlineMiss:
             )
         if external_ms + self._sum_reader_waits() >= self._excess_ms:
             return Diagnosis("explained", f"{SLOW_WORKERS}: training waited for readers")
-        if cause := self._find_outage(sites, absent_nodes) or self._find_network_fault():
+        if self._step in self._window and self._window[self._step].has_no_workers:
+            return Diagnosis("explained", f"{SLOW_WORKERS}: no worker was left for this step")
+        cause = self._find_outage(sites, absent_nodes, external_ms) or self._find_network_fault()
+        if cause:
             return Diagnosis("explained", cause)
         if unknown_nodes:
             return Diagnosis("not checkable", f"the logs of {format_names(unknown_nodes)} lack it")
@@ -177,7 +213,9 @@ class DeadlineMiss:
                     break
         return result
 
-    def _find_outage(self, sites: dict[str, str], absent_nodes: set[str]) -> str | None:
+    def _find_outage(
+        self, sites: dict[str, str], absent_nodes: set[str], external_ms: float
+    ) -> str | None:
         unanswered_counts: Counter[str] = Counter()
         for evidence in self._window.values():
             for event in evidence.unresponsive_peers:
@@ -193,7 +231,7 @@ class DeadlineMiss:
         steps = range(self._step - self._max_distance, self._step + 1)
         unavailable_ms = self._evidence.handovers.find_unavailable_ms(steps)
         if unavailable_ms is not None and (
-            unavailable_ms >= self._excess_ms
+            external_ms + unavailable_ms >= self._excess_ms
             or any(node.startswith("coordinator") for node in unreachable_nodes)
         ):
             return "lost coordinator: it was unavailable during a shard's handover"

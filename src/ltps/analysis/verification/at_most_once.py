@@ -125,6 +125,8 @@ class AtMostOnceCheck(PromiseCheck):
     def _check_step(self, log: ProcessLog, event: StepClosed) -> None:
         self.checked_event_count += 1
         bound = self.history.get_settings(event.generation).sync.staleness_bound
+        if event.hop == "relay":  # It adds a late message to the step that it has just forwarded.
+            bound = max(bound, 1)
         receiver = self._receivers[event.generation][log, event.shard]
         groups = [group for group in event.messages if group.accepted_chunk_count]
         for group in groups:

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from ltps.analysis.records import get_script_ms
+from ltps.analysis.verification.backlog import ScriptTimes
 from ltps.analysis.verification.handovers import HandoverEvidence
 from ltps.analysis.verification.history import History, ProcessLog
 from ltps.analysis.verification.loss_statistics import (
@@ -24,7 +25,13 @@ from ltps.logs.control_events import (
     PlacementChanged,
     ShardFrozen,
 )
-from ltps.logs.exchange_events import AccountClosed, StepClosed, StepDelayed, WorkerStep
+from ltps.logs.exchange_events import (
+    AccountClosed,
+    MessageGroup,
+    StepClosed,
+    StepDelayed,
+    WorkerStep,
+)
 from ltps.logs.link_events import PeerUnresponsive, ProcessStalled, TransportCounters
 from ltps.logs.training_events import ReadersChanged
 
@@ -36,6 +43,8 @@ MAX_RATE_LIMITED_FRACTION = 0.8
 MAX_RATE_LIMITED_DEADLINE_FRACTION = 0.5
 """Of the deadline, in a mean step."""
 MAX_SCRIPT_DEADLINE_FRACTION = 0.9
+MAX_SCRIPT_INCREASE_FRACTION = 0.25
+"""Of the deadline: what a step that closes by its timer leaves for a slower script."""
 
 
 class Delay(NamedTuple):
@@ -58,6 +67,10 @@ class StepEvidence:
     delays: tuple[Delay, ...] = ()
     awaited_nodes: frozenset[str] = frozenset()
     """The absent senders that `step_delayed` events name."""
+    late_messages: tuple[MessageGroup, ...] = ()
+    """Of workers, for earlier steps."""
+    has_no_workers: bool = False
+    """Whether a shard closed the step although it expected no worker."""
     is_flush: bool = False
     reader_wait_ms: float = 0.0
     """Of the waits for readers that ended at this step."""
@@ -78,6 +91,9 @@ class Participation:
     previous_delay_ms: float = 0.0
     previous_slow_script_ms: float = 0.0
     script_times_ms: deque[float] = field(default_factory=lambda: deque(maxlen=9))
+    script_history: ScriptTimes = field(default_factory=ScriptTimes)
+    final_pause_ms: float = 0.0
+    """The time for which the process was paused during or after its last step."""
     link_counts: dict[tuple[int, str], tuple[float, float]] = field(default_factory=dict)
     counters_step: int = 0
     recent_step_count: int = 0
@@ -113,6 +129,7 @@ class EvidenceCollector:
     def _add_step(self, log: ProcessLog, generation: int, step: int) -> Participation:
         participation = self.generations[generation].participations[log]
         stalls = self._recent_stalls.pop(log, ())
+        participation.final_pause_ms = sum(delay.paused_ms for delay in stalls)
         if not participation.spans:
             self.generations[generation].steps[step].delays += tuple(stalls)
         if participation.missing_event_count != log.missing_event_count:
@@ -130,8 +147,7 @@ class EvidenceCollector:
         participation, first_step = generation.participations[log], event.step
         if participation.missing_event_count == log.missing_event_count:
             first_step = participation.spans[-1][1] + 1
-        paused_ms = sum(delay.paused_ms for delay in self._recent_stalls.get(log, ()))
-        self._add_step(log, event.generation, event.step)
+        paused_ms = self._add_step(log, event.generation, event.step).final_pause_ms
         generation.max_staleness = max(generation.max_staleness, event.step - event.dense_version)
         if event.is_flush:
             generation.steps[event.step].is_flush = True
@@ -141,7 +157,13 @@ class EvidenceCollector:
         else:
             participation.script_times_ms.append(script_ms)
             usual_ms = statistics.median_low(participation.script_times_ms)
-            limit_ms = min(MAX_SCRIPT_DEADLINE_FRACTION * deadline_ms, (usual_ms + deadline_ms) / 2)
+            other_ms = (event.interval_ms or script_ms) - script_ms
+            participation.script_history.add_step(event.step, script_ms, other_ms)
+            limit_ms = min(
+                MAX_SCRIPT_DEADLINE_FRACTION * deadline_ms,
+                (usual_ms + deadline_ms) / 2,
+                usual_ms + MAX_SCRIPT_INCREASE_FRACTION * deadline_ms,
+            )
             excess_ms = script_ms - min(usual_ms, deadline_ms / 2) if script_ms > limit_ms else 0.0
         if excess_ms:
             delay = Delay(log.node, excess_ms, preceding_ms=participation.previous_slow_script_ms)
@@ -158,6 +180,12 @@ class EvidenceCollector:
         link_counts = self._add_step(log, event.generation, event.step).link_counts
         generation = self.generations[event.generation]
         evidence = generation.steps[event.step]
+        evidence.has_no_workers |= event.hop == "shard" and not event.worker_count
+        for group in event.messages:
+            if group.step < event.step and group.sender_role == "worker":
+                key = group.step, group.senders
+                if all((item.step, item.senders) != key for item in evidence.late_messages):
+                    evidence.late_messages += (group,)
         for site in event.sites:
             sent_count = site.expected - site.absent
             evidence.lost_count += site.lost
@@ -190,6 +218,10 @@ class EvidenceCollector:
             delay = Delay(log.node, paused_ms=event.duration_ms, busy_ms=event.busy_ms)
             self._recent_stalls[log].append(delay)
             self._get_open_step(log).delays += (delay,)
+            if log.version and log in self.generations[log.version[0]].participations:
+                self.generations[log.version[0]].participations[
+                    log
+                ].final_pause_ms += delay.paused_ms
         elif isinstance(event, PeerUnresponsive):
             self._get_open_step(log).unresponsive_peers += (event,)
         elif isinstance(event, AccountClosed) and log.node.startswith("worker"):

@@ -22,7 +22,7 @@ class LossLimitCheck(PromiseCheck):
 
     def __init__(self, history: History) -> None:
         super().__init__(history)
-        self._delayed_versions: dict[tuple[ProcessLog, int], tuple[int, int]] = {}
+        self._delayed_versions: dict[tuple[ProcessLog, str, int], tuple[int, int]] = {}
         # These are indexed by an aggregator's log, generation and shard.
         self._step_counts: Counter[tuple[ProcessLog, int, int | None]] = Counter()
         self._expired_counts: Counter[tuple[ProcessLog, int, int | None]] = Counter()
@@ -34,7 +34,7 @@ class LossLimitCheck(PromiseCheck):
 
     def check_event(self, log: ProcessLog, event: Event) -> None:
         if isinstance(event, StepDelayed):
-            self._delayed_versions[log, event.shard] = (event.generation, event.step)
+            self._delayed_versions[log, event.hop, event.shard] = (event.generation, event.step)
             if event.cause == "discards":
                 window = event.step // DISCARD_WINDOW_STEP_COUNT
                 self._delayed_windows.add(
@@ -118,7 +118,8 @@ class LossLimitCheck(PromiseCheck):
             and event.end_to_end_missing_fraction < hop_fraction - FRACTION_TOLERANCE
         ):
             problems.append("logged an end-to-end missing fraction below that of its own hop")
-        is_logged = self._delayed_versions.get((log, event.shard)) == (event.generation, event.step)
+        delayed_version = self._delayed_versions.get((log, event.hop, event.shard))
+        is_logged = delayed_version == (event.generation, event.step)
         if event.delay_cause and not is_logged and not log.missing_event_count:
             problems.append(f"was delayed ({event.delay_cause}) without a step_delayed event")
         return problems

@@ -1,0 +1,85 @@
+"""`ltps verify` names the cause of a deadline miss from the logs, and never without evidence."""
+
+import pytest
+
+from ltps.analysis.verification.verifier import verify_records
+from ltps.exchange.assignment import ExitCode
+from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
+
+SETTINGS = {
+    "cluster.worker_count": 6,
+    "cluster.shard_count": 1,
+    "cluster.sites": ["a"],
+    "job.step_count": 12,
+    "sync.loss_limit": 0.6,
+}
+
+
+def run_job(settings=None, faults=(), **workload_options):
+    config = create_config(SETTINGS | (settings or {}))
+    workload = WorkloadOptions(**workload_options)
+    result = run_scenario(Scenario(config=config, faults=list(faults), workload=workload))
+    assert not result.violations
+    assert result.outcome.exit_code == ExitCode.FINISHED
+    return result
+
+
+def assert_cause(result, text):
+    promise = result.verification.promises[2]
+    assert promise.status == "missed"
+    assert any(text in note for note in promise.notes), promise.notes
+
+
+def assert_unexplained_miss(step, records):
+    assert any(f"step {step} took" in item for item in verify_records(records).violations)
+
+
+@pytest.mark.parametrize("has_relay", [False, True])
+def test_last_step_waits_for_a_worker_that_fell_behind_gradually(has_relay):
+    settings = {"transport.host_relay": has_relay, "job.step_count": 8}
+    result = run_job(settings, compute_s=0.15, lag_factors={5: 1.55})
+    assert_cause(result, "worker:5 (1 of 6")
+    for record in result.get_records("worker_step"):
+        if record["node"] == "worker:5":
+            record["script_ms"] = 150.0  # The rest of the interval is then time in ltps.
+    assert_unexplained_miss(7, result.records)
+
+
+def test_last_step_waits_for_a_paused_worker_until_its_eviction():
+    faults, stop_steps = [Fault("pause", "worker:5", 1.6)], (12, 50, 50, 50, 50, 50)
+    result = run_job({"job.step_count": 50}, faults, compute_s=0.02, stop_steps=stop_steps)
+    assert [record["name"] for record in result.get_records("node_lost")] == ["worker:5"]
+    assert_cause(result, "worker:5 (1 of 6")
+    records = [item for item in result.records if item["event"] != "process_stalled"]
+    assert_unexplained_miss(11, records)
+
+
+def test_step_has_no_worker_while_the_only_unfinished_one_restarts():
+    faults = [Fault("kill", "worker:0", 2)]
+    result = run_job(
+        {"job.step_count": None},
+        faults,
+        stop_steps=(8, 12, 12, 12, 12, 12),
+    )
+    assert_cause(result, "no worker was left")
+
+
+@pytest.mark.parametrize(("staleness_bound", "slow_workers"), [(0, [5]), (4, [2, 3, 4, 5])])
+def test_relay_omits_slow_workers_within_the_loss_limit(staleness_bound, slow_workers):
+    settings = {
+        "transport.host_relay": True,
+        "sync.staleness_bound": staleness_bound,
+        "sync.loss_limit": 0.7,
+        "job.step_count": 20,
+    }
+    target = ",".join(f"worker:{index}" for index in slow_workers)
+    result = run_job(settings, [Fault("pause", target, 0.6, delay_s=0.1)])
+    assert result.verification.promises[2].status == "passed"
+
+
+def test_relay_delivers_a_late_gradient_that_a_synchronous_shard_waits_for():
+    settings = {"transport.host_relay": True, "sync.staleness_bound": 0, "sync.loss_limit": 0.1}
+    result = run_job(settings, [Fault("pause", "worker:5", 0.6, delay_s=0.1)])
+    assert result.counts["trained_batches"] == 6 * 12
+    assert not result.get_records("gradient_discarded")
+    assert_cause(result, "worker:5 (1 of 6")
