@@ -56,12 +56,11 @@ def test_last_step_waits_for_a_paused_worker_until_its_eviction():
 
 def test_step_has_no_worker_while_the_only_unfinished_one_restarts():
     faults = [Fault("kill", "worker:0", 2)]
-    result = run_job(
-        {"job.step_count": None},
-        faults,
-        stop_steps=(8, 12, 12, 12, 12, 12),
-    )
-    assert_cause(result, "no worker was left")
+    settings = {"job.step_count": None, "transport.host_relay": True}
+    result = run_job(settings, faults, stop_steps=(8, 12, 12, 12, 12, 12))
+    assert_cause(result, "worker:0 (1 of 1")
+    records = [item for item in result.records if item["event"] != "step_delayed"]
+    assert "no worker was left" in verify_records(records).promises[2].notes[1]
 
 
 @pytest.mark.parametrize(("staleness_bound", "slow_workers"), [(0, [5]), (4, [2, 3, 4, 5])])

@@ -104,9 +104,11 @@ class ValueHistory:
         max_errors = tolerance * np.abs(candidates).max(axis=3)
         max_errors += self._max_errors[versions % VERSION_CAPACITY, rows]
         if max_offsets is not None:
-            # The least factor that suffices for every value. Least squares can overshoot one.
-            distances = differences * np.sign(max_offsets) - 0.999 * max_errors[..., None]
-            factors = (distances / np.maximum(np.abs(max_offsets), 1e-30)).max(axis=3)
+            # The middle of the factors that suit every value. Least squares can overshoot one.
+            distances, sizes = differences * np.sign(max_offsets), np.abs(max_offsets) + 1e-30
+            min_factors = ((distances - max_errors[..., None]) / sizes).max(axis=3)
+            max_factors = ((distances + max_errors[..., None]) / sizes).min(axis=3)
+            factors = (min_factors + max_factors) / 2
             differences -= factors.clip(0, 1)[..., None] * max_offsets
         # A request that is repeated on a new route may get a wide row's blocks from two versions.
         errors = np.maximum.reduceat(np.abs(differences), self._block_starts, axis=3)
