@@ -84,3 +84,12 @@ def test_absent_worker_counts_by_its_share_of_a_small_message(loss_limit, is_omi
         Simulation(Scenario(config=create_config(SETTINGS | settings), faults=faults))
     )
     assert bool(result.get_records("steps_skipped")) == is_omitted
+
+
+def test_fenced_relay_exits_although_a_restarted_worker_brings_a_new_generation():
+    faults = [
+        Fault("pause", "worker:0,worker:1,worker:2", 3, delay_s=0.2),
+        Fault("kill", "server:1", 0.1, delay_s=1.6),
+        Fault("kill", "worker:0", 0.1, delay_s=0.4),
+    ]
+    run_to_end(Simulation(Scenario(config=create_config(SETTINGS), faults=faults)))

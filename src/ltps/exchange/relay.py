@@ -85,9 +85,11 @@ class RelayNode:
         assignment = message.assignment
         if self._aggregator and assignment.generation < self._context.generation:
             return
-        if self._aggregator and assignment.generation > self._context.generation:
-            self._close_aggregator("rollback")
         self._members = {worker.peer_id for worker in assignment.workers}
+        if self._aggregator and assignment.generation > self._context.generation:
+            for peer_id in sorted(self._workers.keys() - self._members):
+                self._remove_member(peer_id)  # Servers have fenced a relay that lost all workers.
+            self._close_aggregator("rollback")
         self._remove_evicted_workers()
         if self.outcome:
             return
