@@ -1,10 +1,13 @@
 """`ltps verify` names the cause of a deadline miss from the logs, and never without evidence."""
 
+import functools
+
 import pytest
 
 from ltps.analysis.verification.verifier import verify_records
 from ltps.exchange.assignment import ExitCode
 from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
+from ltps.simulation.training_script import TrainingScript
 
 SETTINGS = {
     "cluster.worker_count": 6,
@@ -82,3 +85,32 @@ def test_relay_delivers_a_late_gradient_that_a_synchronous_shard_waits_for():
     assert result.counts["trained_batches"] == 6 * 12
     assert not result.get_records("gradient_discarded")
     assert_cause(result, "worker:5 (1 of 6")
+
+
+def test_stragglers_of_consecutive_steps_add_up_only_if_both_were_awaited(monkeypatch):
+    push_gradient = TrainingScript._push_gradient
+
+    def push_late(self, start, ids, now):
+        delay_s = 0.6 * ((self._identity.index, start.step) in [(1, 5), (3, 6)])
+        self._call_later(delay_s, functools.partial(push_gradient, self, start, ids))
+
+    monkeypatch.setattr(TrainingScript, "_push_gradient", push_late)
+    result = run_job({"sync.loss_limit": 0.125}, lag_factors={1: 1.1, 3: 1.1})
+    # This is the interval of a shard that closed step 5 without worker:1.
+    result.get_records("step_closed")[6]["interval_ms"] = 1200.0
+    assert not verify_records(result.records).violations
+    for record in result.get_records("step_delayed"):
+        if record["step"] == 5:
+            record["absent_senders"] = []
+    assert_unexplained_miss(6, result.records)
+
+
+def test_delays_of_a_shard_and_of_its_aggregator_on_one_server_are_told_apart():
+    result = run_job({"sync.loss_limit": 0.125}, [Fault("pause", "worker:5", 0.6)])
+    [delay] = result.get_records("step_delayed")
+    index = result.records.index(delay) + 1
+    result.records.insert(index, delay | {"hop": "aggregator", "step": delay["step"] + 1})
+    for record in result.records[index:]:
+        record["sequence"] += record["incarnation"] == delay["incarnation"]
+    verification = verify_records(result.records)
+    assert (verification.violations, verification.gaps) == ([], result.verification.gaps)

@@ -119,7 +119,9 @@ class DeadlineMiss:
             return Diagnosis("explained", f"lost server: the log of {format_names(servers)} ends")
         pauses = sorted((ms, node) for node, ms in self._external_ms.items() if _is_server(node))
         server_ms = sum(duration_ms for duration_ms, _ in pauses[-MAX_SERVER_HOP_COUNT:])
-        worker_ms, workers = self._find_late_workers(sites, absent_nodes)
+        worker_ms, workers = self._find_late_workers(sites, absent_nodes, self._external_ms)
+        if server_ms + worker_ms < self._excess_ms:
+            worker_ms, workers = max((worker_ms, workers), self._sum_consecutive_stragglers(sites))
         external_ms = server_ms + worker_ms
         busy_ms, busy_node = max(((ms, n) for n, ms in self._busy_ms.items()), default=(0.0, ""))
         min_busy_ms = MIN_BUSY_DEADLINE_FRACTION * (self._settings.step_deadline_ms or 0)
@@ -193,13 +195,29 @@ class DeadlineMiss:
             )
         )
 
-    def _find_late_workers(self, sites: dict[str, str], absent: set[str]) -> tuple[float, str]:
+    def _sum_consecutive_stragglers(self, sites: dict[str, str]) -> tuple[float, str]:
+        """A shard that is ahead of another also waits for the stragglers of that one's steps."""
+        results = []
+        for step in range(self._step - self._evidence.max_staleness - 1, self._step + 1):
+            if evidence := self._window.get(step):
+                delays_ms = {
+                    delay.node: delay.script_ms
+                    for delay in evidence.delays
+                    if delay.script_ms and delay.node in evidence.awaited_nodes
+                }
+                results.append(self._find_late_workers(sites, set(), delays_ms))
+        descriptions = (workers for delay_ms, workers in results if delay_ms)
+        return sum(delay_ms for delay_ms, _ in results), ", then ".join(descriptions)
+
+    def _find_late_workers(
+        self, sites: dict[str, str], absent: set[str], delays_ms: dict[str, float]
+    ) -> tuple[float, str]:
         """Return the longest time by which over `loss_limit` of a site was late, and who was."""
         limit = 0 if self._needs_all_workers() else self._settings.loss_limit
         site_delays = defaultdict(list)
         for node, site in sites.items():
             if not _is_server(node):
-                delay_ms = math.inf if node in absent else self._external_ms.get(node, 0.0)
+                delay_ms = math.inf if node in absent else delays_ms.get(node, 0.0)
                 site_delays[site].append((delay_ms, node))
         result = (0.0, "")
         for site, delays in site_delays.items():
@@ -235,7 +253,9 @@ class DeadlineMiss:
             or any(node.startswith("coordinator") for node in unreachable_nodes)
         ):
             return "lost coordinator: it was unavailable during a shard's handover"
-        delay_ms, workers = self._find_late_workers(sites, absent_nodes | unreachable_nodes)
+        delay_ms, workers = self._find_late_workers(
+            sites, absent_nodes | unreachable_nodes, self._external_ms
+        )
         return f"outage: {workers} did not answer" if delay_ms >= self._excess_ms else None
 
     def _find_network_fault(self) -> str | None:
