@@ -9,7 +9,14 @@ from collections.abc import Container
 
 import msgspec
 
-from ltps.exchange.chunks import ALL_SHARDS, COLD, ChunkKind, MessageKey, concatenate_chunks
+from ltps.exchange.chunks import (
+    ALL_SHARDS,
+    COLD,
+    PREFETCH,
+    ChunkKind,
+    MessageKey,
+    concatenate_chunks,
+)
 from ltps.exchange.closed_step import ClosedStep
 from ltps.exchange.context import DataContext
 from ltps.exchange.inbox import SealedMessage
@@ -25,7 +32,7 @@ from ltps.logs.exchange_events import DiscardReason, GradientForwarded, Hop
 FORWARDED_RANGE_CHUNK_COUNT = 128
 """Dense chunks are forwarded in ranges of this many, and when they complete a version."""
 MAX_COLD_DELAY_S = 0.02
-"""How long after the next version a relay waits for a worker to start, so that hot rows pass."""
+"""How long after the next version a relay waits for its workers to start the step."""
 
 
 class Aggregator:
@@ -99,8 +106,9 @@ class Aggregator:
 
     def handle_row_request(self, request: RowRequest, now: float) -> None:
         if service := self.service:
-            self._rows.add_request(request, len(service.clients.subscribers), now)
-            if self._cold_time < math.inf:  # A worker has started the next step.
+            is_last = self._rows.add_request(request, len(service.clients.subscribers), now)
+            # A request that is no prefetch waits for the cold stage.
+            if self._cold_time < math.inf and (is_last or not request.flags & PREFETCH):
                 self._cold_time = now
 
     def _forward_dense(self, key: MessageKey, chunks: ChunkBatch) -> None:

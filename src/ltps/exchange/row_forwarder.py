@@ -48,7 +48,8 @@ class RowForwarder:
             if cache.request_time < math.inf:
                 cache.request_time = now
 
-    def add_request(self, request: RowRequest, client_count: int, now: float) -> None:
+    def add_request(self, request: RowRequest, client_count: int, now: float) -> bool:
+        """Return whether every client has made such a request."""
         key = request.flags, request.min_version
         cache = self._caches.get(key)
         if cache is None or (cache.rows.count > MAX_CACHED_BLOCK_COUNT and not cache.reads):
@@ -66,6 +67,7 @@ class RowForwarder:
         is_merging = request.flags & PREFETCH and len(cache.clients) < client_count
         delay_s = MERGE_FRACTION * min(self._step_durations_s) if is_merging else 0
         cache.request_time = min(cache.request_time, now + delay_s)
+        return len(cache.clients) >= client_count
 
     def poll(self, now: float) -> float:
         timer = math.inf

@@ -16,6 +16,7 @@ from ltps.link.receive_history import UNDELAYED_PEER_COUNT
 from ltps.link.transport.datagram_socket import DEFAULT_BUFFER_SIZE, DatagramSocket
 from ltps.link.transport.faults import FaultInjector
 from ltps.link.transport.stalls import StallDetector
+from ltps.link.transport.time_slice import request_short_time_slice
 from ltps.logs.base import EventSink
 from ltps.logs.link_events import TransportCounters
 
@@ -154,6 +155,8 @@ class EventLoop:
     def _choose_threads(self, identity: Peer) -> None:
         """Offload a server's or relay's I/O. A worker computes in another thread already."""
         self._has_chosen_threads = True
+        if identity.role in ("server", "relay", "worker"):
+            request_short_time_slice()
         has_enough_cpus = len(os.sched_getaffinity(0)) >= _MIN_IO_THREAD_CPU_COUNT
         if identity.role in ("server", "relay") and has_enough_cpus:
             self._socket.start_sender_thread()

@@ -11,6 +11,7 @@ from typing import Any, Protocol
 from ltps.link.interfaces import ChunkBatch, Message, Network, Node, Peer, PeerId, Priority
 from ltps.link.message_codec import decode_message, encode_message
 from ltps.link.transport.shared_memory import MAX_RECORD_SIZE, SentCallback, SharedMemoryChannel
+from ltps.link.transport.time_slice import request_short_time_slice
 
 _RETRY_INTERVAL_S = 0.01
 
@@ -90,6 +91,7 @@ class HostNetwork:
         threading.Thread(target=accept_connections, daemon=True).start()
 
     def _watch_channel(self, channel: SharedMemoryChannel) -> None:
+        request_short_time_slice()
         while channel.wait_for_input():
             if channel.has_work:
                 self._loop.call_soon(lambda _: None)  # The loop then calls `poll`.
