@@ -54,7 +54,7 @@ class Aggregator:
         self._has_due_dense = False
         self._dense_version = -1
         self._unsent_cold: ClosedStep | None = None
-        """A relay's last step, until it sends the cold message at `_cold_time`."""
+        """Its cold rows wait until `_cold_time`, when the next version has passed the link."""
         self._cold_time = math.inf
         self._markers: dict[int, EndMarker] = {}
         """A relay's, for the recent steps."""
@@ -148,25 +148,24 @@ class Aggregator:
         if closed:
             return now
         if self._unsent_cold and self._dense_version > self._unsent_cold.marker.step:
-            self._cold_time = min(self._cold_time, now + MAX_COLD_DELAY_S)
+            delay_s = MAX_COLD_DELAY_S if self._shard == ALL_SHARDS else 0
+            self._cold_time = min(self._cold_time, now + delay_s)
         timer = min(self._rows.poll(now), self.service.receiver.get_timer())
         if self._cold_time <= now:
-            self._send_cold_message(self._unsent_cold)
+            self.send_pending_cold_message()
         return min(timer, self._cold_time, self._retirement_time)
 
     def send_pending_cold_message(self) -> None:
-        self._send_cold_message(self._unsent_cold)
-
-    def _send_cold_message(self, closed: ClosedStep | None) -> None:
-        self._unsent_cold, self._cold_time = None, math.inf
+        closed, self._unsent_cold, self._cold_time = self._unsent_cold, None, math.inf
         if closed:
             batches = self.upstream.encoder.encode_sum(closed.gradient.sum_cold_rows(), COLD)
             self.upstream.send_cold_message(closed.marker.step, batches)
 
     def _forward_step(self, closed: ClosedStep, now: float) -> None:
         context, upstream, marker = self._context, self.upstream, closed.marker
-        self._send_cold_message(closed if marker.is_cold else self._unsent_cold)
+        self.send_pending_cold_message()
         if marker.is_cold:
+            self._unsent_cold = closed
             return
         self._rows.record_close(now)
         parts = [upstream.encoder.encode_sum(closed.gradient.critical, 0)]
@@ -237,7 +236,8 @@ class Aggregator:
         for request in self._early_subscriptions:
             self._context.outbox.add_message(request.client.peer_id, Unsubscribed(self._shard))
         if service:
-            self._send_cold_message(service.receiver.close_cold_stage([]))
+            self._unsent_cold = service.receiver.close_cold_stage([]) or self._unsent_cold
+            self.send_pending_cold_message()
             service.clients.unsubscribe_clients()
             if service.receiver.open_step < (self._context.config.job.step_count or math.inf):
                 self._forward_step(service.receiver.close_without_senders(now), now)
@@ -250,5 +250,5 @@ class Aggregator:
     def close_account(self, reason: DiscardReason) -> None:
         if self.service:
             self.service.receiver.discard_late_messages(reason)
-        self._send_cold_message(self._unsent_cold)
+        self.send_pending_cold_message()
         self.upstream.close_account(reason, self._shard)

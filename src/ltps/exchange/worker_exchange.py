@@ -101,8 +101,10 @@ class WorkerExchange:
 
     def send_pending(self) -> None:
         """Call this at the end of every poll."""
-        is_waiting = self._unsent_cold and self.get_oldest_version() >= self.step
-        if is_waiting and self._rows.has_rows(self.step):
+        if self._unsent_cold and (
+            self._upstream.has_aggregator_receipts()  # They then idle until the next version.
+            or (self.get_oldest_version() >= self.step and self._rows.has_rows(self.step))
+        ):
             self._send_cold_message()
         self._send_row_requests()
         self.context.outbox.send_pending()
