@@ -19,6 +19,7 @@ from benchmarks.recovery import describe_steps, measure_fault, print_summary
 from benchmarks.testbed import Testbed
 from ltps.config.loading import load_config
 from ltps.workloads.options import PRESETS
+from tests.recovery.support import wait_for_next_event
 from tests.support.jobs import Job, JobRunner
 
 SITES = ["a", "b"]
@@ -47,19 +48,22 @@ def start_hosts(jobs: JobRunner, testbed: Testbed, server_count: int, settings: 
     return hosts[-1]
 
 
-def measure_checkpoint(job: Job) -> None:
-    warm_time = job.wait_for_step(10)["time"]
-    start = job.wait_for_event("checkpoint_started", lambda item: item["time"] > warm_time)["time"]
-    saved = job.wait_for_event("checkpoint_saved", lambda item: item["time"] > start)
-    print(f"no fault: {describe_steps(job, warm_time, None, start)}")
-    steps = describe_steps(job, start, None, saved["time"])
-    print(f"checkpoint of {saved['duration_s']:.1f} s: {steps}", flush=True)
+def measure_checkpoints(job: Job, count: int) -> None:
+    end = job.wait_for_step(10)["time"]
+    for _ in range(count):
+        start = wait_for_next_event(job, "checkpoint_started", end)["time"]
+        saved = wait_for_next_event(job, "checkpoint_saved", start)
+        print(f"no fault: {describe_steps(job, end, None, start)}")
+        steps = describe_steps(job, start, None, end := saved["time"])
+        print(f"checkpoint of {saved['duration_s']:.1f} s: {steps}", flush=True)
 
 
 def run_benchmark(
     faults: Annotated[list[str] | None, typer.Argument(help="As in benchmarks.recovery.")] = None,
     settings: Annotated[list[str] | None, typer.Option("--set", metavar="KEY=VALUE")] = None,
     shard_count: int = 4,
+    spare_count: int = len(SITES),
+    checkpoint_count: int = 1,
     hidden_sizes: Annotated[
         str, typer.Option(help="The default gives 4 shards the full job's dense rows each.")
     ] = "256,128,64",
@@ -68,12 +72,12 @@ def run_benchmark(
     window_s: float = 10,
     output_directory: Path | None = None,
 ) -> None:
-    """Measure a checkpoint, then inject each fault in turn. Requires root."""
+    """Measure checkpoints, then inject each fault in turn. Requires root."""
     arguments = [
         f"--segment-count={ROWS_PER_SHARD * shard_count}",
         f"--hidden-sizes={hidden_sizes}",
     ]
-    server_count = shard_count + len(SITES)
+    server_count = shard_count + spare_count
     last_host = server_count + shard_count
     assignments = [
         "job.step_count=1000000",
@@ -91,7 +95,7 @@ def run_benchmark(
         testbed.set_loss(loss_percent)
         jobs = stack.enter_context(JobRunner(directory))
         job = start_hosts(jobs, testbed, server_count, assignments)
-        measure_checkpoint(job)
+        measure_checkpoints(job, checkpoint_count)
         for fault in faults or []:
             result = measure_fault(job, fault, window_s, testbed.build_command(last_host, []))
             print(f"{fault}: {result}", flush=True)
