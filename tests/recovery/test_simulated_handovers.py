@@ -3,7 +3,7 @@
 import pytest
 
 from ltps.exchange.server_exchange import ServerExchange
-from ltps.server.handover import OutgoingHandover
+from ltps.server.handover import IncomingHandover, OutgoingHandover
 from ltps.simulation import Fault, Scenario, Simulation, create_config, run_scenario
 from ltps.simulation.handover_generator import generate_handover_scenario
 from ltps.simulation.workload import WorkloadOptions
@@ -69,6 +69,32 @@ def test_replay_that_differs_in_one_bit_is_replaced_by_a_larger_copy_of_the_rows
     assert cancelled["reason"] == "server:0 computed other rows from the same gradients"
     sizes = [item.get_records("shard_frozen")[-1]["delta_bytes"] for item in (replayed, copied)]
     assert 2 * sizes[0] < sizes[1]
+
+
+def test_worker_states_move_before_shard_0_freezes(monkeypatch):
+    simulation = Simulation(Scenario(config=create_config({"checkpoint.interval_s": 0.2})))
+    simulation.run_until_version(25)
+    source, target = (
+        simulation.cluster.select_slots(name)[0].process.node for name in ("server:0", "server:1")
+    )
+    handle_data, rounds = IncomingHandover.handle_data, [[]]
+
+    def record_states(handover, piece):
+        rounds[-1] += piece.worker_states
+        if piece.frozen_state:
+            rounds.append(source._part_creator.worker_states.list_states())
+        elif piece.is_round_end:
+            rounds.append([])
+        handle_data(handover, piece)
+
+    monkeypatch.setattr(IncomingHandover, "handle_data", record_states)
+    simulation.faults.inject_fault(Fault("drain", "server:0"))
+    assert simulation.scheduler.run_until(lambda: 0 in target.data_plane.states, 5)
+    first_round, *later_rounds, expected = rounds
+    assert len(first_round) == len(expected) >= 9
+    assert not any(state in first_round for states in later_rounds for state in states)
+    assert target._part_creator.worker_states.list_states() == expected
+    assert simulation.run().violations == []
 
 
 def test_site_is_in_every_step_although_its_route_changes_twice_in_one():

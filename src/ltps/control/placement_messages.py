@@ -5,6 +5,7 @@ from typing import Literal
 import msgspec
 
 from ltps.control.messages import Exclusion
+from ltps.exchange.assignment import WorkerState
 from ltps.link.interfaces import Message, Peer
 
 
@@ -43,7 +44,7 @@ class FrozenState(msgspec.Struct, frozen=True, array_like=True):
     step: int
     exchange_state: bytes
     worker_states: bytes | None
-    """Of shard 0."""
+    """Of shard 0: a table of indexes into the earlier `HandoverData.worker_states`."""
 
 
 class HandoverData(Message, frozen=True):
@@ -56,6 +57,7 @@ class HandoverData(Message, frozen=True):
     """Ends the last round."""
     replay_checksum: int | None = None
     """Ends a round that is an update log instead of rows: the checksum of the rows it changes."""
+    worker_states: list[WorkerState] = msgspec.field(default_factory=list)
 
 
 class HandoverDataAcknowledged(Message, frozen=True):

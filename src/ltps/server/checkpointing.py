@@ -1,6 +1,7 @@
 """Creates a server's parts of the announced checkpoints of one generation."""
 
-from collections.abc import Callable, Iterable
+import itertools
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 import msgspec
 
@@ -17,7 +18,7 @@ from ltps.tensors.shard_state import ShardState
 
 _MAX_STATE_DELAY_STEPS = 40
 """A Trainer withholds its state for up to 20 steps while it suspects divergence."""
-_EncodedTable = tuple[dict[int, WorkerState], dict[int, list[WorkerState]], list[int]]
+_EncodedTable = tuple[dict[int, int], dict[int, list[int]], list[int]]
 
 
 class WorkerStateTable:
@@ -42,11 +43,21 @@ class WorkerStateTable:
         if submission.is_final:
             self._finished.add(submission.index)
 
-    def encode_table(self) -> bytes:
-        return msgspec.msgpack.encode((self._restored, self._states, sorted(self._finished)))
+    def list_states(self) -> list[WorkerState]:
+        return [*self._restored.values(), *itertools.chain.from_iterable(self._states.values())]
 
-    def load_table(self, data: bytes) -> None:
-        self._restored, self._states, finished = msgspec.msgpack.decode(data, type=_EncodedTable)
+    def encode_table(self, state_indexes: Mapping[WorkerState, int]) -> bytes:
+        """Encode the table without the states themselves, which may be megabytes."""
+        restored = {key: state_indexes[state] for key, state in self._restored.items()}
+        recent = {
+            key: [state_indexes[item] for item in items] for key, items in self._states.items()
+        }
+        return msgspec.msgpack.encode((restored, recent, sorted(self._finished)))
+
+    def load_table(self, data: bytes, states: Sequence[WorkerState]) -> None:
+        restored, recent, finished = msgspec.msgpack.decode(data, type=_EncodedTable)
+        self._restored = {key: states[index] for key, index in restored.items()}
+        self._states = {key: [states[index] for index in items] for key, items in recent.items()}
         self._finished = set(finished)
 
     def get_restored_states(

@@ -4,8 +4,11 @@ A round carries the changed rows or, if it is smaller, the log of the updates, w
 replays. A checksum of the changed rows verifies each replay (journal/placement-changes.md).
 """
 
+import itertools
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
+
+import msgspec
 
 from ltps.checkpoint.file_system import Buffer
 from ltps.checkpoint.format import CheckpointError
@@ -14,7 +17,7 @@ from ltps.checkpoint.replication import RANGE_SIZE, WINDOW_RANGE_COUNT, MemorySi
 from ltps.checkpoint.tensor_stream import PieceReader
 from ltps.control import placement_messages as messages
 from ltps.control.clock import ActiveClock, get_hang_timeout
-from ltps.exchange.assignment import Assignment
+from ltps.exchange.assignment import Assignment, WorkerState
 from ltps.exchange.server_exchange import ServerExchange
 from ltps.exchange.update_log import UpdateLog
 from ltps.link.interfaces import Message, NodeContext, PeerId, Priority
@@ -62,6 +65,8 @@ class OutgoingHandover:
         self._pieces: Iterator[messages.HandoverData] = iter(())
         self._has_requested_freeze = self._has_failed = self._is_paused = False
         self._period_start = host.clock.now, host.context.network.get_busy_time()
+        self._state_indexes: dict[WorkerState, int] = {}
+        """Of the workers' states that were sent, which move with shard 0."""
         state = host.exchange.states[handover.shard]
         self._changes = state.track_changes()
         host.context.network.add_peer(handover.target)
@@ -128,8 +133,7 @@ class OutgoingHandover:
         step, log = host.exchange.get_steps()[shard], self._select_log()
         size = (log.size if log else self._changes.get_size()) + len(exchange_state)
         host.context.events.emit(ShardFrozen(self._handover.generation, shard, step, size))
-        worker_states = host.part_creator.worker_states.encode_table() if shard == 0 else None
-        self._send_changes(messages.FrozenState(step, exchange_state, worker_states))
+        self._send_changes(messages.FrozenState(step, exchange_state, None))
 
     def _start_log(self) -> None:
         host, shard = self._host, self._handover.shard
@@ -159,7 +163,17 @@ class OutgoingHandover:
     ) -> None:
         self._round_count, self._round_size = self._round_count + 1, 0
         self._activity_time, self._priority = self._host.clock.now, self._choose_priority()
-        self._pieces = _split_round(self._handover, data, frozen, checksum)
+        states = []
+        if self._handover.shard == 0:
+            table, indexes = self._host.part_creator.worker_states, self._state_indexes
+            states = [item for item in dict.fromkeys(table.list_states()) if item not in indexes]
+            indexes.update(zip(states, itertools.count(len(indexes))))
+            if frozen:
+                frozen = msgspec.structs.replace(frozen, worker_states=table.encode_table(indexes))
+        self._pieces = itertools.chain(
+            _split_worker_states(self._handover, states),
+            _split_round(self._handover, data, frozen, checksum),
+        )
         self._send_pieces()
 
     def _choose_priority(self) -> Priority:
@@ -196,6 +210,7 @@ class IncomingHandover:
     def __init__(self, host: ShardHost, handover: messages.Handover) -> None:
         self.frozen_state: messages.FrozenState | None = None
         """Set once the shard is staged."""
+        self.worker_states: list[WorkerState] = []
         self._host = host
         self._handover = handover
         self._sink = MemorySink()
@@ -205,6 +220,7 @@ class IncomingHandover:
     def handle_data(self, piece: messages.HandoverData) -> None:
         host, handover = self._host, self._handover
         self._sink.append(piece.data)
+        self.worker_states += piece.worker_states
         if piece.frozen_state:
             if state := self._load_round(piece.replay_checksum):
                 self.frozen_state = piece.frozen_state
@@ -300,11 +316,24 @@ class HandoverService:
                 del self._incoming[handover]
                 events.emit(ShardActivated(*version, shard, frozen.step))
                 if frozen.worker_states:
-                    host.part_creator.worker_states.load_table(frozen.worker_states)
+                    host.part_creator.worker_states.load_table(
+                        frozen.worker_states, incoming.worker_states
+                    )
         host.exchange.update_assignment(assignment)
         for handover in [*self._outgoing, *self._incoming]:
             if handover.term != term:
                 self.cancel_handover(handover)
+
+
+def _split_worker_states(
+    handover: messages.Handover, states: list[WorkerState]
+) -> Iterator[messages.HandoverData]:
+    start = size = 0
+    for stop, state in enumerate(states, 1):
+        size += len(state.buffers) + len(state.trainer_state)
+        if size >= RANGE_SIZE or stop == len(states):
+            yield messages.HandoverData(handover, b"", worker_states=states[start:stop])
+            start, size = stop, 0
 
 
 def _split_round(

@@ -275,8 +275,7 @@ class WorkerControl(ScriptSession):
             previous, self.assignment = self.assignment, assignment
             if previous and previous.shard_servers[0] != assignment.shard_servers[0]:
                 self._network.add_peer(assignment.shard_servers[0])
-                for _ in range(len(self._sent_states)):
-                    self._send_state(*self._sent_states.popleft())
+                self._repeat_states()
         elif assignment.generation > self._generation and self.identity:
             previous, self._next_assignment = self._next_assignment, assignment
             if previous is None or previous.generation != assignment.generation:
@@ -290,6 +289,15 @@ class WorkerControl(ScriptSession):
                 )
                 self._network.add_peer(server)
                 self._network.send_message(server.peer_id, request)
+
+    def _repeat_states(self) -> None:
+        """Send the recent states again, except those before the one of the saved checkpoint."""
+        states, saved_step = list(self._sent_states), self.saved_step or 0
+        min_step = max((state.step for state, _ in states if state.step <= saved_step), default=0)
+        self._sent_states.clear()
+        for state, is_final in states:
+            if is_final or state.step >= min_step:
+                self._send_state(state, is_final)
 
     def _send_state(self, state: WorkerState, is_final: bool) -> None:
         if self.assignment is None or self.identity is None:
