@@ -113,6 +113,14 @@ def test_absence_before_the_rotation_starts_counts_for_the_absent_partition():
     assert [item.skipped_count for item in report.partition_batches[2:7]] == [0, 23, 1, 1, 0]
 
 
+def test_substitution_in_a_step_that_never_closed_offsets_no_skipped_batch():
+    log = create_absence(range(20, 45), range(3, 4))
+    log.find_record("worker_step", node="worker:4", step=44).update(step=45, partition=3)
+    log.insert_event(log.find_record("job_ended"), ReadersChanged(1, 20, {"a": [3]}, {}, False))
+    report = build_report(summarize_records(log.records), is_alive=False)
+    assert report.partition_batches[3].skipped_count == 25
+
+
 def test_status_says_that_training_waits_for_readers():
     log = EditableLog()
     ended = log.find_record("job_ended")

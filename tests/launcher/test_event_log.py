@@ -17,6 +17,7 @@ from ltps.logs.exchange_events import (
     GradientAccount,
     GradientDiscarded,
     StepsSkipped,
+    WorkerStep,
 )
 from ltps.logs.link_events import PeerUnresponsive
 from ltps.logs.segments import SegmentWriter
@@ -58,13 +59,21 @@ def test_writer_adds_metadata_and_writes_rare_events_at_once(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "event", [GradientDiscarded(1, 0, 47, "expired", 2, {}), StepsSkipped(1, 47, 2)]
+    ("event", "expected"),
+    [
+        (GradientDiscarded(1, 0, 47, "expired", 2, {}), [0]),
+        (StepsSkipped(1, 47, 2), [0]),
+        (WorkerStep(1, 47, 2, None, 0, 47, None, GradientAccount()), [0]),
+        (WorkerStep(1, 47, 3, None, 0, 47, None, GradientAccount()), []),
+    ],
 )
-def test_lost_data_is_in_the_file_without_the_background_thread(tmp_path, monkeypatch, event):
+def test_lost_data_is_in_the_file_without_the_background_thread(
+    tmp_path, monkeypatch, event, expected
+):
     monkeypatch.setattr(EventWriter, "_flush_periodically", lambda _: None)
-    writer = EventWriter(tmp_path, "worker", "a")
+    writer = EventWriter(tmp_path, "worker:3", "a")
     writer.emit(event)
-    assert read_sequences(tmp_path) == [0]
+    assert read_sequences(tmp_path) == expected
 
 
 def test_events_of_a_server_in_recovery_do_not_wait_for_the_disk(tmp_path, monkeypatch):

@@ -1,5 +1,7 @@
 """How many of each partition's and each site's batches were trained and skipped."""
 
+import bisect
+
 import msgspec
 
 from ltps.analysis.series import divide_or_zero
@@ -26,13 +28,12 @@ class PartitionCounts(msgspec.Struct, array_like=True):
         """The coordinator and the worker each know only a part of an absence."""
         if stop_step <= first_step:
             return
-        merged: list[tuple[int, int, int]] = []
-        for number, first, stop in sorted([*self.absences, (generation, first_step, stop_step)]):
-            if merged and merged[-1][0] == number and first <= merged[-1][2]:
-                merged[-1] = number, merged[-1][1], max(merged[-1][2], stop)
-            else:
-                merged.append((number, first, stop))
-        self.absences = merged
+        ranges = self.absences
+        start = bisect.bisect_left(ranges, (generation, first_step), key=lambda item: item[::2])
+        stop = bisect.bisect_right(ranges, (generation, stop_step), key=lambda item: item[:2])
+        for _, first, last in ranges[start:stop]:
+            first_step, stop_step = min(first_step, first), max(stop_step, last)
+        ranges[start:stop] = [(generation, first_step, stop_step)]
 
 
 class BatchCounts(msgspec.Struct):

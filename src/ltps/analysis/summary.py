@@ -334,8 +334,11 @@ class JobSummary(MetricSummary, msgspec.Struct):
         process.is_flushed = event.is_flush
         partition = self.data.get_partition(event.partition)
         partition.trained_count += 1
-        partition.displaced_count -= 1
-        self._get_partition(process).displaced_count += 1
+        if (own_partition := self._get_partition(process)) is not partition:
+            # In a step that never closed, the batch would otherwise offset another step's skip.
+            partition.add_absence(event.generation, event.step, event.step + 1)
+            partition.displaced_count -= 1
+            own_partition.displaced_count += 1
         self._add_account(process, event.generation, None, event.account)
         for series in self._get_delivery_series(process):
             series.worker_steps.add_pair(event.step, node, 0, 1)

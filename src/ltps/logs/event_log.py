@@ -14,7 +14,7 @@ import msgspec
 
 from ltps.config.schema import LogsSection
 from ltps.logs.base import Event
-from ltps.logs.exchange_events import GradientDiscarded, StepsSkipped
+from ltps.logs.exchange_events import GradientDiscarded, StepsSkipped, WorkerStep
 from ltps.logs.segments import SegmentReader, SegmentWriter, is_per_step
 
 LOG_NAME_PATTERN = re.compile(r"[a-z]+-[^/]+")
@@ -48,10 +48,12 @@ def _encode_unknown(value: Any) -> Any:
     return value.tolist() if hasattr(value, "tolist") else str(value)
 
 
-def _reports_lost_data(event: Event) -> bool:
+def _reports_lost_data(event: Event, node_name: str) -> bool:
     """No other process knows of these losses. A rollback's discards are computed again."""
     if isinstance(event, GradientDiscarded):
         return event.reason != "rollback"
+    if isinstance(event, WorkerStep):  # A worker that reads another partition skips its own batch.
+        return node_name != f"worker:{event.partition}"
     return isinstance(event, StepsSkipped)
 
 
@@ -104,7 +106,7 @@ class EventWriter:
                 self._pending_lines.append(line)
             if isinstance(event, LogClosed):
                 self._closed.set()
-        if not is_per_step(line) or _reports_lost_data(event):
+        if not is_per_step(line) or _reports_lost_data(event, self._node_name):
             self.flush()
 
     def flush(self) -> None:
