@@ -3,7 +3,9 @@
 import pytest
 
 from ltps.exchange.assignment import ExitCode
+from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Fault, Scenario, Simulation, WorkloadOptions, create_config
+from ltps.simulation.restart_generator import generate_restart_scenario
 
 SETTINGS = {
     "cluster.worker_count": 3,
@@ -13,6 +15,7 @@ SETTINGS = {
     "job.step_count": 60,
     "sync.staleness_bound": 1,
 }
+REJOINING_SENDERS = "worker:4", "worker:5", "relay:4", "relay:5"
 
 
 def create_simulation(faults, settings=None, **options):
@@ -79,6 +82,19 @@ def test_restarts_before_the_first_push_skip_no_further_batches(has_relay):
     assert count_batches(result, 0) >= 17
 
 
+@pytest.mark.parametrize("has_relay", [False, True])
+def test_wait_continues_while_the_first_push_reaches_no_server(has_relay):
+    settings = {"transport.host_relay": has_relay, "cluster.worker_count": 6, "job.step_count": 30}
+    settings |= {"cluster.server_count": 2, "cluster.failure_timeout_s": 2}
+    simulation = create_simulation([Fault("kill", "host:2", 0.1)], settings, hosts_per_site=3)
+    simulation.run_until_version(3)
+    simulation.scheduler.run_until(lambda: False, 0.02)  # Into the first computation.
+    rules = [FaultRule(source=name, destination="server", drop=1) for name in REJOINING_SENDERS]
+    simulation.network.faults.set_rules(rules)
+    simulation.scheduler.call_later(1, simulation.network.faults.set_rules, [])
+    assert count_batches(run_to_end(simulation), 5) >= 27
+
+
 def test_nobody_trains_before_the_last_required_worker_has_its_first_step():
     faults = [Fault("kill", "worker:0,worker:1", 0.1), Fault("kill", "worker:2", 0.6)]
     simulation = create_simulation(faults, {"job.step_count": 20})
@@ -104,3 +120,9 @@ def test_lost_coordinator_delays_no_step(has_relay):
     simulation.faults.inject_fault(Fault("kill", "coordinator", 0.2))
     result = run_to_end(simulation)
     assert max(record["interval_ms"] or 0 for record in result.get_records("worker_step")) < 50
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_seed_with_restarts_keeps_the_promises(seed):
+    scenario = generate_restart_scenario(seed, has_relays=seed % 2 == 1)
+    assert not Simulation(scenario, keeps_records=False).run().violations

@@ -10,6 +10,8 @@ from ltps.exchange.dense_publisher import DensePublisher
 from ltps.exchange.gradient_receiver import GradientReceiver
 from ltps.exchange.inbox import Sender
 from ltps.exchange.messages import (
+    Establish,
+    Established,
     Join,
     Leave,
     LeaveRequest,
@@ -188,7 +190,9 @@ class ClientTable:
                 self._relays[peer_id] = relay
                 self._receiver.senders.pop(peer_id, None)
 
-    def update_client(self, sender: Sender, message: Join | Leave | WorkersRelayed) -> None:
+    def update_client(
+        self, sender: Sender, message: Join | Establish | Leave | WorkersRelayed
+    ) -> None:
         if isinstance(message, WorkersRelayed):
             self._replace_workers(sender, message.relayed_workers)
         elif isinstance(message, Leave):
@@ -196,6 +200,9 @@ class ClientTable:
             if sender.peer.role == "server":
                 self._departing.add(sender.peer.peer_id)
                 self.remove_departed_clients()
+        elif isinstance(message, Establish):
+            sender.is_established = True
+            self._context.outbox.add_message(sender.peer.peer_id, Established(self._shard))
         elif sender.is_joining:
             sender.first_step, sender.is_joining = message.first_step, False
         self._receiver.select_expected_senders()

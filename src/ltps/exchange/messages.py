@@ -113,8 +113,16 @@ class WorkerRemoved(ShardMessage, frozen=True, tag=11):
     peer_id: PeerId
 
 
-Request = Subscribe | Join | Leave | WorkersRelayed | EndMarker
-Reply = Subscribed | Unsubscribed | RetransmitRequest | Receipt
+class Establish(ShardMessage, frozen=True, tag=12):
+    """A rejoining worker has pushed its first gradient, so steps wait for the client from now."""
+
+
+class Established(ShardMessage, frozen=True, tag=13):
+    """Answers `Establish`. A relay sends it once its own next hops have."""
+
+
+Request = Subscribe | Join | Establish | Leave | WorkersRelayed | EndMarker
+Reply = Subscribed | Established | Unsubscribed | RetransmitRequest | Receipt
 AnyMessage = Request | Reply | LeaveRequest | PartialNorm | WorkerRemoved
 
 

@@ -11,7 +11,7 @@ from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.exchange.chunks import ALL_SHARDS
 from ltps.exchange.closed_step import HyperparameterMismatchError
 from ltps.exchange.context import DataContext
-from ltps.exchange.messages import RelayAssignment, Reply, Request, WorkerRemoved
+from ltps.exchange.messages import Establish, RelayAssignment, Reply, Request, WorkerRemoved
 from ltps.exchange.upstream import Upstream
 from ltps.link.interfaces import Address, ChunkBatch, Message, NodeContext, Peer, PeerId
 from ltps.logs.exchange_events import DiscardReason
@@ -29,6 +29,7 @@ class RelayNode:
         """Those of `_connected_workers` that belong to the generation."""
         self._members: set[PeerId] = set()
         """The workers in the assignment that arrived last."""
+        self._held_requests: list[tuple[PeerId, Establish]] = []
         self._now = 0.0
         self._initial_workers: frozenset[PeerId] = frozenset()
         self._context: DataContext
@@ -79,7 +80,7 @@ class RelayNode:
             if (service := self._aggregator.service) and service.receiver.has_accepted_messages:
                 service.receiver.close_without_senders(self._now)  # Logs their receipts.
             self._aggregator.close_account(reason)
-        self._aggregator, self._workers = None, {}
+        self._aggregator, self._workers, self._held_requests = None, {}, []
 
     def _handle_assignment(self, source: PeerId, message: RelayAssignment, now: float) -> None:
         assignment = message.assignment
@@ -135,8 +136,13 @@ class RelayNode:
                 self._remove_member(item.peer_id)
             elif isinstance(item, Reply) and self._aggregator:
                 self._aggregator.handle_reply(source, item, now)
+            elif isinstance(item, Establish) and self._aggregator:
+                self._held_requests.append((source, item))
+                self._aggregator.upstream.establish_connections()
             elif isinstance(item, Request) and self._aggregator:
                 self._aggregator.handle_request(source, item, now)
+        while self._held_requests and self._aggregator and self._aggregator.upstream.is_established:
+            self._aggregator.handle_request(*self._held_requests.pop(), now)
 
     def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
         if self._aggregator:

@@ -18,6 +18,8 @@ from ltps.exchange.gradient_encoder import GradientEncoder, locate_shards
 from ltps.exchange.gradient_sender import GradientSender
 from ltps.exchange.messages import (
     EndMarker,
+    Establish,
+    Established,
     Join,
     Leave,
     Receipt,
@@ -70,6 +72,8 @@ class Upstream:
         }
         self._relayed_workers = relayed_workers or []
         self._join_step: int | None = None
+        self._unestablished_shards = set(shards if first_step is None else ())
+        self._is_establishing = False
         self._row_sets: weakref.WeakValueDictionary[int, RowSet] = weakref.WeakValueDictionary()
         for connection in self._connections.values():
             self._subscribe_connection(connection)
@@ -124,6 +128,8 @@ class Upstream:
             connection.sender.handle_receipt(reply)
         elif isinstance(reply, RetransmitRequest):
             connection.sender.handle_retransmit_request(reply)
+        elif isinstance(reply, Established):
+            self._unestablished_shards.discard(reply.shard)
         elif not isinstance(reply, Subscribed):
             self._reroute_connection(connection, is_lost=False)
         elif connection.subscription is None:
@@ -155,12 +161,24 @@ class Upstream:
                 outbox.add_message(server_id, WorkersRelayed(shard, self._relayed_workers))
             if self._join_step is not None:
                 outbox.add_message(server_id, Join(shard, self._join_step))
+            if self._is_establishing and shard in self._unestablished_shards:
+                outbox.add_message(server_id, Establish(shard))
             if self.stop_step is not None:
                 outbox.add_message(server_id, Leave(shard, self.stop_step))
 
     def announce_join(self, first_step: int) -> None:
         self._join_step = max(self._join_step or 0, first_step)
         self._send_participation()
+
+    @property
+    def is_established(self) -> bool:
+        """Whether every next hop is known to count this client's absence toward the loss limit."""
+        return not self._unestablished_shards
+
+    def establish_connections(self) -> None:
+        if not (self._is_establishing or self.is_established):
+            self._is_establishing = True
+            self._send_participation()
 
     def announce_workers(self, relayed_workers: list[PeerId]) -> None:
         self._relayed_workers = relayed_workers

@@ -66,6 +66,10 @@ class WorkerExchange:
         return self._upstream.next_step
 
     @property
+    def is_established(self) -> bool:
+        return self._upstream.is_established
+
+    @property
     def first_absent_step(self) -> int:
         return self._upstream.first_absent_step
 
@@ -252,6 +256,7 @@ class WorkerExchange:
             self._unsent_cold = step, gradient
         else:
             upstream.send_message(marker, gradient.critical, gradient.encode_cold())
+        upstream.establish_connections()
         if is_last:
             self.leave()
         if self._lookahead:

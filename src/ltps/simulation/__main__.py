@@ -10,19 +10,23 @@ import typer
 
 from ltps.simulation.generator import generate_scenario
 from ltps.simulation.handover_generator import generate_handover_scenario
+from ltps.simulation.restart_generator import generate_restart_scenario
 from ltps.simulation.runner import Simulation
 
 PRINTED_VIOLATION_COUNT = 4
 
 
 def run_seed(
-    seed: int, has_trace: bool = False, has_handovers: bool = False, has_relays: bool = False
+    seed: int,
+    has_trace: bool = False,
+    has_handovers: bool = False,
+    has_relays: bool = False,
+    has_restarts: bool = False,
 ) -> tuple[list[str], Counter[str]]:
     """Return the violations of one seed, and its counters."""
     start_time = time.process_time()
-    scenario = (generate_handover_scenario if has_handovers else generate_scenario)(
-        seed, has_relays
-    )
+    generate = generate_restart_scenario if has_restarts else generate_scenario
+    scenario = (generate_handover_scenario if has_handovers else generate)(seed, has_relays)
     if has_trace:
         print(scenario)
     result = Simulation(scenario, False, print if has_trace else None).run()
@@ -39,15 +43,22 @@ def run_seeds(
     process_count: Annotated[int, typer.Option(min=1, help="Seeds that run in parallel.")] = 1,
     trace: Annotated[bool, typer.Option(help="Print each scenario, fault and event.")] = False,
     handovers: Annotated[bool, typer.Option(help="Aim the faults at shard handovers.")] = False,
+    restarts: Annotated[bool, typer.Option(help="Aim the faults at worker restarts.")] = False,
     relays: Annotated[bool, typer.Option(help="Give hosts several workers and a relay.")] = False,
 ) -> None:
     """Run simulated jobs under random faults. Exits with 1 if any seed violates a promise."""
+    if handovers and restarts:
+        raise typer.BadParameter("--handovers and --restarts exclude each other")
     seeds = range(first_seed, first_seed + seed_count)
     totals: Counter[str] = Counter()
     failure_count = 0
     with ProcessPoolExecutor(process_count) as pool:
         run = functools.partial(
-            run_seed, has_trace=trace, has_handovers=handovers, has_relays=relays
+            run_seed,
+            has_trace=trace,
+            has_handovers=handovers,
+            has_relays=relays,
+            has_restarts=restarts,
         )
         results = (pool.map if process_count > 1 else map)(run, seeds)
         for seed, (violations, counts) in zip(seeds, results, strict=True):

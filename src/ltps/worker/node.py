@@ -256,7 +256,6 @@ class WorkerNode:
         script_s: float | None = None,
     ) -> None:
         if plane := self._get_caller_data_plane():
-            self.control.end_loading()
             plane.script_s = script_s
             partition = self.get_partition(plane.step)
             plane.push_gradient(
@@ -361,6 +360,8 @@ class WorkerNode:
         if self._data_plane:
             self._data_plane.send_pending()
             self.control.report_first_step(self._data_plane.next_step)
+            if self._data_plane.is_established:
+                self.control.end_loading()
         timer = min(timer, self.control.poll(now))
         if self.outcome and (plane := self._data_plane):
             if plane.is_drained:
