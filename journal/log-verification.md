@@ -85,9 +85,31 @@ The stricter rules raised three false alarms in the simulator, each of which nee
 a lagging worker finishes its old step before the awaited one; a worker's own slow step adds to its
 wait for a straggler; and a slow uplink was rate limited for 72% of the time, but for a whole deadline per step.
 
+## Misses without a named cause
+
+22 of 17,900 simulator runs had a miss that the checker could not explain:
+
+| Runs | Cause | Change |
+|---|---|---|
+| 8 | With `staleness_bound = 0`, a relay waited for every worker, whatever the loss limit | Product: it omits slow workers, and accepts a late message for the step that it has just forwarded |
+| 1 | A relay waited for half of its workers although the limit was higher | Product: it applies the higher of the two |
+| 2 | A last step waited for a worker behind a relay, and shards named only the relay | Product: relays log `step_delayed` |
+| 6 | A step waited for a worker that had fallen several steps behind while steps omitted it | The script times of its late messages add up, back to its last wait for ltps |
+| 2 | Only an absent worker had data left | A step that expected no worker |
+| 1 | A last step waited for a worker that had been paused since many steps before | The pause of its last step counts wherever it was awaited |
+| 2 | Two delays that were each too short: a straggler and a paused coordinator; a step closed by its timer and a slower script | They add up |
+
+Later sweeps added stragglers in consecutive steps, and a coordinator whose pause cost it the leadership.
+The first idea for lagging workers was to count any worker that never waits. With pipelining that is every
+worker, so a message that ltps itself had delayed would have been excused.
+
 ## Promise 7
 
 The coordinator's `readers_changed` events have the step of the latest heartbeats, which in a fast job is many
 steps old, so they cannot show that training went on while it should have waited. The checker uses the
 workers' pushes and the shards' worker counts instead. Before the mechanisms were fixed, it found repeated
 batches and unread partitions in the same seeds as the simulator's oracle, and a repeated batch in one more.
+
+A finished worker that restarts is absent until it finds the end of its data again. If the generation ended just
+then, the checker took its partition for unread since its last push (6 seeds). Counting an absence only from the
+coordinator's event would have hidden every late eviction, so workers log `data_ended` instead.

@@ -33,6 +33,31 @@ for it would apply the limit to each site and relay, and stall large jobs for on
 reports its first step, and the others train only the steps before it. Letting them start that step too
 would overlap one computation, but lose one more batch if it dies.
 
+## A coordinator that fails during the wait
+
+Two mechanisms make training wait: hops wait for a silent worker under the loss limit, and after its eviction
+the workers wait on the coordinator's order. One seed in 17,900 showed a gap between them. Asking what happens
+if the coordinator stops after each of its messages found the others:
+
+| Gap | Change |
+|---|---|
+| Servers got the eviction, and workers did not get the order to wait | The eviction is withheld until every reader has acknowledged that order |
+| A relay dropped an exited worker after three failure timeouts | Only an assignment or a server removes it |
+| Substitution ended, and the returning worker was not admitted yet | The others train only up to the step that its admission needs |
+| A new leader ended the wait before the rejoining worker had reported to it | It keeps its predecessor's order while the unknown workers could exceed the limit |
+| A worker counted as a reader once it pushed, although the push reached no server | It counts once every hop has answered `Establish`; a relay asks its own hops first |
+| The others trained up to an estimate of a rejoining worker's first step, which then moved further | They train only up to reported first steps |
+| Each restart before the first push skipped another `staleness_bound + 1` batches | A hop fences steps only for a worker that it has waited for |
+
+Rejected without building them: a lease on the permission to train stalls the job whenever the coordinator is
+lost. Counting readers at the shards needs the scope, the substitutions and the finished partitions at every
+hop and across handovers, and a shard that refuses a step also blocks checkpoints and the empty steps before
+a rejoin. It would close the last gap, though: without a coordinator, the evicted and the newly lost workers can
+each reach the limit.
+
+Random faults rarely hit these windows. With faults aimed at each phase of a restart and steps of 10-30 ms, 3 of
+100 seeds failed before the changes and none of 500 after them. That generator became `--restarts`.
+
 ## Random state
 
 The loader and the script share the global generators, so any reordering of reads changes both. Seeding

@@ -55,3 +55,10 @@ event's counts are now spread over the steps that it covers.
   its site's links were explained by their workers. Its script time now decides the cause.
 
 Both were seen once each in real runs whose logs were not kept; these are the mechanisms that reproduce them.
+
+## Reordering
+
+With 10% loss and 10% reordering everywhere, the two workers that ended each step were named: 15-16% of their
+chunks missed the step, against 10% for the first, whose overtaken chunks had time to arrive. All six lost 10% of
+their datagrams by the acknowledgments, which count late arrivals. A worker's finding now needs a quarter of its
+excess in those counts too. Links get no such test, because the counts are by site and not by server.

@@ -2,7 +2,7 @@
 
 Relays had only tests on real processes, which all passed. The simulator runs the production
 `HostNetwork` and `RelayNode` over a channel of 16 records. `--relays` is a separate family of seeds,
-so that the other seeds keep their meaning. About 460 seeds found these faults:
+so that the other seeds keep their meaning. About 460 seeds found these faults, except the last, which took thousands:
 
 | Fault | Change |
 |---|---|
@@ -13,6 +13,7 @@ so that the other seeds keep their meaning. About 460 seeds found these faults:
 | A relay exited while a worker without any step still read the final rows | Such a worker keeps it running |
 | A rejoining worker without data stayed "loading", and the job waited for it | `finish` ends that state |
 | With `staleness_bound = 1`, a late shard's rows also lacked its cold stage | Cold messages need a bound of 2 |
+| Servers fenced a relay whose workers were all evicted, but one of them restarted into a new generation first, so it kept running and the job stalled | It checks for surviving workers before it changes the generation |
 
 A test on real processes found one more: an absent worker counted as a whole chunk of a message of one
 or two, so one of six exceeded a loss limit of 0.3. Counting fractions of chunks left the absence out

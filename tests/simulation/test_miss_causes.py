@@ -114,3 +114,12 @@ def test_delays_of_a_shard_and_of_its_aggregator_on_one_server_are_told_apart():
         record["sequence"] += record["incarnation"] == delay["incarnation"]
     verification = verify_records(result.records)
     assert (verification.violations, verification.gaps) == ([], result.verification.gaps)
+
+
+def test_frozen_shard_waits_for_the_election_after_a_pause_of_the_coordinator():
+    faults = [
+        Fault("drain", "server:0"),
+        Fault("pause", "coordinator", 3, trigger_event="shard_frozen"),
+    ]
+    settings = {"cluster.server_count": 3, "sync.step_deadline_ms": 100}
+    assert_cause(run_job(settings, faults), "lost coordinator")

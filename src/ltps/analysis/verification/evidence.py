@@ -22,6 +22,7 @@ from ltps.logs.base import Event
 from ltps.logs.control_events import (
     HandoverCancelled,
     HandoverStarted,
+    JobStarted,
     PlacementChanged,
     ShardFrozen,
 )
@@ -211,7 +212,7 @@ class EvidenceCollector:
             event, HandoverStarted | HandoverCancelled | PlacementChanged | ShardFrozen
         ):
             self.generations[event.generation].handovers.add_event(log, event)
-        elif isinstance(event, ProcessStalled) and log.node.startswith("coordinator"):
+        elif isinstance(event, ProcessStalled | JobStarted) and log.node.startswith("coordinator"):
             for generation in self.generations.values():
                 generation.handovers.add_event(log, event)
         elif isinstance(event, ProcessStalled):

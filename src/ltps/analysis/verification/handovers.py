@@ -8,6 +8,7 @@ from ltps.logs.base import Event
 from ltps.logs.control_events import (
     HandoverCancelled,
     HandoverStarted,
+    JobStarted,
     PlacementChanged,
     ShardFrozen,
 )
@@ -49,6 +50,9 @@ class HandoverEvidence:
             if isinstance(event, ProcessStalled):
                 if now - event.duration_ms / 1000 < handover.end_time:
                     handover.paused_ms += event.duration_ms
+            elif isinstance(event, JobStarted):  # It lost its leadership, and was elected again.
+                if now < handover.end_time:
+                    handover.paused_ms = math.inf
             elif (isinstance(event, HandoverCancelled) and event.shard == handover.shard) or (
                 isinstance(event, PlacementChanged)
                 and f"server:{event.shard_servers[handover.shard]}" != handover.source
