@@ -32,9 +32,11 @@ from ltps.server.checkpointing import PartCreator
 from ltps.tensors.layout import Layout
 from ltps.tensors.shard_state import ShardState
 
-_MAX_ROUND_COUNT = 8
+_MAX_ROUND_COUNT = 12
 _MIN_SHRINK_FACTOR = 0.9
 """Another round is worthwhile only if it is smaller than the previous one by this factor."""
+_MAX_LAG_STEP_COUNT = 2
+"""Bulk traffic is too slow for a copy that stays further behind than this."""
 _COPY_TIMEOUT_COUNT = 5
 _SATURATED_FRACTION = 0.85
 _RUN_TIMEOUT_COUNT, _PAUSE_TIMEOUT_COUNT = 0.5, 5
@@ -64,6 +66,7 @@ class OutgoingHandover:
         self._unacknowledged_count = self._round_count = self._round_size = 0
         self._pieces: Iterator[messages.HandoverData] = iter(())
         self._has_requested_freeze = self._has_failed = self._is_paused = False
+        self._priority = Priority.BULK
         self._period_start = host.clock.now, host.context.network.get_busy_time()
         self._state_indexes: dict[WorkerState, int] = {}
         """Of the workers' states that were sent, which move with shard 0."""
@@ -99,6 +102,9 @@ class OutgoingHandover:
             is_shrinking = RANGE_SIZE < size < _MIN_SHRINK_FACTOR * self._round_size
             if is_shrinking and self._round_count < _MAX_ROUND_COUNT:
                 self._send_changes(None)
+            elif size > RANGE_SIZE and self._needs_higher_priority():
+                self._priority = Priority.DEFERRED_GRADIENTS
+                self._send_changes(None)
             else:
                 self._has_requested_freeze = True
                 host.exchange.freeze_shard(shard, self._send_last_round)
@@ -107,6 +113,15 @@ class OutgoingHandover:
         self._host.exchange.set_update_log(self._handover.shard, None)
         if self._has_requested_freeze or self._is_paused:
             self._host.exchange.resume_shard(self._handover.shard)
+
+    def _needs_higher_priority(self) -> bool:
+        exchange, handover = self._host.exchange, self._handover
+        return (
+            self._priority == Priority.BULK
+            and exchange.get_steps()[handover.shard] > self._round_step + _MAX_LAG_STEP_COUNT
+            # At their priority, a round would hold up the cold gradients for the target.
+            and not exchange.has_aggregator_for(handover.target)
+        )
 
     def _throttle_steps(self) -> None:
         """Pause the shard for a while if its steps leave the copy no CPU time."""
@@ -129,7 +144,7 @@ class OutgoingHandover:
 
     def _send_last_round(self, exchange_state: bytes) -> None:
         host, shard = self._host, self._handover.shard
-        self.freeze_time = host.clock.now
+        self.freeze_time, self._priority = host.clock.now, Priority.PARAMETERS
         step, log = host.exchange.get_steps()[shard], self._select_log()
         size = (log.size if log else self._changes.get_size()) + len(exchange_state)
         host.context.events.emit(ShardFrozen(self._handover.generation, shard, step, size))
@@ -162,7 +177,8 @@ class OutgoingHandover:
         self, data: Iterable[Buffer], frozen: messages.FrozenState | None, checksum: int | None
     ) -> None:
         self._round_count, self._round_size = self._round_count + 1, 0
-        self._activity_time, self._priority = self._host.clock.now, self._choose_priority()
+        self._activity_time = self._host.clock.now
+        self._round_step = self._host.exchange.get_steps()[self._handover.shard]
         states = []
         if self._handover.shard == 0:
             table, indexes = self._host.part_creator.worker_states, self._state_indexes
@@ -175,16 +191,6 @@ class OutgoingHandover:
             _split_round(self._handover, data, frozen, checksum),
         )
         self._send_pieces()
-
-    def _choose_priority(self) -> Priority:
-        if self.freeze_time is not None:
-            return Priority.PARAMETERS
-        # Bulk traffic may be slower than the changes. But at the priority of cold gradients, a
-        # round would hold up those for the target until its end.
-        is_bulk = self._round_count == 1 or self._host.exchange.has_aggregator_for(
-            self._handover.target
-        )
-        return Priority.BULK if is_bulk else Priority.DEFERRED_GRADIENTS
 
     def _send_pieces(self) -> None:
         """Encode on the event loop: the executor may be waiting for the very disk that is slow."""
