@@ -15,11 +15,12 @@ from ltps.checkpoint.format import compute_checksum
 from ltps.checkpoint.parts import encode_shard_part
 from ltps.exchange.assignment import WorkerState
 from ltps.exchange.worker_gradient import Gradient
-from ltps.tensors.initializers import create_initial_state, encode_initial_rows
+from ltps.tensors.initializers import create_initial_state
 from ltps.tensors.layout import DENSE_WIDTH, Layout
 from ltps.tensors.model import GroupSpec, Initializer, ModelSpec, ParameterSpec
 from ltps.tensors.shard_state import ShardState
 from ltps.worker.client import get_current_client
+from tests.support.initial_rows import encode_initial_rows
 
 DENSE_ROWS = np.arange(96)
 TABLE_ROW_COUNT = int(os.environ.get("TABLE_ROW_COUNT", 12_000))

@@ -6,13 +6,13 @@ from ltps.tensors import initializers
 from ltps.tensors.initializers import (
     InitialStateError,
     create_initial_state,
-    encode_initial_rows,
     generate_parameter,
     generate_rows,
 )
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import Initializer, ModelSpec, ParameterSpec
 from tests.storage.builders import MODEL, NORMAL, create_states, encode_state, gather_parameters
+from tests.support.initial_rows import encode_initial_rows
 
 
 @pytest.fixture(autouse=True)

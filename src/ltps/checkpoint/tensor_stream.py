@@ -100,6 +100,15 @@ class PieceReader:
             raise CorruptDataError(f"part has {size} bytes after its last tensor")
 
 
+def open_tensors(
+    tensors: Mapping[str, LazyTensor], metadata: Mapping[str, str]
+) -> tuple[int, PieceReader]:
+    """Return the size of the encoded tensors, and a reader that generates them."""
+    size = len(next(encode_tensors(tensors, metadata)))
+    size += sum(tensor.create_entry().size for tensor in tensors.values())
+    return size, PieceReader(encode_tensors(tensors, metadata))
+
+
 def _create_entry(template: np.ndarray, row_count: int) -> TensorEntry:
     return create_entry(_DTYPE_NAMES[template.dtype.name], (row_count, *template.shape[1:]))
 

@@ -1,7 +1,7 @@
 """A shard's initial parameters: from worker 0, or generated from a seed."""
 
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 
 import numba
 import numpy as np
@@ -13,16 +13,14 @@ from ltps.tensors.layout import Ids, Layout, Values
 from ltps.tensors.model import Initializer, ParameterSpec, get_sibling_name
 from ltps.tensors.row_kernels import derive_key, generate_bits
 from ltps.tensors.shard_state import PARAMETERS, ShardState, get_local_rows, get_parameter_rows
-from ltps.tensors.state_file import InitialStateError, take_rows
+from ltps.tensors.state_file import InitialStateError
 
 __all__ = [
     "InitialStateError",
     "check_initial_state",
     "create_initial_state",
-    "encode_initial_rows",
     "generate_parameter",
     "generate_rows",
-    "select_initial_rows",
 ]
 
 _WINDOW_VALUE_COUNT = 1 << 22
@@ -79,39 +77,6 @@ def check_initial_state(state: ShardState) -> None:
         extremes = [values.min(initial=0), values.max(initial=0)]
         if parameter.group_index is not None and not np.isfinite(extremes).all():
             raise InitialStateError(f"parameter {parameter.name!r} has non-finite initial values")
-
-
-def select_initial_rows(
-    layout: Layout, shard: int, initial_values: Mapping[str, np.ndarray]
-) -> dict[str, Values]:
-    """Return the rows that `shard` holds of each parameter in `initial_values`."""
-    selected: dict[str, np.ndarray] = {}
-    for parameter in layout.model.parameters:
-        if (values := initial_values.get(parameter.name)) is None:
-            continue
-        if parameter.dynamic:
-            ids = initial_values[ids_name := get_sibling_name(parameter.name, IDS)]
-            is_local = layout.locate_rows(ids)[0] == shard
-            selected |= {ids_name: ids[is_local], parameter.name: values[is_local]}
-            continue
-        if values.size != math.prod(parameter.shape):
-            raise InitialStateError(
-                f"the initial values of {parameter.name!r} have shape {values.shape}, "
-                f"expected {parameter.shape}"
-            )
-        segment, local_rows = get_local_rows(layout, shard, parameter)
-        width = layout.segments[segment].row_width
-        flat_values = values.reshape(-1)
-        selected[parameter.name] = np.empty((len(local_rows), width), np.float32)
-        for window, rows in _iterate_windows(layout, shard, parameter):
-            selected[parameter.name][window] = take_rows(flat_values, rows, width)
-    return selected
-
-
-def encode_initial_rows(
-    layout: Layout, shard: int, initial_values: Mapping[str, np.ndarray]
-) -> bytes:
-    return safetensors.numpy.save(select_initial_rows(layout, shard, initial_values))
 
 
 def generate_rows(initializer: Initializer, seed: int, name: str, rows: Ids, width: int) -> Values:

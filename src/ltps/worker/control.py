@@ -6,18 +6,16 @@ from collections.abc import Callable, Mapping
 import msgspec
 import numpy as np
 
-from ltps.checkpoint.format import WORKERS_PART, CheckpointError, get_part_names
-from ltps.checkpoint.parts import encode_workers_part
-from ltps.checkpoint.replication import RANGE_SIZE, PartExchange, PartRangeRequest, slice_range
+from ltps.checkpoint.format import CheckpointError
+from ltps.checkpoint.replication import PartExchange, PartRangeRequest
 from ltps.config.schema import DataScope
 from ltps.control import messages
 from ltps.control.reader_messages import PartitionsAssigned, ReaderStatus
 from ltps.exchange.assignment import Assignment, ExitCode, Outcome, WorkerState
 from ltps.link.interfaces import Message, NodeContext, Peer, PeerId, Priority
-from ltps.tensors.initializers import encode_initial_rows
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import ModelSpec
-from ltps.worker.array_spool import ArraySpool
+from ltps.worker.initial_value_source import InitialValueSource
 from ltps.worker.rotation import PartitionRotation
 from ltps.worker.script_session import ScriptSession
 from ltps.worker.state_offers import StateOffers
@@ -26,33 +24,6 @@ _MAX_CONTROL_STATE_SIZE = 4096
 """A larger state is sent as bulk data, so that it does not delay step boundaries."""
 _OFFER_DELAY_TICK_COUNT = 5
 """How long a stopping job waits for the script's state before it uses an offered one."""
-
-
-class InitialValueSource:
-    """Serves initial values as the parts of a checkpoint. `read_range` runs on the executor."""
-
-    def __init__(
-        self, layout: Layout, values: Mapping[str, np.ndarray], state: WorkerState | None
-    ) -> None:
-        self._layout = layout
-        self._values = values
-        self._state = state
-        self._open_parts: dict[str, ArraySpool] = {}
-
-    def read_range(self, request: PartRangeRequest, worker_index: int) -> tuple[int, bytes]:
-        if (spool := self._open_parts.pop(request.part, None)) is None:
-            encoded = self._encode_part(request.part, worker_index)
-            spool = ArraySpool({request.part: np.frombuffer(encoded, np.uint8)})
-        data = spool[request.part].data
-        if request.offset + RANGE_SIZE < len(data):
-            self._open_parts[request.part] = spool
-        return slice_range(data, request.offset)
-
-    def _encode_part(self, part: str, worker_index: int) -> bytes:
-        if part == WORKERS_PART:
-            return encode_workers_part({worker_index: self._state} if self._state else {})
-        shard = get_part_names(self._layout.shard_count).index(part)
-        return encode_initial_rows(self._layout, shard, self._values)
 
 
 class WorkerControl(ScriptSession):

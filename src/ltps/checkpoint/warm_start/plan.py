@@ -12,7 +12,7 @@ from ltps.checkpoint.format import WORKERS_PART, get_part_names
 from ltps.checkpoint.mapped_checkpoint import ColumnReaders, KeyedRows
 from ltps.checkpoint.part_loader import get_part_metadata
 from ltps.checkpoint.parts import Buffers, decode_buffers, encode_buffers
-from ltps.checkpoint.tensor_stream import LazyTensor, PieceReader, encode_tensors
+from ltps.checkpoint.tensor_stream import LazyTensor, PieceReader, open_tensors
 from ltps.exchange.assignment import WorkerState
 from ltps.tensors.keyed_store import IDS
 from ltps.tensors.layout import Ids, Layout
@@ -85,9 +85,7 @@ class WarmStartPlan:
                 template = read_rows(np.array(rows[:1]))
                 tensors[f"{name}.{column}"] = LazyTensor(template, rows, read_rows)
         metadata = get_part_metadata(shard, shard_count, is_patch=True)
-        size = len(next(encode_tensors(tensors, metadata)))
-        size += sum(tensor.create_entry().size for tensor in tensors.values())
-        return size, PieceReader(encode_tensors(tensors, metadata))
+        return open_tensors(tensors, metadata)
 
 
 @dataclasses.dataclass
