@@ -12,8 +12,8 @@ from ltps.tensors.memory import libc
 MIN_VIEW_ROW_COUNT = 4096
 """A smaller gradient costs less to copy than to encode with calls of its own."""
 _MIN_TRIM_BYTES = 16 << 20
-"""Aligned gradients do not fit the storage that the parameters leave, so it is released. That also
-releases the heap whose page faults the launcher has taken, which a smaller model needs more."""
+"""A smaller model gains more from keeping the heap whose page faults the launcher has taken."""
+_TRIMMED_STEP_COUNT = 2
 
 
 class DenseParameters:
@@ -24,10 +24,18 @@ class DenseParameters:
         for name, parameter in parameters.items():
             values = torch.from_numpy(snapshot[self._rows[name].start :]).flatten()
             parameter.data = values[: parameter.numel()].view(parameter.shape)
-        if snapshot.nbytes >= _MIN_TRIM_BYTES and hasattr(libc, "malloc_trim"):
-            libc.malloc_trim(0)
+        self._may_trim = snapshot.nbytes >= _MIN_TRIM_BYTES and hasattr(libc, "malloc_trim")
+        self._gradient_count = 0
         self._identities = [_get_identity(parameter) for parameter in parameters.values()]
         self._arrange_views({})
+
+    def trim_heap(self) -> None:
+        """Release the storage that the initial parameters and the first gradients have left.
+
+        Long-lived objects separate its pieces, and an aligned tensor does not fit one of its size.
+        """
+        if self._may_trim and self._gradient_count <= _TRIMMED_STEP_COUNT:
+            libc.malloc_trim(0)
 
     def check_unmodified(self) -> None:
         for (name, parameter), identity in zip(
@@ -41,6 +49,7 @@ class DenseParameters:
 
     def pack_gradients(self) -> tuple[Ids, Values, list[tuple[int, Values]]]:
         """Return the `dense_rows`, `dense_values` and `dense_views` of a `Gradient`."""
+        self._gradient_count += 1
         views, packed_gradients = [], {}
         for name, parameter in self._parameters.items():
             if parameter.grad is None:

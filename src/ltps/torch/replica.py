@@ -63,6 +63,8 @@ class ModelReplica:
         self.clear_gradients()
         for table in self.tables.values():
             table.reset_rows()
+        if self._dense:
+            self._dense.trim_heap()
 
     def clear_gradients(self) -> None:
         for parameter in self._parameters:
