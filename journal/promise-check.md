@@ -170,6 +170,7 @@ The tests ran in a loop, with seed 0 and new seeds, at a load average of 50 to 1
 | More late rows than the shard had logged, just after a handover (3 of 6 runs of seed 0) | The checker was wrong. It assumed that a shard's own site has no aggregator | It takes the hops from the step's senders, so a site without servers now gets one hop's limit too |
 | The report lacked a partition's last 2 batches | Its worker rejoined with no step left, and only a first step logged an absence | The worker logs it without a step too |
 | The report lacked 1 of a partition's 5 skipped batches | Another worker had read that partition in a step that a rollback interrupted, and this offset a later skip | Such a batch also counts as a step of absence, and is written before `emit` returns |
+| SIGTERM saved no checkpoint of the last logged step | The test was wrong. It took a late-shipped checkpoint event for the end of the previous recovery | It waits for a checkpoint that started after the failure |
 
 Lateness is now also checked in the `staleness_bound` steps before an aggregator's loss. A logged
 `message_abandoned` explains the lateness of its step, but its discards must be logged too.

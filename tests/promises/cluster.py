@@ -124,9 +124,16 @@ class TracedCluster:
 
     def _wait_for_checkpoint(self) -> None:
         """Wait for a new checkpoint that is not the final one, or for the end of the job."""
-        previous_step = self._get_status()["saved_step"] or 0
+        start_time, previous_step = time.time(), self._get_status()["saved_step"] or 0
         steps = range(previous_step + 1, self._settings["job.step_count"])
-        wait_until(lambda: self._has_exited() or self._get_status()["saved_step"] in steps)
+
+        def has_new_checkpoint() -> bool:
+            # One that precedes the last failure can be committed, or its log shipped, only now.
+            records = self._hosts["a"].read_events("checkpoint_saved")
+            is_new = any(item["time"] - item["duration_s"] > start_time for item in records)
+            return is_new and self._get_status()["saved_step"] in steps
+
+        wait_until(lambda: self._has_exited() or has_new_checkpoint())
 
     def _choose_node(self, role: str) -> dict:
         nodes = wait_until(
