@@ -75,3 +75,44 @@ Only a spare core gains. Accumulation, scaling or a non-finite value in a later 
 the error feedback, which needs a second buffer (2 bytes per parameter) that the prototype lacked, and
 nothing can be sent before `trainer.step()`. It was not kept. It is worth another look for workers with
 spare cores and memory.
+
+## Kernels and roofline
+
+On an idle machine with 32 vCPUs, 12 processes at once take 12 ms to read 100 MB each, 17 ms to update it in place, and 26 ms to copy it.
+The forward and backward passes take 83 ms without ltps, and 117 ms in the slowest process. A worker's passes (finiteness check, encoding with feedback, deltas, copy)
+thus need 77 ms, and the servers' about 47 ms by count. **The memory roofline of this design is 207 to 240 ms**, before any datagram is copied.
+
+| Change | Gain by itself, in CPU time on a loaded machine | Kept |
+|---|---|---|
+| Constant width 64, with both int4 halves in one loop | Encoding with feedback in cache: 60 to 31 ns per block | Yes |
+| Rows aligned to 64 bytes | Adding an int4 block in cache: 11 to 4 ns | Yes |
+| Load a chunk's target rows before decoding it | Adding from memory: 58 to 29 ns, and 52 to 40 ns | Yes |
+| These three in the real kernels, from memory | Encoding 100 to 40 ns, adding 66 to 27 ns | |
+| No sort of the rows of a single parameter group | A shard's update: 10.7 to 7.5 ms | Yes |
+| Encode tiles of 16 blocks, pass by pass | 31 to 25 ns in cache, none from memory | No |
+| Write arriving rows to the parameters too, instead of copying them later | Worse: 31-36 to 51-55 ms, since the writes are strided | No |
+
+**The step time did not measurably improve**: 507 and 520 ms before, and 482, 535 and 521 ms after. On a machine with CPU steal it was 543-553 ms before and 471-561 ms after.
+With 12 workers at once, encoding takes 75-80 ms, against 39 ms alone, so memory bounds it and faster instructions do not help. A trace from that machine, in ms after the last push:
+
+| Event | ms |
+|---|---|
+| Aggregators have summed (a server sums for 95 ms per step); have encoded | 37; 53 |
+| The median shard closes; publishes | 94; 115 |
+| Aggregators have the whole version | 161-189 |
+| The median worker starts its step, with a copy of 22 ms | 206 |
+
+The two transfers between servers take about 100 ms for 2.4 MB per path, on loopback. Their bottleneck is not known. They, and closing a step slice by slice, are the next things to try.
+
+## Memory, continued
+
+The peak of the largest worker was 792-842 MiB and is 753-780 MiB, or 16.5 to 17.7 bytes per parameter. The target is still missed.
+
+| Change | Effect | Kept |
+|---|---|---|
+| Stream the initial values in pieces of 1 MiB | Their worker was 55 MiB above the median one; with the next row, 6 to 19 MiB | Yes |
+| `malloc_trim` also after the first two gradients | The median worker had 745 or 793 MiB, by the luck of the heap's layout; now 748-761 | Yes |
+| One malloc arena for all threads | Worse: 742-801 MiB instead of 744-750 | No |
+| Free each gradient once it is encoded | Worse: 753-766 MiB | No |
+
+Applying deltas in the parameters would save 4 bytes and the copy. It needs a way back to exact values after a write through `.data`, and a second copy whenever deltas arrive during the computation.

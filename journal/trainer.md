@@ -31,7 +31,8 @@ Lookups are intercepted by `__torch_function__` on the weight, not by replacing 
 subclasses, shared weights and `F.embedding`, and names any other use. Two cases failed at first:
 
 - A nested tensor of ids dispatches first and bypasses the weight's hook, so the lookup silently read
-  the placeholder's zeros. It is now refused, and the placeholder is NaN.
+  the placeholder's zeros. The placeholder is now NaN, and a function mode around the module's
+  `forward` handles nested ids.
 - `torch.compile` tried to trace the lookup. Table modules are now excluded from compilation.
 
 ## Schedules
@@ -76,3 +77,16 @@ One run of the suite lost an epoch and 2.7% of the gradient after all workers re
   generation, and otherwise stays aligned and logs what it skips.
 - No step waited for a rejoining worker before its first message. With `staleness_bound = 0`, that
   message is late and refused. Synchronous steps now wait for it from its subscription on.
+
+## The result of `clip_gradient_norm`
+
+It returned the worker's own norm, which noise makes larger than the averaged norm that `max_norm` limits.
+
+| Option | Assessment |
+|---|---|
+| Wait for the average | The gradient would have to leave before `step`, and the script may still edit it |
+| Return the previous step's averaged norm | A script that skips a step after a spike would see that spike forever |
+| Send the norm in a reliable message | Under loss it can arrive after the parameters |
+| **Return a tensor with an estimate, and overwrite it in `step`** | Exact where most scripts log it. The estimate follows this step's spikes and NaN |
+
+The norm travels in a header field that dense chunks did not use, so it costs no byte and no wait.
