@@ -11,8 +11,9 @@ from typing import Annotated
 from ltps.link.compilation import Record, jitable
 
 _LOG_SIZE = 128
-_TOKEN_BUCKET_S = 0.001
-"""A shaper passes the bytes of about this duration without any delay."""
+_TOKEN_BUCKET_SIZE = 32_000
+"""A shaper passes about this many bytes without any delay."""
+_DELAY_ERROR_S = 0.0002
 _MEMORY_SIZE = 8e6
 """The maximum decays by a factor of e while this many bytes are sent."""
 
@@ -71,9 +72,10 @@ def add_delivery_sample(
             and run.first_number <= number <= run.last_number
         ):
             size = run.preceding_size + min((number - run.first_number + 1) * mtu, run.wire_size)
-            delivery_time = run.time + delay + _TOKEN_BUCKET_S
+            delivery_time = run.time + delay + _DELAY_ERROR_S
         if size:
-            rate = max(rate, (size - run.preceding_size) / (delivery_time - run.time))
+            shaped_size = size - run.preceding_size - _TOKEN_BUCKET_SIZE
+            rate = max(rate, shaped_size / (delivery_time - run.time))
     if size > estimator.sampled_size:
         estimator.max_rate /= 1 + (size - estimator.sampled_size) / _MEMORY_SIZE
         estimator.sampled_size = size

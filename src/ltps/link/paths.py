@@ -12,7 +12,7 @@ from ltps.link.tables import LinkTables
 UNKNOWN_SITE = ""
 _INITIAL_LOCAL_RATE = 80e6
 _INITIAL_INTER_SITE_RATE = 15e6
-_QUEUE_SIZES = (50_000, 33_000, 10_000)
+_QUEUE_SIZES = (50_000, 45_000, 10_000)
 """By traffic class: the bytes that all senders together keep in a bottleneck's queue."""
 _NOISE_FACTORS = (4.0, 3.5, 2.6)
 """By traffic class. A lower target delay makes a class yield to other senders' traffic."""

@@ -127,10 +127,13 @@ def select_priority(scheduler: Scheduler, now: float) -> bool:
 
 @jitable
 def _get_lead_time(scheduler: Scheduler) -> float:
-    """Return how far the class may run ahead of its rate: a short critical burst is not paced."""
-    if scheduler.traffic_class != CRITICAL or scheduler.max_rate < math.inf:
+    """Return how far the class may run ahead of its rate: a short burst is not paced.
+
+    The link also stays busy while the node computes.
+    """
+    if scheduler.traffic_class == BULK or scheduler.max_rate < math.inf:
         return 0.0
-    controller = scheduler.controllers[CRITICAL]
+    controller = scheduler.controllers[scheduler.traffic_class]
     size = get_burst_size(controller) - get_quantum(scheduler) * scheduler.mtu
     return max(size, 0.0) / controller.base_rate
 

@@ -17,7 +17,7 @@ _MAX_SLICE_SIZE = 128
 _MIN_SYSCALL_ROW_COUNT = 16
 """Rows are timestamped per system call, so a call is short enough to keep timestamps accurate."""
 _MAX_INLINE_ROW_COUNT = 24
-"""Sending this many rows costs the event loop little more than waking an idle sender thread."""
+"""Sending this many rows to one address costs little more than waking an idle sender thread."""
 _ENCRYPTED = 0
 """The descriptor of a row that is ready to send. No datagram has packet number 0."""
 
@@ -141,6 +141,12 @@ def _transmit_rows(ring: SendRing, start: int, stop: int) -> None:
 
 
 @jitable
+def _is_short_burst(ring: SendRing, start: int, stop: int) -> bool:
+    is_short = 0 <= start < stop <= start + _MAX_INLINE_ROW_COUNT
+    return is_short and ring.datagrams[start].address == ring.datagrams[stop - 1].address
+
+
+@jitable
 def flush_rows(ring: SendRing) -> None:
     """Send the rows that were added, or pass them to the thread."""
     state = ring.state[0]
@@ -148,7 +154,7 @@ def flush_rows(ring: SendRing) -> None:
     if state.filled_descriptor == NO_DESCRIPTOR:
         _transmit_rows(ring, state.next_row - count, count)
         state.next_row = 0
-    elif not state.unsent_count and count <= min(_MAX_INLINE_ROW_COUNT, state.next_row):
+    elif not state.unsent_count and _is_short_burst(ring, state.next_row - count, state.next_row):
         state.next_row -= count  # The thread's position stays the same.
         _transmit_rows(ring, state.next_row, state.next_row + count)
     elif count:
