@@ -158,3 +158,30 @@ Each now has a test on the virtual clock that fails without its fix.
   rate made `wide-site-link` drop 2.6% instead of 1.2%, and 6-8% under load, so it applies only below 4 MB/s.
 - **A route that becomes up to 2 ms longer** had the same effect for 40 s. Below 4 MB/s, the target delay now
   rises as the rate falls. From 8 MB/s, the 64 KiB queue dropped 7.2%.
+
+## Bursts that end before their feedback
+
+A trace of every transfer in `reference` showed base rates of 130-340 MB/s on its 25 MB/s links. One cold message lost 74 of 193 chunks after parity, and
+a critical one 39 of 63. Requests for them took 15 ms of most steps, which is why parity seemed to gain nothing. The synthetic scenarios had hidden this:
+their bursts are regular, and either shorter than the unpaced 100 KB or long enough for feedback. There were two causes.
+
+- A sample's weight is the sending time that it covers. At ten times the capacity, that is too short to matter, and 55% of such a rate still overflows, so the loss counted as random.
+- Two senders' bursts change the delay as abruptly as host noise does. The target was therefore always half of the peak delay, and since feedback takes as long as the queue, the peak was over twice the target.
+
+Virtual: 2 x 2 flows with that job's transfer sizes, random offsets and blocked loops, 10% loss, one seed. Real: one traced run of 10 s each on idle machines. Each row adds to the one above.
+
+| Change | Virtual: queue drops | Cold chunks missing | Real: gradient chunks retransmitted | Last gradient at its shard |
+|---|---|---|---|---|
+| Before | 5.7% | 15% | 3.5% | 33 ms after the last push in half of the steps, else 22 |
+| Limit a sender that has queued 50 KB to its highest delivery rate | 0.5% | 2.3% | 1.5-2.0% | 22 ms |
+| Shrink the noise allowance where long delays come with more loss | 0.2% | 1.2% | 0.1% | 19 ms |
+
+The last real figures also contain int6 cold gradients. The remaining overflow mattered because missing cold chunks join the next critical message: 25-45 chunks beside its own 65.
+
+- The delivery rate first allowed 1 ms for a shaper's token bucket. That held a 2 Gbit/s link's senders at 106 MB/s each, and a critical burst took 1.5 ms instead of 0.9. Allowing 32 KB gives 1.1 ms.
+- A limit of 1.25 times the delivery rate dropped 1.3% instead of 0.2%, and saved 0.5 ms. No noise allowance at all dropped nothing, but with 1 ms of host delay background transfers took 35 ms instead of 28.
+- With the lower target, the link idled whenever the node computed: virtual background traffic took 50.5 ms. A queue of 45 KB instead of 33, and letting background bursts run ahead of the pacer as critical ones do, gave 46 ms. The second alone gains 2 ms.
+- Sending up to 8 retransmitted chunks twice, instead of 3, gained nothing.
+- Not built: a thread that runs the whole link while the node computes. Servers spend about 40% of a step in Python, in about 65 pieces.
+
+When loss jumps from 2% to 20%, the experiment above still costs background traffic about 12 ms in each of the next two or three steps (virtual, eight seeds).

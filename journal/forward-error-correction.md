@@ -46,3 +46,9 @@ Sending a datagram through the testbed costs 10 µs. Parity is therefore compute
 and step of `reference`, and would need a cache.
 
 A property test found that a datagram delayed by more than 8 groups repeated a chunk that had been recovered. The receiver now remembers 64 groups, and drops older chunks unless they are repaired.
+
+## Transfers that are wholly in flight
+
+In `reference`, hot rows and dense differences form one transfer of about 90 chunks, which fits in the link's queue. Its first 26 chunks had no parity, and their
+retransmissions waited behind both senders' data, so the rows were complete 5-8 ms after the differences that were sent after them. With the last 192 chunks protected,
+both end together. That costs about 7 more datagrams per transfer at 10% loss (calculated).

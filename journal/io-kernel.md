@@ -30,3 +30,25 @@ In `reference` at 10% loss, `sendmmsg` had 13% of all CPU time, `ppoll` 2.7%, `r
 
 One sender with 512 chunks per round takes 5.3, 6.1, 10.5 and 27.7 CPU ms for 1, 16, 64 and 256 receivers (`fan-out-N`, one run each).
 At 256, 60% is `sendmmsg`, which here also wakes the 256 receiving processes, and 19% the interpreter, the benchmark's node included. With warm caches, `send_chunks` takes 3 µs and `send_message` 4 µs.
+
+## Fewer thread handoffs
+
+An arrival woke a server's reader, then its loop, and then its sender for the acknowledgment. CPU ms, one run each at 10% loss; each row adds to the one above.
+
+| Change | `site-link` round, loaded machine | `reference` server per step, idle machine |
+|---|---|---|
+| Before | 26.9 | 135 |
+| The loop sends up to 24 datagrams itself while the sender thread is idle | 25.2 | |
+| No reader thread with few peers and a low datagram rate | 20.6 | 117 |
+| Not kept: 0.45 ms between reads instead of 0.2 | 18.2 | 122 |
+
+The step time did not change (136, 134 and 136 ms). With 64 peers the first change moved nearly all acknowledgments to the loop, so it now applies only to datagrams for one address.
+
+Without rate limits, dense differences took 9 ms to other sites, and gradients 2, because the differences shared the send ring with the copies for local workers. They now go first. This was not timed by itself.
+
+Failed, on one shard with 64 workers and the `full` job's bytes per pair:
+
+- One copy fewer for acknowledgments that nothing waits for gave 6% more datagrams at 2% loss and 5% fewer at 10%, and saved no CPU time. A copy shares its original's system call and wake-up, and a probe does not.
+- The link's Python is about a tenth of that server's CPU time, and flat: 3-6 µs per message or transfer and 7 µs per call of `run_link`, with warm caches. Nothing there was worth a second code path.
+
+The kernel has 46% of that server's time. On loopback, with offloads, a full datagram costs 1.0 µs to send and 0.8 µs to receive, everything included.

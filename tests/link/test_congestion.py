@@ -260,6 +260,23 @@ def test_bulk_data_progresses_beside_continuous_critical_traffic():
     assert network.run_until(lambda: completions, timeout_s=1.5)
 
 
+def test_critical_data_for_other_sites_leaves_before_local_data():
+    network, config = VirtualNetwork(), create_config()
+    sender, local, remote = (network.add_process(site, config) for site in "aab")
+
+    def send_parameters():
+        for peer in (local.peer, remote.peer):
+            sender.endpoint.add_peer(peer)
+            sender.endpoint.send_chunks(peer.peer_id, create_chunks(40), Priority.PARAMETERS)
+
+    send_parameters()
+    network.run_for(1)
+    send_parameters()
+    sender.endpoint.poll(network.scheduler.now)
+    bursts = [(burst.peer_id, len(burst)) for burst in sender.endpoint.take_bursts()]
+    assert bursts[:2] == [(remote.peer.peer_id, 40), (local.peer.peer_id, 40)]
+
+
 def test_site_rate_cap():
     network = VirtualNetwork()
     sender, receiver = network.add_pair(site_rate_mbit=12)
