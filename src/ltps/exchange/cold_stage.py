@@ -1,14 +1,13 @@
 """The second stage of a step's close: the gradients of its cold rows.
 
 A sender announces them in its critical message, and sends them as a message of their own while the
-next step is computed. One that misses the stage is refused whole, and so becomes a residual.
+next step is computed. One that misses the stage is refused whole, and so becomes a residual. If the
+critical message was late, both join the open step together.
 """
 
 import math
 from collections import defaultdict
 from dataclasses import dataclass
-
-import msgspec
 
 from ltps.exchange.inbox import Inbox, SealedMessage, Sender
 from ltps.exchange.loss_limit import SiteStatus, measure_site
@@ -37,10 +36,12 @@ class ColdStage:
         for message in self.messages:
             sender = senders.get(message.peer.peer_id)
             if sender and message.marker.has_cold_message and message.marker.step == step:
-                incoming = sender.cold.messages.get(step)
-                if now < self.expiry_time and not (incoming and incoming.is_ended):
+                if now < self.expiry_time and not sender.cold.get_ended_message(step):
                     return None
                 members[sender.peer.site].append(sender.cold)
+        for sender in senders.values() if now < self.expiry_time else ():
+            if sender.has_unsealed_announcement(step) and not sender.cold.get_ended_message(step):
+                return None
         statuses = []
         for first in self.event.sites:
             if first.site in members:
@@ -67,11 +68,7 @@ class ColdStage:
             total.absent_senders = sorted({*total.absent_senders, *counts.absent_senders})
             for message in status.messages:
                 sealed.append(cold := inbox.seal_message(message, step))
-                first = critical[cold.peer]
-                chunk_count = first.marker.chunk_count + cold.marker.chunk_count
-                first.marker = msgspec.structs.replace(first.marker, chunk_count=chunk_count)
-                first.accepted_count += cold.accepted_count
-                first.lost_count += cold.lost_count
+                critical[cold.peer].add_counts(cold)
         return sealed
 
     def get_timer(self) -> float:

@@ -160,6 +160,10 @@ class GradientReceiver:
             self._joined_messages.append(self._inbox.seal_message(message, step))
             if self.forward_late_message:
                 self.forward_late_message(self._joined_messages[-1])
+            elif cold_message := sender.cold.get_ended_message(message.step):
+                cold = self._cold_inbox.seal_message(cold_message, step)
+                self._joined_messages[-1].add_counts(cold)
+                self._joined_messages[-1].batches += cold.batches
         if message.step < self.open_step or not sender.is_established:
             sender.is_established = True
             self.select_expected_senders()
@@ -245,6 +249,8 @@ class GradientReceiver:
             stage.gradient, event.step, messages
         )
         event.summed_chunk_count += sum(map(len, gradient.batches.values()))
+        steps = event.oldest_origin_step, gradient.oldest_origin_step
+        event.oldest_origin_step = min((step for step in steps if step is not None), default=None)
         expected_count = max(1, sum(site.expected for site in event.sites))
         fraction = round(sum(site.missing for site in event.sites) / expected_count, 5)
         event.end_to_end_missing_fraction = max(event.end_to_end_missing_fraction, fraction)
@@ -262,7 +268,8 @@ class GradientReceiver:
         self._monitor_links(messages)
         for sender in self.senders.values():
             for message in list(sender.cold.messages.values()):
-                if message.step <= event.step and message.end_time is not None:
+                is_due = message.step <= event.step and message.end_time is not None
+                if is_due and not sender.has_unsealed_announcement(message.step):
                     self._cold_inbox.refuse_message(message)
 
     def _has_late_messages(self) -> bool:

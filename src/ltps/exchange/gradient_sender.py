@@ -1,6 +1,7 @@
 """The sending side of a gradient hop.
 
-The *residual* holds the chunks that a receipt lists as missing. It joins the next critical message.
+The *residual* holds the chunks that a receipt lists as missing. It joins the next message, except
+that its cold chunks wait for an announced cold message: they would make a late sender later still.
 
 Invariants:
 - Every pending chunk is in exactly one of: a queued message, a message without a receipt, or the
@@ -20,8 +21,10 @@ import numpy as np
 from numba import njit
 
 from ltps.exchange.chunks import (
+    ALL_SHARDS,
     BLOCK_COUNT,
     CHUNK_INDEX,
+    COLD,
     FLAGS,
     KIND,
     MESSAGE_ID,
@@ -166,7 +169,7 @@ class GradientSender:
                 return
         if message := self._sent.get((marker.step, False)):
             message.marker = marker
-            self._send_batches(message, batches)
+            self._send_batches(message, self._select_stage_chunks(marker, batches))
             self._send_due_markers()
             return
         self._residual += batches
@@ -191,6 +194,22 @@ class GradientSender:
         self._discard_chunks([chunks[is_expired]], "expired")
         return list(filter(None, [chunks[~is_expired]]))
 
+    def _select_stage_chunks(
+        self, marker: EndMarker, batches: list[ChunkBatch]
+    ) -> list[ChunkBatch]:
+        """Return the chunks for the message of `marker`, and move the others to the residual."""
+        if not (marker.has_cold_message or marker.is_cold) or self._shard == ALL_SHARDS:
+            return batches
+        selected_batches = []
+        for batch in batches:
+            is_selected = (batch.payloads[:, FLAGS[0]] & COLD) == COLD * marker.is_cold
+            if np.count_nonzero(is_selected) < len(is_selected):
+                self._residual.append(batch[~is_selected])
+                batch = batch[is_selected]
+            if batch:
+                selected_batches.append(batch)
+        return selected_batches
+
     def _send_queued_messages(self) -> None:
         """A flush waits for the receipts of all earlier messages."""
         while self._queued and self._receiver:
@@ -201,8 +220,7 @@ class GradientSender:
             marker, batches = self._queued.popleft()
             message = self._sent.setdefault((marker.step, marker.is_cold), _Message(marker))
             message.marker, message.is_partial = marker, False
-            if not marker.is_cold:
-                batches = self._take_residual(marker.step) + batches
+            batches = self._select_stage_chunks(marker, self._take_residual(marker.step) + batches)
             self._send_batches(message, batches)
             if not batches:
                 self._send_due_markers()

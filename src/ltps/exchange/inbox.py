@@ -10,6 +10,8 @@ import itertools
 import math
 from dataclasses import dataclass, field
 
+import msgspec
+
 from ltps.exchange.chunk_collector import ChunkCollector
 from ltps.exchange.chunks import (
     CHUNK_INDEX,
@@ -50,6 +52,15 @@ class Sender:
             counts = (chunk_count, *self.recent_chunk_counts)
             self.recent_chunk_counts = counts[:SIZE_HISTORY_LENGTH]
 
+    def get_ended_message(self, step: int) -> "IncomingMessage | None":
+        message = self.messages.get(step)
+        return message if message and message.is_ended else None
+
+    def has_unsealed_announcement(self, step: int) -> bool:
+        """Return whether an unsealed message of `step` has announced a cold message."""
+        message = self.messages.get(step)
+        return bool(message and message.marker_time is not None and message.marker.has_cold_message)
+
     @functools.cached_property
     def cold(self) -> "Sender":
         """The same client, as the sender of cold messages."""
@@ -88,6 +99,13 @@ class SealedMessage:
     accepted_count: int
     lost_count: int
     """Chunks whose first transmission did not arrive."""
+
+    def add_counts(self, cold: "SealedMessage") -> None:
+        """Count the sender's cold message of the same step as a part of this one."""
+        chunk_count = self.marker.chunk_count + cold.marker.chunk_count
+        self.marker = msgspec.structs.replace(self.marker, chunk_count=chunk_count)
+        self.accepted_count += cold.accepted_count
+        self.lost_count += cold.lost_count
 
 
 class Inbox:

@@ -133,10 +133,7 @@ class WorkerExchange:
         grows without bound and everything in it arrives stale.
         """
         version = self._get_target_version()
-        return self.get_oldest_version() >= version and self._has_unsent_chunks(version)
-
-    def _has_unsent_chunks(self, stop_step: int) -> bool:
-        return any(sender.has_unsent_chunks(stop_step) for sender in self._upstream.senders)
+        return self.get_oldest_version() >= version and self._upstream.has_unsent_chunks(version)
 
     def prepare_step(self, now: float) -> float:
         """Return when the next step can start, after any substitution of older rows."""
@@ -155,7 +152,9 @@ class WorkerExchange:
                 return self._fallback_time
             if not self._rows.has_rows(self.step):
                 self._rows.use_older_copies(self.step, self._get_minimum_version())
-        is_ready = self._rows.has_rows(self.step) and not self._has_unsent_chunks(target_version)
+        is_ready = self._rows.has_rows(self.step) and not self._upstream.has_unsent_chunks(
+            target_version
+        )
         return now if is_ready else math.inf
 
     def skip_closed_steps(self) -> None:

@@ -1,0 +1,71 @@
+"""A late sender's cold rows must not make its next critical message larger, and so late again."""
+
+from collections import Counter, defaultdict
+
+import pytest
+
+from ltps.exchange.chunks import COLD, FLAGS, KIND, MESSAGE_ID, OLDEST_STEP, ChunkKind, read_field
+from ltps.exchange.inbox import Inbox
+from ltps.exchange.outbox import Outbox
+from ltps.link.transport.faults_file import FaultRule
+from ltps.simulation import Scenario, create_config, run_scenario
+
+SETTINGS = {
+    "job.step_count": 40,
+    "cluster.worker_count": 4,
+    "cluster.sites": ["a"],
+    "sync.min_hot_row_count": 0,
+    "sync.loss_limit": 1.0,
+}
+
+
+@pytest.mark.parametrize("has_relays", [False, True])
+def test_lost_cold_chunks_join_a_cold_message(monkeypatch, has_relays):
+    add_chunks, residual_counts = Outbox.add_chunks, defaultdict(Counter)
+
+    def record_residuals(outbox, peer_id, chunks, *arguments, **options):
+        fields = (read_field(chunks, field) for field in (KIND, FLAGS, MESSAGE_ID, OLDEST_STEP))
+        for kind, flags, step, origin_step in zip(*fields, strict=True):
+            residual_counts[outbox, step][kind] += bool(flags & COLD and origin_step < step)
+        add_chunks(outbox, peer_id, chunks, *arguments, **options)
+
+    monkeypatch.setattr(Outbox, "add_chunks", record_residuals)
+    settings = {"transport.error_correction": False, "transport.host_relay": has_relays}
+    result = run_scenario(
+        Scenario(config=create_config(SETTINGS | settings), rules=[FaultRule(drop=0.15)])
+    )
+    assert result.violations == []
+    two_stage_counts = [
+        item for item in residual_counts.values() if ChunkKind.COLD_GRADIENT in item
+    ]
+    assert sum(item[ChunkKind.COLD_GRADIENT] for item in two_stage_counts) > 5
+    assert sum(item[ChunkKind.GRADIENT] for item in two_stage_counts) == 0
+
+
+def test_cold_message_joins_the_open_step_with_its_late_critical_message(monkeypatch):
+    seal_message, refuse_message = Inbox.seal_message, Inbox.refuse_message
+    late_steps, refused_steps = [], []
+
+    def record_seal(inbox, message, open_step):
+        if message.marker.is_cold and message.step < open_step:
+            late_steps.append(message.step)
+        return seal_message(inbox, message, open_step)
+
+    def record_refusal(inbox, message):
+        refused_steps.append(message.step)
+        refuse_message(inbox, message)
+
+    def end_late(inbox, message, time):
+        is_late = (message.sender.peer.index, message.step) == (
+            0,
+            20,
+        ) and not message.marker.is_cold
+        schedule_end(inbox, message, time + 0.2 * is_late)
+
+    schedule_end = Inbox._schedule_end
+    monkeypatch.setattr(Inbox, "seal_message", record_seal)
+    monkeypatch.setattr(Inbox, "refuse_message", record_refusal)
+    monkeypatch.setattr(Inbox, "_schedule_end", end_late)
+    result = run_scenario(Scenario(config=create_config(SETTINGS | {"sync.step_deadline_ms": 200})))
+    assert result.violations == []
+    assert (set(late_steps), refused_steps) == ({20}, [])
