@@ -31,7 +31,7 @@ Not built, each worth about 1 ms or less by the trace: classifying the next rows
 |---|---|
 | Garbage collection | 0.4 ms in one step of seven, 2 ms in one of fifty, and no full collection (loaded machine) |
 | Page faults | 6 per step |
-| The GIL and the run queue | The backward pass's wall time exceeds its CPU time by under 0.5 ms |
+| The GIL and the run queue | Wall time exceeds CPU time by 1 to 2.6 ms in the forward pass, mostly in the run queue, and by at most 1 ms in the backward pass |
 | Core placement | With each script pinned to a vCPU of its own, the spread was 23 and 21 ms, against 21 and 21 |
 | **The speed of the vCPU** | The same backward pass takes 32 ms of CPU time at the median and 49 ms at p95 |
 
