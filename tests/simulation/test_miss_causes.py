@@ -123,3 +123,10 @@ def test_frozen_shard_waits_for_the_election_after_a_pause_of_the_coordinator():
     ]
     settings = {"cluster.server_count": 3, "sync.step_deadline_ms": 100}
     assert_cause(run_job(settings, faults), "lost coordinator")
+
+
+def test_last_step_of_one_worker_delays_pipelined_workers_at_the_staleness_bound():
+    settings = {"job.step_count": 30, "sync.staleness_bound": 2, "sync.pipeline_depth": 2}
+    faults = [Fault("pause", "worker:5", 0.8, delay_s=0.38)]
+    result = run_job(settings, faults, stop_steps=(10, 30, 30, 30, 30, 30))
+    assert_cause(result, "step 12 took")

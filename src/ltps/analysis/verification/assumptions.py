@@ -185,7 +185,8 @@ class DeadlineMiss:
 
     def _needs_all_workers(self) -> bool:
         """A generation's first step and a worker's or an epoch's last wait for every worker."""
-        steps = range(self._step - self._max_distance + 1, self._step + 1)
+        distance = max(self._max_distance - 1, self._evidence.max_staleness + 1)
+        steps = range(self._step - distance, self._step + 1)
         return (
             self._history.get_first_step(self._generation) in steps
             or any(self._window[step].is_flush for step in steps if step in self._window)
