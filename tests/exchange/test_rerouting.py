@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import numpy as np
 
 from ltps.exchange.chunk_writer import Bucket, ChunkWriter
-from ltps.exchange.chunks import ChunkKind
+from ltps.exchange.chunks import COLD, ChunkKind
 from ltps.exchange.dense_copy import DenseCopy
 from ltps.exchange.gradient_sender import GradientSender
 from ltps.exchange.messages import Bundle, EndMarker, Receipt, Subscribe
@@ -26,8 +26,10 @@ class Connection:
         self.sender = GradientSender(context, 0, GradientAccount())
         self.sender.connect_receiver(self.peer_id)
 
-    def encode_row(self, row, step):
-        writer = ChunkWriter(self.context, ChunkKind.GRADIENT, [Bucket(0, 0, 0, step, FP32, FP32)])
+    def encode_row(self, row, step, flags=0):
+        writer = ChunkWriter(
+            self.context, ChunkKind.GRADIENT, [Bucket(0, 0, flags, step, FP32, FP32)]
+        )
         stripes, ids = self.context.stripes.list_keys(1, np.array([row]))
         writer.add_blocks(stripes, ids, 0 * ids, np.ones((1, 8), np.float32), 0 * ids)
         return writer.build_messages()[0]
@@ -114,3 +116,12 @@ def test_oldest_pending_step_covers_late_receipts_and_the_residual():
     assert sender.find_oldest_pending_step(12) == 11 - bound
     sender.queue_message(EndMarker(0, 12), [])
     assert sender.find_oldest_pending_step(13) == 12 - bound
+
+
+def test_late_workers_cold_rows_stay_in_their_step_after_an_early_cold_message():
+    connection = Connection()
+    sender, marker = connection.sender, EndMarker(0, 0, has_cold_message=True)
+    sender.queue_message(marker, [connection.encode_row(10, 0)])
+    sender.queue_message(EndMarker(0, 0, is_cold=True), [connection.encode_row(11, 0, COLD)])
+    sender.amend_message(marker, [connection.encode_row(12, 0, COLD)])
+    assert connection.close_step(0, []) == {10: 1, 12: 1}

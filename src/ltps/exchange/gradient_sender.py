@@ -169,7 +169,9 @@ class GradientSender:
                 return
         if message := self._sent.get((marker.step, False)):
             message.marker = marker
-            self._send_batches(message, self._select_stage_chunks(marker, batches))
+            if (marker.step, True) not in self._sent:  # A change of route sends it early.
+                batches = self._select_stage_chunks(marker, batches)
+            self._send_batches(message, batches)
             self._send_due_markers()
             return
         self._residual += batches
