@@ -148,7 +148,8 @@ def test_corrupt_manifests_and_old_metadata_never_resume_from_an_older_checkpoin
     job = jobs.start_job(job_file)
     wait_for_next_checkpoint(job)
     metadata_directory = get_data_directory(job, "coordinator:0")
-    shutil.copytree(metadata_directory, jobs.directory / "backup")
+    ignore_journal = shutil.ignore_patterns("*-journal")  # SQLite may remove it during the copy.
+    shutil.copytree(metadata_directory, jobs.directory / "backup", ignore=ignore_journal)
     backup_time = time.time()
     wait_for_next_checkpoint(job)
     stop_job(job)
