@@ -20,7 +20,6 @@ from ltps.tensors.layout import DENSE_WIDTH, Layout
 from ltps.tensors.model import GroupSpec, Initializer, ModelSpec, ParameterSpec
 from ltps.tensors.shard_state import ShardState
 from ltps.worker.client import get_current_client
-from tests.support.initial_rows import encode_initial_rows
 
 DENSE_ROWS = np.arange(96)
 TABLE_ROW_COUNT = int(os.environ.get("TABLE_ROW_COUNT", 12_000))
@@ -52,6 +51,8 @@ def compute_gradient(partition: int, step: int, values: np.ndarray) -> np.ndarra
 
 def iterate_reference_states(worker_count: int, shard_count: int) -> Iterator[list[ShardState]]:
     """Yield the shards of a run without faults before step 0, 1, 2, ..."""
+    from tests.support.initial_rows import encode_initial_rows  # Not on a worker's import path.
+
     layout = Layout(MODEL, shard_count)
     states = [
         create_initial_state(layout, shard, 0, encode_initial_rows(layout, shard, INITIAL_VALUES))
