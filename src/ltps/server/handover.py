@@ -66,7 +66,7 @@ class OutgoingHandover:
         self._unacknowledged_count = self._round_count = self._round_size = 0
         self._pieces: Iterator[messages.HandoverData] = iter(())
         self._has_requested_freeze = self._has_failed = self._is_paused = False
-        self._priority = Priority.BULK
+        self._priority = self._sent_priority = Priority.BULK
         self._period_start = host.clock.now, host.context.network.get_busy_time()
         self._state_indexes: dict[WorkerState, int] = {}
         """Of the workers' states that were sent, which move with shard 0."""
@@ -138,7 +138,8 @@ class OutgoingHandover:
             self._is_paused = False
             host.exchange.resume_shard(shard)
         elif is_saturated and not (self._has_failed or host.part_creator.is_awaiting_shard(shard)):
-            self._is_paused = True
+            # At a higher priority, the copy also gets most of the time that replicas would take.
+            self._is_paused, self._priority = True, Priority.DEFERRED_GRADIENTS
             host.context.events.emit(ShardPaused(self._handover.generation, shard))
             host.exchange.freeze_shard(shard, lambda exchange_state: None)
 
@@ -194,6 +195,9 @@ class OutgoingHandover:
 
     def _send_pieces(self) -> None:
         """Encode on the event loop: the executor may be waiting for the very disk that is slow."""
+        if self._unacknowledged_count and self._priority != self._sent_priority:
+            return  # Only messages of one priority arrive in order.
+        self._sent_priority = self._priority
         try:
             while self._unacknowledged_count < WINDOW_RANGE_COUNT and (
                 piece := next(self._pieces, None)
