@@ -51,3 +51,22 @@ part. Each server therefore reads the whole checkpoint: 6.7 s at full size, plus
 On real processes, `reference` with 3 workers resumed in 3.1 s on the same 6 shards and in 6.4 s on 4.
 Filtering rows at the source would divide the traffic by the shard count, but needs a second transfer
 protocol without end-to-end checksums. We did not build it for an operation this rare.
+
+## Steps during a checkpoint
+
+At full size, steps missed their deadline during checkpoints, but also without one. The suspects were the snapshot,
+the GIL and the checksums. In `benchmarks/shard_slice.py` none of them blocked an unthrottled event loop for 50 ms.
+The cost is the replica's traffic: a server's CPU time rises from 0.3 to 0.85 cores, of which hashing and the disk
+take 0.1, and the rest is sending and one wake-up for every few datagrams.
+
+| Option; 300 Mbit/s, 10% loss, three checkpoints | Checkpoint | Change of the mean step |
+|---|---|---|
+| Bulk traffic capped at 32 MB/s (kept) | 8.0-8.2 s | +17 to +32 ms |
+| At 12 MB/s | 13.7-15.5 s | -10 to +4 ms |
+
+With the lower cap, a server with two shards would exceed 20 s. Holding received bulk data for 4 ms before
+Python sees it saved no CPU time (0.37 of a core in the event loop, against 0.34), and was dropped.
+
+All workers send their states to shard 0 right after one push: 5.7 MB at full size. With 32 states padded to that
+sum, the longest step of seven checkpoints took 555 ms, against 507 ms between them. With 512 senders it may be worse.
+Staggering them was not built, because a restarted worker needs its newest state.

@@ -78,7 +78,5 @@ idle. Such load no longer counts while replicas are copied. That change is teste
 
 Open:
 
-- **Handovers do not converge.** Serving the shard from its target at once, and fetching missing rows on
-  demand, would bound the freeze. Why the slowed server missed its heartbeats is not known.
 - **The first step** takes twice as long as the others, also on machines that have run the job before.
 - **Per-peer cost.** A server sends 7,000 datagrams per step, and a relay has a sender and a cache per shard.

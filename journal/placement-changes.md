@@ -26,11 +26,56 @@ With the `demo` table the freeze takes 25-42 ms and hides in the computation. Wi
 | As background traffic, while each shrinks by 10% | 305, 397, 310 ms (medians of two) | Not comparable: the host was contended, and undisturbed steps took 157-336 ms |
 
 Bulk traffic is capped at 32 MB/s and pauses for each exchange, so the rounds stopped shrinking at
-8-21 MB. The second row shows no gain in milliseconds, and needs a rerun on a quiet host. The floor is the rows of one step in fp32. Replaying the int4 gradients on the target would
-be several times smaller, but needs a second copy of the exchange; it was not built.
+8-21 MB. The second row shows no gain in milliseconds, and needs a rerun on a quiet host.
 
-In those runs a throttled server's 44 MB shard had not moved after 27 s: it waited for another
-handover, and then travelled as bulk data. It now starts at once as background traffic; that was not timed.
+### Full-size shards
+
+At full size the freeze took 3 s. A step changes 25,000 rows, or 6.7 MB, which take 134 ms of an idle
+400 Mbit/s link. Rounds of rows shrink that far only above 15 MB/s, and checkpoints on the cluster got 6-10.
+The chunks that cause these changes are 2.2 MB: 44 ms, or 5 MB/s.
+
+In `benchmarks/shard_slice.py`, on a loaded machine; the first two rows had no spare servers:
+
+| Each row adds to the one above | Last round | Freeze |
+|---|---|---|
+| Before | Everything that changed in 17 s | 2,053 ms |
+| Count each changed row once | 14, 18 MB | 537, 590 ms |
+| Replay the chunks (chosen) | 2.3-5.3 MB | 130-312 ms |
+
+The guess that the rounds do not converge was half wrong: there were none. The size of the changes was the sum of
+all writes, so after 12 steps it equalled the shard, and a second round looked pointless.
+
+| Option | Outcome |
+|---|---|
+| Replay the summed gradient | On paper, as large as the rows |
+| Post-copy | On paper, the first steps still fetch most of their rows, and now wait for them. A failure of either server loses the shard |
+| Later rounds at the priority of cold gradients | One took half a second of a link, and a step took 1,040 ms. It is now the fallback |
+
+A replay must be bit-exact. Compiled for x86-64, Haswell and Zen 5, the decoder and all optimizers give the same bits.
+Row-wise Adagrad did not, because `fastmath` let its sum follow the vector width. Explicit partial sums raise its
+time for 25,000 rows from 1.8 to 3.1 ms. Other C libraries may still round `pow` differently, hence the checksum.
+
+Shard 0 carried the workers' states in its freeze: 17 MB for 512 workers. With states padded to that sum, it froze
+for 1,039 ms. Sent ahead, they leave 235-268 ms.
+
+### A slow owner
+
+A server at a seventh of its speed missed its heartbeats during a handover. In the slice, the freeze blocked an
+unthrottled event loop for 464 ms, and seven times that is about the failure timeout. NumPy's `unique` hashes integers: 0.8 s for
+the 1.1 million written row indices, against 5 ms for a mask. Since any long iteration would do the same, the launcher now
+vouches for a server whose event loop uses CPU time. A heartbeat thread would also vouch for a deadlocked one.
+
+| A throttled owner's copy | Rate | Idle after the slowdown |
+|---|---|---|
+| Beside its steps, at the priority of cold gradients; 2% loss | 3 MB/s | Not within 40 s, twice |
+| The shard pauses; bulk priority; 2% loss | 8 MB/s | 22, 23 s |
+| The same at 10% loss, where the server seems to have served a checkpoint part too | 1-10 MB/s | 34 s, over 35 s |
+| The same with three times the window | | 34 s |
+| The shard pauses; priority of cold gradients; 10% loss (chosen) | 8 MB/s | 24, 24 s |
+
+The pause stops the job for 10 s, which is less than the slow steps of a longer copy cost. The sender thread is then
+the limit, at 13 microseconds per datagram, including the testbed's routing. Unpaused, that priority once stalled a
+step for 11 s, probably because a connection sends messages before chunks, and so held up a retiring aggregator.
 
 ## Finding the slow server
 
