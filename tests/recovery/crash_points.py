@@ -94,7 +94,6 @@ def install_crash_point(name: str, position: str, target: str) -> None:
 
 
 if __name__ == "__main__":
-    sys.path[0] = os.getcwd()  # As with `python -m`; scripts import from `tests`.
     configure_environment()
     for name, point in (
         SERVER_POINTS | COORDINATOR_POINTS | RECOVERY_POINTS | HANDOVER_POINTS
