@@ -189,10 +189,12 @@ A relay now withholds the new dense version while its older messages are unsent.
 | 1,200 kB/s | Default | 0%, 0% | 91, 76 |
 | 1,200 kB/s | Only cold rows | 8.3%, 1.5% | 93, 89 |
 
+A cold message that missed its stage was refused whole and sent again, so the next one was twice as large
+and late too. Once residuals of cold rows joined the cold message, 87% of a direct worker's blocks expired
+at 600 kB/s, and 89% of a relay's. A late cold message now joins the open step: 0% and 3.3%.
+
 ## Not covered
 
-- A cold message that misses its stage is refused whole and sent again, which doubles the load on a slow
-  uplink. With only cold rows, 77% of a direct worker's blocks expired at 350 kB/s. All were logged.
 - Power loss, full disks, etcd and clock steps; see the simulator and `tests/recovery`.
 - Rescaled values cannot be decoded, so `rescale` has only the bias measurement above.
 - A coordinator's host that restarts after it wrote the model finds no peers, and exits with 5 or 6.

@@ -43,17 +43,13 @@ def test_lost_cold_chunks_join_a_cold_message(monkeypatch, has_relays):
 
 
 def test_cold_message_joins_the_open_step_with_its_late_critical_message(monkeypatch):
-    seal_message, refuse_message = Inbox.seal_message, Inbox.refuse_message
-    late_steps, refused_steps = [], []
+    seal_message, late_messages = Inbox.seal_message, []
 
     def record_seal(inbox, message, open_step):
+        sealed = seal_message(inbox, message, open_step)
         if message.marker.is_cold and message.step < open_step:
-            late_steps.append(message.step)
-        return seal_message(inbox, message, open_step)
-
-    def record_refusal(inbox, message):
-        refused_steps.append(message.step)
-        refuse_message(inbox, message)
+            late_messages.append((message.step, sealed.marker.chunk_count - sealed.accepted_count))
+        return sealed
 
     def end_late(inbox, message, time):
         is_late = (message.sender.peer.index, message.step) == (
@@ -64,8 +60,7 @@ def test_cold_message_joins_the_open_step_with_its_late_critical_message(monkeyp
 
     schedule_end = Inbox._schedule_end
     monkeypatch.setattr(Inbox, "seal_message", record_seal)
-    monkeypatch.setattr(Inbox, "refuse_message", record_refusal)
     monkeypatch.setattr(Inbox, "_schedule_end", end_late)
     result = run_scenario(Scenario(config=create_config(SETTINGS | {"sync.step_deadline_ms": 200})))
     assert result.violations == []
-    assert (set(late_steps), refused_steps) == ({20}, [])
+    assert set(late_messages) == {(20, 0)}

@@ -96,13 +96,15 @@ def summarize_messages(event: StepClosed, messages: list[SealedMessage]) -> None
 def group_messages(messages: list[SealedMessage]) -> list[MessageGroup]:
     groups = defaultdict(list)
     for message in messages:
-        groups[message.peer.site, message.marker.step, message.peer.role].append(message)
+        peer, marker = message.peer, message.marker
+        groups[peer.site, marker.step, peer.role, marker.is_cold].append(message)
     return [
         MessageGroup(
-            *key,
+            *key[:3],
             _compress_indices(sorted(message.peer.index for message in members)),
             sum(message.marker.chunk_count for message in members),
             sum(message.accepted_count for message in members),
+            is_cold=key[3],
         )
         for key, members in groups.items()
     ]

@@ -1,8 +1,7 @@
 """The second stage of a step's close: the gradients of its cold rows.
 
 A sender announces them in its critical message, and sends them as a message of their own while the
-next step is computed. One that misses the stage is refused whole, and so becomes a residual. If the
-critical message was late, both join the open step together.
+next step is computed. One that misses the stage joins the open step, like a late critical message.
 """
 
 import math
@@ -39,9 +38,6 @@ class ColdStage:
                 if now < self.expiry_time and not sender.cold.get_ended_message(step):
                     return None
                 members[sender.peer.site].append(sender.cold)
-        for sender in senders.values() if now < self.expiry_time else ():
-            if sender.has_unsealed_announcement(step) and not sender.cold.get_ended_message(step):
-                return None
         statuses = []
         for first in self.event.sites:
             if first.site in members:

@@ -62,6 +62,7 @@ class GradientReceiver:
         self._cold_inbox = Inbox(context, shard, is_cold=True)
         self._cold_stage: ColdStage | None = None
         self._previous_cold_sum: StepSum | None = None
+        self._ended_cold_messages: list[IncomingMessage] = []
         self._timer = StepTimer(context.config, hop != "relay" and first_step > context.first_step)
         self._link_monitors: dict[str, LinkMonitor] = defaultdict(
             lambda: LinkMonitor(context.config.sync.loss_limit)
@@ -160,10 +161,6 @@ class GradientReceiver:
             self._joined_messages.append(self._inbox.seal_message(message, step))
             if self.forward_late_message:
                 self.forward_late_message(self._joined_messages[-1])
-            elif cold_message := sender.cold.get_ended_message(message.step):
-                cold = self._cold_inbox.seal_message(cold_message, step)
-                self._joined_messages[-1].add_counts(cold)
-                self._joined_messages[-1].batches += cold.batches
         if message.step < self.open_step or not sender.is_established:
             sender.is_established = True
             self.select_expected_senders()
@@ -192,12 +189,13 @@ class GradientReceiver:
         """Close the open step, or the previous step's cold stage, if it is ready."""
         stage = self._cold_stage
         for message in self._cold_inbox.pop_ended_messages(now):
+            self._ended_cold_messages.append(message)
             if stage and message.step == stage.event.step:
                 stage.has_changed = True
-            elif message.step < self.open_step:
-                self._cold_inbox.refuse_message(message)
         if stage:
             return self._poll_cold_stage(stage, now) if stage.get_timer() <= now else None
+        if self._ended_cold_messages:
+            self._join_late_cold_messages()
         for message in self._inbox.pop_ended_messages(now):
             self._handle_ended_message(message, now)
         if self.get_timer() > now:
@@ -225,9 +223,17 @@ class GradientReceiver:
             if self.open_step < self._empty_step_limit:
                 return self._close_step(statuses, now)
             markers += [message.marker for message in self._joined_messages]
-        if any(marker.worker_count for marker in markers):
+        if any(marker.worker_count and not marker.is_cold for marker in markers):
             return self._close_step(statuses, now)
         return None
+
+    def _join_late_cold_messages(self) -> None:
+        messages = self._ended_cold_messages
+        self._ended_cold_messages = [item for item in messages if item.step >= self.open_step]
+        for message in messages:
+            sender, step = self.senders.get(message.sender.peer.peer_id), message.step
+            if sender and step < self.open_step and sender.cold.get_ended_message(step) is message:
+                self._joined_messages.append(self._cold_inbox.seal_message(message, self.open_step))
 
     def _poll_cold_stage(self, stage: ColdStage, now: float) -> ClosedStep | None:
         stage.has_changed, is_expired = False, now >= stage.expiry_time
@@ -260,17 +266,11 @@ class GradientReceiver:
         return ClosedStep(EndMarker(0, event.step, is_cold=True), gradient, [])
 
     def _log_step(self, event: StepClosed, messages: list[SealedMessage]) -> None:
-        """Also refuse the cold messages that have missed their step."""
         causes = [cause for _, cause in self._delay_causes]
         event.delay_cause, self._delay_causes = min(causes, default=None), {}
         summarize_messages(event, messages)
         self._context.events.emit(event)
         self._monitor_links(messages)
-        for sender in self.senders.values():
-            for message in list(sender.cold.messages.values()):
-                is_due = message.step <= event.step and message.end_time is not None
-                if is_due and not sender.has_unsealed_announcement(message.step):
-                    self._cold_inbox.refuse_message(message)
 
     def _has_late_messages(self) -> bool:
         """Whether a worker that has left is still delivering its last message."""

@@ -56,11 +56,6 @@ class Sender:
         message = self.messages.get(step)
         return message if message and message.is_ended else None
 
-    def has_unsealed_announcement(self, step: int) -> bool:
-        """Return whether an unsealed message of `step` has announced a cold message."""
-        message = self.messages.get(step)
-        return bool(message and message.marker_time is not None and message.marker.has_cold_message)
-
     @functools.cached_property
     def cold(self) -> "Sender":
         """The same client, as the sender of cold messages."""
@@ -231,13 +226,6 @@ class Inbox:
         return SealedMessage(
             peer, marker, batches, accepted_count, marker.chunk_count - first_count
         )
-
-    def refuse_message(self, message: IncomingMessage) -> None:
-        """Seal `message` without any of its chunks."""
-        del message.sender.messages[message.step]
-        message.collector.batches = []
-        receipt = Receipt(self._shard, message.step, 0, [], 0, message.step, self._is_cold)
-        self._context.outbox.add_message(message.sender.peer.peer_id, receipt)
 
     def start_step(self) -> None:
         self.duplicate_count = self.refused_count = 0

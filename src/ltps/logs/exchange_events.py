@@ -13,7 +13,7 @@ DiscardReason = Literal[
 ]
 
 
-class MessageGroup(msgspec.Struct):
+class MessageGroup(msgspec.Struct, omit_defaults=True):
     """The sealed messages of one site and one message step."""
 
     site: str
@@ -24,6 +24,8 @@ class MessageGroup(msgspec.Struct):
     sent_chunk_count: int
     accepted_chunk_count: int
     """Bits set in the receipts."""
+    is_cold: bool = False
+    """Whether these are late cold messages. Others count as a part of their critical messages."""
 
 
 class SiteCounts(msgspec.Struct):

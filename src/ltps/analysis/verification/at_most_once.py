@@ -152,14 +152,15 @@ class AtMostOnceCheck(PromiseCheck):
     def _add_group(self, receiver: _Receiver, group: MessageGroup, step: int) -> str | None:
         """Record the group's senders, and describe what is wrong with it, if anything."""
         role, problem = group.sender_role, None
-        accepted = receiver.accepted_senders.get((group.step, role), 0)
+        key = group.step, f"{role} (cold)" if group.is_cold else role
+        accepted = receiver.accepted_senders.get(key, 0)
         for senders in group.senders:
             mask = create_mask([senders])
             if repeated := accepted & mask:
                 sender = f"{role}:{repeated.bit_length() - 1}"
                 problem = f"accepted the message of {sender} for step {group.step} a second time"
             accepted |= mask
-        receiver.accepted_senders[group.step, role] = accepted
+        receiver.accepted_senders[key] = accepted
         receiver.all_senders[role] |= accepted
         receiver.accepted_counts[role, group.site] += group.accepted_chunk_count
         if group.accepted_chunk_count > group.sent_chunk_count:
