@@ -87,14 +87,18 @@ def test_relay_delivers_a_late_gradient_that_a_synchronous_shard_waits_for():
     assert_cause(result, "worker:5 (1 of 6")
 
 
-def test_stragglers_of_consecutive_steps_add_up_only_if_both_were_awaited(monkeypatch):
+def delay_pushes(monkeypatch, worker_steps):
     push_gradient = TrainingScript._push_gradient
 
     def push_late(self, start, ids, now):
-        delay_s = 0.6 * ((self._identity.index, start.step) in [(1, 5), (3, 6)])
+        delay_s = 0.6 * ((self._identity.index, start.step) in worker_steps)
         self._call_later(delay_s, functools.partial(push_gradient, self, start, ids))
 
     monkeypatch.setattr(TrainingScript, "_push_gradient", push_late)
+
+
+def test_stragglers_of_consecutive_steps_add_up_only_if_both_were_awaited(monkeypatch):
+    delay_pushes(monkeypatch, [(1, 5), (3, 6)])
     result = run_job({"sync.loss_limit": 0.125}, lag_factors={1: 1.1, 3: 1.1})
     # This is the interval of a shard that closed step 5 without worker:1.
     result.get_records("step_closed")[6]["interval_ms"] = 1200.0
@@ -125,8 +129,8 @@ def test_frozen_shard_waits_for_the_election_after_a_pause_of_the_coordinator():
     assert_cause(run_job(settings, faults), "lost coordinator")
 
 
-def test_last_step_of_one_worker_delays_pipelined_workers_at_the_staleness_bound():
+def test_last_step_of_one_worker_delays_pipelined_workers_at_the_staleness_bound(monkeypatch):
+    delay_pushes(monkeypatch, [(5, 7)])
     settings = {"job.step_count": 30, "sync.staleness_bound": 2, "sync.pipeline_depth": 2}
-    faults = [Fault("pause", "worker:5", 0.8, delay_s=0.38)]
-    result = run_job(settings, faults, stop_steps=(10, 30, 30, 30, 30, 30))
+    result = run_job(settings, lag_factors={5: 1.1}, stop_steps=(10, 30, 30, 30, 30, 30))
     assert_cause(result, "step 12 took")

@@ -174,6 +174,9 @@ class EvidenceCollector:
         if delay_ms := max(excess_ms, paused_ms, participation.previous_delay_ms):
             for step in range(first_step, event.step):
                 generation.steps[step].delays += (Delay(log.node, lag_ms=delay_ms),)
+        if first_step < event.step and (lag_ms := participation.previous_delay_ms):
+            # It resumes at the open step, which may have been waiting for it all along.
+            generation.steps[event.step].delays += (Delay(log.node, lag_ms=lag_ms),)
         participation.previous_delay_ms = max(excess_ms, paused_ms)
         return max(excess_ms, paused_ms) if max(script_ms, paused_ms) <= deadline_ms else math.inf
 
