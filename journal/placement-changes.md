@@ -77,6 +77,10 @@ The pause stops the job for 10 s, which is less than the slow steps of a longer 
 the limit, at 13 microseconds per datagram, including the testbed's routing. Unpaused, that priority once stalled a
 step for 11 s, probably because a connection sends messages before chunks, and so held up a retiring aggregator.
 
+On 44 machines at 10% loss, the pause took 13 s, although steps already met their deadline once the aggregators had
+moved. Skipping it would probably only postpone the stall: even paused, the copy got 6 MB/s, hardly more than the chunks
+arrive at. Leaving such a shard in place would avoid it, but needs a rule in the coordinator, which is not built.
+
 ## Finding the slow server
 
 The design proposed the server that is persistently the last to close. That was rejected on paper: a
