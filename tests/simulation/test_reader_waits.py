@@ -72,6 +72,13 @@ def test_new_leader_keeps_the_wait_until_it_knows_the_rejoining_worker():
     assert count_batches(run_to_end(simulation), 0) >= 57
 
 
+def test_new_leader_logs_an_absence_only_once_it_knows_the_step():
+    faults = [Fault("kill", "worker:0", 4, 0.5), Fault("kill", "coordinator", 0.1, 0.2)]
+    events = run_to_end(create_simulation(faults)).get_records("readers_changed")
+    assert len({event["incarnation"] for event in events}) == 2
+    assert min(event["step"] for event in events) >= 10
+
+
 @pytest.mark.parametrize("has_relay", [False, True])
 def test_restarts_before_the_first_push_skip_no_further_batches(has_relay):
     faults = [Fault("kill", "worker:0", 0.1)]

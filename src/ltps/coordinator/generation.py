@@ -178,7 +178,7 @@ class RunningGeneration:
         self.readers.update_readers(
             {peer.index: self._membership.members.get(key) for key, peer in workers.items()},
             self.shard_servers if is_applied else [],
-            self.get_step_range(),
+            self.get_step_range() if self.has_step_reports() or not self.is_adopted else None,
         )
         if not self._has_unannounced_evictions or self.readers.may_announce_evictions():
             self._has_unannounced_evictions = False

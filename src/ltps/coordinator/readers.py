@@ -42,6 +42,8 @@ class ReaderTracker:
         self._orphaned: set[int] = set()
         """Those of `_substituted` that an evicted worker may have chosen."""
         self._has_updated = False
+        self._first_substitution_steps: dict[int, int] = {}
+        """By absent partition: the first `_fence_step` after its own worker's eviction."""
         self._fence_time: float | None = None
         self._fence_step: int | None = None
         """Follows the last step that any evicted worker may have trained; None until known."""
@@ -78,12 +80,15 @@ class ReaderTracker:
         )
 
     def update_readers(
-        self, workers: dict[int, Member | None], servers: list[Member], steps: tuple[int, int]
+        self,
+        workers: dict[int, Member | None],
+        servers: list[Member],
+        steps: tuple[int, int] | None,
     ) -> None:
         """Tell the admitted `workers`, by index, what to read.
 
         `servers` is empty until all have fenced the evicted workers. `steps` is the range of the
-        shard versions.
+        shard versions, or None until a new leader knows them.
         """
         self._readers = {key: item for key, item in workers.items() if key not in self._finished}
         absent = set(range(len(self._sites))).difference(workers, self._finished)
@@ -91,7 +96,8 @@ class ReaderTracker:
             self._fence_time = self._fence_step = None
             self._orphaned = set(self._substituted)
         self._absent, self._has_updated = absent, True
-        self._update_fence(servers, steps[1])
+        if steps:
+            self._update_fence(servers, steps[1])
         substitutions = self._select_substitutions()
         self._substituted = self._substituted.difference(workers).union(substitutions)
         returning, self._returning = self._returning & absent, set()
@@ -99,7 +105,8 @@ class ReaderTracker:
         # Nobody substitutes for a rejoining worker, and no hop waits for it before its first push.
         first_steps, admitted = self._find_rejoining_workers(returning), {*workers, *self._finished}
         unread = self._list_unread_without(admitted, first_steps)
-        self._log_change(steps[0], unread, self._exceeds_limit(unread))
+        if steps:
+            self._log_change(steps[0], unread, self._exceeds_limit(unread))
         # Many short steps could pass before a substitution begins.
         unassigned = absent - returning - substitutions.keys()
         undecided = {index for index, step in first_steps.items() if step is None}
@@ -186,12 +193,15 @@ class ReaderTracker:
 
     def _select_substitutions(self) -> dict[int, int]:
         scopes = {self._get_scope(index) for index in self._readers} if self._absent else set()
+        self._first_substitution_steps = {
+            partition: step
+            for partition in sorted(self._absent)
+            if (step := self._first_substitution_steps.get(partition, self._fence_step)) is not None
+        }
         return {
-            partition: first_step
-            for partition in sorted(self._absent - self._returning)
-            if self._get_scope(partition) in scopes
-            and (first_step := self._assigned.substitutions.get(partition, self._fence_step))
-            is not None
+            partition: step
+            for partition, step in self._first_substitution_steps.items()
+            if partition not in self._returning and self._get_scope(partition) in scopes
         }
 
     def _exceeds_limit(self, unread: list[int]) -> bool:

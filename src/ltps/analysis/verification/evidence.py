@@ -111,10 +111,14 @@ class GenerationEvidence:
         self.handovers = HandoverEvidence()
         self.reader_waits: dict[ProcessLog, tuple[int, float]] = {}
         """The step and the time since which a coordinator has been waiting for readers."""
+        self._coordinators: set[ProcessLog] = set()
 
     def add_readers(self, log: ProcessLog, event: ReadersChanged) -> None:
         if wait := self.reader_waits.pop(log, None):
             self.steps[event.step].reader_wait_ms += (log.header.monotonic - wait[1]) * 1000
+        if event.is_waiting and self.reader_waits and log not in self._coordinators:
+            self.steps[event.step].reader_wait_ms = math.inf  # It continues a lost leader's wait.
+        self._coordinators.add(log)
         if event.is_waiting:
             self.reader_waits[log] = event.step, log.header.monotonic
 
