@@ -2,10 +2,12 @@
 
 import functools
 
+import msgspec
 import pytest
 
 from ltps.analysis.verification.verifier import verify_records
 from ltps.exchange.assignment import ExitCode
+from ltps.logs.exchange_events import MessageGroup
 from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
 from ltps.simulation.training_script import TrainingScript
 
@@ -100,8 +102,10 @@ def delay_pushes(monkeypatch, worker_steps):
 def test_stragglers_of_consecutive_steps_add_up_only_if_both_were_awaited(monkeypatch):
     delay_pushes(monkeypatch, [(1, 5), (3, 6)])
     result = run_job({"sync.loss_limit": 0.125}, lag_factors={1: 1.1, 3: 1.1})
-    # This is the interval of a shard that closed step 5 without worker:1.
-    result.get_records("step_closed")[6]["interval_ms"] = 1200.0
+    closed_steps = result.get_records("step_closed")
+    closed_steps[6]["interval_ms"] = 1300.0
+    assert_unexplained_miss(6, result.records)
+    closed_steps[5]["interval_ms"] = 210.0  # As on a shard that closed step 5 without worker:1.
     assert not verify_records(result.records).violations
     for record in result.get_records("step_delayed"):
         if record["step"] == 5:
@@ -134,3 +138,23 @@ def test_last_step_of_one_worker_delays_pipelined_workers_at_the_staleness_bound
     settings = {"job.step_count": 30, "sync.staleness_bound": 2, "sync.pipeline_depth": 2}
     result = run_job(settings, lag_factors={5: 1.1}, stop_steps=(10, 30, 30, 30, 30, 30))
     assert_cause(result, "step 12 took")
+    for record in result.get_records("worker_step"):
+        if (record["node"], record["step"]) == ("worker:5", 9):
+            record["interval_ms"] += 20  # A wait ends its uninterrupted script time.
+    assert not verify_records(result.records).violations
+
+
+def test_shard_that_claims_to_have_had_no_worker_explains_nothing():
+    result = run_job(faults=[Fault("kill", "worker:0", 2)])
+    result.get_records("step_closed")[9].update(interval_ms=60_000.0, worker_count=0)
+    assert_unexplained_miss(9, result.records)
+
+
+def test_late_cold_message_that_two_receivers_accepted_is_a_violation():
+    result = run_job({"cluster.sites": ["a", "b"], "cluster.server_count": 2})
+    for record in result.get_records("step_closed"):
+        if record["step"] == 6:
+            group = MessageGroup("a", 5, "worker", [(0, 0)], 1, 1, is_cold=True)
+            record["messages"] = [*record["messages"], msgspec.to_builtins(group)]
+            record["summed_chunk_count"] += 1
+    assert "both accepted the message of worker:0" in verify_records(result.records).violations[0]

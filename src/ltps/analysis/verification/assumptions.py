@@ -41,7 +41,10 @@ class DeadlineMiss:
         evidence: GenerationEvidence,
         version: tuple[int, int],
         excess_ms: float,
+        earlier_excess_ms: float,
     ) -> None:
+        """`earlier_excess_ms` is that of the preceding steps of the same shard or worker."""
+        self._earlier_excess_ms = earlier_excess_ms
         self._history = history
         self._evidence = evidence
         self._generation, self._step = version
@@ -136,7 +139,7 @@ class DeadlineMiss:
             )
         if external_ms + self._sum_reader_waits() >= self._excess_ms:
             return Diagnosis("explained", f"{SLOW_WORKERS}: training waited for readers")
-        if self._step in self._window and self._window[self._step].has_no_workers:
+        if self._has_only_absent_workers():
             return Diagnosis("explained", f"{SLOW_WORKERS}: no worker was left for this step")
         cause = self._find_outage(sites, absent_nodes, external_ms) or self._find_network_fault()
         if cause:
@@ -146,6 +149,15 @@ class DeadlineMiss:
         return Diagnosis(
             "violation", "no loss above 10%, slow path, paused server or slow workers explain it"
         )
+
+    def _has_only_absent_workers(self) -> bool:
+        evidence, step = self._evidence, self._step
+        is_pushed = any(
+            not _is_server(log.node) and item.spans[0][0] <= step <= item.spans[-1][1]
+            for log, item in evidence.participations.items()
+        )
+        is_empty = step in self._window and self._window[step].has_no_workers
+        return is_empty and not is_pushed and evidence.first_absence_step <= step
 
     def _sum_reader_waits(self) -> float:
         """In milliseconds. A wait whose coordinator was lost has no logged end."""
@@ -208,7 +220,8 @@ class DeadlineMiss:
                 }
                 results.append(self._find_late_workers(sites, set(), delays_ms))
         descriptions = (workers for delay_ms, workers in results if delay_ms)
-        return sum(delay_ms for delay_ms, _ in results), ", then ".join(descriptions)
+        total_ms = sum(delay_ms for delay_ms, _ in results) - self._earlier_excess_ms
+        return total_ms, ", then ".join(descriptions)
 
     def _find_late_workers(
         self, sites: dict[str, str], absent: set[str], delays_ms: dict[str, float]

@@ -21,6 +21,8 @@ from ltps.logs.exchange_events import (
     WorkerStep,
 )
 
+_COLD_SUFFIX = " (cold)"
+"""Follows the sender's role in the key of a late cold message."""
 _SETTLED_DISCARD_REASONS = ("expired", "non_finite", "uncompensated")
 """With any other reason, a message ended without a receipt or a step without a close."""
 
@@ -48,10 +50,11 @@ class _Receiver:
 
     def iterate_shared_messages(self, other: "_Receiver") -> Iterator[tuple[str, int]]:
         """Yield the sender and step of each message that both accepted. All must be archived."""
-        for role, mask in self.all_senders.items():
-            if not mask & other.all_senders[role]:
+        for kind in sorted(self.spans.keys() & other.spans.keys()):
+            role = kind.removesuffix(_COLD_SUFFIX)
+            if not self.all_senders[role] & other.all_senders[role]:
                 continue
-            ours, theirs = sorted(self.spans[role]), sorted(other.spans[role])
+            ours, theirs = sorted(self.spans[kind]), sorted(other.spans[kind])
             while ours and theirs:
                 step, shared = max(ours[-1][0], theirs[-1][0]), ours[-1][2] & theirs[-1][2]
                 for index in list_indices(shared):
@@ -152,7 +155,7 @@ class AtMostOnceCheck(PromiseCheck):
     def _add_group(self, receiver: _Receiver, group: MessageGroup, step: int) -> str | None:
         """Record the group's senders, and describe what is wrong with it, if anything."""
         role, problem = group.sender_role, None
-        key = group.step, f"{role} (cold)" if group.is_cold else role
+        key = group.step, role + _COLD_SUFFIX if group.is_cold else role
         accepted = receiver.accepted_senders.get(key, 0)
         for senders in group.senders:
             mask = create_mask([senders])

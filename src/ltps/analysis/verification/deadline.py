@@ -41,9 +41,11 @@ class DeadlineCheck(PromiseCheck):
         self._miss_status: PromiseStatus | None = None
         self._restore_discards = RestoreDiscards()
         self._has_deadline = False
-        self._misses: dict[tuple[int, int], tuple[float, float, str]] = {}
+        self._misses: dict[tuple[int, int], tuple[float, float, str, float]] = {}
         """By generation and step: the largest excess beyond a node's own delay, its step time,
-        and that node."""
+        that node, and the excess of its preceding steps."""
+        self._excesses_ms: dict[tuple[ProcessLog, int | None, int, int], float] = {}
+        """By log, shard, generation and step."""
         self._unhealthy_miss_counts: Counter[str] = Counter()
         self._last_steps: dict[tuple[ProcessLog, int, str, int], tuple[int, int]] = {}
         """The last closed step and the missing event count, by log, generation, hop and shard."""
@@ -105,7 +107,15 @@ class DeadlineCheck(PromiseCheck):
             return
         if math.isfinite(own_delay_ms):
             excess_ms = event.interval_ms - deadline_ms - own_delay_ms
-            key, miss = (event.generation, event.step), (excess_ms, event.interval_ms, log.node)
+            source = log, event.shard if isinstance(event, StepClosed) else None, event.generation
+            self._excesses_ms[*source, event.step] = max(excess_ms, 0)
+            distance = self._evidence.generations[event.generation].max_staleness + 1
+            earlier_ms = sum(
+                self._excesses_ms.get((*source, step), 0.0)
+                for step in range(event.step - distance, event.step)
+            )
+            key = event.generation, event.step
+            miss = excess_ms, event.interval_ms, log.node, earlier_ms
             self._misses[key] = max(self._misses.get(key, miss), miss)
         else:
             self._unhealthy_miss_counts[log.node] += 1
@@ -153,13 +163,14 @@ class DeadlineCheck(PromiseCheck):
     def check_across_logs(self) -> None:
         miss_counts: Counter[str] = Counter()
         examples = defaultdict(list)
-        for (generation, step), (excess_ms, interval_ms, node) in sorted(self._misses.items()):
+        for (generation, step), values in sorted(self._misses.items()):
+            excess_ms, interval_ms, node, earlier_ms = values
             miss = f"generation {generation}, step {step} took {interval_ms:.0f} ms on {node}"
             result, cause = Diagnosis("explained", f"{SLOW_WORKERS}: {node} itself")
             if excess_ms > 0:
                 evidence, version = self._evidence.generations[generation], (generation, step)
                 result, cause = DeadlineMiss(
-                    self.history, evidence, version, excess_ms
+                    self.history, evidence, version, excess_ms, earlier_ms
                 ).find_cause()
             if result == "violation":
                 deadline_ms = self.history.get_settings(generation).sync.step_deadline_ms

@@ -111,6 +111,8 @@ class GenerationEvidence:
         self.handovers = HandoverEvidence()
         self.reader_waits: dict[ProcessLog, tuple[int, float]] = {}
         """The step and the time since which a coordinator has been waiting for readers."""
+        self.first_absence_step = math.inf
+        """The first step at which a coordinator logged an absent worker."""
         self._coordinators: set[ProcessLog] = set()
 
     def add_readers(self, log: ProcessLog, event: ReadersChanged) -> None:
@@ -119,6 +121,8 @@ class GenerationEvidence:
         if event.is_waiting and self.reader_waits and log not in self._coordinators:
             self.steps[event.step].reader_wait_ms = math.inf  # It continues a lost leader's wait.
         self._coordinators.add(log)
+        if event.absent:
+            self.first_absence_step = min(self.first_absence_step, event.step)
         if event.is_waiting:
             self.reader_waits[log] = event.step, log.header.monotonic
 
