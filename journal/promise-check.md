@@ -172,8 +172,8 @@ The tests ran in a loop, with seed 0 and new seeds, at a load average of 50 to 1
 | The report lacked 1 of a partition's 5 skipped batches | Another worker had read that partition in a step that a rollback interrupted, and this offset a later skip | Such a batch also counts as a step of absence, and is written before `emit` returns |
 | SIGTERM saved no checkpoint of the last logged step | The test was wrong. It took a late-shipped checkpoint event for the end of the previous recovery | It waits for a checkpoint that started after the failure |
 
-Lateness is now also checked in the `staleness_bound` steps before an aggregator's loss. A logged
-`message_abandoned` explains the lateness of its step, but its discards must be logged too.
+Lateness is now also checked in the `staleness_bound` steps before an aggregator's loss. Each block
+that was logged as `lost_server` explains one late row.
 
 Having shards log a lost aggregator's discards exactly was rejected: every end marker would need counts by
 origin step, and only the clients know what it accepted after its last marker.
@@ -195,6 +195,8 @@ at 600 kB/s, and 89% of a relay's. A late cold message now joins the open step: 
 
 ## Not covered
 
+- A killed process's oldest pending step is the product's own figure, and a killed relay's applies to its
+  whole site. In those steps, only the lateness checks bound the rows that were never applied.
 - Power loss, full disks, etcd and clock steps; see the simulator and `tests/recovery`.
 - Rescaled values cannot be decoded, so `rescale` has only the bias measurement above.
 - A coordinator's host that restarts after it wrote the model finds no peers, and exits with 5 or 6.

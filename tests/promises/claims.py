@@ -45,8 +45,8 @@ class Claims(msgspec.Struct):
     """The generation, shard and step of each step that closed without a worker."""
     aggregator_losses: list[tuple[int, str, int, int]] = []
     """The generation, site, shard and step at which a lost aggregator was replaced."""
-    abandoned_messages: set[tuple[int, str, int, int]] = set()
-    """The generation, site, shard and step of each message that was discarded as `lost_server`."""
+    abandoned_counts: dict[tuple[int, str, int, int], int] = {}
+    """The part of `discarded_counts` that had been sent to a lost server."""
     unclosed_accounts: list[UnclosedAccount] = []
 
 
@@ -67,7 +67,10 @@ def collect_claims(output_directory: Path) -> Claims:
         if event["node"].startswith("coordinator"):
             control_events.append(event)
         elif event["event"] == "gradient_discarded":
-            discarded_counts[generation, site, shard, event["origin_step"]] += event["block_count"]
+            key, count = (generation, site, shard, event["origin_step"]), event["block_count"]
+            discarded_counts[key] += count
+            if event["reason"] == "lost_server":
+                claims.abandoned_counts[key] = claims.abandoned_counts.get(key, 0) + count
         elif event["event"] == "step_closed":
             hop, step = event["hop"], event["step"]
             claims.has_relays |= hop == "relay"
@@ -91,8 +94,6 @@ def collect_claims(output_directory: Path) -> Claims:
                 event["account"]["oldest_pending_step"],
                 event["step"],
             )
-        elif event["event"] == "message_abandoned":
-            claims.abandoned_messages.add((generation, site, shard, event["step"]))
         elif event["event"] == "aggregator_lost":
             claims.aggregator_losses.append(
                 (generation, event["source_site"], shard, event["step"])

@@ -117,8 +117,6 @@ class DeliveryChecker:
             last_step = step + self.sync.staleness_bound
             if unapplied_row_count > logged_count and self._is_retained(link, last_step + 1):
                 yield f"unlogged discard: {description} {unapplied_row_count=} {logged_count=}"
-            if (*key, step) in self.claims.abandoned_messages:
-                continue
             for name, late_count, allowed_count in self._measure_lateness(link, step, applied):
                 if late_count > allowed_count:
                     yield f"{name}: {description} {late_count=} {allowed_count=}"
@@ -140,7 +138,8 @@ class DeliveryChecker:
             # Values reveal a number of chunks only if it is 0, or each chunk holds one row.
             is_decisive = not any(counts) and (counts is logged_counts and not claims.has_failures)
             if self._has_one_row_per_chunk or not self.sync.loss_limit or is_decisive:
-                allowed_count = counts[0] * link.relay_size + late_counts[: counts[1]].sum()
+                row_count = counts[1] + claims.abandoned_counts.get((*key, step), 0)
+                allowed_count = counts[0] * link.relay_size + late_counts[:row_count].sum()
                 # An absent sender counts by its previous message, which may have one row less.
                 allowed_count += is_late.all(axis=1).sum() if counts[0] else 0
                 yield name, int(late_counts.sum()), int(allowed_count)
