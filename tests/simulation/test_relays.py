@@ -93,3 +93,17 @@ def test_fenced_relay_exits_although_a_restarted_worker_brings_a_new_generation(
         Fault("kill", "worker:0", 0.1, delay_s=0.4),
     ]
     run_to_end(Simulation(Scenario(config=create_config(SETTINGS), faults=faults)))
+
+
+def test_relay_keeps_workers_that_a_new_generation_admits_one_after_another():
+    faults = [
+        Fault("partition", "site:c", 3, delay_s=0.2),
+        Fault("kill", "coordinator,server:0", 0.1),  # The new leader has evicted nobody.
+    ]
+    settings = {
+        "cluster.sites": ["a", "b", "c"],
+        "cluster.worker_count": 6,
+        "cluster.shard_count": 2,
+        "data.scope": "worker",
+    }
+    run_to_end(Simulation(Scenario(config=create_config(SETTINGS | settings), faults=faults)))

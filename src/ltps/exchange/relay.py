@@ -46,7 +46,7 @@ class RelayNode:
         """
         self._connected_workers.discard(peer_id)
         if peer_id in self._workers:
-            self._exit_without_workers()
+            self._exit_without_workers(self._connected_workers)
             self._remove_evicted_workers()
 
     def _remove_evicted_workers(self) -> None:
@@ -58,13 +58,13 @@ class RelayNode:
         self._connected_workers.discard(peer_id)
         if self._workers.pop(peer_id, None) and self._aggregator:
             self._update_clients(self._aggregator)
-            self._exit_without_workers()
+            self._exit_without_workers(self._connected_workers)
 
-    def _exit_without_workers(self) -> None:
+    def _exit_without_workers(self, worker_ids: set[PeerId]) -> None:
         service = self._aggregator and self._aggregator.service
         senders = service.receiver.senders if service else {}
         version = self._aggregator.upstream.dense.get_oldest_version() if self._aggregator else 0
-        connected = [senders[key] for key in senders.keys() & self._connected_workers]
+        connected = [senders[key] for key in senders.keys() & worker_ids]
         # A worker that has finished without a step may still read the final rows.
         # The servers may not know of a joining worker yet, and then fence this process.
         if not any(item.is_established or item.stop_step <= version for item in connected):
@@ -88,8 +88,8 @@ class RelayNode:
             return
         self._members = {worker.peer_id for worker in assignment.workers}
         if self._aggregator and assignment.generation > self._context.generation:
-            for peer_id in sorted(self._workers.keys() - self._members):
-                self._remove_member(peer_id)  # Servers have fenced a relay that lost all workers.
+            if self._workers.keys() - self._members:  # Servers fence a relay that lost all workers.
+                self._exit_without_workers(self._connected_workers & self._members)
             self._close_aggregator("rollback")
         self._remove_evicted_workers()
         if self.outcome:
