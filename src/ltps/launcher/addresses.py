@@ -20,7 +20,6 @@ from ltps.link.interfaces import Address
 LOOPBACK_HOST = "127.0.0.1"
 STABLE_PORTS = range(2000, 16384)
 """Below the ephemeral ports, so that no socket takes a restarting coordinator's port."""
-_port_reservations: list[socket.socket] = []
 
 
 def _is_port(text: str) -> bool:
@@ -120,13 +119,12 @@ def get_bind_error(address: Address) -> OSError | None:
 
 def _reserve_port(address: Address) -> bool:
     """Bind an abstract Unix socket, whose name belongs to the network namespace as a port does."""
-    reservation = socket.socket(socket.AF_UNIX)
-    try:
-        reservation.bind(f"\0ltps-port-{address[0]}:{address[1]}")
-    except OSError:
-        reservation.close()
-        return False
-    _port_reservations.append(reservation)
+    with socket.socket(socket.AF_UNIX) as reservation:
+        try:
+            reservation.bind(f"\0ltps-port-{address[0]}:{address[1]}")
+        except OSError:
+            return False
+        reservation.detach()  # The descriptor stays open until the process exits.
     return True
 
 
