@@ -42,7 +42,8 @@ An arrival woke a server's reader, then its loop, and then its sender for the ac
 | No reader thread with few peers and a low datagram rate | 20.6 | 117 |
 | Not kept: 0.45 ms between reads instead of 0.2 | 18.2 | 122 |
 
-The step time did not change (136, 134 and 136 ms). With 64 peers the first change moved nearly all acknowledgments to the loop, so it now applies only to datagrams for one address.
+The step time did not change (136, 134 and 136 ms). With 64 peers the first change moved nearly all acknowledgments to the loop, so a process with a reader thread applies it only to datagrams for one address.
+With that restriction in every process, `wide-site-link` dropped 2.2% (1.0-3.2) instead of 1.3% (0.8-2.2) in five alternating runs, though its vCPUs also waited longer for their host.
 
 Without rate limits, dense differences took 9 ms to other sites, and gradients 2, because the differences shared the send ring with the copies for local workers. They now go first. This was not timed by itself.
 

@@ -17,7 +17,7 @@ _MAX_SLICE_SIZE = 128
 _MIN_SYSCALL_ROW_COUNT = 16
 """Rows are timestamped per system call, so a call is short enough to keep timestamps accurate."""
 _MAX_INLINE_ROW_COUNT = 24
-"""Sending this many rows to one address costs little more than waking an idle sender thread."""
+"""Sending this many rows costs little more than waking an idle sender thread."""
 _ENCRYPTED = 0
 """The descriptor of a row that is ready to send. No datagram has packet number 0."""
 
@@ -41,6 +41,8 @@ class RingState(Record):
     filled_descriptor: int = NO_DESCRIPTOR
     freed_descriptor: int = NO_DESCRIPTOR
     uses_gso: bool
+    is_loop_busy: bool
+    """The event loop leaves even a few rows to the thread, if they have several addresses."""
     next_row: int
     unflushed_count: int
     unsent_count: int
@@ -142,8 +144,10 @@ def _transmit_rows(ring: SendRing, start: int, stop: int) -> None:
 
 @jitable
 def _is_short_burst(ring: SendRing, start: int, stop: int) -> bool:
-    is_short = 0 <= start < stop <= start + _MAX_INLINE_ROW_COUNT
-    return is_short and ring.datagrams[start].address == ring.datagrams[stop - 1].address
+    if not 0 <= start < stop <= start + _MAX_INLINE_ROW_COUNT:
+        return False
+    has_one_address = ring.datagrams[start].address == ring.datagrams[stop - 1].address
+    return has_one_address or not ring.state[0].is_loop_busy
 
 
 @jitable

@@ -123,6 +123,7 @@ class DatagramSocket:
         receiver, state = self._receiver, self._receiver.state[0]
         owned_rows = state.first_row, state.row_count
         self._reader = IoThread("ltps-receiver", state, run_reader, receiver, *owned_rows)
+        self._ring.state["is_loop_busy"] = True
         self.network.set_ring_capacity(socket_reader.RING_SIZE)
 
     def wait_until_sent(self) -> None:
