@@ -181,6 +181,7 @@ The last real figures also contain int6 cold gradients. The remaining overflow m
 - The delivery rate first allowed 1 ms for a shaper's token bucket. That held a 2 Gbit/s link's senders at 106 MB/s each, and a critical burst took 1.5 ms instead of 0.9. Allowing 32 KB gives 1.1 ms.
 - A limit of 1.25 times the delivery rate dropped 1.3% instead of 0.2%, and saved 0.5 ms. No noise allowance at all dropped nothing, but with 1 ms of host delay background transfers took 35 ms instead of 28.
 - With the lower target, the link idled whenever the node computed: virtual background traffic took 50.5 ms. A queue of 45 KB instead of 33, and letting background bursts run ahead of the pacer as critical ones do, gave 46 ms. The second alone gains 2 ms.
+- Applying the limit at any delay left a 2 Mbit/s link with a 64 KiB queue up to half idle in its first 2 s. It now applies below 30 ms.
 - Sending up to 8 retransmitted chunks twice, instead of 3, gained nothing.
 - Not built: a thread that runs the whole link while the node computes. Servers spend about 40% of a step in Python, in about 65 pieces.
 

@@ -176,9 +176,12 @@ def add_delay_sample(
 
 
 @jitable
-def limit_to_delivery_rate(controller: RateController, queued_size: float, max_rate: float) -> None:
-    """Apply `max_rate` if this sender's `queued_size` bytes show that it exceeded the capacity."""
-    if queued_size > _MIN_OWN_QUEUE_SIZE:
+def limit_to_delivery_rate(
+    controller: RateController, rate: float, delay: float, max_rate: float
+) -> None:
+    """Apply `max_rate` if the sample `rate` and its `delay` show that this sender built a queue."""
+    # With longer delays the base rate adapts so slowly that too deep a cut would last for seconds.
+    if rate * delay > _MIN_OWN_QUEUE_SIZE and delay < _MAX_NOISE_DELAY_S:
         controller.base_rate = max(min(controller.base_rate, max_rate), MIN_RATE)
         controller.start_rate = max(min(controller.start_rate, max_rate), MIN_RATE)
 

@@ -111,7 +111,7 @@ def record_feedback(
         )
         estimator, mtu = path.delivery_rate, path.send_scheduler.mtu
         rate = add_delivery_sample(estimator, connection.index, status.largest, delay, mtu)
-        limit_to_delivery_rate(controller, rate * delay, estimator.max_rate)
+        limit_to_delivery_rate(controller, rate, delay, estimator.max_rate)
     connection.acknowledged_time = burst.arrival_time - rtt - _ACK_TIMER_RESOLUTION_S
 
 
