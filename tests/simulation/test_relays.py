@@ -107,3 +107,12 @@ def test_relay_keeps_workers_that_a_new_generation_admits_one_after_another():
         "data.scope": "worker",
     }
     run_to_end(Simulation(Scenario(config=create_config(SETTINGS | settings), faults=faults)))
+
+
+def test_fenced_relay_exits_although_it_waits_for_a_restarted_worker():
+    faults = [
+        Fault("pause", "worker:0,worker:1,worker:2", 3, delay_s=0.2),
+        Fault("kill", "worker:0", 0.1, delay_s=2),
+    ]
+    config = create_config(SETTINGS | {"sync.staleness_bound": 0})
+    run_to_end(Simulation(Scenario(config=config, faults=faults)))

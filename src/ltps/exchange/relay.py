@@ -30,6 +30,8 @@ class RelayNode:
         self._members: set[PeerId] = set()
         """The workers in the assignment that arrived last."""
         self._held_requests: list[tuple[PeerId, Establish]] = []
+        self._confirmed_workers: set[PeerId] = set()
+        """The initial workers, and those whose `Establish` the servers have answered."""
         self._now = 0.0
         self._initial_workers: frozenset[PeerId] = frozenset()
         self._context: DataContext
@@ -64,10 +66,12 @@ class RelayNode:
         service = self._aggregator and self._aggregator.service
         senders = service.receiver.senders if service else {}
         version = self._aggregator.upstream.dense.get_oldest_version() if self._aggregator else 0
-        connected = [senders[key] for key in senders.keys() & worker_ids]
         # A worker that has finished without a step may still read the final rows.
         # The servers may not know of a joining worker yet, and then fence this process.
-        if not any(item.is_established or item.stop_step <= version for item in connected):
+        if not any(
+            key in self._confirmed_workers or senders[key].stop_step <= version
+            for key in senders.keys() & worker_ids
+        ):
             self._close_aggregator("shutdown")
             self.outcome = Outcome(ExitCode.EVICTED, "its workers have exited")
 
@@ -101,6 +105,8 @@ class RelayNode:
         aggregator = self._aggregator = self._aggregator or self._start_generation(source, message)
         if len(self._workers) > worker_count:
             aggregator.upstream.announce_workers(list(self._workers))
+            if self._held_requests:
+                aggregator.upstream.establish_connections()
             self._update_clients(aggregator)
         if assignment.epoch > self._context.assignment.epoch:
             self._context.set_assignment(assignment)
@@ -120,6 +126,7 @@ class RelayNode:
         layout = Layout(message.model, node_context.config.cluster.shard_count)
         self._context = context = DataContext(node_context, self._identity, assignment, layout)
         self._initial_workers = assignment.initial_workers
+        self._confirmed_workers = set(assignment.initial_workers)
         first_step = assignment.first_step if source in assignment.initial_workers else None
         upstream = Upstream(
             context, list(range(layout.shard_count)), first_step, list(self._workers)
@@ -142,7 +149,9 @@ class RelayNode:
             elif isinstance(item, Request) and self._aggregator:
                 self._aggregator.handle_request(source, item, now)
         while self._held_requests and self._aggregator and self._aggregator.upstream.is_established:
-            self._aggregator.handle_request(*self._held_requests.pop(), now)
+            worker_id, request = self._held_requests.pop()
+            self._confirmed_workers.add(worker_id)
+            self._aggregator.handle_request(worker_id, request, now)
 
     def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
         if self._aggregator:

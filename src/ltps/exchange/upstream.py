@@ -182,6 +182,7 @@ class Upstream:
 
     def announce_workers(self, relayed_workers: list[PeerId]) -> None:
         self._relayed_workers = relayed_workers
+        self._unestablished_shards, self._is_establishing = set(self._shards), False
         self._send_participation()
 
     def announce_leave(self, step: int) -> None:
