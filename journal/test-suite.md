@@ -1,0 +1,35 @@
+# A suite that passes reliably
+
+## Problem
+
+Five whole passes in a row had 1 to 8 different failures, and a pass took 14.7 minutes on 32 cores
+with 11 pytest processes.
+
+## Causes of rare failures
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A job outruns its test | An event reaches the test up to 0.7 s late (flush and shipping); steps take 25 ms | `delay_steps` slows the job until the fault is injected |
+| Deadlines without CPU time | At a load of 90, run queue delays made 50 ms steps take 1.2 s | Tests that judge deadline misses run their jobs at nice -20 |
+| Two jobs select one port | Not observed. About 400 launches each leave one of 14,384 ports unbound for seconds | `find_free_port` reserves the port with an abstract Unix socket |
+| Hypothesis's deadlines and random examples | They applied only outside CI | One profile everywhere |
+
+A wrong guess: that statistical thresholds were tight. We recorded the operands of every passing
+inequality; the limits that we checked are several standard deviations away. The quality cases were
+between -0.5% and +0.1% in five runs each, against a limit of 2%.
+
+A first version of `delay_steps` slept for 1 s, and `ltps verify` rightly blamed ltps for the miss.
+Blocking at a step instead would deadlock a test that waits for a checkpoint announced beyond it.
+
+## Duration
+
+All figures are from a machine that ran other work too.
+
+- The counter oracle converted every weight row to a list once per cell. Without that,
+  `test_planted_bugs.py` fell from 13-17% of the suite's time to 3%.
+- With `PYTHONDONTWRITEBYTECODE`, every launcher compiled the package: 2.9 s of imports against 1.9 s.
+  `make test` now compiles the bytecode and the kernels first.
+- `--dist worksteal` hands out runs of neighbouring tests, and may start a long one last. `loadgroup`
+  with the order of `tests/support/ordering.py` raised the processes' busy share from 85% to 94%;
+  part of that is the earlier compilation of the kernels.
+- A pass needs about 150 core-minutes. 14 processes keep 32 cores busy most of the time.
