@@ -185,4 +185,17 @@ The last real figures also contain int6 cold gradients. The remaining overflow m
 - Sending up to 8 retransmitted chunks twice, instead of 3, gained nothing.
 - Not built: a thread that runs the whole link while the node computes. Servers spend about 40% of a step in Python, in about 65 pieces.
 
+**Both limits then caused a collapse on noisy hosts**, which only an 8-minute cluster run showed: two of the seven remote servers that were inspected were paced for
+half of the time, and checkpoints took 27-39 s instead of 9. The tests had lasted seconds. Under random loss the allowance drifts, and once the target is below the hosts' own delay,
+the rate falls until the sender's 3 KB share of the queue covers that delay. Host delay also lowers the delivery rate. Virtual: one of 16 senders on a 50 MB/s path, with 10% loss and
+reordering; its background rate in MB/s after 300 steps, one or two seeds.
+
+| Mean host delay | 1 ms | 3 ms | 8 ms |
+|---|---|---|---|
+| Both limits at any rate | 35, 2.1 | 1.0, 1.3 | |
+| The allowance covers at least 50 KB | 21, 31 | 13, 13 | 3.1 |
+| Instead, both limits only above 15 MB/s (chosen) | 15, 28 | 15, 19 | 16 |
+
+They also no longer apply within a site. The cluster run was not repeated.
+
 When loss jumps from 2% to 20%, the experiment above still costs background traffic about 12 ms in each of the next two or three steps (virtual, eight seeds).

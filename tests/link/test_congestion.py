@@ -53,6 +53,21 @@ def test_irregular_short_bursts_do_not_overflow_a_site_link(previous_mbit):
     assert network.get_overflow_fraction() < 0.003
 
 
+@pytest.mark.parametrize("seed", [3, 4])
+def test_minutes_of_host_noise_leave_the_rate_high(seed):
+    conditions = Conditions(0.1, 0.02, delay_s=0.001, host_delay_s=0.003, reordering=0.02)
+    conditions.port_mbit, conditions.queue_size = 400, 4 << 20
+    network = VirtualNetwork(conditions, seed)
+    sender, receiver = network.add_pair(sender_count=16)
+    chunks = create_chunks(550)
+    for _ in range(600):
+        sender.endpoint.send_chunks(receiver.peer.peer_id, chunks, Priority.ROWS, repair=True)
+        network.run_for(0.2)
+        assert len(receiver.node.chunks) > 0.9 * len(chunks)
+        network.run_for(0.25)
+        receiver.node.chunks.clear()
+
+
 def test_the_rate_follows_the_capacity():
     network = VirtualNetwork(Conditions(0.02))
     results = network.start_traffic(Traffic(SATURATING_PROCESSES, 0.1, 120), site_count=2)

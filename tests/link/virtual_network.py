@@ -17,6 +17,7 @@ from tests.link.support import Recorder
 ETHERNET_HEADER_SIZE = 14
 TIME_RESOLUTION_S = 250e-6
 STALL_PERIOD_S = 0.037
+REORDERING_DELAY_S = 0.01
 
 
 @dataclass
@@ -45,6 +46,8 @@ class Conditions:
     """Of each process relative to the previous one."""
     stall_s: float = 0.0
     """The network holds all datagrams for this long, once in every `STALL_PERIOD_S`."""
+    reordering: float = 0.0
+    """The fraction of datagrams that arrive `REORDERING_DELAY_S` late."""
 
 
 class VirtualProcess:
@@ -166,6 +169,8 @@ class VirtualNetwork:
                 total_s = delay_s + conditions.delay_s + conditions.jitter_s * draw()
                 total_s += self._compute_host_delay(destination.peer, now + total_s)
                 total_s += max(conditions.stall_s - now % STALL_PERIOD_S, 0)
+                if conditions.reordering and draw() < conditions.reordering:
+                    total_s += REORDERING_DELAY_S
                 total_s += copy * conditions.duplicate_delay_s
                 deliveries[total_s // TIME_RESOLUTION_S].append((total_s, index))
         for entries in deliveries.values():

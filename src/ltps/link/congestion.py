@@ -37,7 +37,9 @@ _MIN_FAIR_SHARE = 0.8
 _FAIRNESS_EXPONENT = 0.3
 _DRAIN_PERIOD_S = 0.45
 _MIN_OWN_QUEUE_SIZE = 50_000
-"""With fewer bytes in the queue, a low delivery rate only shows that there was little to send."""
+"""A sender with fewer delayed bytes than this does not count as the cause of the delay."""
+_MIN_LIMITED_RATE = 15e6
+"""At a lower rate, bursts outlast their feedback and need no delivery rate or noise limit."""
 
 
 class RateController(Record):
@@ -182,8 +184,9 @@ def limit_to_delivery_rate(
     """Apply `max_rate` if the sample `rate` and its `delay` show that this sender built a queue."""
     # With longer delays the base rate adapts so slowly that too deep a cut would last for seconds.
     if rate * delay > _MIN_OWN_QUEUE_SIZE and delay < _MAX_NOISE_DELAY_S:
-        controller.base_rate = max(min(controller.base_rate, max_rate), MIN_RATE)
-        controller.start_rate = max(min(controller.start_rate, max_rate), MIN_RATE)
+        max_rate = max(max_rate, _MIN_LIMITED_RATE)  # Host delay lowers the estimate too.
+        controller.base_rate = min(controller.base_rate, max_rate)
+        controller.start_rate = min(controller.start_rate, max_rate)
 
 
 @jitable
@@ -197,9 +200,11 @@ def _update_target(controller: RateController, delay: float) -> float:
     controller.peak_delay = peak
     # A delay that stays near its peak may be a full buffer, however short.
     noise_delay = min(controller.noise_factor * controller.jitter, peak / 2, _MAX_NOISE_DELAY_S)
-    noise_delay *= min(
-        math.sqrt(controller.ceiling.queue_fraction), controller.noise_limit.fraction
-    )
+    fraction = math.sqrt(controller.ceiling.queue_fraction)
+    # A target below the hosts' own delay would otherwise lower the rate without a bound.
+    if controller.base_rate > _MIN_LIMITED_RATE:
+        fraction = min(fraction, controller.noise_limit.fraction)
+    noise_delay *= fraction
     # A slower sender tolerates a longer queue, so the rates converge.
     own_delay = min(controller.queue_size, get_burst_size(controller)) / controller.base_rate
     error_delay = _BASE_DELAY_ERROR_S * (1 - controller.base_rate / LOW_RATE)

@@ -106,12 +106,13 @@ def record_feedback(
             now,
         )
         add_delay_sample(controller, delay, send_time, min_rtt, now)
-        update_noise_limit(
-            controller.noise_limit, delay / controller.peak_delay, packet_count, lost_count
-        )
-        estimator, mtu = path.delivery_rate, path.send_scheduler.mtu
-        rate = add_delivery_sample(estimator, connection.index, status.largest, delay, mtu)
-        limit_to_delivery_rate(controller, rate, delay, estimator.max_rate)
+        if path.is_inter_site:  # These limits cost throughput where hosts delay packets.
+            update_noise_limit(
+                controller.noise_limit, delay / controller.peak_delay, packet_count, lost_count
+            )
+            estimator, mtu = path.delivery_rate, path.send_scheduler.mtu
+            rate = add_delivery_sample(estimator, connection.index, status.largest, delay, mtu)
+            limit_to_delivery_rate(controller, rate, delay, estimator.max_rate)
     connection.acknowledged_time = burst.arrival_time - rtt - _ACK_TIMER_RESOLUTION_S
 
 
