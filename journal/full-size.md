@@ -76,7 +76,35 @@ After them, the longest step during a checkpoint at 10% loss took 1.1 s.
 Twice, a server that was 81-87% busy during a long checkpoint was named slow, which cost a handover and left it
 idle. Such load no longer counts while replicas are copied. That change is tested only in the simulator.
 
+At that size a drain froze its shard for 3.2 s, and a slowed server missed its heartbeats during its handover,
+which caused a rollback. placement-changes.md has the causes and the fixes.
+
+## Slices
+
+Three worker hosts and three servers already take 470-512 ms, depending on the machines. A timeline of the slowest host, in ms
+after its median worker's `step()`: the relay has summed at 42 and encoded at 48, parameters arrive from 84 to 105, and the next
+forward pass starts at 115. Half of the overhead was thus inside the host (exchange.md). Each transfer of about 0.8 MB took 10-30 ms.
+
+That slice is too narrow for a hop to omit a relay. Half of one site is not, and costs under a quarter of the whole job:
+
+| Machines | Code | Condition | Steps | Mean | p50 | p99 | Over 600 ms |
+|---|---|---|---|---|---|---|---|
+| First; one worker host had CPU steal | `613199b`, traced | 10% loss | 122 | 559 | 524 | 989 | 51 |
+| Second | `af4d741`, traced: cold residuals off the critical path | 10% loss, then a slow server | 272 | 529 | 455 | 1,383 | 6 of the first 233 |
+| Third | `72b84c7` | Bursts | 76 | 491 | 479 | 785 | 4 |
+| Third | `df95a4f`, the code of the whole job's runs or later | 10% loss, duplicates, reordering | 93 | 482 | 481 | 522 | 1 |
+| Third | `72b84c7` | The same, first 93 steps | 93 | 476 | 474 | 533 | 2 |
+| Third | `72b84c7` | The same | 1,007 | 501 | 490 | 736 | 129 |
+
+- On the same machines the median gained only 7 ms, although the relay closes 10-20 ms sooner. The delivery rate limit, which then also
+  applied within a site, may have taken the rest; that was not measured.
+- The long run got worse with time. Some remote servers' rates had collapsed (congestion-control.md), and the two local servers that
+  were inspected went from 40% to over 60% of a core for the same traffic.
+- In the second run, single pairs of hosts were silent for about 200 ms, which accounts for most of its misses. The guess was a retransmission
+  inside the tunnel. Plain UDP echoes beside the third run saw no such pause, but neither did ltps, except once, so that remains a guess.
+
 Open:
 
-- **The first step** takes twice as long as the others, also on machines that have run the job before.
-- **Per-peer cost.** A server sends 7,000 datagrams per step, and a relay has a sender and a cache per shard.
+- **The first step** waits for the host that gets its initial parameters last. A barrier would only move that wait out of the step.
+- **Bytes.** At 400 Mbit/s, a relay's push and pull take about 37 ms, which leaves 13 ms of a 400 ms step for everything else.
+- **Per-datagram cost.** A server sends 6,000 datagrams per step, and a relay 4,500.
