@@ -185,6 +185,7 @@ class ClientTable:
             context.outbox.add_message(peer.peer_id, Unsubscribed(self._shard))
 
     def _replace_workers(self, relay: Sender, worker_ids: list[PeerId]) -> None:
+        relay.worker_count = max(sum(peer_id in self._routed for peer_id in worker_ids), 1)
         for peer_id in worker_ids:
             if peer_id in self._routed:
                 self._relays[peer_id] = relay

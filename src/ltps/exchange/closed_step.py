@@ -48,9 +48,7 @@ def combine_markers(
         site_markers = [message.marker for message in status.messages]
         markers += site_markers
         site_worker_count = sum(marker.worker_count for marker in site_markers) + sum(
-            sender.last_marked.marker.worker_count
-            if sender.last_marked and sender.peer.role != "worker"
-            else 1
+            sender.get_worker_count() if sender.peer.role != "worker" else 1
             for sender in status.absent_senders
         )
         upstream_fraction = max((marker.missing_fraction for marker in site_markers), default=0)

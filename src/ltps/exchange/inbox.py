@@ -41,10 +41,15 @@ class Sender:
     """Chunks of earlier steps are delayed datagrams for a previous receiver in this process."""
     stop_step: float = math.inf
     last_ended_step: int = -1
+    worker_count: int = 1
+    """Of a relay's subscription, until an end marker states it."""
     last_marked: "IncomingMessage | None" = None
     recent_chunk_counts: tuple[int, ...] = ()
     """Of its last SIZE_HISTORY_LENGTH messages that had any chunk, newest first."""
     messages: dict[int, "IncomingMessage"] = field(default_factory=dict)
+
+    def get_worker_count(self) -> int:
+        return self.last_marked.marker.worker_count if self.last_marked else self.worker_count
 
     def record_marker(self, message: "IncomingMessage", chunk_count: int) -> None:
         self.last_marked = message

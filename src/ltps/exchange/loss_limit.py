@@ -6,7 +6,6 @@ from dataclasses import dataclass
 
 from ltps.config.schema import SyncSection
 from ltps.exchange.inbox import Inbox, IncomingMessage, Sender
-from ltps.exchange.messages import EndMarker
 from ltps.logs.exchange_events import DelayCause, SiteCounts
 
 RETRANSMISSION_MARGIN = 1.5
@@ -26,9 +25,8 @@ def _estimate_size(sender: Sender, announced: int, worker_count: int) -> int:
     Its smallest recent message is the one with the fewest residuals, which do not recur. That alone
     would understate its share when the others' messages have grown by residuals.
     """
-    marker = sender.last_marked.marker if sender.last_marked else EndMarker(0, 0)
     own_count = min(sender.recent_chunk_counts, default=1)
-    return max(own_count, announced * marker.worker_count // max(1, worker_count))
+    return max(own_count, announced * sender.get_worker_count() // max(1, worker_count))
 
 
 def measure_site(site: str, senders: list[Sender], step: int) -> SiteStatus:
