@@ -71,6 +71,8 @@ def load_shard_part(
     Consumes `pieces` to the end. After an exception, load the same part from another replica or
     discard `states`.
     """
+    for state in states:
+        state.clear_caches()
     PartLoader(states, source_shard, source_shard_count, PieceReader(pieces)).load_part()
 
 

@@ -70,6 +70,10 @@ class ShardState:
                 return table.failure
         return None
 
+    def clear_caches(self) -> None:
+        """Call this before writing to the stores other than through `apply_rows`."""
+        self._moving_rows.clear()
+
     def get_size(self) -> int:
         return sum(store.row_count * store.get_row_size() for store in self.stores.values())
 
