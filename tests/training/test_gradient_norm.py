@@ -37,6 +37,25 @@ def test_shards_log_and_workers_get_the_norm_of_the_averaged_gradient(jobs, hops
     assert "averaged_gradient_norm" in str(job.get_status())
 
 
+def test_several_calls_in_one_step_clip_to_the_lowest_limit(jobs):
+    script = """
+        import torch, ltps
+
+        model = torch.nn.Linear(1, 1, bias=False)
+        torch.nn.init.zeros_(model.weight)
+        with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), 1)) as trainer:
+            for batch in trainer.iterate_batches(lambda index, step: torch.tensor([100.0])):
+                model(batch).backward()
+                norms = [trainer.clip_gradient_norm(limit) for limit in (1, 5, torch.inf)]
+                trainer.step()
+                values = [*norms, model.weight.item()]
+                trainer.log_metrics({f"value_{index}": item for index, item in enumerate(values)})
+    """
+    job = jobs.run_job(jobs.write_job(script, {**EXACT_MODE, "job.step_count": 2}))
+    values = job.read_events("metrics", node="worker:0")[0]["values"]
+    assert list(values.values()) == pytest.approx([100, 1, 1, -1])
+
+
 def test_result_of_a_pipelined_step_arrives_later_and_a_non_finite_one_remains():
     results = NormResults()
     norms = [results.create_result(step, norm) for step, norm in enumerate([8, math.inf])]

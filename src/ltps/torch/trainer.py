@@ -190,8 +190,11 @@ class Trainer:
         own_norm = self._replica.compute_gradient_norm(float(norm_type))
         if self.is_skipping:
             return torch.tensor(own_norm)
-        self._loop.norm_limit = (float(max_norm), float(norm_type))
-        return self._loop.norm_results.create_result(self.step_index, own_norm)
+        earlier_limit, earlier_type = self._loop.norm_limit or (math.inf, float(norm_type))
+        if earlier_type != float(norm_type):
+            raise ValueError(f"a step has one norm_type, got {earlier_type} and then {norm_type}")
+        self._loop.norm_limit = (min(earlier_limit, float(max_norm)), earlier_type)
+        return self._loop.norm_results.create_result(self.step_index, own_norm, earlier_limit)
 
     def log_metrics(self, values: Mapping[str, SupportsFloat]) -> None:
         """Record scalars for the current step. Name a slice "metric/slice"."""
