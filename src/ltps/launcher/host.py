@@ -26,6 +26,7 @@ from ltps.launcher.output import TracebackPrinter, print_error, run_monitor
 from ltps.launcher.process_messages import ProcessRole, ProcessSpec
 from ltps.launcher.signals import record_stop_signals
 from ltps.launcher.supervisor import Process, Supervisor
+from ltps.logs.event_log import sync_logs
 
 POLL_INTERVAL_S = 0.02
 PROCESS_EXIT_TIMEOUT_S = 20.0
@@ -59,6 +60,7 @@ class HostLauncher:
     def run(self) -> Outcome:
         with contextlib.ExitStack() as monitor_stack, contextlib.ExitStack() as stack:
             self._start_fork_servers(stack)
+            monitor_stack.callback(sync_logs, self._launch.output_directory)
             if self._has_coordinator:
                 monitor_stack.enter_context(
                     run_monitor(self._config, self._launch.output_directory, self._tracebacks)

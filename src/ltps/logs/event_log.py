@@ -15,10 +15,11 @@ import msgspec
 from ltps.config.schema import LogsSection
 from ltps.logs.base import Event
 from ltps.logs.exchange_events import GradientDiscarded, StepsSkipped, WorkerStep
-from ltps.logs.segments import SegmentReader, SegmentWriter, is_per_step
+from ltps.logs.segments import SegmentReader, SegmentWriter, is_per_step, sync_log
 
 LOG_NAME_PATTERN = re.compile(r"[a-z]+-[^/]+")
 FLUSH_INTERVAL_S = 0.2
+SYNC_INTERVAL_S = 5.0
 MAX_BATCH_RECORD_COUNT = 50_000
 _MAX_PENDING_LINE_COUNT = 100_000
 _DEFAULT_MAX_BYTES = LogsSection().get_max_bytes()
@@ -41,6 +42,11 @@ def list_logs(directory: Path) -> list[str]:
         return sorted(filter(LOG_NAME_PATTERN.fullmatch, os.listdir(get_log_root(directory))))
     except (FileNotFoundError, NotADirectoryError):
         return []
+
+
+def sync_logs(directory: Path) -> None:
+    for name in list_logs(directory):
+        sync_log(get_log_root(directory) / name)
 
 
 def _encode_unknown(value: Any) -> Any:
@@ -77,7 +83,8 @@ class EventWriter:
         self._site = site
         self._incarnation = incarnation or os.urandom(8).hex()
         log_name = f"{node_name.partition(':')[0]}-{self._incarnation}"
-        self._segments = SegmentWriter(get_log_root(output_directory) / log_name, max_bytes)
+        self._directory = get_log_root(output_directory) / log_name
+        self._segments = SegmentWriter(self._directory, max_bytes)
         self._encoder = msgspec.json.Encoder(enc_hook=_encode_unknown)
         self._sequences = itertools.count()
         self._pending_lines: list[bytes] = []
@@ -119,10 +126,14 @@ class EventWriter:
         self.emit(LogClosed())
 
     def _flush_periodically(self) -> None:
+        sync_time = time.monotonic() + SYNC_INTERVAL_S
         while not self._closed.wait(FLUSH_INTERVAL_S):
             self.flush()
             with self._file_lock, contextlib.suppress(OSError):
                 self._segments.rotate_if_full()
+            if time.monotonic() >= sync_time:
+                sync_log(self._directory)
+                sync_time = time.monotonic() + SYNC_INTERVAL_S
 
 
 class EventFollower:
