@@ -197,5 +197,6 @@ reordering; its background rate in MB/s after 300 steps, one or two seeds.
 | Instead, both limits only above 15 MB/s (chosen) | 15, 28 | 15, 19 | 16 |
 
 They also no longer apply within a site. The cluster run was not repeated.
+That floor made checkpoint copies on a 20 Mbit/s link cause a deadline miss (worst step of 20 seeds: 319 ms, against 269), so it does not apply to delivery rates below a quarter of it. The table is unchanged by that.
 
 When loss jumps from 2% to 20%, the experiment above still costs background traffic about 12 ms in each of the next two or three steps (virtual, eight seeds).

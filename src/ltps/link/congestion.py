@@ -184,7 +184,9 @@ def limit_to_delivery_rate(
     """Apply `max_rate` if the sample `rate` and its `delay` show that this sender built a queue."""
     # With longer delays the base rate adapts so slowly that too deep a cut would last for seconds.
     if rate * delay > _MIN_OWN_QUEUE_SIZE and delay < _MAX_NOISE_DELAY_S:
-        max_rate = max(max_rate, _MIN_LIMITED_RATE)  # Host delay lowers the estimate too.
+        # Host delay lowers the estimate too, but a far lower one is that of a slow link.
+        is_slow_link = max_rate < _MIN_LIMITED_RATE / 4
+        max_rate = max(max_rate, MIN_RATE if is_slow_link else _MIN_LIMITED_RATE)
         controller.base_rate = min(controller.base_rate, max_rate)
         controller.start_rate = min(controller.start_rate, max_rate)
 
