@@ -96,6 +96,48 @@ They were chosen for the [quality suite](quality-suite.md).
 The replay was not repeated with the int8 sizes. With equal sizes, at `ca094a0`, ltps had 0.81 of its mean wait at 10% loss (target 0.5) and 0.27 of its
 p99 wait with bursts (target 0.33).
 
-Each mechanism by itself, from the single runs in [Trade-offs](../docs/benchmarks.md#trade-offs): prefetching cold rows gains 112 ms, aggregators 53,
+Each mechanism by itself, from the single runs below: prefetching cold rows gains 112 ms, aggregators 53,
 deferring cold gradients 34, and residuals instead of rescaling 26. Parity and the loss limit gain nothing measurable on these links; parity adds 1.1 MB.
 Pipelining and stale hot rows gain only 5 ms, which is within noise. That suggests that the cold traffic now bounds the step, so fewer cold bytes are the next thing to try.
+
+| Name | Setting | Mean step, ms | p99 | Inter-site MB |
+|---|---|---|---|---|
+| | Default, in the same batch of runs | 146 | 200 | 13.7 |
+| `current-rows` | `sync.prefetch_depth = 0` | 258 | 327 | 16.9 |
+| `direct` | `sync.aggregation = false` | 199 | 319 | 22.5 |
+| `no-deferral` | `sync.defer_rows = false` | 180 | 228 | 13.8 |
+| `rescale` | `sync.compensation = "rescale"` | 173 | 214 | 13.3 |
+| `retransmit` | `sync.retransmission = "until_deadline"` | 147 | 201 | 13.7 |
+| `no-parity` | `transport.error_correction = false` | 145 | 184 | 12.6 |
+| `stale-hot-rows` | `sync.stale_hot_rows = true` | 142 | 210 | 12.7 |
+| `pipelined` | `sync.pipeline_depth = 1` | 141 | 247 | 13.7 |
+
+The worst slices then had +0.0002 of loss at 10% and +0.0008 with bursts; they were not remeasured with int6. On loopback, `reference` took 102 ms, 132 without `get_ids`,
+and 28 tables 71 and 75. A worker's CPU time was 16, 25, 46 and 149 ms with 1, 16, 64 and 256 servers.
+
+## Early rows and int6 cold gradients
+
+The same method, on one machine. The rule, fixed beforehand, was to repeat a batch whose vCPU wait exceeded its wall time; none did.
+The batches of ltps and the three peers took 211-233 s, and waited 67, 130 and 9 s at 10% loss, and 34, 5 and 4 s with bursts.
+The runs of `747d959` took 34-38 s for 72-99 steps, and waited 3.5, 1.3 and 0.6 s, and 1.1, 1.1 and 0.3 s. Extra steps use the previous section's lossless runs.
+
+| Loss | System | Mean, ms | p99 | Mean wait | p99 wait | Deadline misses | MB | Cores |
+|---|---|---|---|---|---|---|---|---|
+| 10% | `41e546d` | 163, 172, 162 | 214, 234, 214 | 58, 61, 56 | 101, 113, 98 | 82, 152, 93 | 11.4, 11.3, 11.4 | 15.5, 15.2, 15.8 |
+| 10% | `tcp-paced` | 286, 282, 287 | 494, 417, 487 |  |  |  | 40.7, 40.9, 41.0 | 6.2, 6.3, 6.4 |
+| 10% | `tcp-synchronous` | 495, 464, 462 | 1,602, 646, 734 |  |  |  | 40.6, 40.6, 41.2 | 3.4, 3.7, 3.7 |
+| 10% | `tcp-replay` | 181, 190, 218 | 249, 283, 320 | 66, 67, 69 | 153, 186, 221 |  | 10.7, 10.7, 10.7 | 8.3, 8.0, 7.2 |
+| 10% | `747d959` | 272, 276, 277 | 334, 328, 333 |  |  | 74, 71, 73 | 11.5, 11.4, 11.4 | 10.4, 10.6, 10.5 |
+| Bursts | `41e546d` | 135, 151, 155 | 194, 204, 207 | 51, 50, 52 | 94, 95, 94 | 14, 34, 51 | 10.4, 10.4, 10.5 | 14.7, 15.7, 15.6 |
+| Bursts | `tcp-paced` | 272, 284, 279 | 526, 847, 970 |  |  |  | 39.0, 38.7, 38.5 | 6.1, 5.9, 6.2 |
+| Bursts | `tcp-synchronous` | 444, 427, 466 | 2,837, 1,247, 1,534 |  |  |  | 37.4, 38.4, 38.1 | 3.7, 4.0, 3.6 |
+| Bursts | `tcp-replay` | 149, 148, 156 | 492, 468, 413 | 59, 55, 52 | 392, 377, 309 |  | 9.9, 9.9, 10.0 | 9.4, 9.7, 9.3 |
+| Bursts | `747d959` | 202, 242, 242 | 272, 323, 320 |  |  | 93, 83, 83 | 10.8, 10.8, 10.7 | 9.4, 10.5, 10.1 |
+
+**vCPU wait does not reveal a slow machine.** The script took 89-97 ms here (74 in one run) instead of 60-63, even with almost no wait, and `747d959` took 277 ms instead of 209.
+So the mean step rose from 152 to 163 ms, although it fell from 0.73 to 0.59 of `747d959`'s on the same machine, and the wait from 79 to 58 ms.
+
+The replay had the current sizes, but all its cold rows still wait for the cold gradients, so part of ltps's lead over it may come from early rows.
+
+The trade-offs, other models and worker cost in docs/benchmarks.md ran at `ad09678` on a faster machine, in batches of 51-78 s with 0.2-7 s of vCPU wait.
+Each by itself, prefetching gains 125 ms, aggregators 46, residuals 30, deferring cold gradients 28, and parity now 15. Stale hot rows would gain 18 ms, and pipelining 1.
