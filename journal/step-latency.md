@@ -141,3 +141,11 @@ The replay had the current sizes, but all its cold rows still wait for the cold 
 
 The trade-offs, other models and worker cost in docs/benchmarks.md ran at `ad09678` on a faster machine, in batches of 51-78 s with 0.2-7 s of vCPU wait.
 Each by itself, prefetching gains 125 ms, aggregators 46, residuals 30, deferring cold gradients 28, and parity now 15. Stale hot rows would gain 18 ms, and pipelining 1.
+
+The rate limits changed again after that comparison (`2392381`), so ltps alone ran at `3cf17e2`, on a third machine where the script took 61-68 ms.
+The peers were not repeated. Seed 0 with bursts exceeded the rule's limit, but was not repeated either.
+
+| Loss | Mean, ms | p99 | Mean wait | p99 wait | Deadline misses | Steps | vCPU wait, s | Wall time, s |
+|---|---|---|---|---|---|---|---|---|
+| 10% | 136, 129, 127 | 186, 185, 180 | 56, 55, 54 | 98, 99, 98 | 2, 1, 0 | 90, 95, 95 | 15, 8, 2 | 32, 27, 27 |
+| Bursts | 133, 121, 123 | 232, 166, 180 | 55, 50, 51 | 139, 87, 100 | 20, 0, 2 | 150, 167, 163 | 66, 2, 7 | 40, 34, 35 |
