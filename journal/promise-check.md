@@ -197,7 +197,7 @@ at 600 kB/s, and 89% of a relay's. A late cold message now joins the open step: 
 
 - A killed process's oldest pending step is the product's own figure, and a killed relay's applies to its
   whole site. In those steps, only the lateness checks bound the rows that were never applied.
-- Power loss, full disks, etcd and clock steps; see the simulator and `tests/recovery`.
+- Power loss (except on clusters, below), full disks, etcd and clock steps; see the simulator and `tests/recovery`.
 - Rescaled values cannot be decoded, so `rescale` has only the bias measurement above.
 - A coordinator's host that restarts after it wrote the model finds no peers, and exits with 5 or 6.
   The model is kept.
@@ -213,3 +213,46 @@ but not those of the output directory.
 There was no violation in 46,963 worker steps, 25 generations and 144 checkpoints. On the worst link, 0.06% of the
 elements were never applied. `ltps verify` passed promises 1, 2, 4, 5 and 7, and reported 4 misses of a 1 s deadline,
 each during a partition or a pause.
+
+## Thirteen machines, with power loss of the output directory
+
+A model that wrote none of the product chose the failures and judged the records. The machines were two-core VMs
+in three sites, with 10% kernel loss; one ran only the coordinator. Stores, SQLite metadata and logs
+were all on a disk that loses unsynced writes, and that writes back after 600 s instead of Linux's 30 s.
+
+There were 52 failures in 21 minutes, in random order and on random targets: power loss of a host, the coordinator's, a
+site and all; kills of each role; pauses; SIGTERM; drains; one-way and two-way partitions. Fixes arrived meanwhile,
+so no commit got all of them: `2392381` and `7df4f7b` had 7 minutes each, and `57272c7` had 8.
+
+Two jobs shared the hosts:
+
+- The tracer, with 30 workers (2 or 3 per host), 24 servers, no parity and `data.scope = "site"`.
+- A regression on a planted teacher, one seed per commit: 24 workers, 500 steps, a 100,000-row Adagrad table with
+  Zipf ids, and an Adam tower. It had default settings, except for a 600 ms deadline (350 ms of computation) and a
+  checkpoint every 15 s. The table's learning rate was the best of three in synchronous PyTorch.
+
+| Promise | Result |
+|---|---|
+| 1, 2 | No wrong value in 55,018 worker steps and 23 generations. On the worst link, 0.12% of the elements were never applied |
+| 3 | **Missed** in 9 of 644 steps that were at least 8 s after a failure's end (30 s after a host's restart). Four were a launch's first interval, 720 to 780 ms; five took 620 to 700 ms. The medians were 435 to 456 ms. For seeds 2 and 3, `ltps verify` gave each miss a cause; seed 1's logs were lost |
+| 4 | 110 checkpoints were exact. No generation of any job started below a step that the launcher had printed as saved |
+| 5 | **Violated** once; see below |
+| 6 | Held-out loss was 0.87, 0.97 and 0.67% above synchronous PyTorch's, although 2 to 6% of the batches were skipped |
+| 7 | No batch was trained twice or overweighted, and no partition was unread for more than 8 consecutive steps. The counts were **violated** before `57272c7` |
+
+| Observed | Cause | Recheck |
+|---|---|---|
+| After a power loss of all hosts, the report counted none of 411 skipped batches. All 172 log files of a job that had finished 108 s earlier were empty | Logs were never fsynced. The results before `57272c7` use a copy of the logs on another disk | With fsync, and a power loss of all hosts both during the job and just after it: no violation with the job's own logs. The report counted 588 batches for 565 skipped |
+| An aggregator closed a step without a relay that had 2 of the site's 10 workers and 7 of its 30 chunks, and logged 3 of 26 as missing. `ltps verify` passed it | An absent sender's share was rounded down, from 1.75 chunks to 1 of 8, and the cold stage inherited that share | Not rerun on a cluster |
+
+A review of the changes to tests and checkers since `df95a4f` found these weakened:
+
+| Checker | It accepted | State |
+|---|---|---|
+| `ltps verify` | A late cold message at two receivers; a 60 s miss of a shard that logged no workers; a straggler's delay as the cause of two steps' misses | Fixed; each planted case is now a violation |
+| This check | Any lateness of a site in a step with an abandoned message | Fixed |
+| This check | Unapplied rows in any step of a killed sender's account | Open. The first 14 minutes gave the same result without that allowance |
+| The counter oracle | With `rescale`, a dense increment of less than half its weight | Open |
+
+Not covered: promise 3 at full size or with idle cores; optimizers other than SGD, Adagrad and Adam; exact values with
+the default encodings; duplicates, reordering and rate limits; standby coordinators; destroyed hosts.
