@@ -17,6 +17,8 @@ class SiteStatus:
     counts: SiteCounts
     messages: list[IncomingMessage]
     absent_senders: list[Sender]
+    absent_worker_fraction: float
+    """With few chunks per message, `counts.absent` is rounded down to far less than this."""
 
 
 def _estimate_size(sender: Sender, announced: int, worker_count: int) -> int:
@@ -42,11 +44,14 @@ def measure_site(site: str, senders: list[Sender], step: int) -> SiteStatus:
     worker_count = sum(item.marker.worker_count for item in messages)
     absent = sum(_estimate_size(sender, announced, worker_count) for sender in absent_senders)
     absent_names = [sender.peer.name for sender in absent_senders]
+    absent_worker_count = sum(sender.get_worker_count() for sender in absent_senders)
+    worker_count += absent_worker_count
     for message in messages:
         if names := message.marker.absent_workers:
             present_count = max(1, message.marker.worker_count - len(names))
             absent += len(names) * max(1, message.marker.chunk_count // present_count)
             absent_names += names
+            absent_worker_count += len(names)
     counts = SiteCounts(
         site,
         expected=announced + absent,
@@ -55,7 +60,7 @@ def measure_site(site: str, senders: list[Sender], step: int) -> SiteStatus:
         missing=absent + sum(message.missing_count for message in messages),
         absent_senders=absent_names,
     )
-    return SiteStatus(counts, messages, absent_senders)
+    return SiteStatus(counts, messages, absent_senders, absent_worker_count / max(1, worker_count))
 
 
 def has_enough_relayed_workers(status: SiteStatus, sync: SyncSection) -> bool:
@@ -68,7 +73,8 @@ def has_enough_relayed_workers(status: SiteStatus, sync: SyncSection) -> bool:
 def enforce_loss_limit(status: SiteStatus, sync: SyncSection, inbox: Inbox) -> DelayCause | None:
     """Return why the step cannot close, after requesting the retransmissions that can help."""
     allowed_count = math.floor(sync.loss_limit * status.counts.expected)
-    if status.counts.absent > allowed_count or not status.messages:
+    lacks_workers = status.absent_worker_fraction > sync.loss_limit
+    if lacks_workers or status.counts.absent > allowed_count or not status.messages:
         return "absent_senders"
     # A retired aggregator's last message has only residuals, so it cannot stand for its site.
     if status.absent_senders and not any(item.marker.worker_count for item in status.messages):
