@@ -243,7 +243,7 @@ Two jobs shared the hosts:
 | Observed | Cause | Recheck |
 |---|---|---|
 | After a power loss of all hosts, the report counted none of 411 skipped batches. All 172 log files of a job that had finished 108 s earlier were empty | Logs were never fsynced. The results before `57272c7` use a copy of the logs on another disk | With fsync, and a power loss of all hosts both during the job and just after it: no violation with the job's own logs. The report counted 588 batches for 565 skipped |
-| An aggregator closed a step without a relay that had 2 of the site's 10 workers and 7 of its 30 chunks, and logged 3 of 26 as missing. `ltps verify` passed it | An absent sender's share was rounded down, from 1.75 chunks to 1 of 8, and the cold stage inherited that share | Not rerun on a cluster |
+| An aggregator closed a step without a relay that had 2 of the site's 10 workers and 7 of its 30 chunks, and logged 3 of 26 as missing. `ltps verify` passed it | An absent sender's share was rounded down, from 1.75 chunks to 1 of 8, and the cold stage inherited that share | The limit now also applies to the exact share of absent workers. Not rerun on a cluster |
 
 A review of the changes to tests and checkers since `df95a4f` found these weakened:
 

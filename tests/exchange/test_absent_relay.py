@@ -18,7 +18,8 @@ def create_peer(role, index):
 def test_absent_relay_counts_by_its_workers(chunk_counts):
     context = create_context()
     context.network.add_peer = lambda peer: None
-    context.events = SimpleNamespace(emit=lambda event: None)
+    events = []
+    context.events = SimpleNamespace(emit=events.append)
     service = Service(context, 0, "shard", 5, SimpleNamespace(versions={}), None)
     workers = [create_peer("worker", index) for index in range(8 * len(chunk_counts) + 8)]
     service.clients.set_clients(workers, ())
@@ -30,4 +31,5 @@ def test_absent_relay_counts_by_its_workers(chunk_counts):
         service.handle_request(relay.peer_id, EndMarker(0, 5, worker_count=8, chunk_count=count), 0)
     service.receiver._timer.expiry_time = 0
     is_within_limit = 1 / len(relays) <= context.config.sync.loss_limit
-    assert (service.receiver.poll(0) is not None) == is_within_limit
+    assert service.receiver.poll(0) is None  # The announced chunks have not arrived either.
+    assert [event.cause for event in events] == ["loss" if is_within_limit else "absent_senders"]
