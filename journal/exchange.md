@@ -87,3 +87,9 @@ forward-error-correction.md, and for pushing during the backward pass dense-mode
 - fp32 without a codec over shared memory.
 - A worker's cost still grows with the number of servers, from 16 ms with 1 to 157 ms with 256: each peer
   costs Python calls in the link layer and in its sender. With a relay, only the relay pays it.
+
+## The share of absent workers
+
+An absent sender's chunk count is rounded down, which let one step close without 20% of a site's workers (promise-check.md).
+The limit now also applies to the exact share of workers. Rounding up was rejected by calculation: one absent worker of eight
+is exactly at the default limit, and would then usually have delayed the step.

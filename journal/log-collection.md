@@ -20,3 +20,12 @@ file operations. A third of the monitor's time looked like JSON decoding, but wa
 One merged file per host was not built: it would change the layout that released tools read, for at most
 the 0.04 cores that appends and reads still take. The largest remaining cost is decoding each line to a
 dictionary and converting it twice, where a typed decoder would do.
+
+## Power loss
+
+Logs were never fsynced. After a power loss of all hosts, the report counted 0 of 411 skipped batches (promise-check.md).
+Each process now fsyncs its log every 5 s, a compressed segment is fsynced before it replaces the plain one, and a launcher
+fsyncs all logs at its exit. Repeating the power loss then showed no violation. The cost at full size is not measured.
+
+Rejected without a measurement: `syncfs`, which also flushes other programs' data, and periodic fsyncs of the collector's
+roughly 700 copies, which their hosts can send again.
