@@ -40,6 +40,7 @@ def main() -> None:
         start_time = time.perf_counter()
         state.read_rows(1, ids)
         state.apply_rows(1, ids, gradient[: len(ids)], [{}], step)
+        state.end_step(step)
         durations.append(1000 * (time.perf_counter() - start_time))
         if (step + 1) % (arguments.step_count // _REPORT_COUNT) == 0:
             row_count = state.dynamic_tables[1].rows.id_count

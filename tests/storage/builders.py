@@ -81,6 +81,8 @@ def train_states(states, steps, first_step=0) -> list[ShardState]:
                 rows = generator.permutation(ID_POOL)[:500]
             gradient = generator.standard_normal((len(rows), segment.row_width), np.float32)
             apply_global_gradient(states, index, rows, gradient, hyperparameters, step - first_step)
+        for state in states:
+            state.end_step(step - first_step)
     return states
 
 

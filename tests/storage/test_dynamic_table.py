@@ -37,6 +37,8 @@ POLICY = {"admission_use_count": 2, "expiry_step_count": 9}
 def subtract_one(states, ids, step):
     gradient = np.ones((len(ids), 5), np.float32)
     apply_global_gradient(states, SEGMENT, ids, gradient, [{"lr": 1.0}] * 4, step)
+    for state in states:
+        state.end_step(step)
 
 
 def list_stored_ids(states):
@@ -206,6 +208,20 @@ def test_expired_rows_are_reused_and_do_not_count_toward_the_limit():
     for step, ids in enumerate(np.arange(40_000).reshape(-1, 100)):
         subtract_one([state], ids, step)
     assert (state.failure, state.stores[str(SEGMENT)].row_count) == (None, 4100)
+
+
+@pytest.mark.parametrize(
+    ("options", "first_id"),
+    [({"expiry_step_count": 3}, 70), ({"max_row_count": 20, "overflow": "evict"}, 80)],
+)
+def test_lowered_limits_apply_to_loaded_rows_before_the_first_step(options, first_id):
+    [saved] = create_states(1, create_dynamic_model(SGD_GROUP))
+    for step, ids in enumerate(np.arange(100).reshape(-1, 10)):
+        subtract_one([saved], ids, step)
+    [state] = create_states(1, create_dynamic_model(SGD_GROUP, **options))
+    load_shard_part([state], 0, 1, [encode_state(saved)])
+    state.apply_table_limits(10)
+    assert list_stored_ids([state]) == list(range(first_id, 100))
 
 
 def test_row_limit_fails_without_dropping_a_gradient():

@@ -183,6 +183,15 @@ def test_checkpoint_continues_exactly_on_any_shard_count(tmp_path, old_count, ne
     assert message.endswith("(step 15 of an unfinished job):\n  the model is unchanged")
 
 
+def test_changed_table_options_are_listed(tmp_path):
+    save_checkpoint(tmp_path, create_states(2, create_dynamic_model(expiry_step_count=9)), 3)
+    model = create_dynamic_model(expiry_step_count=4, max_row_count=50)
+    assert start_warm(model, initial_checkpoint=tmp_path)[2].splitlines()[1:] == [
+        "  'roads.weight' changed expiry_step_count from 9 to 4",
+        "  'roads.weight' changed max_row_count from None to 50",
+    ]
+
+
 def test_checkpoint_of_a_changed_model_lists_each_difference(tmp_path):
     saved = train_states(create_states(2), range(3))
     saved_buffers = {"kept": np.ones(2), "old": np.ones(2), "resized": np.ones(2)}

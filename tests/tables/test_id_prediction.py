@@ -24,7 +24,7 @@ def generate_batch(size):
         torch.randint(90_000, (size, TABLE_COUNT, 3), dtype=torch.int32),
         {index: torch.randint(90_000, (size, 5)) for index in range(2 * TABLE_COUNT)},
         torch.randint(-(2**62), 2**62, (size, TABLE_COUNT)).numpy(),
-        [torch.randn(size), "text", None],
+        [torch.zeros(0, dtype=torch.int64), torch.zeros(size, 0).long(), "text", None],
     )
 
 
@@ -71,3 +71,11 @@ def test_lookups_are_predicted_from_the_second_batch_on(select_ids):
 def test_unpredictable_lookups_are_pulled_on_demand():
     counts = count_unpredicted_pulls(lambda batch, index: batch.features[index] ** 2 % 99_991)
     assert counts == [TABLE_COUNT] * 6
+
+
+def test_empty_lookup_that_pulls_announced_rows_is_not_searched_for():
+    table = nn.Embedding(9, 2)
+    spec = ModelSpec((ParameterSpec("weight", (9, 2), None, True),), ())
+    replica = ModelReplica(table, spec, lambda _, ids: np.ones((len(ids), 2), np.float32))
+    replica.begin_batch(batch := generate_batch(4), {"weight": np.arange(3)})
+    assert table(batch.labels[0]).shape == (0, 2)

@@ -139,6 +139,31 @@ def test_full_table_stops_the_job_which_resumes_with_a_higher_limit(jobs):
     np.testing.assert_equal(model["weight"], 1)
 
 
+def test_rows_expire_without_a_gradient_and_under_the_limits_of_a_warm_start(jobs):
+    script = """
+        import sys, torch, ltps
+
+        zero = ltps.torch.constant_initializer(0)
+        table = ltps.torch.DynamicEmbedding(1, initializer=zero, expiry_step_count=int(sys.argv[1]))
+        with ltps.torch.Trainer(table, torch.optim.SGD(table.parameters(), lr=1)) as trainer:
+            for step in trainer.iterate_batches(lambda partition, step: step):
+                if ids := {0: [1, 2], 3: [2], 8: [1, 2]}.get(step):
+                    (-table(torch.tensor(ids)).sum()).backward()
+                trainer.step()
+    """
+    job_file = jobs.write_job(script, {**EXACT_MODE, "job.step_count": 12, "job.arguments": ["6"]})
+    first = jobs.run_job(job_file, output_name="first")
+    assert first.load_model()["weight"].ravel().tolist() == [1, 3]
+    overrides = {
+        "job.step_count": 1,
+        "job.arguments": ["2"],
+        "job.initial_checkpoint": first.output_directory,
+    }
+    second = jobs.run_job(job_file, overrides=overrides)
+    assert second.load_model()["weight"].ravel().tolist() == [1, 1]
+    assert "'weight' changed expiry_step_count from 6 to 2" in second.read_output()
+
+
 def test_dynamic_rows_survive_a_rollback_to_the_warm_start_and_a_handover(jobs, tmp_path):
     state = {"ids": torch.tensor([-3, -2]), "weight": torch.ones(2, 1)}
     safetensors.torch.save_file(state, path := tmp_path / "state.safetensors")

@@ -44,3 +44,5 @@ def apply_segments(
         if clipping_scale < 1:
             gradient *= np.float32(clipping_scale)
         state.apply_rows(segment, ids, gradient, hyperparameters, marker.step, marker.is_cold)
+    if not marker.has_cold_message:
+        state.end_step(marker.step)

@@ -69,7 +69,7 @@ class ShardRestore:
 
     def load_next_part(self) -> None:
         if not self._parts:
-            self._run_in_background(self._log_checksums, lambda _: self._report_result(None))
+            self._run_in_background(self._finish_states, lambda _: self._report_result(None))
             return
         source, location = self._parts.popleft()
 
@@ -161,12 +161,13 @@ class ShardRestore:
             states = [self.states[shard] for shard in self._targets[source]]
             load_shard_part(states, source, self.request.source_shard_count, pieces)
 
-    def _log_checksums(self) -> None:
+    def _finish_states(self) -> None:
         request = self.request
         for shard, state in self.states.items():
             checksum = None
             if request.source_shard_count is not None:
                 checksum = compute_checksum(encode_shard_part(state.take_snapshot()))
+            state.apply_table_limits(request.step)
             self._context.events.emit(
                 ShardRestored(
                     request.generation, shard, self.layout.shard_count, request.step, checksum

@@ -68,8 +68,7 @@ class DynamicTable:
         Returns the row of each id, or ABSENT if it is not admitted, and the indices of the ids
         whose rows are new. The caller initializes those rows.
         """
-        if self._logged_row_count is None:
-            self._logged_row_count = self.rows.id_count
+        self._record_initial_row_count()
         rows = self.rows.find_rows(ids)
         is_absent = rows == ABSENT
         stored_rows = rows[~is_absent]
@@ -94,15 +93,26 @@ class DynamicTable:
         return rows, new_indices
 
     def end_step(self, step: int) -> None:
+        """Call this after every step, also after one in which the table had no gradient."""
+        self.apply_limits(step + 1)
+        if self._events and step >= self._next_log_step:
+            self._log_changes(self._events, step)
+
+    def apply_limits(self, next_step: int) -> None:
+        """Apply the expiry and the row limit, also to rows that were saved under other limits."""
+        self._record_initial_row_count()
         if (expiry_step_count := self.options.expiry_step_count) is not None:
             for store in (self.rows, self.candidates):
-                store.min_live_step = max(step + 1 - expiry_step_count, MIN_STEP)
+                store.min_live_step = max(next_step - expiry_step_count, MIN_STEP)
                 scan_count = 1 + _SCANS_PER_EXPIRY_PERIOD * store.row_count // expiry_step_count
                 removal_limit = _MIN_REMOVAL_LIMIT + 2 * self._new_id_count
                 _remove_expired_rows(store, min(scan_count, _MAX_SCAN_ROW_COUNT), removal_limit)
         self._new_id_count = 0
-        if self._events and step >= self._next_log_step:
-            self._log_changes(self._events, step)
+        self._enforce_row_limit(0, next_step)
+
+    def _record_initial_row_count(self) -> None:
+        if self._logged_row_count is None:
+            self._logged_row_count = self.rows.id_count
 
     def _count_uses(self, ids: Ids, step: int) -> np.ndarray:
         """Return which of `ids`, none of which has a row, are admitted by this use."""

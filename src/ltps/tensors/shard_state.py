@@ -112,8 +112,19 @@ class ShardState:
             if not (is_stored := rows != ABSENT).all():
                 rows, gradient = rows[is_stored], gradient[is_stored]
             self._update_rows(segment, rows, gradient, hyperparameters, is_continuation)
-            if not is_continuation:
-                table.end_step(step)
+
+    def end_step(self, step: int) -> None:
+        """Call this after the last stage of every step, whichever segments had a gradient."""
+        for table in self._list_trained_tables():
+            table.end_step(step)
+
+    def apply_table_limits(self, next_step: int) -> None:
+        """Call this after loading rows, which may have been saved under other limits."""
+        for table in self._list_trained_tables():
+            table.apply_limits(next_step)
+
+    def _list_trained_tables(self) -> list[DynamicTable]:
+        return [table for segment, table in self.dynamic_tables.items() if self.group_rows[segment]]
 
     def apply_gradient(
         self, segment: int, local_rows: Ids, gradient: Values, hyperparameters: Hyperparameters

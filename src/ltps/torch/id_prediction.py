@@ -93,7 +93,7 @@ class IdPredictor:
         if self._batch is None:
             return
         self._lookup_counts[table] += 1
-        if not has_waited:
+        if not (has_waited and len(ids)):
             return
         lookup = self._lookups[table, self._lookup_counts[table]]
         if self._batch_count >= lookup.next_search_batch:
@@ -139,7 +139,7 @@ def _find_elementwise_source(features: _Features, ids: Ids, row_count: int) -> _
     for modulus in (None, *(count for count in (row_count, row_count - 1) if count > 1)):
         for path, feature in features.items():
             for axis, length in ((None, 1), *enumerate(feature.shape)):
-                if feature.size != length * len(ids):
+                if not feature.size or feature.size != length * len(ids):
                     continue
                 rows = feature if axis is None else np.moveaxis(feature, axis, 0)
                 rows = rows.reshape(length, -1).astype(np.int64, copy=False)

@@ -364,7 +364,7 @@ class WorkerNode:
                 self.control.end_loading()
         timer = min(timer, self.control.poll(now))
         if self.outcome and (plane := self._data_plane):
-            if plane.is_drained:
+            if plane.is_drained and self._operation:  # Otherwise the script is using `dense`.
                 plane.read_dense(self.dense)
             plane.close("shutdown")
             self._data_plane = None

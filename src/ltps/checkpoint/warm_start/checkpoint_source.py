@@ -4,6 +4,7 @@ import functools
 import math
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from ltps.checkpoint.export import find_newest_checkpoint
@@ -107,6 +108,7 @@ class CheckpointSource:
         segment, _ = get_parameter_rows(plan.layout, parameter)
         saved_segment, saved_rows = get_parameter_rows(mapped.layout, saved)
         if parameter.dynamic:
+            plan.summary.differences += _describe_option_changes(saved, parameter)
             for suffix in ("", CANDIDATES_SUFFIX):
                 ids, columns = mapped.open_keyed_rows(f"{saved_segment}{suffix}")
                 columns = self._rebase_steps(_omit_columns(columns, omitted))
@@ -129,6 +131,18 @@ class CheckpointSource:
             return steps.clip(MIN_STEP).astype(np.int32)
 
         return columns | {LAST_STEPS: read_last_steps}
+
+
+def _describe_option_changes(saved: ParameterSpec, table: ParameterSpec) -> list[str]:
+    old, new = (
+        msgspec.to_builtins(item.dynamic) | {"initializer": item.initializer}
+        for item in (saved, table)
+    )
+    return [
+        f"{table.name!r} changed {option} from {old[option]!r} to {new[option]!r}"
+        for option in new
+        if old[option] != new[option]
+    ]
 
 
 def _has_initial_values(parameter: ParameterSpec) -> bool:
