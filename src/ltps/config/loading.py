@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 from pydantic import BaseModel, ValidationError
 
 from ltps.config.etcd_urls import redact_password
+from ltps.config.removed_keys import UPGRADE_STEPS
 from ltps.config.schema import JobConfig
 
 Model = TypeVar("Model", bound=BaseModel)
@@ -56,7 +57,9 @@ def validate_document(model: type[Model], document: dict[str, Any], source: obje
         1:
     ]
     value = redact_password(repr(detail["input"]))
-    if detail["type"] == "extra_forbidden":
+    if key in UPGRADE_STEPS:
+        problem = f"this key was removed: {UPGRADE_STEPS[key]}"
+    elif detail["type"] == "extra_forbidden":
         problem = "unknown key" + _suggest_key(model, str(detail["loc"][-1]))
     elif detail["type"] == "missing":
         problem = "required key is missing"
