@@ -11,17 +11,18 @@ class FinishRequested(Message, frozen=True):
 
 
 class MetricsOffered(Message, frozen=True):
-    number: int
-    """Counts the sender's offers."""
+    offer_id: int
+    """Unique within the job."""
     generation: int
     step: int
     """The version of the parameters that the metrics describe."""
     values: dict[str, float]
     weight: float
+    is_rejoining: bool
+    """Whether the sender was restarted, and has trained no step before `step` since."""
 
 
 class AveragingStarted(Message, frozen=True):
-    number: int
     generation: int
     step: int
 
@@ -29,7 +30,9 @@ class AveragingStarted(Message, frozen=True):
 class AveragingDeclined(Message, frozen=True):
     """The sender cannot make an offer before the workers that have made one continue."""
 
-    number: int
+    generation: int
+    step: int
+    is_rejoining: bool
 
 
 class CheckpointScored(Message, frozen=True):
@@ -45,9 +48,13 @@ class ScoreHandled(Message, frozen=True):
 
 
 class MetricsAveraged(Message, frozen=True):
-    number: int
-    """Of the receiver's offer."""
+    """A worker repeats its latest one to each new leader, for the workers that it did not reach."""
+
+    offer_ids: frozenset[int]
+    step: int
     values: dict[str, float]
 
 
-ScriptRequest = FinishRequested | MetricsOffered | AveragingDeclined | ScoreHandled
+ScriptRequest = (
+    FinishRequested | MetricsOffered | AveragingDeclined | MetricsAveraged | ScoreHandled
+)

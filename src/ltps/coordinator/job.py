@@ -112,7 +112,7 @@ class JobController:
         if self.job_outcome:
             self.may_exit = self._shutdown.announce_outcome(self.job_outcome)
         if self._scripts.has_requests():
-            self._scripts.serve_requests(self._list_script_workers())
+            self._scripts.serve_requests(*self._list_script_workers())
         metadata = self._leadership.metadata
         indexes = self._membership.indexes.get_persistent_records()
         if metadata.indexes != indexes:
@@ -165,11 +165,17 @@ class JobController:
             case _ if isinstance(message, ScriptRequest):
                 self._scripts.handle_message(member, message)
 
-    def _list_script_workers(self) -> list[Member]:
-        if self.job_outcome is None:
-            return self._generation.get_worker_members() if self._generation else []
-        workers = self._membership.get_members("worker")
-        return [item for item in workers if item.peer.peer_id not in self._shutdown.acknowledged]
+    def _list_script_workers(self) -> tuple[list[Member], bool]:
+        """Also return whether that list is complete, which it is not yet for a new leader."""
+        if self.job_outcome:
+            workers, ended = self._membership.get_members("worker"), self._shutdown.acknowledged
+            has_all = len(workers) == self.cluster.config.cluster.worker_count
+            running = [member for member in workers if member.peer.peer_id not in ended]
+            return running, has_all or not self._membership.is_incomplete()
+        if (generation := self._generation) is None:
+            return [], False
+        workers = generation.get_worker_members()
+        return workers, 0 < len(workers) == len(generation.workers)
 
     def _accept_declaration(self, member: Member, declaration: messages.ModelDeclared) -> None:
         member.declaration = declaration

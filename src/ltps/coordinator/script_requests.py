@@ -5,8 +5,10 @@ from dataclasses import dataclass, field
 
 from ltps.control import script_messages as messages
 from ltps.coordinator.cluster import Cluster
+from ltps.coordinator.errors import format_names
 from ltps.coordinator.member import Member
 from ltps.link.interfaces import Message
+from ltps.logs.table_events import ModelNotice
 from ltps.logs.training_events import MetricsLogged
 
 
@@ -14,10 +16,10 @@ from ltps.logs.training_events import MetricsLogged
 class _Averaging:
     announcement: messages.AveragingStarted
     asked: set[Member] = field(default_factory=set)
-    answered: set[Member] = field(default_factory=set)
-    """The workers that have declined, and the launchers that have handled the score."""
-    offers: dict[Member, messages.MetricsOffered] | None = None
+    declines: dict[Member, messages.AveragingDeclined] = field(default_factory=dict)
+    result: messages.MetricsAveraged | None = None
     """None until every worker has offered or declined."""
+    handled: set[Member] = field(default_factory=set)
 
 
 class ScriptRequests:
@@ -28,65 +30,102 @@ class ScriptRequests:
         self._finish_recipients: set[Member] = set()
         self._offers: dict[Member, messages.MetricsOffered] = {}
         self._averaging: _Averaging | None = None
-        self._averaging_count = 0
+        self._inherited_results: list[messages.MetricsAveraged] = []
+        """Those of earlier leaders, which may have reached only some of the workers."""
 
     def handle_message(self, member: Member, message: messages.ScriptRequest) -> None:
+        averaging = self._averaging
         match message:
             case messages.FinishRequested():
                 self.finish_request = self.finish_request or message
             case messages.MetricsOffered():
-                self._offers[member] = message
-            case messages.AveragingDeclined() | messages.ScoreHandled():
-                if self._averaging and self._averaging.announcement.number == message.number:
-                    self._averaging.answered.add(member)
+                self._offers = {
+                    other: offer
+                    for other, offer in self._offers.items()
+                    if other.peer.index != member.peer.index
+                } | {member: message}
+            case messages.AveragingDeclined(generation, step) if averaging:
+                if averaging.announcement == messages.AveragingStarted(generation, step):
+                    averaging.declines[member] = message
+            case messages.MetricsAveraged():
+                known_ids = (result.offer_ids for result in self._inherited_results)
+                if message.offer_ids not in known_ids:
+                    self._inherited_results.append(message)
+            case messages.ScoreHandled() if averaging:
+                averaging.handled.add(member)
 
     def has_requests(self) -> bool:
-        return bool(self.finish_request or self._offers or self._averaging)
+        return bool(self.finish_request or self._offers)
 
-    def serve_requests(self, workers: list[Member]) -> None:
-        """`workers` are those whose scripts take part in the job."""
+    def serve_requests(self, workers: list[Member], are_workers_known: bool) -> None:
+        """`workers` are the registered ones of those whose scripts take part in the job."""
         if self.finish_request:
             self._send_once(self.finish_request, workers, self._finish_recipients)
-        if self._averaging is None and self._offers:
-            first = min(self._offers.values(), key=lambda offer: (offer.generation, offer.step))
-            self._averaging_count += 1
-            self._averaging = _Averaging(
-                messages.AveragingStarted(self._averaging_count, first.generation, first.step)
-            )
-        if self._averaging and self._advance_averaging(self._averaging, workers):
-            self._averaging = None
-
-    def _advance_averaging(self, averaging: _Averaging, workers: list[Member]) -> bool:
-        """Return whether `averaging` is complete."""
-        announcement = averaging.announcement
-        if averaging.offers is None:
-            offers = {
-                member: offer
-                for member, offer in self._offers.items()
-                if member not in averaging.answered and offer.generation == announcement.generation
+        for result in self._inherited_results:
+            self._send_result(result)
+        # A worker withdraws its offer when it learns of the rollback.
+        generation = self._cluster.catalog.generation
+        if any(offer.generation < generation for offer in self._offers.values()):
+            self._offers = {
+                key: offer for key, offer in self._offers.items() if offer.generation >= generation
             }
+            self._averaging = None
+        if not (self._offers and are_workers_known):
+            return
+        if self._averaging is None:
+            first = min(self._offers.values(), key=lambda offer: offer.step)
+            self._averaging = _Averaging(messages.AveragingStarted(first.generation, first.step))
+        self._advance_averaging(self._averaging, workers)
+
+    def _advance_averaging(self, averaging: _Averaging, workers: list[Member]) -> None:
+        if averaging.result is None:
             others = [member for member in workers if member not in self._offers]
-            self._send_once(announcement, others, averaging.asked)
-            if not averaging.answered.issuperset(others):
-                return False
-            averaging.offers = offers
-        values = _average_offers(list(averaging.offers.values()))
-        is_current = announcement.generation == self._cluster.catalog.generation
-        if self._cluster.config.checkpoint.best_metric in values:
+            self._send_once(averaging.announcement, others, averaging.asked)
+            if not all(member in averaging.declines for member in others):
+                return
+            averaging.result = self._compute_result(averaging)
+        result = averaging.result
+        if self._cluster.config.checkpoint.best_metric in result.values:
             launchers = self._list_launchers()
-            # After a rollback, a score without values replaces the one that cannot be saved.
-            score = messages.CheckpointScored(
-                announcement.number, announcement.step, values if is_current else {}
-            )
-            self._send_once(score, launchers, averaging.asked if is_current else set())
-            if is_current and not averaging.answered.issuperset(launchers):
-                return False
-        if values and is_current:
-            self._cluster.events.emit(MetricsLogged(announcement.step, "evaluation", dict(values)))
-        for member, offer in averaging.offers.items():
-            del self._offers[member]
-            self._membership.send_message(member, messages.MetricsAveraged(offer.number, values))
-        return True
+            score = messages.CheckpointScored(0, result.step, result.values)
+            self._send_once(score, launchers, averaging.asked)
+            if not averaging.handled.issuperset(launchers):
+                return
+        self._send_result(result)
+        self._averaging = None
+
+    def _compute_result(self, averaging: _Averaging) -> messages.MetricsAveraged:
+        offers = {
+            member.peer.index: offer
+            for member, offer in self._offers.items()
+            if member not in averaging.declines
+        }
+        step = min((offer.step for offer in offers.values()), default=averaging.announcement.step)
+        values = _average_offers([offers[index] for index in sorted(offers)])
+        # The call that precedes a restarted script's loops covers only that worker's data.
+        if values and not all(offer.is_rejoining for offer in offers.values()):
+            self._cluster.events.emit(MetricsLogged(step, "evaluation", dict(values)))
+            declines = averaging.declines.items()
+            present = {
+                *offers,
+                *(key.peer.index for key, item in declines if not item.is_rejoining),
+            }
+            self._report_absent_workers(step, present)
+        offer_ids = frozenset(offer.offer_id for offer in offers.values())
+        return messages.MetricsAveraged(offer_ids, step, values)
+
+    def _report_absent_workers(self, step: int, present: set[int]) -> None:
+        indexes = range(self._cluster.config.cluster.worker_count)
+        if names := format_names(f"worker:{index}" for index in indexes if index not in present):
+            message = f"average_metrics at step {step} has no values of {names}: lost or exited"
+            self._cluster.events.emit(ModelNotice(message, is_warning=True))
+
+    def _send_result(self, result: messages.MetricsAveraged) -> None:
+        for member, offer in list(self._offers.items()):
+            if offer.offer_id in result.offer_ids:
+                del self._offers[member]
+                self._averaging = None
+                self._membership.send_message(member, result)
 
     def _list_launchers(self) -> list[Member]:
         """Return those that may hold an output directory, unlike that of `ltps export`."""

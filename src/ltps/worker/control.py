@@ -48,7 +48,6 @@ class WorkerControl(ScriptSession):
         self._data_scope: DataScope = "worker"
         self._partitions = PartitionsAssigned(0, 0, {}, False)
         self._is_loading = False
-        self._first_step: int | None = None
         self._announcement_time = 0.0
         self._is_immediate = False
         self._sent_states: deque[tuple[WorkerState, bool]] = deque(maxlen=3)

@@ -1,5 +1,6 @@
 """A worker's side of the calls that concern all workers; see coordinator/script_requests.py."""
 
+import itertools
 import math
 from collections.abc import Callable
 
@@ -13,11 +14,21 @@ class ScriptSession(SessionNode):
         super().__init__(context, "worker")
         self.finish_step: float = math.inf
         """The first step that a script has asked all workers not to start."""
-        self.averaged_metrics: dict[str, float] | None = None
         self.has_passed_step: Callable[[int], bool] = lambda step: False
         """Set by the owner: whether the script cannot offer metrics for that version any more."""
-        self._offer_count = 0
+        self._first_step: int | None = None
+        """The step at which this process has joined a running generation, if it has."""
+        self._offer_ids = itertools.count(int.from_bytes(context.network.peer_id[:7]))
+        self._offer: messages.MetricsOffered | None = None
+        self._means: dict[str, float] | None = None
         self._averaging: messages.AveragingStarted | None = None
+
+    @property
+    def averaged_metrics(self) -> dict[str, float] | None:
+        """The result of the latest offer, or its own values once a rollback has undone it."""
+        if self._offer and self._offer.generation < self._generation:
+            return self._offer.values
+        return self._means
 
     def request_finish(self, step: int, reason: str) -> None:
         self.finish_step = min(self.finish_step, step)
@@ -27,22 +38,27 @@ class ScriptSession(SessionNode):
         self, generation: int, step: int, values: dict[str, float], weight: float
     ) -> None:
         """Start an averaging, which ends when `averaged_metrics` is set."""
-        self._offer_count += 1
-        self.averaged_metrics = None
-        self._send_persistent(
-            messages.MetricsOffered(self._offer_count, generation, step, values, weight)
+        self._means = None
+        self._offer = messages.MetricsOffered(
+            next(self._offer_ids), generation, step, values, weight, self._is_rejoining(step)
         )
+        self._send_persistent(self._offer)
 
     def poll(self, now: float) -> float:
         if (
             (averaging := self._averaging)
-            and messages.MetricsOffered not in self._persistent_messages
-            and averaging.generation <= self._generation
-            and (averaging.generation < self._generation or self.has_passed_step(averaging.step))
+            and averaging.generation == self._generation
+            and (self._offer is None or self.averaged_metrics is not None)
+            and self.has_passed_step(step := averaging.step)
         ):
             self._averaging = None
-            self._send_to_leader(messages.AveragingDeclined(averaging.number))
+            self._send_to_leader(
+                messages.AveragingDeclined(self._generation, step, self._is_rejoining(step))
+            )
         return super().poll(now)
+
+    def _is_rejoining(self, step: int) -> bool:
+        return self._first_step is not None and self._first_step >= step
 
     def _handle_leader_message(self, message: Message) -> None:
         match message:
@@ -50,6 +66,9 @@ class ScriptSession(SessionNode):
                 self.request_finish(message.step, message.reason)
             case messages.AveragingStarted():
                 self._averaging = message
-            case messages.MetricsAveraged() if message.number == self._offer_count:
-                self._persistent_messages.pop(messages.MetricsOffered, None)
-                self.averaged_metrics = message.values
+            case messages.MetricsAveraged() if self._offer:
+                if self._offer.offer_id in message.offer_ids:
+                    # A new leader gets the result before any later offer, which is inserted anew.
+                    self._persistent_messages.pop(messages.MetricsOffered, None)
+                    self._persistent_messages[messages.MetricsAveraged] = message
+                    self._means, self._averaging = dict(message.values), None
