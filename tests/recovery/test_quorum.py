@@ -4,12 +4,18 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from ltps.control.messages import Slot
+from ltps.checkpoint.records import GenerationRecord, Slot
 from ltps.coordinator import quorum
 from ltps.coordinator.catalog import Catalog
 from tests.recovery.quorum_model import Bounds, InvariantError, Model
 
 STORE_IDS = st.sets(st.sampled_from("abcdefgh"))
+
+
+def create_record(voter_sets):
+    return GenerationRecord(
+        history_id="", generation=1, voter_sets=voter_sets, base_generation=1, base=None
+    )
 
 
 def create_voters(store_ids) -> quorum.Voters:
@@ -19,7 +25,7 @@ def create_voters(store_ids) -> quorum.Voters:
 @given(STORE_IDS, STORE_IDS, STORE_IDS)
 def test_every_read_set_meets_every_quorum(voters, readers, writers):
     voter_sets = [create_voters(voters)]
-    is_read = quorum.intersects_every_quorum(voter_sets, readers)
+    is_read = create_record(voter_sets).intersects_every_quorum(readers)
     assert not (is_read and quorum.has_quorum(voter_sets, writers)) or voters & readers & writers
 
 
@@ -34,7 +40,7 @@ def test_active_stores_are_a_majority_of_the_next_voters(previous, active):
 @pytest.mark.parametrize("voter_sets", [[], [{}], [create_voters("a"), {}]])
 def test_empty_voter_sets_are_no_quorum(voter_sets):
     assert not quorum.has_quorum(voter_sets, {"a"})
-    assert not quorum.intersects_every_quorum(voter_sets, {"a"})
+    assert not create_record(voter_sets).intersects_every_quorum({"a"})
 
 
 VOTER_CHANGE = Bounds(voter_count=2, voter_change_count=1, leader_count=0)
@@ -60,7 +66,12 @@ def test_no_reachable_state_loses_a_saved_checkpoint(bounds, action):
     ("bounds", "owner", "name", "replacement"),
     [
         (Bounds(), quorum, "has_quorum", lambda voter_sets, store_ids: bool(store_ids)),
-        (Bounds(2, 2, erasure_count=2), quorum, "intersects_every_quorum", lambda *_: True),
+        (
+            Bounds(2, 2, erasure_count=2),
+            GenerationRecord,
+            "intersects_every_quorum",
+            lambda *_: True,
+        ),
         (IMPORT, Catalog, "_must_replace_metadata", lambda *_: False),
         (IMPORT, Catalog, "_reserve_generation", lambda catalog: catalog.generation + 1),
     ],

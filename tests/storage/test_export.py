@@ -16,10 +16,10 @@ from ltps.checkpoint.file_system import LocalFileSystem
 from ltps.checkpoint.format import (
     CheckpointError,
     CheckpointId,
-    GenerationBase,
     UnsupportedFormatError,
 )
 from ltps.checkpoint.parts import load_shard_part
+from ltps.checkpoint.records import GenerationRecord, RunRecord, Slot
 from ltps.checkpoint.store import CheckpointStore
 from ltps.exchange.assignment import WorkerState
 from ltps.tensors.layout import Layout
@@ -119,18 +119,48 @@ def test_corrupt_manifests_do_not_select_an_older_checkpoint(tmp_path, stores):
 def test_minority_of_stores_does_not_select_an_older_checkpoint(stores):
     for store in stores[:2]:
         store.get_part_path(NEWEST_ID, "workers").with_name("manifest.json").unlink()
+    with pytest.raises(CheckpointError, match=r"only 2 of 5 stores.* step 9"):
+        find_newest_checkpoint(store.directory for store in stores[:2])
+
+
+def grant_generation(stores, base, history_id="", **fields):
+    voters = {store.store_id: Slot("host", "server", index) for index, store in enumerate(stores)}
+    record = GenerationRecord(
+        history_id=history_id,
+        generation=2,
+        voter_sets=[voters],
+        base_generation=2,
+        base=base,
+        **fields,
+    )
+    for store in stores:
+        store.grant_generation(2, msgspec.json.encode(record))
+
+
+def test_minority_without_a_trace_of_later_checkpoints_is_refused(stores):
+    grant_generation(stores, NEWEST_ID)
     with pytest.raises(CheckpointError, match=r"only 2 of 5 stores.* step 10"):
         find_newest_checkpoint(store.directory for store in stores[:2])
+    checkpoint = find_newest_checkpoint(store.directory for store in stores[:3])
+    assert checkpoint.manifest.checkpoint_id == NEWEST_ID
+
+
+def test_stores_of_a_discarded_run_are_ignored(tmp_path, stores):
+    manifest = stores[0].list_manifests()[0]
+    manifest = msgspec.structs.replace(manifest, history_id="old", checkpoint_id=CheckpointId(7, 9))
+    CheckpointStore(LocalFileSystem(), tmp_path / "old-run").write_manifest(manifest, 7)
+    grant_generation(stores, NEWEST_ID, run=RunRecord(discarded_history_ids=["old"]))
+    assert_exports_newest(tmp_path)
 
 
 def test_checkpoint_that_a_later_generation_abandoned_is_ignored(tmp_path, stores):
     save_checkpoint(tmp_path, create_states(5), 11)
-    stores[3].grant_generation(2, msgspec.json.encode(GenerationBase(2, NEWEST_ID)))
+    grant_generation(stores[3:4], NEWEST_ID)
     assert_exports_newest(tmp_path)
 
 
 def test_checkpoint_older_than_the_restored_one_is_not_selected(tmp_path, stores):
-    stores[3].grant_generation(2, msgspec.json.encode(GenerationBase(2, CheckpointId(1, 11))))
+    grant_generation(stores[3:4], CheckpointId(1, 11))
     with pytest.raises(CheckpointError, match=r"step 11 .* missing"):
         find_newest_checkpoint([tmp_path])
 

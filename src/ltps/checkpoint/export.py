@@ -18,13 +18,13 @@ from ltps.checkpoint.format import (
     CheckpointError,
     CheckpointId,
     CorruptDataError,
-    GenerationBase,
     Manifest,
     get_shard_part_name,
 )
 from ltps.checkpoint.mapped_checkpoint import MappedCheckpoint
 from ltps.checkpoint.parts import decode_buffers, decode_workers_part
-from ltps.checkpoint.store import CHECKPOINTS_DIRECTORY, StoreReader
+from ltps.checkpoint.records import GenerationRecord
+from ltps.checkpoint.store import CHECKPOINTS_DIRECTORY, GRANT_FILE, StoreReader
 from ltps.checkpoint.tensor_stream import LazyTensor
 from ltps.exchange.assignment import WorkerState
 from ltps.tensors.layout import Layout, Values
@@ -34,6 +34,9 @@ from ltps.tensors.shard_state import PARAMETERS, get_parameter_rows
 
 BEST_DIRECTORY_PREFIX = "best-step-"
 """Of the copy of the best checkpoint, which is not one of the stores of its output directory."""
+OUTDATED_STORE_NAME = "outdated-checkpoint"
+"""Of a collected checkpoint after its run has saved a newer one."""
+_OMITTED_PREFIXES = (BEST_DIRECTORY_PREFIX, OUTDATED_STORE_NAME)
 _THREAD_COUNT = 4
 _WINDOW_SIZE = 16 << 20
 _VALUE_SIZE = 4
@@ -47,6 +50,40 @@ class NoCheckpointError(CheckpointError):
 class SavedCheckpoint:
     manifest: Manifest
     stores: list[StoreReader]
+    record: GenerationRecord | None = None
+
+    def describe_missing_stores(self) -> str | None:
+        """Return why other stores may hold a newer checkpoint, or None if they cannot."""
+        checkpoint_id, record = self.manifest.checkpoint_id, self.record
+        if record and record.voter_sets:
+            if self.has_quorum() or any(map(self._is_copy, self.stores)):
+                return None
+            voters = set().union(*record.voter_sets)
+            found_count, store_count = len(voters & self._read_store_ids()), len(voters)
+        else:
+            # Without a record, only the parts of a later checkpoint show that the run went on.
+            found_count = len(self.stores)
+            store_count = len(set().union(*self.manifest.replicas.values()))
+            started_id = max(key for store in self.stores for key in store.list_checkpoints())
+            if started_id <= checkpoint_id or 2 * found_count >= store_count:
+                return None
+        return (
+            f"found only {found_count} of {store_count} stores, and the others may have saved a "
+            f"later checkpoint than {checkpoint_id}; use the output directory of a host that ran "
+            "a coordinator, or copy at least half of the stores into one directory"
+        )
+
+    def has_quorum(self) -> bool:
+        """A saved manifest is on a majority of the stores, so half of them cannot all lack it."""
+        return bool(self.record and self.record.intersects_every_quorum(self._read_store_ids()))
+
+    def _read_store_ids(self) -> set[str]:
+        return {store_id for store in self.stores if (store_id := store.read_store_id())}
+
+    def _is_copy(self, store: StoreReader) -> bool:
+        """Return whether a launcher downloaded this checkpoint into `store` as the newest one."""
+        record, parts = store.read_record(), store.list_parts().get(self.manifest.checkpoint_id, ())
+        return not (record and record.voter_sets) and set(parts) == set(self.manifest.parts)
 
     def find_part(self, part: str) -> Path:
         """Return a replica of `part` that matches the manifest's checksum."""
@@ -77,8 +114,11 @@ def find_stores(directories: Iterable[Path]) -> list[StoreReader]:
     store_directories = set()
     for directory in directories:
         for parent, children, _ in os.walk(directory):
-            children[:] = [name for name in children if not name.startswith(BEST_DIRECTORY_PREFIX)]
-            if any(Path(parent, CHECKPOINTS_DIRECTORY).glob("generation-*-step-*")):
+            children[:] = [name for name in children if not name.startswith(_OMITTED_PREFIXES)]
+            if CHECKPOINTS_DIRECTORY in children and (
+                Path(parent, GRANT_FILE).exists()
+                or any(Path(parent, CHECKPOINTS_DIRECTORY).glob("generation-*-step-*"))
+            ):
                 store_directories.add(Path(parent).resolve())
                 children.remove(CHECKPOINTS_DIRECTORY)
     return [StoreReader(LocalFileSystem(), path) for path in sorted(store_directories)]
@@ -86,21 +126,23 @@ def find_stores(directories: Iterable[Path]) -> list[StoreReader]:
 
 def find_newest_checkpoint(directories: Iterable[Path]) -> SavedCheckpoint:
     """Raises CheckpointError, instead of returning an older checkpoint, if a newer may be saved."""
+    checkpoint = find_newest_local_checkpoint(directories)
+    if problem := checkpoint.describe_missing_stores():
+        raise CheckpointError(problem)
+    return checkpoint
+
+
+def find_newest_local_checkpoint(directories: Iterable[Path]) -> SavedCheckpoint:
+    """Like `find_newest_checkpoint`, but stores outside `directories` may have a newer one."""
     directories = list(directories)
-    stores = find_stores(directories)
-    bases = [GenerationBase(0, None), *(store.read_base() for store in stores)]
-    restored = max(bases, key=lambda base: base.base_generation)
-    manifests: dict[CheckpointId, Manifest | None] = {restored.base: None} if restored.base else {}
-    history_directories: dict[str, Path] = {}
+    stores, record = select_run(find_stores(directories))
+    manifests: dict[CheckpointId, Manifest | None] = {}
+    if record and record.base:
+        manifests[record.base] = None
     for store in stores:
         for checkpoint_id, manifest in store.read_manifests().items():
-            if manifest:
-                history_directories[manifest.history_id] = store.directory
-            if not restored.is_abandoned(checkpoint_id):
+            if not (record and record.is_abandoned(checkpoint_id)):
                 manifests[checkpoint_id] = manifest or manifests.get(checkpoint_id)
-    if len(history_directories) > 1:
-        first, second, *_ = history_directories.values()
-        raise CheckpointError(f"{first} and {second} hold checkpoints of different training runs")
     if not manifests:
         raise NoCheckpointError(f"no saved checkpoint in {', '.join(map(str, directories))}")
     newest_id = max(manifests)
@@ -108,15 +150,26 @@ def find_newest_checkpoint(directories: Iterable[Path]) -> SavedCheckpoint:
         raise CorruptDataError(
             f"every manifest of the checkpoint at {newest_id} is corrupt or missing"
         )
-    # A saved manifest is on a majority of the stores, so half of them cannot all lack it.
-    store_count = len(set().union(*manifest.replicas.values()))
-    started_id = max(started for store in stores for started in store.list_checkpoints())
-    if started_id > newest_id and 2 * len(stores) < store_count:
-        raise CheckpointError(
-            f"found only {len(stores)} of {store_count} stores, and the others may have saved "
-            f"the checkpoint at {started_id}"
-        )
-    return SavedCheckpoint(manifest, stores)
+    return SavedCheckpoint(manifest, stores, record)
+
+
+def select_run(stores: list[StoreReader]) -> tuple[list[StoreReader], GenerationRecord | None]:
+    """Omit the stores of discarded runs. Return the others, and their run's newest record."""
+    records = [record for store in stores if (record := store.read_record())]
+    discarded_ids = {key for record in records for key in record.run.discarded_history_ids}
+    history_directories: dict[str, Path] = {}
+    selected = []
+    for store in stores:
+        history_ids = {manifest.history_id for manifest in store.list_manifests()}
+        if discarded_ids.isdisjoint(history_ids):
+            selected.append(store)
+            history_directories |= dict.fromkeys(history_ids, store.directory)
+    if len(history_directories) > 1:
+        first, second, *_ = history_directories.values()
+        raise CheckpointError(f"{first} and {second} hold checkpoints of different training runs")
+    records = [record for record in records if record.history_id not in discarded_ids]
+    records = [record for record in records if record.history_id in history_directories] or records
+    return selected, max(records, key=GenerationRecord.get_order, default=None)
 
 
 def export_checkpoint(checkpoint: SavedCheckpoint, output_path: Path) -> None:
@@ -141,6 +194,9 @@ def export_checkpoint(checkpoint: SavedCheckpoint, output_path: Path) -> None:
         entries, key=lambda key: -entries[key].size / (math.prod(entries[key].shape) or 1)
     )
     metadata = {"format": "pt", "step": str(manifest.checkpoint_id.step)}
+    metadata["run_id"] = manifest.history_id
+    if parent := manifest.parent:
+        metadata |= {"parent_run_id": parent.history_id, "parent_step": str(parent.step)}
     encoded_header = encode_header({name: entries[name] for name in order}, metadata)
     header = read_header(io.BytesIO(encoded_header).read)
 

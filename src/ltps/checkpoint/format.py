@@ -43,6 +43,13 @@ class PartInfo(msgspec.Struct, frozen=True):
     """SHA-256 of the file, in hexadecimal."""
 
 
+class ParentRun(msgspec.Struct, frozen=True):
+    """The checkpoint from which a run took its initial values."""
+
+    history_id: str
+    step: int
+
+
 class Manifest(msgspec.Struct, frozen=True):
     checkpoint_id: CheckpointId
     model: ModelSpec
@@ -55,25 +62,13 @@ class Manifest(msgspec.Struct, frozen=True):
     """Whether the job finished at this checkpoint."""
     history_id: str = ""
     """Shared by all checkpoints that descend from one start from initial values."""
+    parent: ParentRun | None = None
 
     def __post_init__(self) -> None:
         if set(self.parts) != set(get_part_names(self.shard_count)):
             raise ValueError(
                 f"parts {sorted(self.parts)} do not match shard_count={self.shard_count}"
             )
-
-
-class GenerationBase(msgspec.Struct, frozen=True):
-    """The fields of a store's grant data that name the checkpoint which a generation restored."""
-
-    base_generation: int
-    base: CheckpointId | None
-    """None for initial values."""
-
-    def is_abandoned(self, checkpoint_id: CheckpointId) -> bool:
-        """Return whether `base_generation` skipped the checkpoint, which was thus never saved."""
-        is_after_base = self.base is None or checkpoint_id > self.base
-        return is_after_base and checkpoint_id.generation < self.base_generation
 
 
 class _Record(msgspec.Struct):

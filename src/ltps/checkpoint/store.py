@@ -3,7 +3,7 @@
 Invariants:
 - A file appears under its final name only when it is complete and synced.
 - A write method returns only after the file and its directory entries are durable.
-- The granted generation never decreases. A store that lost its grant gets a new store id.
+- The granted generation never decreases within a run. A store that lost its grant gets a new id.
 
 Methods block and are not thread-safe. A failing or full disk raises OSError.
 """
@@ -23,17 +23,17 @@ from ltps.checkpoint.format import (
     CheckpointError,
     CheckpointId,
     CorruptDataError,
-    GenerationBase,
     Manifest,
     PartInfo,
     decode_record,
     encode_record,
 )
+from ltps.checkpoint.records import GenerationRecord, decode_grant_data
 
 CHECKPOINTS_DIRECTORY = "checkpoints"
 PIECE_SIZE = 1 << 20
 
-_GRANT_FILE = "store.json"
+GRANT_FILE = "store.json"
 _MANIFEST_FILE = "manifest.json"
 _PART_SUFFIX = ".safetensors"
 _TEMPORARY_SUFFIX = ".tmp"
@@ -140,11 +140,11 @@ class StoreReader:
         """Return the intact manifests, oldest first."""
         return [manifest for manifest in self.read_manifests().values() if manifest is not None]
 
-    def read_base(self) -> GenerationBase:
-        grant = self._read_grant()
-        if grant is None or not grant.data:
-            return GenerationBase(0, None)
-        return msgspec.json.decode(grant.data, type=GenerationBase)
+    def read_store_id(self) -> str | None:
+        return grant.store_id if (grant := self._read_grant()) else None
+
+    def read_record(self) -> GenerationRecord | None:
+        return decode_grant_data(grant.data) if (grant := self._read_grant()) else None
 
     def get_part_size(self, checkpoint_id: CheckpointId, part: str) -> int:
         return self._file_system.get_size(self.get_part_path(checkpoint_id, part))
@@ -191,7 +191,7 @@ class StoreReader:
 
     def _read_grant(self) -> _Grant | None:
         try:
-            return decode_record(self._read_file(self.directory / _GRANT_FILE), _Grant)
+            return decode_record(self._read_file(self.directory / GRANT_FILE), _Grant)
         except (OSError, CorruptDataError):
             return None
 
@@ -231,7 +231,7 @@ class CheckpointStore(StoreReader):
         return self._grant.generation == 0
 
     def grant_generation(self, generation: int, data: bytes = b"") -> None:
-        """Persist `generation` with `data`: empty, or JSON with the fields of GenerationBase.
+        """Persist `generation` with `data`: empty, or a GenerationRecord as JSON.
 
         Repeating the granted generation replaces `data`.
         """
@@ -260,6 +260,12 @@ class CheckpointStore(StoreReader):
             if checkpoint_id < older_than and checkpoint_id not in retained:
                 self._remove_checkpoint(checkpoint_id)
 
+    def erase_run(self) -> None:
+        """Remove all checkpoints and the grant. The store keeps its id."""
+        for checkpoint_id in self.list_checkpoints():
+            self._remove_checkpoint(checkpoint_id)
+        self._write_grant(_Grant(self.store_id))
+
     def _remove_checkpoint(self, checkpoint_id: CheckpointId) -> None:
         directory = self._get_directory(checkpoint_id)
         # The manifest is removed first, so that a crash leaves no manifest without its parts.
@@ -281,7 +287,7 @@ class CheckpointStore(StoreReader):
                 self._file_system.sync_directory(directory)
 
     def _write_grant(self, grant: _Grant) -> None:
-        self._write_file(self.directory / _GRANT_FILE, [encode_record(grant)])
+        self._write_file(self.directory / GRANT_FILE, [encode_record(grant)])
         self._grant = grant
 
     def _repair_grant(self) -> None:

@@ -1,27 +1,20 @@
 """The messages of the control plane. docs/recovery.md describes the exchanges."""
 
-from typing import Any, Literal, NamedTuple
+from typing import Any, Literal
 
 import msgspec
 
-from ltps.checkpoint.format import CheckpointId, GenerationBase, Manifest, PartInfo
+from ltps.checkpoint.format import CheckpointId, Manifest, PartInfo
+from ltps.checkpoint.records import GenerationRecord, Slot
 from ltps.checkpoint.replication import PartLocation
 from ltps.config.schema import DataScope, JobConfig
 from ltps.exchange.assignment import Outcome, WorkerState
-from ltps.link.interfaces import Message, Peer, PeerId, Role
+from ltps.link.interfaces import Message, Peer, PeerId
 from ltps.tensors.model import ModelSpec
 
 SlowCause = Literal["cpu", "link", "disk"]
 Exclusion = Literal["drain", SlowCause]
 """Why a server gets no work."""
-
-
-class Slot(NamedTuple):
-    """Identifies a supervised process across its restarts."""
-
-    host_id: str
-    role: Role
-    local_index: int
 
 
 class Placement(msgspec.Struct, frozen=True):
@@ -55,25 +48,6 @@ class PeerDelta(msgspec.Struct, frozen=True):
     """Incarnations that are fenced permanently."""
 
 
-class GenerationRecord(GenerationBase, frozen=True, kw_only=True):
-    """What a store persists when it grants a generation; part of the on-disk format."""
-
-    history_id: str
-    """Shared by all generations that descend from one start from initial values."""
-    generation: int
-    voter_sets: list[dict[str, Slot]]
-    """Slots by store id. A quorum is a majority of each set; a voter change has several sets."""
-    revision: int = 0
-    """Counts the voter changes within the generation."""
-    proposer: str = ""
-    """The coordinator of that change. It orders the records of two leaders with one revision."""
-
-    def get_order(self) -> tuple[int, int, str, int, int]:
-        """Return a key by which a grant precedes its completion, and that the next grant."""
-        set_count = len(self.voter_sets)
-        return self.generation, self.revision, self.proposer, self.base_generation, -set_count
-
-
 class StoreReport(msgspec.Struct, frozen=True):
     store_id: str
     record: GenerationRecord | None
@@ -85,6 +59,9 @@ class StoreReport(msgspec.Struct, frozen=True):
     error: str | None = None
     is_readable: bool = True
     """If so, the other fields are valid, and `error` is that of a write."""
+
+    def get_history_ids(self) -> set[str]:
+        return {item.history_id for item in (self.record, *self.manifests) if item}
 
 
 class ServerStatus(msgspec.Struct, frozen=True):
@@ -236,6 +213,8 @@ class ModelDeclared(Message, frozen=True):
 class Retention(msgspec.Struct, frozen=True):
     keep: list[CheckpointId]
     older_than: CheckpointId
+    pinned: list[CheckpointId]
+    """Kept as well, without counting toward `checkpoint.retention_count`."""
 
 
 class UpdateStores(Message, frozen=True):
@@ -363,6 +342,20 @@ class CheckpointLocated(Message, frozen=True):
     number: int
     manifest: Manifest | None
     locations: list[PartLocation]
+    record: GenerationRecord | None = None
+
+
+# Runs.
+
+
+class RestartExpected(Message, frozen=True):
+    """The sending launcher has `--restart`."""
+
+
+class RunAnnounced(Message, frozen=True):
+    """Tells a launcher whether its directories hold the logs of a discarded run."""
+
+    restart_id: str | None
 
 
 # The end of a job.
@@ -387,3 +380,6 @@ class EndJob(Message, frozen=True):
 
 class EndAcknowledged(Message, frozen=True):
     """The sender no longer needs any other node."""
+
+    has_exported: bool = False
+    """Whether the sender has written the final model."""

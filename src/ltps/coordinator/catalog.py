@@ -13,13 +13,15 @@ tests/recovery/quorum_model.py checks them exhaustively, given that one leader a
 import contextlib
 import itertools
 from dataclasses import dataclass
+from typing import Any
 
 import msgspec
 
 from ltps.checkpoint.format import CheckpointId, Manifest
+from ltps.checkpoint.records import GenerationRecord, RunRecord, Slot, Voters
 from ltps.control import messages
 from ltps.control.clock import ActiveClock
-from ltps.control.messages import GenerationRecord, StoreReport
+from ltps.control.messages import StoreReport
 from ltps.coordinator import quorum
 from ltps.coordinator.errors import (
     JobError,
@@ -70,6 +72,12 @@ class Catalog:
         self._manifests = {self.saved.checkpoint_id: self.saved} if self.saved else {}
         self.history_id = self.saved.history_id if self.saved else None
         """Fixed by the first manifest or grant."""
+        self.is_restart_pending = False
+        """If set, stores of different runs are no error, since `discard_runs` may follow."""
+        self._discarded_ids = set(self.record.run.discarded_history_ids if self.record else ())
+        self.pinned_ids: frozenset[CheckpointId] = frozenset()
+        """Saved checkpoints that this leader retains, besides the newest ones and the best."""
+        self._run_changes: dict[str, Any] = {}
         self._retention: messages.Retention | None = None
         self._requests: dict[Member, _Request] = {}
         self._request_numbers = itertools.count()
@@ -80,6 +88,25 @@ class Catalog:
         newest = max(filter(self._is_valid, self._manifests), default=None)
         return None if newest is None else self._manifests[newest]
 
+    @property
+    def run(self) -> RunRecord:
+        """The run's record, with this leader's changes."""
+        run = self.record.run if self.record else RunRecord()
+        return msgspec.structs.replace(run, **self._run_changes)
+
+    @property
+    def is_run_committed(self) -> bool:
+        return self.is_committed and self.record is not None and self.record.run == self.run
+
+    @property
+    def has_base(self) -> bool:
+        """Whether the grant of the newest generation is complete."""
+        return self.record is not None and self.record.base_generation == self.generation
+
+    def update_run(self, **changes: Any) -> None:
+        """Set fields of `run`. The next grant or `replicate_state` writes them."""
+        self._run_changes = self._run_changes | changes
+
     def add_manifest(self, manifest: Manifest) -> None:
         if self.saved is None or manifest.checkpoint_id >= self.saved.checkpoint_id:
             self._manifests.setdefault(manifest.checkpoint_id, manifest)
@@ -88,16 +115,30 @@ class Catalog:
     def merge_reports(self, servers: list[Member]) -> None:
         for member in servers:
             for report in member.stores:
+                if report.record:
+                    self._discarded_ids.update(report.record.run.discarded_history_ids)
+        if self._discarded_ids:
+            self._forget_discarded_runs(servers)
+        for member in servers:
+            for report in member.stores:
                 for manifest in report.manifests:
-                    self._check_history(member, manifest)
-                    self.add_manifest(manifest)
+                    if self._accept_history(member, manifest):
+                        self.add_manifest(manifest)
                 if report.record:
                     self._merge_record(report.record)
+
+    def discard_runs(self, servers: list[Member], restart_id: str) -> None:
+        """Make the next grant begin a new run, and erase every known one."""
+        reports = [report for member in servers for report in member.stores]
+        self._discarded_ids.update(*(report.get_history_ids() for report in reports))
+        self._discarded_ids.update(self._get_history_ids())
+        self._forget_discarded_runs(servers)
+        self.update_run(restart_id=restart_id, discarded_history_ids=sorted(self._discarded_ids))
 
     def discard_checkpoints(self, older_than: CheckpointId) -> None:
         """Prune unsaved checkpoints. No leader may have proposed a manifest for any of them."""
         if self._retention and self._retention.older_than < older_than:
-            self._retention = messages.Retention(self._retention.keep, older_than)
+            self._retention = msgspec.structs.replace(self._retention, older_than=older_than)
 
     def count_voters(self, servers: list[Member]) -> quorum.VoterCount:
         present = {report.store_id: member.slot for member in servers for report in member.stores}
@@ -138,7 +179,7 @@ class Catalog:
             is_known = not corrupt and all(report.is_readable for report in reports)
         else:
             is_known = (self.record.base is None or self.record.base <= newest_id) and (
-                self.has_committed or quorum.intersects_every_quorum(self.record.voter_sets, intact)
+                self.has_committed or self.record.intersects_every_quorum(intact)
             )
         if not is_known:
             reason = (
@@ -164,6 +205,7 @@ class Catalog:
             voter_sets=_plan_voter_sets(voter_count, servers),
             base_generation=previous.base_generation if previous else 0,
             base=previous.base if previous else None,
+            run=self.run,
         )
         self._propose_record(record, servers)
         return record
@@ -183,7 +225,7 @@ class Catalog:
     def update_voters(self, servers: list[Member], candidates: list[Member]) -> None:
         """Make the stores of `candidates` the voters, by a grant within the running generation."""
         record = self.record
-        if record is None or record.base_generation != self.generation:
+        if record is None or not self.has_base:
             return
         if record is self._grant:
             if self.is_replicated(servers, None):
@@ -196,12 +238,7 @@ class Catalog:
                 return
             with contextlib.suppress(RecoveryBlockedError, JobError):
                 self.check_quorum(servers)
-                self._grant = msgspec.structs.replace(
-                    record,
-                    voter_sets=voter_sets,
-                    revision=record.revision + 1,
-                    proposer=self._proposer,
-                )
+                self._grant = self._revise_record(record, voter_sets=voter_sets)
                 self._grant_time = self._clock.now
                 self._propose_record(self._grant, servers)
 
@@ -242,6 +279,8 @@ class Catalog:
         self.is_committed = is_recorded and (self.is_committed or is_flushed)
         if self.is_committed:
             self._commit_manifest(record, manifest, servers)
+            if self.has_base and record is not self._grant and record.run != self.run:
+                self._propose_record(self._revise_record(record, run=self.run), servers)
         self.update_stores(servers)
 
     def update_stores(self, servers: list[Member]) -> None:
@@ -269,6 +308,11 @@ class Catalog:
         if self._leadership.error:
             errors.append(f"the metadata store: {self._leadership.error}")
         return f" ({format_names(errors)})" if errors else ""
+
+    def _revise_record(self, record: GenerationRecord, **changes: Any) -> GenerationRecord:
+        return msgspec.structs.replace(
+            record, revision=record.revision + 1, proposer=self._proposer, **changes
+        )
 
     def _propose_record(self, record: GenerationRecord, servers: list[Member]) -> None:
         """Write `record` to all stores. If its generation is new, each store grants it once."""
@@ -308,14 +352,18 @@ class Catalog:
         self._manifests = {manifest.checkpoint_id: manifest} if manifest else {}
         newest, previous = list(self._manifests), self._retention
         limit = max([CheckpointId(record.generation, 0), *newest])
+        best_ids = {run.best.manifest.checkpoint_id for run in (record.run, self.run) if run.best}
+        pinned = sorted(self.pinned_ids | best_ids)
         if previous and previous.older_than >= limit and previous.keep[-1:] == newest:
+            self._retention = msgspec.structs.replace(previous, pinned=pinned)
             return
         reported = {
             key for member in servers for item in member.stores for key in item.manifest_ids
         }
         known = previous.keep if previous else sorted(reported)
         older = [key for key in known if manifest and key < manifest.checkpoint_id]
-        self._retention = messages.Retention([*older, *newest][-self._retention_count :], limit)
+        keep = [*older, *newest][-self._retention_count :]
+        self._retention = messages.Retention(keep, limit, pinned)
 
     def _has_imported_copy(self, servers: list[Member]) -> bool:
         """Return whether a new launch without its voters has a copy of the saved checkpoint."""
@@ -359,18 +407,41 @@ class Catalog:
         self._requests[member] = _Request(update)
         self._membership.send_message(member, update)
 
-    def _check_history(self, member: Member, manifest: Manifest) -> None:
+    def _get_history_ids(self) -> set[str]:
+        return {item.history_id for item in (self.record, *self._manifests.values()) if item}
+
+    def _forget_discarded_runs(self, servers: list[Member]) -> None:
+        """Treat their stores as empty, which they are after the next update."""
+        if self._get_history_ids() & self._discarded_ids:
+            self.record = self.saved = self.history_id = None
+            self.generation = self._inherited_generation = 0
+            self._manifests, self._run_changes = {}, {}
+            metadata = self._leadership.metadata
+            self._leadership.metadata = msgspec.structs.replace(metadata, reserved_generation=0)
+        for member in servers:
+            member.stores = [
+                StoreReport(report.store_id, None, [], [], [], [], report.error)
+                if report.get_history_ids() & self._discarded_ids
+                else report
+                for report in member.stores
+            ]
+
+    def _accept_history(self, member: Member, manifest: Manifest) -> bool:
         if self.history_id not in (None, manifest.history_id):
+            if self.is_restart_pending:
+                return False
             raise JobError(
                 ExitCode.INVALID_INPUT,
                 f"the stores hold checkpoints of different training runs: {member.peer.name} on "
                 f"host {member.slot.host_id} has {manifest.checkpoint_id} of run "
                 f"{manifest.history_id}, but the coordinator or another store has run "
-                f"{self.history_id}; move away the data directories of one of them",
+                f"{self.history_id}; move away the data directories of one of them, or pass "
+                "--restart to discard both",
             )
         self.history_id = manifest.history_id
         if self.record and self.record.history_id != manifest.history_id:
             self.record = None
+        return True
 
     def _merge_record(self, record: GenerationRecord) -> None:
         self.generation = max(self.generation, record.generation)
@@ -379,13 +450,13 @@ class Catalog:
         ):
             self.record = record
 
-    def _get_slot_name(self, slot: messages.Slot) -> str:
+    def _get_slot_name(self, slot: Slot) -> str:
         index = self._membership.indexes.find_index(slot)
         name = "a server" if index is None else f"server:{index}"
         return f"{name} on host {slot.host_id}"
 
 
-def _plan_voter_sets(voter_count: quorum.VoterCount, servers: list[Member]) -> list[quorum.Voters]:
+def _plan_voter_sets(voter_count: quorum.VoterCount, servers: list[Member]) -> list[Voters]:
     """Return the current voter sets, followed by the one that the stores of `servers` form."""
     active = {store_id: member.slot for store_id, member in get_active_stores(servers).items()}
     voters = quorum.choose_voters(voter_count, active)

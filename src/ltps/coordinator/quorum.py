@@ -3,21 +3,12 @@
 from collections.abc import Collection
 from dataclasses import dataclass
 
-from ltps.control.messages import Slot
-
-Voters = dict[str, Slot]
-"""Slots by store id."""
+from ltps.checkpoint.records import Voters
 
 
 def has_quorum(voter_sets: list[Voters], store_ids: Collection[str]) -> bool:
     return bool(voter_sets) and all(
         2 * _count_voters(voters, store_ids) > len(voters) for voters in voter_sets
-    )
-
-
-def intersects_every_quorum(voter_sets: list[Voters], store_ids: Collection[str]) -> bool:
-    return bool(voter_sets) and all(
-        2 * _count_voters(voters, store_ids) >= len(voters) > 0 for voters in voter_sets
     )
 
 

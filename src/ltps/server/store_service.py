@@ -10,6 +10,7 @@ import msgspec
 from ltps.checkpoint.file_system import Buffer
 from ltps.checkpoint.format import CheckpointError, CheckpointId, PartInfo, compute_checksum
 from ltps.checkpoint.parts import NonFiniteStateError
+from ltps.checkpoint.records import decode_grant_data
 from ltps.checkpoint.replication import (
     RANGE_SIZE,
     STORAGE_ERRORS,
@@ -197,29 +198,26 @@ class StoreService:
 
 
 def apply_store_update(store: CheckpointStore, update: messages.UpdateStores) -> None:
-    generation = update.record.generation
+    generation, discarded_ids = update.record.generation, update.record.run.discarded_history_ids
+    if discarded_ids and read_store_report(store).get_history_ids().intersection(discarded_ids):
+        store.erase_run()
     if generation < store.granted_generation + update.is_grant:
         raise StaleGenerationError(
             f"generation {generation} is refused: {store.granted_generation} is already granted"
         )
-    record = _decode_record(store)
+    record = decode_grant_data(store.grant_data)
     if record and record.get_order() > update.record.get_order():
         raise StaleGenerationError(f"a newer record of generation {generation} is already stored")
     # Pruning comes first, so that a full disk regains the space for the writes below.
-    if update.retention:
+    if retention := update.retention:
         with contextlib.suppress(OSError):
-            store.prune_checkpoints(update.retention.keep, update.retention.older_than)
+            store.prune_checkpoints(retention.keep + retention.pinned, retention.older_than)
     # The manifest precedes the grant: an empty store must catch up before it becomes a voter.
     if update.manifest and not store.read_manifests().get(update.manifest.checkpoint_id):
         store.write_manifest(update.manifest, generation)
     data = msgspec.json.encode(update.record)
     if data != store.grant_data:
         store.grant_generation(generation, data)
-
-
-def _decode_record(store: CheckpointStore) -> messages.GenerationRecord | None:
-    data = store.grant_data
-    return msgspec.json.decode(data, type=messages.GenerationRecord) if data else None
 
 
 def read_store_report(
@@ -235,7 +233,7 @@ def read_store_report(
     unknown = [item for item in intact if known_id is None or item.checkpoint_id > known_id]
     return messages.StoreReport(
         store_id=store.store_id,
-        record=_decode_record(store),
+        record=decode_grant_data(store.grant_data),
         manifest_ids=[manifest.checkpoint_id for manifest in intact],
         corrupt_manifest_ids=[key for key, manifest in manifests.items() if manifest is None],
         manifests=unknown[-_MAX_REPORTED_MANIFEST_COUNT:],
