@@ -198,6 +198,7 @@ def summarize_records(records: Iterable[dict]) -> JobSummary:
     summary = JobSummary()
     for record in records:
         summary.observe(record)
+    summary.count_slow_steps()
     return summary
 
 

@@ -4,6 +4,9 @@ import msgspec
 import numpy as np
 import pytest
 
+from ltps.analysis import verdict
+from ltps.analysis.degraded_links import DegradedLink
+from ltps.analysis.report import build_report
 from ltps.analysis.summary import JobSummary
 from ltps.exchange.worker_gradient import Gradient
 from ltps.link.transport.faults_file import FaultRule
@@ -81,3 +84,20 @@ def test_report_counts_what_a_killed_process_had_pending(target):
     assert bool(expected) == bool(target)
     counts = summarize_records(result.records).count_discarded_blocks()
     assert counts.get("lost_process", 0) == expected
+
+
+def test_discarded_and_applied_shares_add_up_after_a_rollback(monkeypatch):
+    """What was pending at the rollback is recomputed; what missed the checkpoint is discarded."""
+    result = run_job({"checkpoint.interval_s": 1}, [SERVER_KILL], weight_row_count=600)
+    summary = summarize_records(result.records)
+    summary.degraded_links["link"] = DegradedLink("site:a", "server:0", 0, 0.3, max_duration_s=60)
+    report = build_report(summary, is_alive=False)
+    counts = report.discarded_block_counts
+    assert counts["rollback"] and counts["lost_process"] and counts["restore"]
+    lost_count = sum(counts.values()) - counts["rollback"] - counts["lost_process"]
+    assert report.gradient_discarded_fraction == lost_count / summary.computed_block_count
+    fraction = report.gradient_discarded_fraction
+    assert f"{fraction:.2%} of the gradient was never applied" in report.verdict.loss_effect
+    monkeypatch.setattr(verdict, "MAX_HARMLESS_DISCARDED_FRACTION", 1)
+    loss_effect = build_report(summary, is_alive=False).verdict.loss_effect
+    assert f"{1 - fraction:.2%} of the gradient was applied" in loss_effect

@@ -34,6 +34,8 @@ if TYPE_CHECKING:
 
 MAX_TASK_CPU_SHARE = 0.01
 """A periodic task runs less often when it would take more than this share of the time."""
+MAX_LOG_DELAY_S = 5.0
+"""By then, the logs of all hosts are expected to show whether a slow step contained a pause."""
 
 
 class JobMonitor:
@@ -88,6 +90,7 @@ class JobMonitor:
 
     def poll(self) -> None:
         self._observe_records(self._follower.iterate_records())
+        self._summary.count_slow_steps(time.time() - MAX_LOG_DELAY_S)
         self._report_changes()
         for name, min_interval_s, max_interval_s, task in (
             ("bias", 1.0, 60.0, self._update_findings),
@@ -105,6 +108,7 @@ class JobMonitor:
     def close(self) -> None:
         """Read the remaining events and print the final summary."""
         self._observe_records(self._follower.iterate_to_end())
+        self._summary.count_slow_steps()
         if self._live:
             self._live.stop()
         self._report_changes()

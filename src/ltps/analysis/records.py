@@ -7,13 +7,27 @@ from typing import Any
 import msgspec
 
 from ltps.config.loading import ConfigError
-from ltps.logs import control_events, exchange_events, link_events, table_events, training_events
+from ltps.logs import (
+    control_events,
+    exchange_events,
+    link_events,
+    script_events,
+    table_events,
+    training_events,
+)
 from ltps.logs.base import Event
 from ltps.logs.event_log import list_logs
 
 _EVENT_TYPES: dict[object, type[Event]] = {
     value.__struct_config__.tag: value
-    for module in (control_events, exchange_events, training_events, link_events, table_events)
+    for module in (
+        control_events,
+        exchange_events,
+        training_events,
+        link_events,
+        table_events,
+        script_events,
+    )
     for value in vars(module).values()
     if isinstance(value, type) and issubclass(value, Event)
 }

@@ -72,7 +72,9 @@ class JobReport(msgspec.Struct):
     skipped_batch_count: int
     gradient_retransmit_fraction: float
     gradient_discarded_fraction: float
+    """The share that the model lacks."""
     discarded_block_counts: dict[str, int]
+    """By reason. Includes the blocks of steps that were recomputed after a rollback."""
     duplicate_chunk_count: int
     refused_chunk_count: int
     inter_site_bytes_per_step: float
@@ -94,6 +96,8 @@ class JobReport(msgspec.Struct):
     recomputed_step_count: int
     lost_time_s: float
     """The cost of all incidents."""
+    validation_time_s: float
+    """In which a script paused its steps. It counts toward no step time and no deadline."""
     step_breakdown: StepBreakdown | None
     partition_batches: list[BatchCounts]
     site_batches: list[BatchCounts]
@@ -146,9 +150,7 @@ def build_report(
         gradient_retransmit_fraction=divide_or_zero(
             summary.retransmitted_chunk_count, summary.sent_chunk_count
         ),
-        gradient_discarded_fraction=divide_or_zero(
-            sum(summary.count_discarded_blocks().values()), summary.computed_block_count
-        ),
+        gradient_discarded_fraction=summary.compute_discarded_fraction(),
         discarded_block_counts=summary.count_discarded_blocks(),
         duplicate_chunk_count=summary.duplicate_chunk_count,
         refused_chunk_count=summary.refused_chunk_count,
@@ -179,6 +181,7 @@ def build_report(
         duration_s=end_time - (start_time or 0.0),
         recomputed_step_count=count_recomputed_steps(summary),
         lost_time_s=sum(incident.lost_time_s or 0 for incident in incidents),
+        validation_time_s=summary.pauses.total_s,
         step_breakdown=compute_breakdown(summary, summary.step_samples.select_job_samples()),
         partition_batches=partitions,
         site_batches=sum_by_site(partitions),

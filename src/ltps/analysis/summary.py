@@ -4,6 +4,8 @@ Events must be in order within an incarnation, and `job_started` must precede th
 configures. The summary is serializable, so it outlives the log segments that rotation removes.
 """
 
+import math
+import statistics
 from collections.abc import Mapping
 from typing import Any
 
@@ -23,13 +25,21 @@ from ltps.analysis.delivery import (
 from ltps.analysis.incidents import Incident, StepHistory, describe_incident
 from ltps.analysis.metric_summary import MetricSummary
 from ltps.analysis.node_summaries import ProcessSummary, ShardSummary
+from ltps.analysis.pauses import Pauses, SlowStep
 from ltps.analysis.records import Header, get_script_ms, parse_node_index, parse_record
 from ltps.analysis.restore_discards import RestoreDiscards
-from ltps.analysis.series import DurationHistogram, StepSeries, StepSet, create_timeline
+from ltps.analysis.series import (
+    DurationHistogram,
+    StepSeries,
+    StepSet,
+    create_timeline,
+    divide_or_zero,
+)
 from ltps.analysis.step_breakdown import StepSamples
 from ltps.logs import control_events, exchange_events
 from ltps.logs.exchange_events import GradientAccount
 from ltps.logs.link_events import ProcessStalled, TransportCounters
+from ltps.logs.script_events import ScriptPaused
 from ltps.logs.table_events import DynamicTableChanged, ModelNotice
 from ltps.logs.training_events import (
     BatchesSkipped,
@@ -40,6 +50,9 @@ from ltps.logs.training_events import (
 )
 
 MAX_INCIDENT_COUNT = 1000
+MAX_SLOW_STEP_COUNT = 20_000
+MIN_SLOW_STEP_MS = 500
+"""Without a deadline, a shorter step time is counted without looking for a pause in it."""
 
 
 class JobSummary(MetricSummary, msgspec.Struct):
@@ -70,6 +83,9 @@ class JobSummary(MetricSummary, msgspec.Struct):
     deadline_misses: StepSet = field(default_factory=StepSet)
     unhealthy_worker_step_count: int = 0
     """Steps omitted from `step_times`: the worker computed or was paused beyond the deadline."""
+    pauses: Pauses = field(default_factory=Pauses)
+    slow_steps: list[SlowStep] = []
+    """Not yet in `deadline_misses` and the step times; see `count_slow_steps`."""
     step_times: dict[str, DurationHistogram] = field(
         default_factory=lambda: {kind: DurationHistogram() for kind in ("shard", "worker", "all")}
     )
@@ -93,6 +109,8 @@ class JobSummary(MetricSummary, msgspec.Struct):
     refused_chunk_count: int = 0
     computed_block_count: int = 0
     discarded_block_counts: dict[str, int] = {}
+    shutdown_block_counts: dict[int, int] = {}
+    """By generation: the part of `discarded_block_counts` with the reason "shutdown"."""
     restore_discards: RestoreDiscards = field(default_factory=RestoreDiscards)
     skipped_batch_count: int = 0
     malformed_event_count: int = 0
@@ -115,20 +133,34 @@ class JobSummary(MetricSummary, msgspec.Struct):
         """Return the counts by reason."""
         counts = {
             "restore": self.restore_discards.count_blocks(),
-            "lost_process": self._count_blocks_of_lost_processes(),
+            "lost_process": sum(count for *_, count in self._list_lost_accounts()),
         }
         return self.discarded_block_counts | {key: count for key, count in counts.items() if count}
 
-    def _count_blocks_of_lost_processes(self) -> int:
-        """Return what lost or replaced processes had pending in their last logged accounts."""
+    def compute_discarded_fraction(self) -> float:
+        """Return the share of the gradient that the model lacks: recomputed steps do not count."""
+        spans = self.step_history.generations
+
+        def is_recomputed(generation: int, step: float) -> bool:
+            return any(key > generation and span.first_step <= step for key, span in spans.items())
+
+        counts = [(key, math.inf, count) for key, count in self.shutdown_block_counts.items()]
+        counts += self._list_lost_accounts()
+        recomputed_count = sum(count for key, step, count in counts if is_recomputed(key, step))
+        recomputed_count += self.discarded_block_counts.get("rollback", 0)
+        discarded_count = sum(self.count_discarded_blocks().values()) - recomputed_count
+        return divide_or_zero(discarded_count, self.computed_block_count)
+
+    def _list_lost_accounts(self) -> list[tuple[int, int, int]]:
+        """Return the generation, step and pending block count of lost or replaced processes."""
         processes = sorted(self.processes.values(), key=lambda process: process.start_time)
         newest = {process.header.node: process for process in processes}
-        return sum(
-            account.pending
+        return [
+            (generation, process.step, account.pending)
             for process in processes
             if process is not newest[process.header.node] or process.header.node in self.lost_nodes
-            for _, account in process.accounts.values()
-        )
+            for generation, account in process.accounts.values()
+        ]
 
     def describe_wait(self) -> str | None:
         """Say why training waits for readers, if it does."""
@@ -143,6 +175,7 @@ class JobSummary(MetricSummary, msgspec.Struct):
 
     def begin_run(self) -> None:
         """Forget the previous run's outcome, and its processes until they log again."""
+        self.count_slow_steps()
         self.ended, self.notices = None, []
         for process in self.processes.values():
             process.is_from_earlier_run = True
@@ -178,6 +211,10 @@ class JobSummary(MetricSummary, msgspec.Struct):
                 self._add_counters(process, event)
             case exchange_events.GradientDiscarded():
                 _increment_count(self.discarded_block_counts, event.reason, event.block_count)
+                if event.reason == "shutdown":
+                    _increment_count(
+                        self.shutdown_block_counts, event.generation, event.block_count
+                    )
             case exchange_events.GradientCarried():
                 self.restore_discards.add_event(event)
             case exchange_events.StepsSkipped():
@@ -198,6 +235,8 @@ class JobSummary(MetricSummary, msgspec.Struct):
                 self.add_table_change(event, header.time)
             case StepCountEstimated():
                 process.estimated_step_count = event.step_count
+            case ScriptPaused():
+                self.pauses.add_pause(header.time - event.duration_ms / 1000, header.time)
             case ScriptFailed():
                 process.script_failure = event.reason
             case ProcessStalled():
@@ -315,7 +354,7 @@ class JobSummary(MetricSummary, msgspec.Struct):
         self.shard_timeline.add_pair(event.step, str(event.shard), missing_count, expected_count)
         self.closed_steps.add(event.generation, event.step)
         if event.interval_ms is not None:
-            self._add_step_time("shard", event.generation, event.step, event.interval_ms)
+            self._add_step_time("shard", process, event.interval_ms)
             if event.generation == self.generation:
                 self.recent_step_times.add_pair(event.step, "shard", event.interval_ms, 1)
 
@@ -355,9 +394,27 @@ class JobSummary(MetricSummary, msgspec.Struct):
         if deadline_ms and max(script_ms, stalled_ms) > deadline_ms:
             self.unhealthy_worker_step_count += 1
         else:
-            self._add_step_time("worker", event.generation, event.step, event.interval_ms)
+            self._add_step_time("worker", process, event.interval_ms)
 
-    def _add_step_time(self, kind: str, generation: int, step: int, interval_ms: float) -> None:
+    def _add_step_time(self, kind: str, process: ProcessSummary, interval_ms: float) -> None:
+        generation, step = process.generation, process.step
+        if interval_ms <= (self.get_setting("sync", "step_deadline_ms") or MIN_SLOW_STEP_MS):
+            self._count_step_time(kind, generation, step, interval_ms)
+            return
+        self.slow_steps.append(SlowStep(kind, generation, step, interval_ms, process.header.time))
+        if len(self.slow_steps) > MAX_SLOW_STEP_COUNT:
+            self.count_slow_steps(statistics.median(item.end_time for item in self.slow_steps))
+
+    def count_slow_steps(self, max_time: float = math.inf) -> None:
+        """Count the withheld steps up to `max_time`, without the scripts' pauses in them."""
+        for item in self.slow_steps:
+            if (end := item.end_time) <= max_time:
+                paused_ms = 1000 * self.pauses.measure_overlap(end - item.interval_ms / 1000, end)
+                interval_ms = max(item.interval_ms - paused_ms, 0.0)
+                self._count_step_time(item.kind, item.generation, item.step, interval_ms)
+        self.slow_steps = [item for item in self.slow_steps if item.end_time > max_time]
+
+    def _count_step_time(self, kind: str, generation: int, step: int, interval_ms: float) -> None:
         for key in (kind, "all"):
             self.step_times[key].add(interval_ms)
         self.step_time_sums.add_pair(step, kind, interval_ms, 1)

@@ -49,4 +49,5 @@ def load_summary(output_directory: Path) -> JobSummary:
     summary = read_saved_summary(output_directory)
     for record in read_events(output_directory, after=summary.get_positions()):
         summary.observe(record)
+    summary.count_slow_steps()
     return summary

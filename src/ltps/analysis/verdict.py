@@ -145,11 +145,11 @@ def _find_missing_training(summary: JobSummary) -> str | None:
 
 def _describe_harm(summary: JobSummary) -> str:
     """Say what the loss on the named links did to the model."""
-    lost_fraction = _compute_lost_fraction(summary)
+    discarded = summary.compute_discarded_fraction()
     accounts = [a for process in summary.processes.values() for _, a in process.accounts.values()]
-    if lost_fraction > MAX_HARMLESS_DISCARDED_FRACTION:
+    if _compute_lost_fraction(summary) > MAX_HARMLESS_DISCARDED_FRACTION:
         return (
-            f"The loss may have harmed the model: {lost_fraction:.2%} of the gradient was never "
+            f"The loss may have harmed the model: {discarded:.2%} of the gradient was never "
             "applied. Compare the held-out slices"
         )
     if any(account.rescaled for account in accounts):
@@ -159,5 +159,5 @@ def _describe_harm(summary: JobSummary) -> str:
         )
     return (
         "The loss did not bias the model: lost chunks were recovered or sent again, and "
-        f"{1 - lost_fraction:.2%} of the gradient was applied within the staleness bound"
+        f"{1 - discarded:.2%} of the gradient was applied within the staleness bound"
     )

@@ -10,6 +10,10 @@ class FinishRequested(Message, frozen=True):
     reason: str
 
 
+class ScriptActive(Message, frozen=True):
+    """The sender stays in one step, but its script has run forward passes since the last report."""
+
+
 class MetricsOffered(Message, frozen=True):
     offer_id: int
     """Unique within the job."""
@@ -56,5 +60,10 @@ class MetricsAveraged(Message, frozen=True):
 
 
 ScriptRequest = (
-    FinishRequested | MetricsOffered | AveragingDeclined | MetricsAveraged | ScoreHandled
+    FinishRequested
+    | ScriptActive
+    | MetricsOffered
+    | AveragingDeclined
+    | MetricsAveraged
+    | ScoreHandled
 )

@@ -7,9 +7,9 @@ from ltps.link.interfaces import PeerId
 
 
 class HungScriptDetector:
-    """A script is hung if it stays in one step while the others wait for it or leave it behind.
+    """A script is hung if it runs no forward pass while the others wait or leave it behind.
 
-    A pause of all scripts, such as a validation pass, is bounded only by the stall timeout.
+    If all scripts hang, the stall timeout ends the job.
     """
 
     def __init__(self, config: JobConfig, clock: ActiveClock, generation: int) -> None:
@@ -33,12 +33,12 @@ class HungScriptDetector:
             if self._is_waiting(member) or not (is_behind or is_any_waiting):
                 continue
             last_step, since = previous.get(member.peer.peer_id, (step, now))
-            since = since if step == last_step else now
+            since = max(since, member.script_activity_time) if step == last_step else now
             self._suspects[member.peer.peer_id] = (step, since)
             if now - since > self._timeout_s:
                 reasons[member] = (
                     f"the script stayed in step {step} for {self._timeout_s:g} s "
-                    "(see data.max_partition_absence_s)"
+                    "without a forward pass (see data.max_partition_absence_s)"
                 )
         return reasons
 

@@ -352,7 +352,7 @@ class JobController:
         if rollbacks := self.cluster.rollbacks.describe_stall():
             reason = f"{prefix}: {rollbacks}; the last cause was: {self._recovery_reason}"
             self._end_job(Outcome(ExitCode.STALLED, reason))
-        elif self._clock.now - self._progress_time > timeout_s:
+        elif self._clock.now - max(self._progress_time, self._scripts.activity_time) > timeout_s:
             cause, checkpoints = self._diagnose_stall(), self._checkpoints
             can_save = checkpoints and not self._blocker and checkpoints.get_final_step() is None
             self.request_stop(Outcome(cause.exit_code, f"{prefix}: {cause.reason}"), bool(can_save))

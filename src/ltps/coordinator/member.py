@@ -27,6 +27,8 @@ class Member:
     """`heartbeat` was sent after this time."""
     round_trip_s: float = 0
     is_script_waiting: bool = False
+    script_activity_time: float = -math.inf
+    """When a worker last reported forward passes without a new step, as in a validation."""
     load_reports: deque[messages.LoadReport] = field(default_factory=lambda: deque(maxlen=256))
     generation: int = 0
     """The generation whose placement the member has."""

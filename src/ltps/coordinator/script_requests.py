@@ -25,6 +25,8 @@ class _Averaging:
 class ScriptRequests:
     def __init__(self, cluster: Cluster) -> None:
         self.finish_request: messages.FinishRequested | None = None
+        self.activity_time = -math.inf
+        """The latest `script_activity_time` of any worker."""
         self._cluster = cluster
         self._membership = cluster.membership
         self._finish_recipients: set[Member] = set()
@@ -38,6 +40,8 @@ class ScriptRequests:
         match message:
             case messages.FinishRequested():
                 self.finish_request = self.finish_request or message
+            case messages.ScriptActive():
+                member.script_activity_time = self.activity_time = self._cluster.clock.now
             case messages.MetricsOffered():
                 self._offers = {
                     other: offer

@@ -9,6 +9,8 @@ class ScriptClock:
     """Runs while the script's thread is outside the calls of ltps, from the first call's end on."""
 
     def __init__(self) -> None:
+        self.forward_pass_count = 0
+        """Of all modules. It shows that a script which pushes no step is not hung."""
         self._elapsed_s = 0.0
         self._resume_time: float | None = None
         self._pause_depth = 0

@@ -1,0 +1,66 @@
+"""Tells a script that validates from one that hangs, and validation time from step time."""
+
+import time
+import warnings
+from collections.abc import Callable
+
+import torch
+from torch import nn
+from torch.nn.modules.module import register_module_forward_pre_hook
+from torch.utils.hooks import RemovableHandle
+
+from ltps.logs.script_events import ScriptPaused
+from ltps.worker.client import WorkerClient
+
+_MIN_LOGGED_PAUSE_S = 0.02
+
+
+class ValidationMonitor:
+    """A pause is the time between two loops, or in which forward passes train nothing.
+
+    The hook is global, because one on the model would be copied, pickled and scripted with it.
+    """
+
+    _hook: RemovableHandle | None = None
+    """Shared, since a restarted script has a new Trainer."""
+
+    def __init__(
+        self, client: WorkerClient, model: nn.Module, is_step_open: Callable[[], bool]
+    ) -> None:
+        self._client = client
+        self._model = model
+        self._is_step_open = is_step_open
+        self._pause_start: float | None = None
+        self._step_end: float | None = None
+        """When the previous step returned, until the next one's first forward pass."""
+        self.remove_hook()
+        warnings.filterwarnings("ignore", r"Using `torch.compile\(module\)` when there are global")
+        ValidationMonitor._hook = register_module_forward_pre_hook(
+            lambda module, inputs: None if torch.compiler.is_compiling() else self._record_forward()
+        )
+
+    @classmethod
+    def remove_hook(cls) -> None:
+        if cls._hook:
+            cls._hook.remove()
+
+    def begin_pause(self) -> None:
+        if self._pause_start is None:
+            self._pause_start = self._step_end or time.monotonic()
+
+    def end_pause(self) -> None:
+        if self._pause_start is not None:
+            duration_s, self._pause_start = time.monotonic() - self._pause_start, None
+            if duration_s >= _MIN_LOGGED_PAUSE_S:
+                self._client.events.emit(ScriptPaused(round(1000 * duration_s, 3)))
+        self._step_end = None
+
+    def record_step_end(self) -> None:
+        self._step_end = time.monotonic()
+
+    def _record_forward(self) -> None:
+        self._client.script_clock.forward_pass_count += 1
+        if self._is_step_open() and (self._model.training or torch.is_grad_enabled()):
+            self.end_pause()
+        else:
+            self.begin_pause()
