@@ -1,5 +1,6 @@
 """Fixtures and settings that all tests share."""
 
+import gc
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -27,3 +28,8 @@ def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Func
 def jobs(tmp_path: Path) -> Iterator[JobRunner]:
     with JobRunner(tmp_path) as runner:
         yield runner
+
+
+def pytest_collection_finish():
+    gc.collect()
+    gc.freeze()  # As in a worker, a Trainer's scan of the heap then omits the imported modules.

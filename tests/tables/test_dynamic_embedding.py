@@ -4,10 +4,12 @@ import copy
 import functools
 import pickle
 
+import numpy as np
 import pytest
 import safetensors.torch
 import torch
 from torch import nn
+from torch.fx.experimental.proxy_tensor import make_fx
 from torch.testing import assert_close
 
 from ltps.torch import DynamicEmbedding, DynamicEmbeddingBag, RowwiseAdagrad, normal_initializer
@@ -133,3 +135,49 @@ def test_steps_without_an_admitted_id_are_valid(build_optimizer):
         row_counts.append(len(table.state_dict()["ids"]))
         optimizer.step()
     assert row_counts == [0, 0, 0, 1]
+
+
+def test_loaded_rows_expire_without_any_gradient():
+    table = build_table(expiry_step_count=3)
+    table.load_state_dict({"ids": IDS[:2], "weight": torch.ones(2, 3)})
+    optimizer, row_counts = torch.optim.SGD(table.parameters()), []
+    for _ in range(3):
+        optimizer.step()
+        row_counts.append(len(table.state_dict()["ids"]))
+    assert row_counts == [2, 2, 0]
+
+
+def test_autograd_selects_the_table_by_its_weight():
+    table, other = build_table(), torch.ones(3, requires_grad=True)
+    loss = (table(IDS[:2]) * other).sum()
+    loss.backward(inputs=[other], retain_graph=True)
+    assert table.weight.grad is None
+    loss.backward(inputs=[table.weight], retain_graph=True)
+    assert table.weight.grad.to_dense().sum() == 6
+    table.weight.register_hook(lambda gradient: gradient / 2)
+    with pytest.raises(RuntimeError, match=r"gradient hooks .* 'DynamicEmbedding'"):
+        loss.backward()
+
+
+@pytest.mark.parametrize("convert", [np.int64, np.int32, torch.tensor])
+def test_options_accept_the_integers_of_numpy_and_pytorch(convert):
+    names = ["embedding_dim", "padding_idx", "seed", "expiry_step_count", "max_row_count"]
+    expected = DynamicEmbeddingBag(**dict.fromkeys(names, 5))
+    table = DynamicEmbeddingBag(**dict.fromkeys(names, convert(5)), sparse=True, device="meta")
+    assert repr(table) == repr(expected)
+    assert_close(table.state_dict(), expected.state_dict())
+
+
+@pytest.mark.parametrize("options", [{"padding_idx": 2**63}, {"seed": 0.5}, {"sparse": False}])
+def test_invalid_option_is_refused_by_name(options):
+    with pytest.raises(ValueError, match=next(iter(options))):
+        DynamicEmbedding(3, **options)
+
+
+@pytest.mark.parametrize(
+    "trace",
+    [torch.jit.trace, torch.export.export, lambda table, inputs: make_fx(table)(*inputs)],
+)
+def test_tracers_do_not_record_rows_as_constants(trace):
+    with pytest.raises(RuntimeError, match="convert_for_serving"):
+        trace(build_table(), (IDS,))

@@ -8,6 +8,7 @@ import torch
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from torch import nn
+from torch.utils.checkpoint import checkpoint
 
 from ltps.torch.remote_table import RemoteTable
 
@@ -130,3 +131,65 @@ def test_backward_through_an_earlier_step_is_refused():
     table.reset_rows()
     with pytest.raises(RuntimeError, match="earlier step"):
         loss.backward()
+
+
+def run_selective_backward(model, other):
+    loss = (model(torch.tensor([[1, 4, 4], [2, 3, 3]])) * other).square().sum()
+    loss.backward(inputs=[other], retain_graph=True)
+    (3 * loss).backward(inputs=[model.weight])
+
+
+def double_gradient(weight):
+    weight.grad *= 2
+
+
+def run_with_hooks(model, other):
+    ids = torch.tensor([[1, 4, 4], [2, 3, 3]])
+    model(ids).sum().backward()
+    model.weight.register_hook(lambda gradient: gradient * (torch.arange(9) > 1)[:, None])
+    model.weight.register_post_accumulate_grad_hook(double_gradient)
+    (model(ids) * model(ids + 2)).sum().backward()
+
+
+def run_functional_gradient(model, other):
+    loss = (model(torch.tensor([[1, 4, 4], [2, 3, 3]])) * other).square().sum()
+    gradient, _ = torch.autograd.grad(loss, [model.weight, other])
+    assert model.weight.grad is None
+    model.weight.grad = gradient
+
+
+def run_frozen_after_lookup(model, other):
+    model(torch.tensor([[5]])).sum().backward()
+    loss = (model(torch.tensor([[1]])) * other).sum()
+    model.requires_grad_(False)
+    loss.backward()
+
+
+def run_recomputed_lookup(model, other):
+    output = checkpoint(lambda: model(torch.tensor([[1, 2]])).square(), use_reentrant=False)
+    output.sum().backward(inputs=[model.weight])
+
+
+@pytest.mark.parametrize("module_class", [nn.Embedding, nn.EmbeddingBag])
+@pytest.mark.parametrize(
+    "run_backward",
+    [
+        run_selective_backward,
+        run_with_hooks,
+        run_functional_gradient,
+        run_frozen_after_lookup,
+        run_recomputed_lookup,
+    ],
+)
+def test_autograd_treats_a_table_like_any_parameter(module_class, run_backward):
+    module = module_class(9, 3, sparse=True, padding_idx=3)
+    remote, table, _ = convert_module(module)
+    for model in (module, remote):
+        run_backward(model, torch.ones(3, requires_grad=True))
+    assert_same_gradient(table, module)
+
+
+def test_tracing_is_refused():
+    remote, _, _ = convert_module(nn.Embedding(9, 3, sparse=True))
+    with pytest.raises(RuntimeError, match=r"items\.weight"):
+        torch.jit.trace(lambda ids: remote(ids), torch.tensor([1]))

@@ -36,6 +36,10 @@ def test_hyperparameters_depend_only_on_the_step(name):
     ("misuse", "message"),
     [
         (lambda scheduler: scheduler.step(), r"remove scheduler\.step"),
+        (
+            lambda scheduler: setattr(scheduler, "base_lrs", [0.01]),
+            "changes to its attributes",
+        ),
         (lambda scheduler: scheduler.optimizer.step(), r"replace Adam\.step\(\) with trainer"),
         (
             lambda scheduler: scheduler.optimizer.add_param_group({"params": [torch.zeros(1)]}),
@@ -60,3 +64,22 @@ def test_one_cycle_holds_its_last_value():
     expected = schedule.get_hyperparameters()
     schedule.seek_step(15)
     assert schedule.get_hyperparameters() == expected
+
+
+@pytest.mark.parametrize(
+    "build_scheduler",
+    [
+        lambda optimizer, length: optim.lr_scheduler.StepLR(optimizer, 3 * length),
+        lambda optimizer, length: optim.lr_scheduler.CosineAnnealingLR(optimizer, 10 * length),
+        lambda optimizer, length: optim.lr_scheduler.ExponentialLR(optimizer, 0.7 ** (1 / length)),
+        lambda optimizer, length: optim.lr_scheduler.OneCycleLR(optimizer, 1, 10 * length),
+    ],
+)
+@pytest.mark.parametrize("epoch_length", [1, 50])
+def test_scheduler_that_counts_epochs_is_reported(build_scheduler, epoch_length):
+    optimizer, warnings = optim.SGD([torch.ones(1)]), []
+    schedulers = [build_scheduler(optimizer, epoch_length)]
+    schedule = Schedule([optimizer], schedulers, emit_warning=warnings.append)
+    schedule.disable_local_updates()
+    schedule.seek_step(10 * 50)
+    assert ["count epochs" in warning for warning in warnings] == [True] * (epoch_length == 1)

@@ -160,6 +160,8 @@ class ProcessMain:
 
         threading.Thread(target=run_loop, name="event-loop", daemon=True).start()
         error = self._run_training_script(client)
+        if node.control.is_retaining_shards:
+            client.release_shards()
         # A scheduler's SIGTERM also ends the script's subprocesses; the launcher stops the job.
         is_preempted = isinstance(error, Exception) and has_ignored_sigterm()
         if is_preempted and not node.outcome and wait([node_outcome], PREEMPTION_TIMEOUT_S).done:

@@ -44,7 +44,7 @@ class DynamicTable:
         self.candidates.add_column(USE_COUNTS, (), np.int32)
         self.failure: str | None = None
         """Why training must stop: the table exceeds its row limit or the available memory."""
-        self._name = parameter.name
+        self.name = parameter.name
         self._shard = shard
         self._shard_count = shard_count
         self._events = events
@@ -162,7 +162,7 @@ class DynamicTable:
         if count and self._events and not self._has_evicted:
             self._has_evicted, self._next_log_step = True, 0
             message = (
-                f"table {self._name!r} has reached max_row_count={self.options.max_row_count} "
+                f"table {self.name!r} has reached max_row_count={self.options.max_row_count} "
                 "and evicts its least recently used rows"
             )
             self._events.emit(ModelNotice(message, is_warning=True))
@@ -172,7 +172,7 @@ class DynamicTable:
         removed_count = (self._logged_row_count or 0) + self._admitted_count - row_count
         events.emit(
             DynamicTableChanged(
-                table=self._name,
+                table=self.name,
                 shard=self._shard,
                 step=step,
                 row_count=row_count,
@@ -187,7 +187,7 @@ class DynamicTable:
 
     def _describe(self) -> str:
         suffix = f" on shard {self._shard}" if self._shard_count > 1 else ""
-        return f"table {self._name!r}{suffix}"
+        return f"table {self.name!r}{suffix}"
 
 
 def _scan_rows(store: KeyedRowStore, scan_count: int, stop_step: int) -> tuple[Ids, int]:

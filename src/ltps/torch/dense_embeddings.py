@@ -11,6 +11,7 @@ from ltps.tensors.model import GroupSpec, Initializer, ModelSpec, ParameterSpec
 from ltps.tensors.optimizers import find_restriction
 from ltps.torch.initializers import uniform_initializer
 from ltps.torch.module_names import get_owner
+from ltps.torch.table_gradient import has_gradient_hooks
 
 _TORCHREC_COLLECTIONS = {
     "EmbeddingBagCollection": ("embedding_bags", "embedding_bag_configs"),
@@ -64,6 +65,8 @@ def _get_advice(model: nn.Module, parameter: ParameterSpec, group: GroupSpec | N
         return "It is tied to another kind of module, which uses all of its rows."
     if group and (restriction := find_restriction(group, is_table=True)):
         return f"A table (sparse=True) cannot have its optimizer {group.optimizer}: {restriction}."
+    if has_gradient_hooks(model.get_parameter(parameter.name)):
+        return "Its gradient hooks expect a dense gradient; move them to the lookup's output."
     return "With sparse=True, only the rows of each batch are exchanged."
 
 

@@ -8,6 +8,7 @@ from torch import Tensor
 
 from ltps.tensors.layout import DENSE_WIDTH, Ids, Layout, Values
 from ltps.tensors.memory import libc
+from ltps.torch.checksum import compute_checksums
 
 MIN_VIEW_ROW_COUNT = 4096
 """A smaller gradient costs less to copy than to encode with calls of its own."""
@@ -22,11 +23,16 @@ class DenseParameters:
         self._parameters = parameters
         self._rows = layout.dense_rows
         for name, parameter in parameters.items():
-            values = torch.from_numpy(snapshot[self._rows[name].start :]).flatten()
-            parameter.data = values[: parameter.numel()].view(parameter.shape)
+            values = snapshot[self._rows[name].start :].reshape(-1)[: parameter.numel()]
+            parameter.data = torch.from_numpy(values).view(parameter.shape)
+        self._snapshot = snapshot
+        starts = [self._rows[name].start for name in parameters]
+        self._bounds = DENSE_WIDTH * np.array([*starts, len(snapshot)], np.int64)
         self._may_trim = snapshot.nbytes >= _MIN_TRIM_BYTES and hasattr(libc, "malloc_trim")
         self._gradient_count = 0
-        self._identities = [_get_identity(parameter) for parameter in parameters.values()]
+        self._views = [_describe_view(parameter) for parameter in parameters.values()]
+        self._versions = [parameter._version for parameter in parameters.values()]
+        self.record_published_values()
         self._arrange_views({})
 
     def trim_heap(self) -> None:
@@ -37,15 +43,24 @@ class DenseParameters:
         if self._may_trim and self._gradient_count <= _TRIMMED_STEP_COUNT:
             libc.malloc_trim(0)
 
-    def check_unmodified(self) -> None:
-        for (name, parameter), identity in zip(
-            self._parameters.items(), self._identities, strict=True
-        ):
-            if _get_identity(parameter) != identity:
-                raise RuntimeError(
-                    f"parameter {name!r} was modified on the worker; only the shards' optimizers "
-                    "can change it"
-                )
+    def record_published_values(self) -> None:
+        """Call this whenever the worker's node may have written the snapshot."""
+        self._checksums = compute_checksums(self._snapshot, self._bounds)
+
+    def check_unmodified(self, is_final: bool) -> None:
+        """Refuse parameters that differ from the published ones.
+
+        Unless `is_final`, also refuse an in-place operation without an effect so far, such as a
+        clamp, which would otherwise stop the job many steps later.
+        """
+        is_equal = (compute_checksums(self._snapshot, self._bounds) == self._checksums).tolist()
+        for index, (name, parameter) in enumerate(self._parameters.items()):
+            if not (
+                is_equal[index]
+                and _describe_view(parameter) == self._views[index]
+                and (is_final or parameter._version == self._versions[index])
+            ):
+                raise create_modification_error(name)
 
     def pack_gradients(self) -> tuple[Ids, Values, list[tuple[int, Values]]]:
         """Return the `dense_rows`, `dense_values` and `dense_views` of a `Gradient`."""
@@ -78,6 +93,13 @@ class DenseParameters:
             remaining = remaining[len(rows) * DENSE_WIDTH :]
 
 
-def _get_identity(parameter: Tensor) -> tuple[int, int]:
-    """Return the storage address and autograd's counter of in-place operations."""
-    return parameter.data_ptr(), parameter._version
+def create_modification_error(name: str) -> RuntimeError:
+    return RuntimeError(
+        f"parameter {name!r} was modified on the worker; only the shards' optimizers can change "
+        "it. Use torch.nn.utils.parametrize for a constraint, keep a moving average in a buffer "
+        "or in `state`, and undo a temporary change with parameter.data.copy_()"
+    )
+
+
+def _describe_view(parameter: Tensor) -> tuple[object, ...]:
+    return parameter.data_ptr(), parameter.dtype, parameter.shape, parameter.stride()

@@ -1,6 +1,7 @@
 """Embedding modules whose ids are any int64; see docs/nightly.md."""
 
-from typing import Any, Literal
+import operator
+from typing import Any, Literal, SupportsIndex
 
 import msgspec
 import numpy as np
@@ -12,9 +13,25 @@ from ltps.tensors.model import DynamicOptions, Initializer, ParameterSpec, Seede
 from ltps.torch.initializers import check_initializer, normal_initializer
 from ltps.torch.local_table import LocalTable
 from ltps.torch.remote_table import RemoteWeight
+from ltps.torch.tracing import refuse_tracing
 
 _DEFAULT_INITIALIZER = normal_initializer(std=0.01)
 """Smaller than `nn.Embedding`'s, because a model also serves the ids that it never trained."""
+_MIN_ID, _MAX_ID = -(2**63), 2**63 - 1
+
+
+def _convert_integer(name: str, value: SupportsIndex, minimum: int, maximum: int = _MAX_ID) -> int:
+    """Like `nn.Embedding`, accept NumPy's and PyTorch's integers too."""
+    try:
+        if minimum <= (integer := operator.index(value)) <= maximum:
+            return integer
+    except TypeError:
+        pass
+    raise ValueError(f"{name} must be an int from {minimum} to {maximum}, got {value!r}")
+
+
+def _convert_optional(name: str, value: SupportsIndex | None, minimum: int) -> int | None:
+    return None if value is None else _convert_integer(name, value, minimum)
 
 
 class DynamicModule(nn.Module):
@@ -31,6 +48,8 @@ class DynamicModule(nn.Module):
         expiry_step_count: Remove a row, or an id's use count, after this many steps without a use.
         max_row_count: The row limit, of which each shard gets an equal share.
         overflow: At the limit, stop with an "error", or "evict" the least recently used rows.
+        sparse, device, dtype: As in `nn.Embedding`. An empty table needs no meta device, so
+            "meta" means the CPU.
     """
 
     sparse = True
@@ -46,17 +65,19 @@ class DynamicModule(nn.Module):
         expiry_step_count: int | None = None,
         max_row_count: int | None = None,
         overflow: Literal["error", "evict"] = "error",
+        sparse: bool = True,
+        device: torch.device | str | None = None,
+        dtype: torch.dtype | None = None,
     ) -> None:
         super().__init__()
-        counts = {
-            "embedding_dim": embedding_dim,
-            "admission_use_count": admission_use_count,
-            "expiry_step_count": 1 if expiry_step_count is None else expiry_step_count,
-            "max_row_count": 1 if max_row_count is None else max_row_count,
-        }
-        for name, count in counts.items():
-            if not (isinstance(count, int) and count >= 1):
-                raise ValueError(f"{name} must be an int of at least 1, got {count!r}")
+        embedding_dim = _convert_integer("embedding_dim", embedding_dim, 1)
+        padding_idx = _convert_optional("padding_idx", padding_idx, _MIN_ID)
+        seed = None if seed is None else _convert_integer("seed", seed, _MIN_ID, 2**64 - 1)
+        admission_use_count = _convert_integer("admission_use_count", admission_use_count, 1)
+        expiry_step_count = _convert_optional("expiry_step_count", expiry_step_count, 1)
+        max_row_count = _convert_optional("max_row_count", max_row_count, 1)
+        if not sparse:
+            raise ValueError(f"a dynamic table has sparse gradients, got sparse={sparse!r}")
         if overflow not in ("error", "evict"):
             raise ValueError(f"overflow must be 'error' or 'evict', got {overflow!r}")
         if overflow == "evict" and max_row_count is None:
@@ -68,7 +89,9 @@ class DynamicModule(nn.Module):
         self.options = DynamicOptions(
             seed or 0, admission_use_count, expiry_step_count, max_row_count, overflow
         )
-        self.weight = nn.Parameter(torch.empty(0, embedding_dim, device="cpu"))
+        if device is None or torch.device(device).type == "meta":
+            device = "cpu"
+        self.weight = nn.Parameter(torch.empty(0, embedding_dim, device=device, dtype=dtype))
         """The rows' storage, for optimizers. `state_dict()` has the rows with their ids."""
         initializer = msgspec.structs.replace(initializer, padding_row=padding_idx)
         spec = ParameterSpec(
@@ -99,6 +122,7 @@ class DynamicModule(nn.Module):
         """Return the `input`, `weight` and `padding_idx` of a lookup function."""
         if isinstance(self.weight, RemoteWeight):
             return ids, self.weight, self.padding_idx
+        refuse_tracing(type(self).__name__)
         if self.weight is not self._local.weight:
             raise RuntimeError("a dynamic table's weight cannot be replaced; share the module")
         if ids.dtype not in (torch.int32, torch.int64):
@@ -187,7 +211,7 @@ class DynamicEmbeddingBag(DynamicModule):
             raise ValueError(f"mode must be 'sum' or 'mean', got {mode!r}")
         super().__init__(embedding_dim, **options)
         self.mode = mode
-        self.include_last_offset = include_last_offset
+        self.include_last_offset = bool(include_last_offset)
 
     def forward(
         self, input: Tensor, offsets: Tensor | None = None, per_sample_weights: Tensor | None = None

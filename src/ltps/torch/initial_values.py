@@ -30,6 +30,15 @@ def collect_initial_values(
     return values
 
 
+def update_dense_values(model: nn.Module, spec: ModelSpec, values: dict[str, np.ndarray]) -> None:
+    """Include what the script has written since `collect_initial_values`."""
+    for parameter in spec.parameters:
+        if not parameter.is_table and parameter.name in values:
+            values[parameter.name] = (
+                model.get_parameter(parameter.name).detach().contiguous().numpy()
+            )
+
+
 def _check_load_hooks(model: nn.Module) -> None:
     """Shards copy a file's values as they are, so `load_state_dict` must not convert them."""
     for name, module in model.named_modules():

@@ -1,4 +1,4 @@
-"""The state that a worker adds to a checkpoint: buffers and the script's `state`."""
+"""The state that a worker adds to a checkpoint: buffers, hyperparameter edits and `state`."""
 
 import dataclasses
 from collections.abc import Callable, MutableMapping
@@ -10,6 +10,7 @@ from torch import Tensor, nn
 
 from ltps.exchange.assignment import WorkerState
 from ltps.tensors.model import ModelSpec, get_plain_name
+from ltps.torch.schedule import Schedule
 from ltps.torch.serialization import decode_value, encode_tensors, encode_value, snapshot_value
 
 MAX_STATE_BYTES = 32 << 20
@@ -27,13 +28,20 @@ UserState = Stateful | MutableMapping[str, Any]
 
 
 class LocalState:
-    def __init__(self, model: nn.Module, spec: ModelSpec, user_state: UserState) -> None:
+    def __init__(
+        self, model: nn.Module, spec: ModelSpec, user_state: UserState, schedule: Schedule
+    ) -> None:
         if not isinstance(user_state, Stateful | MutableMapping):
             raise TypeError(
                 "`state` must be a dict, or have state_dict() and load_state_dict(); "
                 f"got {type(user_state).__name__}"
             )
         self._model = model
+        self._schedule = schedule
+        self._managed_ids = {id(model), *map(id, (*schedule.optimizers, *schedule.schedulers))}
+        """Objects that the Trainer restores by other means, even if they are in `state`."""
+        if id(user_state) in self._managed_ids:
+            user_state = {}
         self._user_state = user_state
         self._declared_names = set() if isinstance(user_state, Stateful) else set(user_state)
         """Keys that survive a restore although a checkpoint of an older script lacks them."""
@@ -52,9 +60,14 @@ class LocalState:
         """
         buffers = {name: value.detach().clone() for name, value in self._get_buffers().items()}
         encode_user_values = snapshot_value(self._get_user_values(), "state")
+        edits = self._schedule.save_edits()
 
         def encode_state() -> WorkerState:
-            values = {"trainer": dataclasses.asdict(trainer_values), "state": encode_user_values()}
+            values = {
+                "trainer": dataclasses.asdict(trainer_values),
+                "state": encode_user_values(),
+                "hyperparameters": edits,
+            }
             state = WorkerState(step, encode_tensors(buffers), encode_value(values, "checkpoint"))
             if (byte_count := len(state.buffers) + len(state.trainer_state)) > MAX_STATE_BYTES:
                 raise ValueError(
@@ -71,6 +84,7 @@ class LocalState:
         values = decode_value(state.trainer_state)
         if values["state"] != encode_value(self._get_user_values(), "state"):
             self._load_user_values(decode_value(values["state"]))
+        self._schedule.load_edits(values.get("hyperparameters"))
         if "rng" in values:  # Written by release 0.1.
             return values["trainer"] | {"random_states": {"torch": values["rng"].numpy().tobytes()}}
         return values["trainer"]
@@ -115,6 +129,7 @@ class LocalState:
         return {
             name: value.state_dict() if isinstance(value, Stateful) else value
             for name, value in self._user_state.items()
+            if id(value) not in self._managed_ids
         }
 
     def _load_user_values(self, values: Any) -> None:
@@ -123,9 +138,10 @@ class LocalState:
             state.load_state_dict(values)
             return
         for name, value in values.items():
-            if isinstance(state.get(name), Stateful):
-                state[name].load_state_dict(value)
-            else:
+            if not isinstance(state.get(name), Stateful):
                 state[name] = value
+            elif id(state[name]) not in self._managed_ids:
+                state[name].load_state_dict(value)
         for name in state.keys() - values.keys() - self._declared_names:
-            del state[name]
+            if id(state[name]) not in self._managed_ids:
+                del state[name]

@@ -28,6 +28,7 @@ from ltps.tensors.keyed_store import IDS, LAST_STEPS, KeyedRowStore
 from ltps.tensors.layout import Ids
 from ltps.tensors.model import ParameterSpec, SeededInitializer
 from ltps.tensors.row_kernels import generate_dynamic_rows
+from ltps.torch.table_gradient import create_observer_error, track_gradient
 
 _trained_tables: "weakref.WeakValueDictionary[int, LocalTable]" = weakref.WeakValueDictionary()
 """By `id(table.weight)`."""
@@ -65,10 +66,8 @@ class LocalTable:
         values[is_stored] = self.weight.detach()[rows[is_stored]]
         generated = generate_dynamic_rows(initializer, seed, ids[~is_stored], width)
         values[~is_stored] = torch.from_numpy(generated).to(values)
-        if torch.is_grad_enabled() and self.weight.requires_grad:
-            values.requires_grad_()
-            values.register_post_accumulate_grad_hook(functools.partial(self._add_gradient, ids))
-        return values
+        add_gradient = functools.partial(self._add_gradient, ids, values)
+        return track_gradient(values, self.weight, add_gradient)
 
     def sort_rows(self) -> Ids:
         """Make `weight` exactly the unexpired rows in ascending order of id, and return the ids."""
@@ -102,6 +101,7 @@ class LocalTable:
         if gradient is not None:
             self._set_gradient(torch.as_tensor(kept_rows)[gradient.indices()[0]], gradient.values())
         self._table.rows, self._new_rows = store, []
+        self._follow_optimizer_steps()
 
     def begin_step(self, optimizer: Optimizer) -> None:
         self._transform_state(optimizer, self._reset_new_rows)
@@ -111,17 +111,16 @@ class LocalTable:
     def end_step(self) -> None:
         self._table.end_step(self._step)
         self._step += 1
+        self._check_failure()
 
     def forget_optimizer(self, optimizer: Optimizer) -> None:
         self._optimizers.discard(optimizer)
 
     @torch.no_grad()
-    def _add_gradient(self, ids: Ids, values: Tensor) -> None:
-        gradient, values.grad = values.grad, None
-        if gradient is None:
-            return
-        _register_step_hooks()
-        _trained_tables[id(self.weight)] = self
+    def _add_gradient(self, ids: Ids, values: Tensor, gradient: Tensor, is_observed: bool) -> None:
+        if is_observed:
+            raise create_observer_error(self._table.name)
+        self._follow_optimizer_steps()
         if (padding_id := self.generator.initializer.padding_row) is not None:
             is_used = ids != padding_id
             ids, values, gradient = ids[is_used], values[is_used], gradient[is_used]
@@ -136,6 +135,13 @@ class LocalTable:
             indices = torch.cat([previous._indices()[0].cpu(), indices])
             gradient = torch.cat([previous._values(), gradient])
         self._set_gradient(indices, gradient)
+        self._check_failure()
+
+    def _follow_optimizer_steps(self) -> None:
+        _register_step_hooks()
+        _trained_tables[id(self.weight)] = self
+
+    def _check_failure(self) -> None:
         failure, self._table.failure = self._table.failure, None
         if failure:
             raise RuntimeError(failure)
@@ -168,6 +174,7 @@ class LocalTable:
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         vars(self).update(state, _optimizers=weakref.WeakSet())
+        self._follow_optimizer_steps()
 
 
 def _extend_rows(tensor: Tensor, row_count: int, value: float) -> Tensor:

@@ -16,6 +16,7 @@ from ltps.torch.initializers import check_initializer
 from ltps.torch.module_names import get_owner
 from ltps.torch.remote_table import get_norm_limit
 from ltps.torch.schedule import Schedule
+from ltps.torch.table_gradient import has_gradient_hooks
 
 _Lookup = nn.Embedding | nn.EmbeddingBag
 _UNSUPPORTED_MODULES = {
@@ -64,8 +65,10 @@ def describe_model(
             )
         group_index = group_indices.get(tensor)
         # TorchRec has no `sparse` option. The optimizers of tables give the same result either way.
-        is_sparse = tensor in torchrec_tables and (
-            group_index is None or not find_restriction(groups[group_index], is_table=True)
+        is_sparse = (
+            tensor in torchrec_tables
+            and not has_gradient_hooks(tensor)  # They expect a dense gradient.
+            and (group_index is None or not find_restriction(groups[group_index], is_table=True))
         )
         specs.append(_describe_parameter(model, names, group_index, initializer, is_sparse, seed))
     spec = ModelSpec(tuple(specs), groups)
@@ -89,8 +92,8 @@ def _describe_parameter(
     ]
     if initializer is not None:
         check_initializer(f"initializers[{names[0]!r}]", initializer)
-        if lookups:
-            initializer = msgspec.structs.replace(initializer, padding_row=lookups[0].padding_idx)
+        if lookups and (padding_index := lookups[0].padding_idx) is not None:
+            initializer = msgspec.structs.replace(initializer, padding_row=int(padding_index))
     if module := next((item for item in lookups if isinstance(item, DynamicModule)), None):
         if any(owner is not module for owner in owners):
             raise ValueError(f"{names[0]!r}: to share a dynamic table, share its module")
@@ -158,8 +161,6 @@ def _check_module(name: str, module: nn.Module) -> None:
         raise ValueError(f"{name!r}: scale_grad_by_freq requires sparse=False, as in PyTorch")
     if isinstance(module, nn.EmbeddingBag) and module.mode == "max":
         raise ValueError(f"{name!r}: mode='max' requires sparse=False, as in PyTorch")
-    if module.weight._backward_hooks or module.weight._post_accumulate_grad_hooks:
-        raise ValueError(f"{name!r}: gradient hooks on a sparse=True weight are not supported")
 
 
 def _check_parameter(name: str, parameter: Tensor) -> None:

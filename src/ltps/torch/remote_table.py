@@ -12,14 +12,18 @@ from typing import Any
 import numpy as np
 import torch
 from torch import Tensor, nn
-from torch.autograd.function import once_differentiable
+from torch.autograd.graph import get_gradient_edge
 from torch.nn import functional
 
 from ltps.tensors.id_probe import ABSENT
 from ltps.tensors.keyed_store import MAX_ROW_COUNT
 from ltps.tensors.layout import Ids, Values
 from ltps.tensors.optimizers import renormalize_rows
+from ltps.torch.checksum import compute_checksums
+from ltps.torch.dense_parameters import create_modification_error
 from ltps.torch.row_cache import RowCache, get_unique_ids
+from ltps.torch.table_gradient import create_observer_error, track_gradient
+from ltps.torch.tracing import refuse_tracing
 
 _METADATA_PROPERTIES = (
     *("device", "dtype", "grad_fn", "is_cpu", "is_cuda", "is_leaf", "is_meta", "is_sparse"),
@@ -29,8 +33,12 @@ _METADATA_FUNCTIONS = {
     *(getattr(Tensor, name).__get__ for name in _METADATA_PROPERTIES),
     *(Tensor.__hash__, Tensor.__len__, Tensor.dim, Tensor.element_size, Tensor.is_complex),
     *(Tensor.is_floating_point, Tensor.numel, Tensor.requires_grad_, Tensor.size),
+    *(Tensor.register_hook, Tensor.register_post_accumulate_grad_hook),
     vars(torch._C.TensorBase)["requires_grad"].__set__,
 }
+_ACCUMULATED_GRADIENT = vars(torch._C.TensorBase)["grad"]
+"""The attribute in which autograd accumulates, which `RemoteWeight.grad` hides."""
+_COPY_PIECE_VALUE_COUNT = 1 << 20
 
 
 def get_norm_limit(options: dict[str, Any]) -> tuple[float, float] | None:
@@ -55,6 +63,12 @@ class RemoteWeight(nn.Parameter):
         if function in _METADATA_FUNCTIONS:
             with torch._C.DisableTorchFunctionSubclass():
                 return function(*args, **kwargs)
+        if function is torch.autograd.backward:
+            return function(*args, **kwargs | {"inputs": _replace_weights(kwargs["inputs"])})
+        if function is torch.autograd.grad:
+            return function(args[0], _replace_weights(args[1]), *args[2:], **kwargs)
+        if function is Tensor.detach and args[0].table.is_readable:
+            return args[0].table.copy_rows()
         weights = [
             item
             for argument in (*args, *kwargs.values())
@@ -79,21 +93,12 @@ class RemoteWeight(nn.Parameter):
         return f"RemoteWeight({self.table.name!r}, shape={self.table.shape})"
 
 
-class _GradientTap(torch.autograd.Function):
-    """The identity function; its backward pass also passes the gradient to a callback."""
-
-    @staticmethod
-    def forward(
-        context: Any, output: Tensor, leaf: Tensor, on_gradient: Callable[[Tensor], None]
-    ) -> Tensor:
-        context.on_gradient = on_gradient
-        return output.detach()
-
-    @staticmethod
-    @once_differentiable
-    def backward(context: Any, gradient: Tensor) -> tuple[Tensor | None, Tensor, None]:
-        context.on_gradient(gradient)
-        return gradient if context.needs_input_grad[0] else None, gradient.new_empty(0), None
+def _replace_weights(inputs: Sequence[Any]) -> list[Any]:
+    """Name tables by their graph edges, so that the backward pass still dispatches on them."""
+    with torch._C.DisableTorchFunctionSubclass():
+        return [
+            get_gradient_edge(item) if isinstance(item, RemoteWeight) else item for item in inputs
+        ]
 
 
 class RemoteTable:
@@ -104,9 +109,14 @@ class RemoteTable:
         pull_rows: Callable[[str, Ids], Values],
         norm_limit: tuple[float, float] | None = None,
         is_dynamic: bool = False,
+        is_readable: bool = False,
     ) -> None:
         self.name = name
         self.is_dynamic = is_dynamic
+        self.is_readable = is_readable
+        """Whether `weight.detach()`, and so `state_dict()`, pulls all rows."""
+        self._copy: tuple[Tensor, int] | None = None
+        """The result of `copy_rows` in this step, and its checksum."""
         self.on_lookup: Callable[[RemoteTable, Ids, bool], None] | None = None
         """Receives the ids of each lookup, and whether it had to pull unannounced rows."""
         self.shape = (0 if is_dynamic else weight.shape[0], weight.shape[1])
@@ -129,9 +139,26 @@ class RemoteTable:
     def reset_rows(self) -> None:
         """Drop the rows and the gradient of the previous step."""
         self._cache.clear()
-        self._announced_ids = None
+        self._announced_ids = self._copy = None
         self._reset_count += 1
         self.set_sparse_gradient(None)
+
+    @torch.inference_mode(False)
+    @torch.no_grad()  # Otherwise a pull during a rollback returns zeros.
+    def copy_rows(self) -> Tensor:
+        if self._copy is None:
+            values = np.empty(self.shape, np.float32)
+            piece_row_count = 1 + _COPY_PIECE_VALUE_COUNT // self.shape[1]
+            for start in range(0, len(values), piece_row_count):
+                ids = np.arange(start, min(start + piece_row_count, len(values)))
+                values[ids] = self._pull_rows(self.name, ids)
+            self._copy = torch.from_numpy(values), _compute_checksum(values)
+        return self._copy[0].detach()
+
+    def check_unmodified(self) -> None:
+        """In PyTorch, a write to the result of `weight.detach()` changes the weight."""
+        if self._copy and _compute_checksum(self._copy[0].numpy()) != self._copy[1]:
+            raise create_modification_error(self.name)
 
     def prepare_ids(self, ids: Ids) -> None:
         """Shorten the first lookup of the step that announces `ids`."""
@@ -154,6 +181,7 @@ class RemoteTable:
 
     def get_gradient(self) -> tuple[Ids, Values] | None:
         """Return sorted unique ids and their gradient rows, or None without a backward pass."""
+        self._merge_accumulated_gradient()
         if self._sparse_gradient is None:
             return self._cache.get_gradient() if self._has_cached_gradient else None
         self._merge_cached_gradient()
@@ -175,6 +203,7 @@ class RemoteTable:
             gradient.is_sparse and gradient.sparse_dim() == 1 and gradient.shape == shape
         ):
             raise ValueError(f"{self.name}.grad must be a row-sparse tensor of shape {shape}")
+        self._merge_accumulated_gradient()
         self._cache.clear_gradient()
         self._has_cached_gradient = False
         self._sparse_gradient = gradient
@@ -229,6 +258,7 @@ class RemoteTable:
         return self._track_gradient(output, positions, bounds, weights, padding)
 
     def _load_rows(self, ids: Tensor, options: dict[str, Any]) -> Ids:
+        refuse_tracing(self.name)
         if ids.dtype not in (torch.int32, torch.int64):
             raise TypeError(f"ids for {self.name!r} must be int32 or int64, got {ids.dtype}")
         if options["scale_grad_by_freq"]:
@@ -268,25 +298,43 @@ class RemoteTable:
     def _track_gradient(
         self, output: Tensor, positions: Ids, offsets: Ids, weights: Values, padding: int
     ) -> Tensor:
-        if not (torch.is_grad_enabled() and self._weight.requires_grad):
-            return output
         reset_count = self._reset_count
-        gradients: list[Tensor] = []
 
-        def accumulate_gradient(_: Tensor) -> None:
+        def backpropagate(gradient: Tensor, is_observed: bool) -> Tensor | None:
             if reset_count != self._reset_count:
                 raise RuntimeError(f"backward() reached an earlier step's lookup in {self.name!r}")
-            gradient = gradients[-1].detach().reshape(-1, self.shape[1]).contiguous().numpy()
-            gradients.clear()
-            self._cache.add_gradient(positions, offsets, weights, padding, gradient)
-            self._has_cached_gradient = True
+            rows = gradient.detach().reshape(-1, self.shape[1]).contiguous().numpy()
+            if not is_observed:
+                self._cache.add_gradient(positions, offsets, weights, padding, rows)
+                self._has_cached_gradient = True
+                return None
+            if self.is_dynamic:
+                raise create_observer_error(self.name)
+            bags = np.repeat(np.arange(len(rows)), np.diff(offsets))
+            indices = np.arange(offsets[0], offsets[-1])
+            is_used = positions[indices] != padding
+            indices, bags = indices[is_used], bags[is_used]
+            return torch.sparse_coo_tensor(
+                torch.from_numpy(self._cache.get_ids(positions[indices])[None]),
+                torch.from_numpy(rows[bags] * weights[indices, None]),
+                self.shape,
+                check_invariants=False,
+            )
 
-        # The leaf stands for the weight: its hook runs in backward() but not in autograd.grad().
-        leaf = torch.empty(0, requires_grad=True)
-        leaf.register_hook(accumulate_gradient)
-        return _GradientTap.apply(output, leaf, gradients.append)
+        return track_gradient(output, self._weight, backpropagate)
+
+    def _merge_accumulated_gradient(self) -> None:
+        """Take over what autograd has accumulated, which it does only if the weight has hooks."""
+        with torch._C.DisableTorchFunctionSubclass():
+            if (gradient := _ACCUMULATED_GRADIENT.__get__(self._weight)) is None:
+                return
+            _ACCUMULATED_GRADIENT.__set__(self._weight, None)
+        if self._sparse_gradient is not None:
+            gradient = gradient + self._sparse_gradient
+        self._sparse_gradient = gradient.detach()
 
     def _merge_cached_gradient(self) -> None:
+        self._merge_accumulated_gradient()
         if not self._has_cached_gradient:
             return
         ids, values = self._cache.get_gradient()
@@ -301,3 +349,7 @@ class RemoteTable:
         if self._sparse_gradient is not None:
             gradient = (gradient + self._sparse_gradient).coalesce()
         self.set_sparse_gradient(gradient)
+
+
+def _compute_checksum(values: Values) -> int:
+    return int(compute_checksums(values, np.array([0, values.size]))[0])

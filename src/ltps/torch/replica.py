@@ -10,6 +10,7 @@ from torch import Tensor, nn
 from ltps.exchange.worker_gradient import Gradient
 from ltps.tensors.layout import Ids, Layout, Values
 from ltps.tensors.model import ModelSpec
+from ltps.torch.dense_embeddings import find_torchrec_tables
 from ltps.torch.dense_parameters import DenseParameters
 from ltps.torch.id_prediction import IdPredictor
 from ltps.torch.module_names import get_owner
@@ -25,27 +26,33 @@ class ModelReplica:
     ) -> None:
         """Convert the tables of `model` in place, which releases their storage."""
         self.tables: dict[str, RemoteTable] = {}
+        self.on_reset: Callable[[], None] = lambda: None
         self._parameters = list(model.parameters())
         self._dense_parameters: dict[str, Tensor] = {}
         self._dense: DenseParameters | None = None
+        # The script did not ask for these to become tables, so its other uses must keep working.
+        readable_weights = find_torchrec_tables(model)
         for parameter_spec in spec.parameters:
             name = parameter_spec.name
             parameter = model.get_parameter(name)
             if parameter.is_meta:
-                zeros = nn.Parameter(torch.zeros(()).expand(parameter.shape))
-                torch.utils.swap_tensors(parameter, zeros.requires_grad_(parameter.requires_grad))
+                _move_to_cpu(parameter)
             if parameter_spec.is_table:
-                is_dynamic = parameter_spec.dynamic is not None
-                table = RemoteTable(
-                    name, parameter, pull_rows, parameter_spec.norm_limit, is_dynamic
+                self.tables[name] = RemoteTable(
+                    name,
+                    parameter,
+                    pull_rows,
+                    parameter_spec.norm_limit,
+                    is_dynamic=parameter_spec.dynamic is not None,
+                    is_readable=parameter in readable_weights,
                 )
-                self.tables[name] = table
                 for alias in (name, *parameter_spec.aliases):
                     owner = get_owner(model, alias)
                     # A lookup performs network I/O, so torch.compile must not trace it.
                     owner.forward = torch.compiler.disable(support_nested_ids(owner.forward))
             else:
                 self._dense_parameters[name] = parameter
+        self.has_readable_tables = any(table.is_readable for table in self.tables.values())
         self.predictor = IdPredictor(self.tables.values())
         self.clear_gradients()
 
@@ -57,7 +64,18 @@ class ModelReplica:
     def bind_snapshot(self, layout: Layout, snapshot: Values) -> None:
         self._dense = DenseParameters(self._dense_parameters, layout, snapshot)
 
+    def record_published_values(self) -> None:
+        if self._dense:
+            self._dense.record_published_values()
+
+    def check_unmodified(self, is_final: bool = False) -> None:
+        if self._dense:
+            self._dense.check_unmodified(is_final)
+        for table in self.tables.values():
+            table.check_unmodified()
+
     def reset_step(self) -> None:
+        self.on_reset()
         torch.clear_autocast_cache()
         self.predictor.release_batch()
         self.clear_gradients()
@@ -74,7 +92,7 @@ class ModelReplica:
         """Return the accumulated gradient. Its arrays are valid until the next backward pass."""
         if self._dense is None:
             raise RuntimeError("no step has started")
-        self._dense.check_unmodified()
+        self.check_unmodified()
         tables = {
             name: gradient
             for name, table in self.tables.items()
@@ -92,6 +110,16 @@ class ModelReplica:
                 gradients.append(torch.from_numpy(rows[1]))
         norms = [torch.linalg.vector_norm(item, norm_type) for item in gradients if item.numel()]
         return float(torch.linalg.vector_norm(torch.stack(norms), norm_type)) if norms else 0.0
+
+
+def _move_to_cpu(parameter: nn.Parameter) -> None:
+    """Give a meta-device parameter one value of storage. It keeps its hooks and attributes."""
+    other = nn.Parameter(torch.zeros(()).expand(parameter.shape), parameter.requires_grad)
+    torch.utils.swap_tensors(parameter, other)
+    vars(parameter).update(vars(other))
+    for name in ("_backward_hooks", "_post_accumulate_grad_hooks"):
+        if (hooks := getattr(parameter, name)) is not None:
+            setattr(parameter, name, hooks)  # Registers them with the new storage.
 
 
 def estimate_norm(gradient: Gradient) -> float:

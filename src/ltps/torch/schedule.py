@@ -1,135 +1,299 @@
-"""Optimizer hyperparameters as a function of the step.
+"""Optimizer hyperparameters: the schedulers' function of the step, and the script's own changes.
 
 Every worker must send the same hyperparameters for a step, whatever steps it skipped and whenever
 it started. Schedulers are therefore never loaded from a checkpoint: they are stepped from step 0,
-or from an in-memory snapshot, to the step in question.
+or from an in-memory snapshot, to the step in question. A checkpoint holds only the *edits*: the
+options that the script itself has changed since the start of its first loop.
 """
 
 import copy
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple
 
-from torch import Tensor, optim
+from torch import Tensor
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler, OneCycleLR, ReduceLROnPlateau
 
-from ltps.tensors.model import GroupSpec, Hyperparameters, OptimizerKind
+from ltps.tensors.model import GroupSpec, Hyperparameters
 from ltps.tensors.optimizers import select_options
-from ltps.torch.rowwise_adagrad import RowwiseAdagrad
+from ltps.torch.script_optimizers import (
+    OPTIMIZER_KINDS,
+    RemoteOptimizer,
+    check_optimizer,
+    find_other_instances,
+)
 
-_OPTIMIZER_KINDS: dict[type[Optimizer], OptimizerKind] = {
-    optim.SGD: "sgd",
-    optim.Adagrad: "adagrad",
-    RowwiseAdagrad: "rowwise_adagrad",
-    optim.Adam: "adam",
-    optim.AdamW: "adamw",
-    optim.SparseAdam: "sparse_adam",
-    optim.RMSprop: "rmsprop",
-}
+SavedEdits = tuple[int, dict[tuple[str, str], tuple[Any, Any]]]
+"""Part of the checkpoint format: a step, and (initial value, value) by (group name, option)."""
+
 _SNAPSHOT_COUNT = 4
+_EARLY_DECAY_FACTOR = 10
+"""A warning says if the rate has fallen by this factor, in this fraction of the steps so far."""
+_SCHEDULER_ADVICE = (
+    "The Trainer steps `schedulers` once per step. To call step() yourself, per epoch or with a "
+    "metric, make the scheduler an entry of `state` instead"
+)
 
 
 class _Snapshot(NamedTuple):
+    """It never contains an edit."""
+
     step: int
     groups: list[dict[str, Any]]
     schedulers: list[dict[str, Any]]
 
 
 class Schedule:
-    def __init__(self, optimizers: Sequence[Optimizer], schedulers: Sequence[LRScheduler]) -> None:
-        for scheduler in schedulers:
-            _check_scheduler(scheduler, optimizers)
+    """`script_schedulers` are stepped by the script, and saved in its `state`."""
+
+    def __init__(
+        self,
+        optimizers: Sequence[Optimizer],
+        schedulers: Sequence[LRScheduler],
+        script_schedulers: Sequence[LRScheduler] = (),
+        parameter_names: Mapping[Tensor, str] | None = None,
+        emit_warning: Callable[[str], None] = lambda message: None,
+    ) -> None:
+        self.optimizers = optimizers
+        self.schedulers = schedulers
+        self.revision = 0
+        """Increases when a step has an edit, unless the previous one had one too."""
+        self._script_schedulers = script_schedulers
+        self._parameter_names = parameter_names or {}
+        self._emit_warning = emit_warning
         for optimizer in optimizers:
-            _check_optimizer(optimizer, schedulers)
-        self._optimizers = optimizers
-        self._schedulers = schedulers
-        self._groups = self._list_groups()
+            check_optimizer(optimizer, self._describe_optimizer(optimizer))
+        self._check_schedulers()
+        self._groups = [(item, group) for item in optimizers for group in item.param_groups]
+        self._group_names = [
+            self._get_first_name(group["params"]) or str(index)
+            for index, (_, group) in enumerate(self._groups)
+        ]
+        self._remote_optimizers: list[RemoteOptimizer] = []
         self._step = 0
-        self._scheduler_steps = self._get_scheduler_steps()
-        self._initial_snapshot = self._take_snapshot()
+        self._has_begun_loop = False
+        self._edited_keys: set[tuple[int, str]] = set()
+        """The group index and the option of each edit."""
+        self._last_edit_step = -2
+        self._is_replaying_edits = False
+        """After loading a checkpoint of release 0.2 or earlier: skipped epochs repeat the edits."""
         self._snapshots: deque[_Snapshot] = deque(maxlen=_SNAPSHOT_COUNT)
+        self._record_initial_options()
 
     def disable_local_updates(self) -> None:
-        for optimizer in self._optimizers:
-            optimizer.state.clear()  # Adagrad's constructor allocates a copy of every table.
-            optimizer.register_step_pre_hook(_refuse_step)
-            vars(optimizer)["_opt_called"] = True  # Otherwise schedulers warn about call order.
+        self._remote_optimizers = [
+            RemoteOptimizer(item, self._describe_optimizer(item)) for item in self.optimizers
+        ]
+
+    def begin_loop(self) -> None:
+        """The options at the first loop are the initial ones: each run of the script sets them."""
+        if self._has_begun_loop:
+            return
+        self._has_begun_loop = True
+        self._check_unmodified()
+        self._record_initial_options()
+        self._check_schedulers()
+        # Unlike other schedulers, it leaves no mark on its optimizer.
+        for scheduler in find_other_instances(ReduceLROnPlateau, self._script_schedulers):
+            if scheduler.optimizer in self.optimizers:
+                self._refuse_unknown_scheduler(type(scheduler).__name__, scheduler.optimizer)
+
+    def warn_of_unused_schedulers(self) -> None:
+        for scheduler in self._script_schedulers:
+            if self._step and getattr(scheduler, "last_epoch", None) == 0:
+                self._emit_warning(
+                    f"the script never stepped the {type(scheduler).__name__} in `state`; the "
+                    "Trainer steps only `schedulers`"
+                )
 
     def get_group_parameters(self) -> list[list[Tensor]]:
         return [group["params"] for _, group in self._groups]
 
     def get_group_specs(self) -> tuple[GroupSpec, ...]:
-        kinds = [_OPTIMIZER_KINDS[type(optimizer)] for optimizer, _ in self._groups]
+        kinds = [OPTIMIZER_KINDS[type(optimizer)] for optimizer, _ in self._groups]
         return tuple(map(GroupSpec, kinds, self.get_hyperparameters()))
 
     def get_hyperparameters(self) -> Hyperparameters:
-        if [id(group) for _, group in self._list_groups()] != [id(g) for _, g in self._groups]:
-            raise RuntimeError(
-                "optimizer.add_param_group() and optimizer.load_state_dict() are not supported "
-                "under a Trainer"
-            )
-        self._check_scheduler_steps()
-        return [
-            select_options(_OPTIMIZER_KINDS[type(optimizer)], group)
-            for optimizer, group in self._groups
-        ]
+        self._check_unmodified()
+        self._record_edits()
+        return self._options
 
     def save_snapshot(self) -> None:
         """Make a later `seek_step` back to the current step fast."""
-        self._snapshots.append(self._take_snapshot())
+        self._record_edits()
+        if not self._edited_keys:
+            self._snapshots.append(self._take_snapshot())
 
     def seek_step(self, step: int) -> None:
-        if not self._schedulers:
+        self._is_replaying_edits = False
+        self._record_edits()
+        self._check_scheduler_attributes()
+        if step < self._step and self.schedulers:
+            self._load_snapshot(step)
+        self._advance_schedulers(step)
+
+    def save_edits(self) -> SavedEdits | None:
+        if self._is_replaying_edits:
+            return None
+        self._record_edits()
+        return self._step, {
+            (self._group_names[index], option): (
+                self._initial_options[index][option],
+                self._options[index][option],
+            )
+            for index, option in sorted(self._edited_keys)
+        }
+
+    def load_edits(self, saved: SavedEdits | None) -> None:
+        """Return to the result of `save_edits`, which another run of the script may have made."""
+        if saved is None:
+            self._is_replaying_edits = True
             return
-        self._check_scheduler_steps()
-        if step < self._step:
-            earlier = [snapshot for snapshot in self._snapshots if snapshot.step <= step]
-            self._load_snapshot(earlier[-1] if earlier else self._initial_snapshot)
-        for _ in range(self._step, step):
-            for scheduler in self._schedulers:
+        step, values = saved[0], self._convert_edits(saved[1])
+        self._record_edits()
+        if not (values or self._edited_keys):
+            return
+        if step != self._step or not self._edited_keys <= values.keys():
+            self._load_snapshot(step)
+            self._advance_schedulers(step)
+        for (index, option), value in values.items():
+            self._groups[index][1][option] = tuple(value) if isinstance(value, list) else value
+        self._edited_keys, self._options = set(values), self._read_options()
+
+    def _convert_edits(
+        self, edits: Mapping[tuple[str, str], tuple[Any, Any]]
+    ) -> dict[tuple[int, str], Any]:
+        """A changed initial value in the script scales a saved "lr", and replaces other options."""
+        values = {}
+        for index, name in enumerate(self._group_names):
+            for option, initial in self._initial_options[index].items():
+                if (edit := edits.get((name, option))) is None:
+                    continue
+                if edit[0] == initial:
+                    values[index, option] = edit[1]
+                elif option == "lr" and edit[0]:
+                    values[index, option] = edit[1] * initial / edit[0]
+        return values
+
+    def _record_initial_options(self) -> None:
+        self._options = self._initial_options = self._read_options()
+        self._edited_keys = set()
+        self._scheduler_attributes = self._read_scheduler_attributes()
+        self._initial_snapshot = self._take_snapshot()
+        self._peak_rates = [options["lr"] for options in self._options]
+        self._early_decay: tuple[int, int] | None = None
+        """The first step at which a scheduler had lowered a rate, and the index of its group."""
+        self._has_warned = False
+
+    def _read_options(self) -> Hyperparameters:
+        return [select_options(OPTIMIZER_KINDS[type(item)], group) for item, group in self._groups]
+
+    def _record_edits(self) -> None:
+        if (options := self._read_options()) == self._options:
+            return
+        for index, (old, new) in enumerate(zip(self._options, options, strict=True)):
+            self._edited_keys.update((index, name) for name in new if new[name] != old[name])
+        self.revision += not 0 <= self._step - self._last_edit_step <= 1
+        self._options, self._last_edit_step = options, self._step
+
+    def _advance_schedulers(self, step: int) -> None:
+        for current_step in range(self._step, step) if self.schedulers else ():
+            for scheduler in self.schedulers:
                 if not _is_exhausted(scheduler):
                     scheduler.step()
-        self._step = step
-        self._scheduler_steps = self._get_scheduler_steps()
+            if not (self._has_warned or self._edited_keys):
+                self._detect_early_decay(current_step + 1)
+        self._step, self._options = step, self._read_options()
+        self._scheduler_attributes = self._read_scheduler_attributes()
 
-    def _list_groups(self) -> list[tuple[Optimizer, dict[str, Any]]]:
-        return [
-            (optimizer, group) for optimizer in self._optimizers for group in optimizer.param_groups
-        ]
+    def _detect_early_decay(self, step: int) -> None:
+        """A schedule that was written in epochs runs its course within a job's first steps."""
+        if self._early_decay is None:
+            for index, (_, group) in enumerate(self._groups):
+                rate = float(group["lr"])
+                peak = self._peak_rates[index] = max(self._peak_rates[index], rate)
+                if peak and rate * _EARLY_DECAY_FACTOR <= peak * 1.001:
+                    self._early_decay = step, index
+        elif step >= _EARLY_DECAY_FACTOR * self._early_decay[0]:
+            self._has_warned, (decay_step, index) = True, self._early_decay
+            self._emit_warning(
+                f"the learning rate of {self._group_names[index]!r} fell to 1/{_EARLY_DECAY_FACTOR}"
+                f" of its peak by step {decay_step}, and the job has reached step {step}. Does its "
+                f"scheduler count epochs? {_SCHEDULER_ADVICE}"
+            )
 
-    def _get_scheduler_steps(self) -> list[int]:
-        # ChainedScheduler has no counter of its own.
+    def _read_scheduler_attributes(self) -> list[dict[str, Any]]:
         return [
-            member.last_epoch
-            for scheduler in self._schedulers
+            {
+                name: copy.copy(value)
+                for name, value in vars(member).items()
+                if isinstance(value, int | float) or name == "base_lrs"
+            }
+            for scheduler in self.schedulers
             for member in _list_members(scheduler)
-            if hasattr(member, "last_epoch")
         ]
 
-    def _check_scheduler_steps(self) -> None:
-        if self._get_scheduler_steps() != self._scheduler_steps:
-            raise RuntimeError("remove scheduler.step(): the Trainer steps `schedulers` itself")
+    def _check_scheduler_attributes(self) -> None:
+        if self._read_scheduler_attributes() != self._scheduler_attributes:
+            raise RuntimeError(
+                f"remove scheduler.step() and changes to its attributes. {_SCHEDULER_ADVICE}"
+            )
+
+    def _check_unmodified(self) -> None:
+        for optimizer in self._remote_optimizers:
+            optimizer.check_unmodified()
+        self._check_scheduler_attributes()
+
+    def _check_schedulers(self) -> None:
+        for scheduler in self.schedulers:
+            if isinstance(scheduler, ReduceLROnPlateau):
+                raise ValueError(f"ReduceLROnPlateau needs a metric. {_SCHEDULER_ADVICE}")
+            if scheduler.optimizer not in self.optimizers:
+                name = type(scheduler).__name__
+                raise ValueError(f"the optimizer of {name} is not in `optimizers`")
+        scheduled = [item.optimizer for item in (*self.schedulers, *self._script_schedulers)]
+        for optimizer in self.optimizers:
+            groups = optimizer.param_groups
+            if optimizer not in scheduled and any("initial_lr" in group for group in groups):
+                self._refuse_unknown_scheduler("learning rate", optimizer)
+
+    def _refuse_unknown_scheduler(self, kind: str, optimizer: Optimizer) -> None:
+        raise ValueError(
+            f"{self._describe_optimizer(optimizer)} has a {kind} scheduler that is not in "
+            f"`schedulers`. {_SCHEDULER_ADVICE}"
+        )
+
+    def _get_first_name(self, parameters: Sequence[Tensor]) -> str | None:
+        return self._parameter_names.get(parameters[0]) if parameters else None
+
+    def _describe_optimizer(self, optimizer: Optimizer) -> str:
+        name = self._get_first_name(
+            [p for group in optimizer.param_groups for p in group["params"]]
+        )
+        return type(optimizer).__name__ + (f" of {name!r}" if name else "")
 
     def _take_snapshot(self) -> _Snapshot:
         groups = [
             {name: value for name, value in group.items() if name != "params"}
             for _, group in self._groups
         ]
-        states = [scheduler.state_dict() for scheduler in self._schedulers]
+        states = [scheduler.state_dict() for scheduler in self.schedulers]
         return copy.deepcopy(_Snapshot(self._step, groups, states))
 
-    def _load_snapshot(self, snapshot: _Snapshot) -> None:
-        snapshot = copy.deepcopy(snapshot)
-        for scheduler, state in zip(self._schedulers, snapshot.schedulers, strict=True):
+    def _load_snapshot(self, max_step: int) -> None:
+        earlier = [snapshot for snapshot in self._snapshots if snapshot.step <= max_step]
+        snapshot = copy.deepcopy(earlier[-1] if earlier else self._initial_snapshot)
+        for scheduler, state in zip(self.schedulers, snapshot.schedulers, strict=True):
             scheduler.load_state_dict(state)
         for (_, group), options in zip(self._groups, snapshot.groups, strict=True):
             group.update(options)
-        self._step = snapshot.step
+        self._step, self._edited_keys = snapshot.step, set()
 
 
 def _list_members(scheduler: LRScheduler) -> list[LRScheduler]:
-    return [scheduler, *getattr(scheduler, "_schedulers", ())]
+    children = getattr(scheduler, "_schedulers", ())
+    return [scheduler, *(member for child in children for member in _list_members(child))]
 
 
 def _is_exhausted(scheduler: LRScheduler) -> bool:
@@ -138,39 +302,3 @@ def _is_exhausted(scheduler: LRScheduler) -> bool:
         isinstance(member, OneCycleLR) and member.last_epoch >= member.total_steps - 1
         for member in _list_members(scheduler)
     )
-
-
-def _refuse_step(optimizer: Optimizer, *_: Any) -> None:
-    raise RuntimeError(
-        f"replace {type(optimizer).__name__}.step() with trainer.step(): the shards run optimizers"
-    )
-
-
-def _check_scheduler(scheduler: LRScheduler, optimizers: Sequence[Optimizer]) -> None:
-    if isinstance(scheduler, ReduceLROnPlateau):
-        raise ValueError(
-            "ReduceLROnPlateau is not supported: hyperparameters must be a function of the step"
-        )
-    if scheduler.optimizer not in optimizers:
-        raise ValueError(f"the optimizer of {type(scheduler).__name__} is not in `optimizers`")
-
-
-def _check_optimizer(optimizer: Optimizer, schedulers: Sequence[LRScheduler]) -> None:
-    name = type(optimizer).__name__
-    if type(optimizer) not in _OPTIMIZER_KINDS:
-        supported = ", ".join(optimizer_class.__name__ for optimizer_class in _OPTIMIZER_KINDS)
-        raise ValueError(f"optimizer {name} is not supported; use one of {supported}")
-    if _refuse_step in optimizer._optimizer_step_pre_hooks.values():
-        raise ValueError(f"{name} already belongs to a Trainer")
-    if any(group.get("differentiable") for group in optimizer.param_groups):
-        raise ValueError(f"{name}(differentiable=True) is not supported")
-    option = "initial_accumulator_value"
-    if type(optimizer) is optim.Adagrad and any(
-        group[option] != optimizer.defaults[option] for group in optimizer.param_groups
-    ):
-        raise ValueError(f"PyTorch ignores {option} in a parameter group; pass it to Adagrad()")
-    if any(state and state.get("step", 1) for state in optimizer.state.values()):
-        raise ValueError(f"{name} has state from earlier steps, which the shards cannot load")
-    is_scheduled = any("initial_lr" in group for group in optimizer.param_groups)
-    if is_scheduled and all(scheduler.optimizer is not optimizer for scheduler in schedulers):
-        raise ValueError(f"{name} has a learning rate scheduler that is not in `schedulers`")

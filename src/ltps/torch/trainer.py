@@ -19,12 +19,14 @@ from ltps.tensors.layout import Ids, Values
 from ltps.tensors.model import Initializer
 from ltps.torch.batches import GetIds, RowPrefetcher
 from ltps.torch.dense_embeddings import describe_large_embeddings
-from ltps.torch.initial_values import collect_initial_values
+from ltps.torch.initial_values import collect_initial_values, update_dense_values
 from ltps.torch.local_state import LocalState, UserState
 from ltps.torch.loop_counters import BatchIterator
 from ltps.torch.model_spec import describe_model
+from ltps.torch.parameter_audit import ParameterAudit, get_parameter_names
 from ltps.torch.replica import ModelReplica
 from ltps.torch.schedule import Schedule
+from ltps.torch.script_optimizers import adopt_backward_optimizers
 from ltps.torch.training_loop import TrainingLoop, fail_job
 from ltps.worker.child_processes import read_inherited_job
 from ltps.worker.client import JobEndedError, get_current_client
@@ -55,7 +57,8 @@ class Trainer:
     Args:
         model: Converted in place. The weights of `sparse=True` embeddings move to the shards.
         optimizers: Describe the updates, which the shards apply.
-        schedulers: Stepped by the Trainer, once per step.
+        schedulers: Stepped by the Trainer, once per step. One that the script steps, per epoch
+            or with a metric, is an entry of `state` instead.
         state: Saved in checkpoints and restored in place. An object with `state_dict` and
             `load_state_dict`, or a dict of such objects and plain values.
         initializers: Initial distributions by parameter name, for meta-device parameters.
@@ -73,15 +76,25 @@ class Trainer:
     ) -> None:
         self._client = get_current_client()
         self.config = self._client.config
+        state = {} if state is None else state
+        optimizers = [optimizers] if isinstance(optimizers, Optimizer) else list(optimizers)
+        schedulers = [schedulers] if isinstance(schedulers, LRScheduler) else list(schedulers)
+        backward_optimizers = adopt_backward_optimizers(model)
+        for items in backward_optimizers.values():
+            optimizers += [item for item in items if item not in optimizers]
+        entries = state.values() if isinstance(state, Mapping) else [state]
         self._schedule = Schedule(
-            [optimizers] if isinstance(optimizers, Optimizer) else list(optimizers),
-            [schedulers] if isinstance(schedulers, LRScheduler) else list(schedulers),
+            optimizers,
+            schedulers,
+            [item for item in entries if isinstance(item, LRScheduler) and item not in schedulers],
+            get_parameter_names(model),
+            self._emit_warning,
         )
         job = self.config.job
         self._spec = describe_model(
             model, self._schedule, initializers or {}, job.has_warm_start(), job.seed
         )
-        local_state = LocalState(model, self._spec, {} if state is None else state)
+        local_state = LocalState(model, self._spec, state, self._schedule)
 
         identity = self._client.wait_for_identity()
         self.worker_index = identity.index
@@ -93,9 +106,11 @@ class Trainer:
         except ValueError as error:
             fail_job(self._client, ExitCode.INVALID_INPUT, str(error))
         for message in describe_large_embeddings(model, self._spec) if not identity.index else ():
-            self._client.events.emit(ModelNotice(message, is_warning=True))
+            self._emit_warning(message)
         self._schedule.disable_local_updates()
         self._replica = ModelReplica(model, self._spec, self._pull_rows)
+        self._audit = ParameterAudit(model, optimizers, backward_optimizers, self._emit_warning)
+        self._replica.on_reset = self._audit.reset_step
         tables = {
             name: self._replica.tables[parameter.name]
             for parameter in self._spec.parameters
@@ -144,10 +159,16 @@ class Trainer:
     def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
         self._loop.is_entered = False
         if self.is_finished:
-            self._client.release_shards()
+            if not self._replica.has_readable_tables:
+                self._client.release_shards()
+            if error_type is None:
+                self._audit.check_registration()
+                self._replica.check_unmodified(is_final=True)
             self._replica.reset_step()
         elif error_type is None:
+            self._audit.check_registration()
             self._loop.finish_after_loops()
+        self._schedule.warn_of_unused_schedulers()
 
     def iterate_batches(
         self, source: Callable[[int, int], T] | Iterable[T], epoch_count: float | None = None
@@ -162,6 +183,7 @@ class Trainer:
                 With it, or with a function, the loop ends once the job has finished and is saved.
         """
         self._join_job()
+        self._schedule.begin_loop()
         if isinstance(source, Iterable) and self._data_scope != "worker":
             self._data_scope = "worker"
             self._client.restrict_data_scope("worker")
@@ -173,7 +195,10 @@ class Trainer:
         `loss` is logged as the metric "loss", and is the best signal of divergence.
         """
         if self.is_skipping:
+            self._audit.reset_step()
             return
+        self._audit.check_registration()
+        self._audit.check_gradients()
         if loss is not None:
             loss = _convert_scalar(loss)
             self.log_metrics({"loss": loss})
@@ -187,6 +212,7 @@ class Trainer:
         """
         if not (max_norm > 0 and float(norm_type) > 0):
             raise ValueError(f"max_norm={max_norm} and norm_type={norm_type} must be positive")
+        self._audit.check_clipping()
         own_norm = self._replica.compute_gradient_norm(float(norm_type))
         if self.is_skipping:
             return torch.tensor(own_norm)
@@ -238,12 +264,17 @@ class Trainer:
             return
         self._data_scope = self.config.data.scope
         self._connect_hook.remove()
+        self._audit.check_registration()
+        update_dense_values(self._model, self._spec, self._initial_values)
         layout = self._client.declare_model(
             self._spec, self._initial_values, self._data_scope, self._loop.state.take_snapshot()()
         )
         self._initial_values = {}
         self._replica.bind_snapshot(layout, self._client.get_dense())
         self._loop.begin_first_step()
+
+    def _emit_warning(self, message: str) -> None:
+        self._client.events.emit(ModelNotice(message, is_warning=True))
 
     def _pull_rows(self, table: str, ids: Ids) -> Values:
         if not self.is_finished:
@@ -254,9 +285,8 @@ class Trainer:
         try:
             return self._client.pull_final_rows(table, ids)
         except JobEndedError:
-            cause = (
-                "do not answer" if self._loop.is_entered else "stop at the end of the `with` block"
-            )
+            is_expected = self._loop.is_entered or self._replica.has_readable_tables
+            cause = "do not answer" if is_expected else "stop at the end of the `with` block"
             raise RuntimeError(
                 f"cannot look up {table!r}: the job has finished and the shards {cause}; "
                 "use job.evaluation_script or the exported model"

@@ -57,7 +57,7 @@ class TrainingLoop:
         self._start: StepStart | None = None
         """The step that the parameters are for; None once no step is left."""
         self._pending_states: list[WorkerState] = []
-        self._submitted_revision: Hashable = None
+        self._submitted_revision: Hashable = (None, 0)
         self._estimated_step_count = 0
         self._empty_loop_counter = itertools.count(1)
         self._is_step_open = False
@@ -237,6 +237,7 @@ class TrainingLoop:
         with self._client.script_clock.exclude_time():
             self._replica.reset_step()
             self._start = self._client.begin_step()
+            self._replica.record_published_values()
         if averaged_norm := self._client.averaged_norm:
             self.norm_results.set_averaged_norm(*averaged_norm)
         return self._start
@@ -248,7 +249,7 @@ class TrainingLoop:
                 self._client.restart_script()  # The loop's count cannot be rewound.
             self._awaits_all_workers = not start.is_rejoining
         self.step_index = start.step
-        self._pending_states, self._submitted_revision = [], None
+        self._pending_states, self._submitted_revision = [], (None, self._schedule.revision)
         self.state.restore_generation(start)
 
     def _open_step(self, start: StepStart, source: BatchSource) -> None:
@@ -258,9 +259,10 @@ class TrainingLoop:
         self._prefetcher.request_rows(source, start.step)
         self._offer_state()
         # A restarted worker needs a state from which it can tell the batches that were trained.
-        if start.needs_state or source.get_revision() != self._submitted_revision:
+        revision = source.get_revision(), self._schedule.revision
+        if start.needs_state or revision != self._submitted_revision:
             self._pending_states.append(self.state.take_snapshot()())
-            self._submitted_revision = source.get_revision()
+            self._submitted_revision = revision
         if start.needs_state:
             self._schedule.save_snapshot()
         self._is_step_open = True
@@ -311,9 +313,12 @@ class TrainingLoop:
         """Wait for the end of the job, or for a rollback's first step. Return the final state."""
         if self.state.divergence.bad_step_count >= MAX_FINAL_BAD_STEP_COUNT:
             self._fail_diverged_job()
+        self._replica.check_unmodified(is_final=True)
         state = self.state.take_snapshot(is_final=True)()
-        self.is_finished = self._client.finish(state, retain_shards=self.is_entered)
+        retains_shards = self.is_entered or self._replica.has_readable_tables
+        self.is_finished = self._client.finish(state, retain_shards=retains_shards)
         if self.is_finished:
+            self._replica.record_published_values()
             self._replica.reset_step()
         else:
             self._begin_step()

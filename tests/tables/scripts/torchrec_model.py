@@ -1,10 +1,13 @@
 """An unchanged TorchRec model, beside a large embedding that is exchanged whole."""
 
+import sys
 from pathlib import Path
 
 import torch
 import torchrec
 from torch import nn
+from torch.distributed.optim import _apply_optimizer_in_backward
+from torchrec.optim.optimizers import in_backward_optimizer_filter
 
 import ltps
 
@@ -35,7 +38,9 @@ class Model(nn.Module):
 
 
 def build_optimizer(model):
-    return torch.optim.Adagrad(model.parameters(), 0.1, initial_accumulator_value=0.01)
+    _apply_optimizer_in_backward(torch.optim.SGD, model.bags.parameters(), {"lr": 0.5})
+    parameters = dict(in_backward_optimizer_filter(model.named_parameters()))
+    return torch.optim.Adagrad(parameters.values(), 0.1, initial_accumulator_value=0.01)
 
 
 def load_batch(partition, step):
@@ -51,3 +56,6 @@ if __name__ == "__main__":
         for features in trainer.iterate_batches(load_batch):
             model(features).backward()
             trainer.step()
+            if trainer.step_index == 2:
+                torch.save(model.state_dict(), f"{sys.argv[1]}/2-{trainer.worker_index}.pt")
+    torch.save(model.state_dict(), f"{sys.argv[1]}/5-{trainer.worker_index}.pt")

@@ -68,6 +68,11 @@ def compute_dependent_ids(case, batch):
     return first + case.table(first.argmax(-1) * 7)
 
 
+def add_hook(case, hook):
+    case.table.weight.register_hook(hook)
+    return case
+
+
 def build_module_cases():
     return {
         **{f"width_{width}": build_lookup(Table(width)) for width in (1, 64, 65, 200, 1001)},
@@ -101,6 +106,10 @@ def build_module_cases():
         ),
         "compiled": build_lookup(
             torch.compile(nn.Sequential(Table(5), nn.Linear(5, 5)), backend="aot_eager")
+        ),
+        "gradient_hook": add_hook(
+            build_lookup(Bag(padding_idx=3)),
+            lambda gradient: gradient * (torch.arange(ROW_COUNT) % 2)[:, None],
         ),
         "dependent_ids": Case(compute_dependent_ids, table=Table(5)),
         "shared_table": build_tied(
