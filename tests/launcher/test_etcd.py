@@ -9,6 +9,7 @@ import pytest
 import trustme
 
 from ltps.config.loading import ConfigError, load_config
+from ltps.coordinator import metadata_etcd
 from ltps.coordinator.metadata import MetadataAccessError, MetadataError
 from ltps.coordinator.metadata_etcd import COMPACTION_WRITE_COUNT, EtcdMetadataStore
 from ltps.coordinator.metadata_etcd_client import EtcdClient, EtcdFiles
@@ -127,6 +128,61 @@ def test_compaction_keeps_the_database_within_its_quota(tmp_path):
         assert store.acquire_lease(b"holder", 300)
         for version in range(2 * quota // len(value)):
             assert store.compare_and_swap(version, value)
+
+
+def test_compaction_spares_recent_history_when_every_write_has_a_new_leader(tmp_path):
+    def is_compacted(revision):
+        try:
+            post_request(endpoint, "/kv/range", key="YQ==", revision=revision)
+        except MetadataError as error:
+            return "has been compacted" in str(error)
+        return False
+
+    with EtcdCluster(tmp_path) as etcd:
+        [endpoint], revisions = etcd.endpoints, []
+        for version in range(2 * COMPACTION_WRITE_COUNT):
+            revisions.append(post_request(endpoint, "/kv/put", key="YQ==")["header"]["revision"])
+            with contextlib.closing(EtcdMetadataStore([endpoint], "/job", 30)) as store:
+                assert store.acquire_lease(b"holder", 300) and store.compare_and_swap(version, b"")
+                store.release_lease()
+            assert not is_compacted(revisions[-COMPACTION_WRITE_COUNT:][0])
+        assert is_compacted(revisions[0])
+
+
+def test_denied_compaction_is_reported_and_fails_no_write(tmp_path, monkeypatch):
+    """Since 3.5.28, etcd denies compaction to a user without the root role."""
+
+    def deny_compaction(self, path, request, send_request=EtcdClient._send_request):
+        if path == "/kv/compaction":
+            raise self._create_error("etcdserver: permission denied")
+        return send_request(self, path, request)
+
+    monkeypatch.setattr(EtcdClient, "_send_request", deny_compaction)
+    monkeypatch.setattr(metadata_etcd, "COMPACTION_WRITE_COUNT", 2)
+    with EtcdCluster(tmp_path) as etcd:
+        warnings = []
+        store = EtcdMetadataStore(etcd.endpoints, "/job", 30, report_warning=warnings.append)
+        with contextlib.closing(store):
+            assert store.acquire_lease(b"holder", 300)
+            assert all(store.compare_and_swap(version, b"") for version in range(4))
+    assert ["--auto-compaction-retention" in text for text in warnings] == [True]
+
+
+def test_password_uses_tls_by_default_and_netrc_is_ignored(secured_etcd, tmp_path, monkeypatch):
+    address, files = secured_etcd
+    (tmp_path / ".netrc").write_text("default login anonymous password other\n")
+    monkeypatch.setenv("HOME", str(tmp_path))
+    store = EtcdMetadataStore([f"trainer:{PASSWORD}@{address}"], "/ltps/netrc", 30, files)
+    with contextlib.closing(store):
+        assert store.get_value().version == 0
+
+
+def test_password_is_not_sent_to_an_endpoint_without_tls_unless_the_url_says_http(tmp_path):
+    with EtcdCluster(tmp_path) as etcd:
+        [endpoint] = etcd.endpoints
+        post_request(endpoint.replace("//", "//trainer:secret@"), "/kv/range", key="YQ==")
+        with pytest.raises(MetadataError, match="write http://"):
+            post_request(endpoint.replace("http://", "trainer:secret@"), "/kv/range", key="YQ==")
 
 
 def test_full_etcd_is_named(jobs, tmp_path):

@@ -26,5 +26,6 @@ def parse_endpoint(text: str) -> EtcdEndpoint:
         raise ValueError(
             f"expected [http[s]://][USER[:PASSWORD]@]HOST[:PORT], got {redact_password(text)!r}"
         )
-    url = f"{match['scheme'] or 'http'}://{match['host']}:{match['port'] or 2379}"
+    scheme = match["scheme"] or ("https" if match["user"] else "http")
+    url = f"{scheme}://{match['host']}:{match['port'] or 2379}"
     return EtcdEndpoint(url, unquote(match["user"] or ""), unquote(match["password"] or ""))

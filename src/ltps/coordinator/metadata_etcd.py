@@ -1,10 +1,9 @@
 """The etcd metadata store, for a job with standby coordinators."""
 
 import base64
-import contextlib
 import math
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from ltps.coordinator.metadata import MetadataAccessError, MetadataError, VersionedValue
@@ -27,6 +26,7 @@ class EtcdMetadataStore:
         prefix: str,
         timeout_s: float = 1.0,
         files: EtcdFiles = _NO_FILES,
+        report_warning: Callable[[str], None] = lambda _: None,
     ) -> None:
         if not endpoints:
             raise ValueError("metadata.etcd_endpoints is empty")
@@ -35,7 +35,9 @@ class EtcdMetadataStore:
         self._owners = f"{prefix}/owners"
         self._value_key = _encode(f"{prefix}/state".encode())
         self._lease_id: str | None = None
-        self._compaction_revision: str | None = None
+        self._compaction_key = _encode(f"{prefix}/compaction".encode())
+        """Its revision is the one up to which the next compaction goes, by whichever leader."""
+        self._report_warning = report_warning
 
     def register_coordinator(self, index: int, output_directory: bytes) -> None:
         """Delete the value if coordinator `index` had another `output_directory` in its run."""
@@ -79,13 +81,17 @@ class EtcdMetadataStore:
         if self._lease_id is None:
             return False
         is_expected = {"key": self._value_key, "target": "VERSION", "version": expected_version}
+        puts: list[dict[str, Any]] = [{"key": self._value_key, "value": _encode(value)}]
+        if (expected_version + 1) % COMPACTION_WRITE_COUNT == 0:
+            puts.append({"key": self._compaction_key, "prev_kv": True})
         transaction = {
             "compare": [self._compare_lease(), is_expected],
-            "success": [{"request_put": {"key": self._value_key, "value": _encode(value)}}],
+            "success": [{"request_put": put} for put in puts],
         }
         first_client = self._clients[0]
         if (response := self._post("/kv/txn", transaction)).get("succeeded"):
-            self._compact_history(expected_version + 1, response["header"]["revision"])
+            if previous := response["responses"][-1]["response_put"].get("prev_kv"):
+                self._compact_history(previous["mod_revision"])
             return True
         # After a failover, the attempt whose response was lost may have written the value.
         was_repeated = self._clients[0] is not first_client
@@ -97,14 +103,18 @@ class EtcdMetadataStore:
         for client in self._clients:
             client.close()
 
-    def _compact_history(self, version: int, revision: str) -> None:
+    def _compact_history(self, revision: str) -> None:
         """Compaction applies to all keys, so it spares the recent history that watchers need."""
-        self._compaction_revision = self._compaction_revision or revision
-        if version % COMPACTION_WRITE_COUNT == 0:
-            with contextlib.suppress(MetadataError):  # Another client may have compacted further.
-                request = {"revision": self._compaction_revision}
-                self._clients[0].post_request("/kv/compaction", request)
-            self._compaction_revision = revision
+        try:
+            self._clients[0].post_request("/kv/compaction", {"revision": revision})
+        except MetadataAccessError:
+            self._report_warning(
+                "etcd denies compaction to this user, so its database grows with every checkpoint "
+                "unless etcd runs with --auto-compaction-retention"
+            )
+        except MetadataError as error:
+            if "has been compacted" not in str(error):  # By another client, or by etcd itself.
+                self._report_warning(f"cannot compact etcd's history: {error}")
 
     def _compare_lease(self) -> dict[str, Any]:
         return {"key": self._leader_key, "target": "LEASE", "lease": self._lease_id}

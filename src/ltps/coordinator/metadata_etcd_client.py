@@ -38,6 +38,8 @@ class EtcdClient:
         self._session.headers["Grpc-Metadata-hasleader"] = "true"
         if files.certificate:
             self._session.cert = str(files.certificate), str(files.key or files.certificate)
+        # Without `auth`, an entry of ~/.netrc would replace the token and be sent to etcd.
+        self._session.auth = lambda request: request
         self._needs_token = bool(self._endpoint.user)
 
     def post_request(self, path: str, request: dict[str, Any]) -> dict[str, Any]:
@@ -76,6 +78,7 @@ class EtcdClient:
                 f"{self._endpoint.url}/v3{path}",
                 json=request,
                 timeout=self._timeout_s,
+                allow_redirects=False,  # The body may contain the password.
                 # REQUESTS_CA_BUNDLE would override the session's attribute.
                 verify=str(self._files.ca) if self._files.ca else True,
             )
@@ -101,4 +104,6 @@ class EtcdClient:
                 return MetadataAccessError(f"{message} ({hint})")
         if "database space exceeded" in cause:
             message += " (etcd is full: run etcdctl compaction, defrag and alarm disarm)"
+        if "in violation of protocol" in cause or "wrong version number" in cause:
+            message += " (if this endpoint has no TLS, write http:// to connect unencrypted)"
         return MetadataError(message)
