@@ -51,6 +51,7 @@ def test_delay_planted_in_ltps_is_a_violation(jobs, tmp_path, target, function):
     source = PLANTED_DELAY.format(*target, function=function, delay_s=DELAY_S)
     (tmp_path / "sitecustomize.py").write_text(source)
     settings = SETTINGS | {"cluster.shard_count": 1, "cluster.server_count": 2}
+    settings["transport.host_relay"] = False  # A relay would also run the patched receiver.
     job = jobs.run_job(
         jobs.write_job(SCRIPT, settings),
         environment={"PYTHONPATH": str(tmp_path)},

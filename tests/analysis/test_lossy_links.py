@@ -13,6 +13,7 @@ SETTINGS = {
     "cluster.sites": ["a", "b", "c"],
     "cluster.failure_timeout_s": 30,
     "sync.loss_limit": LOSS_LIMIT,
+    "transport.host_relay": False,  # Each worker is a sender on the lossy links.
 }
 
 with_and_without_aggregation = pytest.mark.parametrize("aggregation", [True, False])

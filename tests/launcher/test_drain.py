@@ -37,3 +37,8 @@ def test_signalled_host_hands_over_its_shard(jobs):
     leaving.process.terminate()
     leaving.wait_for_exit(ExitCode.TERMINATED)
     check_final_model(job)
+    assert [event["reason"] for event in job.read_events("node_lost")] in (
+        [],
+        ["its host has left the job"],
+    )
+    assert len(job.read_events("process_stopped", node="server:2")) == 1

@@ -1,7 +1,8 @@
 """Writing, rotating, reading and shipping event logs."""
 
+import mmap
 import os
-import threading
+import signal
 
 import numpy as np
 import pytest
@@ -9,19 +10,21 @@ import pytest
 from ltps.launcher.fault_state import FaultState
 from ltps.launcher.log_shipping import LogBatch, LogCollector, LogShipper
 from ltps.link.transport.faults_file import FaultFile, FaultRule
+from ltps.logs import event_log, line_buffer
 from ltps.logs import segments as log_segments
 from ltps.logs.control_events import NodeLost
-from ltps.logs.event_log import EventFollower, EventWriter, get_log_root, read_events
+from ltps.logs.event_log import EventFollower, EventWriter, complete_log, get_log_root, read_events
 from ltps.logs.exchange_events import (
-    AccountClosed,
     GradientAccount,
     GradientDiscarded,
     StepsSkipped,
     WorkerStep,
 )
+from ltps.logs.line_buffer import LineBuffer
 from ltps.logs.link_events import PeerUnresponsive
 from ltps.logs.segments import SegmentWriter
 from ltps.logs.training_events import MetricsLogged
+from tests.support.jobs import wait_until
 
 LOG_NAME = "worker-0a"
 UNLIMITED_BYTES = 2**40
@@ -46,11 +49,12 @@ def read_sequences(directory, after=None):
     return [record["sequence"] for record in read_events(directory, after)]
 
 
-def test_writer_adds_metadata_and_writes_rare_events_at_once(tmp_path):
+def test_writer_adds_metadata(tmp_path):
     writer = EventWriter(tmp_path, "worker", "zürich")
     writer.emit(MetricsLogged(np.int64(3), "training", {"loss": float("nan")}))
     writer.set_node_name("worker:1")
     writer.emit(NodeLost("server:0", "line one\nline two"))
+    writer.flush()
     first, second = read_events(tmp_path)
     assert (first["step"], first["values"], first["node"]) == (3, {"loss": None}, "worker")
     assert (second["node"], second["site"], second["sequence"]) == ("worker:1", "zürich", 1)
@@ -59,38 +63,62 @@ def test_writer_adds_metadata_and_writes_rare_events_at_once(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("event", "expected"),
+    "event",
     [
-        (GradientDiscarded(1, 0, 47, "expired", 2, {}), [0]),
-        (StepsSkipped(1, 47, 2), [0]),
-        (WorkerStep(1, 47, 2, None, 0, 47, None, GradientAccount()), [0]),
-        (WorkerStep(1, 47, 3, None, 0, 47, None, GradientAccount()), []),
+        NodeLost("server:0", "killed"),
+        GradientDiscarded(1, 0, 47, "expired", 2, {}),
+        StepsSkipped(1, 47, 2),
+        WorkerStep(1, 47, 2, None, 0, 47, None, GradientAccount()),
     ],
 )
-def test_lost_data_is_in_the_file_without_the_background_thread(
-    tmp_path, monkeypatch, event, expected
-):
-    monkeypatch.setattr(EventWriter, "_flush_periodically", lambda _: None)
+def test_rare_events_and_lost_data_are_written_before_the_interval(tmp_path, monkeypatch, event):
+    monkeypatch.setattr(event_log, "FLUSH_INTERVAL_S", 3600)
     writer = EventWriter(tmp_path, "worker:3", "a")
     writer.emit(event)
-    assert read_sequences(tmp_path) == expected
-
-
-def test_events_of_a_server_in_recovery_do_not_wait_for_the_disk(tmp_path, monkeypatch):
-    flushing_threads = set()
-    monkeypatch.setattr(EventWriter, "flush", lambda _: flushing_threads.add(threading.get_ident()))
-    writer = EventWriter(tmp_path, "server", "a")
-    writer.emit(PeerUnresponsive("server:1", 100))
-    writer.emit(GradientDiscarded(1, 0, 47, "rollback", 2, {}))
-    writer.emit(AccountClosed(1, 0, GradientAccount()))
-    assert threading.get_ident() not in flushing_threads
+    assert wait_until(lambda: read_sequences(tmp_path), 60) == [0]
     writer.close()
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_lines_of_a_process_that_is_killed_at_any_time_are_recovered(tmp_path, seed):
+    buffer, emitted_count = LineBuffer(), memoryview(mmap.mmap(-1, 8)).cast("q")
+    if not (pid := os.fork()):
+        try:
+            writer = EventWriter(tmp_path, "worker:3", "a", buffer=buffer)
+            for step in range(100_000):
+                writer.emit(StepsSkipped(1, step, 1))
+                emitted_count[0] = step + 1
+        finally:
+            os._exit(0)
+    wait_until(lambda: emitted_count[0] > 1000 * seed)
+    os.kill(pid, signal.SIGKILL)
+    os.waitpid(pid, 0)
+    name, lines = buffer.recover_lines()
+    complete_log(get_log_root(tmp_path) / name, lines, UNLIMITED_BYTES, was_stopped=True)
+    *records, last = read_events(tmp_path)
+    assert len(records) >= emitted_count[0]
+    assert [record["sequence"] for record in (*records, last)] == list(range(len(records) + 1))
+    assert (last["event"], last["node"]) == ("process_stopped", "worker:3")
+    assert buffer.recover_lines() == ("", [])
+
+
+def test_full_buffer_drops_per_step_events_before_lost_data(tmp_path, monkeypatch):
+    monkeypatch.setattr(line_buffer, "HALF_BYTES", 10_000)
+    monkeypatch.setattr(EventWriter, "_flush_periodically", lambda _: None)
+    writer = EventWriter(tmp_path, "server:0", "a")
+    for _ in range(1000):
+        writer.emit(PeerUnresponsive("server:1", 100))
+    writer.emit(GradientDiscarded(1, 0, 47, "expired", 2, {}))
+    writer.close()
+    *early_sequences, discard_sequence, _ = read_sequences(tmp_path)
+    assert len(early_sequences) < 100 and discard_sequence == 1000
 
 
 def test_failed_write_leaves_a_gap_and_raises_nothing(tmp_path):
     get_log_root(tmp_path).touch()
     writer = EventWriter(tmp_path, "server", "a")
     writer.emit(NodeLost("worker:0", "dropped"))
+    writer.flush()
     get_log_root(tmp_path).unlink()
     writer.close()
     assert read_sequences(tmp_path) == [1]

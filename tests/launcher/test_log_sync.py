@@ -1,12 +1,16 @@
 """A power loss keeps only what was fsynced."""
 
+import errno
 import gzip
 import os
 import queue
+from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
 
+from ltps.checkpoint.file_system import LocalFileSystem
+from ltps.file_sync import sync_path
 from ltps.logs import event_log, segments
 from ltps.logs.exchange_events import StepsSkipped
 
@@ -41,3 +45,24 @@ def test_collected_log_is_synced_whole(tmp_path, synced_contents):
     event_log.sync_logs(tmp_path)
     compressed, active = synced_contents.queue
     assert (gzip.decompress(compressed) + active).splitlines() == lines
+
+
+@pytest.mark.parametrize(
+    ("error_number", "is_directory", "is_ignored"),
+    [
+        (errno.EINVAL, True, True),
+        (errno.ENOTSUP, True, True),
+        (errno.EIO, True, False),
+        (errno.EINVAL, False, False),
+    ],
+)
+def test_only_an_unsupported_directory_sync_is_ignored(
+    monkeypatch, tmp_path, error_number, is_directory, is_ignored
+):
+    def raise_error(descriptor):
+        raise OSError(error_number, os.strerror(error_number))
+
+    monkeypatch.setattr(os, "fsync", raise_error)
+    (file_path := tmp_path / "file").touch()
+    with nullcontext() if is_ignored else pytest.raises(OSError, match=f"fsync.*{tmp_path}"):
+        LocalFileSystem().sync_directory(tmp_path) if is_directory else sync_path(file_path)

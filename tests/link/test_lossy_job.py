@@ -3,10 +3,10 @@
 from tests.support.jobs import JobRunner
 
 
-def test_servers_and_workers_recover_lost_chunks_from_parity(jobs: JobRunner):
+def test_servers_and_relays_recover_lost_chunks_from_parity(jobs: JobRunner):
     job = jobs.run_job("demo", overrides={"job.step_count": 30}, faults=[{"drop": 0.1}])
     job.verify_logs()
     counters = {record["node"]: record for record in job.read_events("transport_counters")}
-    for node in ("server:0", "worker:0"):
+    for node in ("server:0", "relay:0"):
         assert counters[node]["recovered_chunk_count"] > 0
         assert counters[node]["rejected_datagram_count"] == 0

@@ -1,12 +1,16 @@
+import os
+import queue
 import random
 import select
 import socket
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from ltps.link.interfaces import ChunkBatch
+from ltps.link.transport.host_network import HostNetwork, authenticate_peer, create_listener
 from ltps.link.transport.shared_memory import SLOT_COUNT, SLOT_SIZE, SharedMemoryChannel
 
 ROW_SIZE = 1401
@@ -35,7 +39,8 @@ class ChannelPair:
 
 
 @pytest.fixture
-def pair():
+def pair(monkeypatch):
+    monkeypatch.delattr(os, "memfd_create", raising=False)  # As on conda-forge's Python.
     pair = ChannelPair()
     yield pair
     pair.writer.close_socket()
@@ -88,3 +93,27 @@ def test_messages_that_overflow_the_socket_arrive_in_order(pair):
 def test_the_peers_exit_ends_the_wait(pair):
     pair.writer.close_socket()
     assert not pair.reader.wait_for_input()
+
+
+def test_relay_accepts_only_a_process_that_knows_the_secret():
+    def create_network(peer_id):
+        network = SimpleNamespace(peer_id=peer_id)
+        return HostNetwork(SimpleNamespace(network=network, call_soon=callbacks.put))
+
+    def connect_socket():
+        connection = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+        connection.connect(listener.getsockname())
+        return connection
+
+    callbacks, listener = queue.Queue(), create_listener()
+    create_network(b"r").accept_peers(listener, b"secret")
+    with connect_socket() as connection:
+        with pytest.raises(ConnectionError, match="lacks the job secret"):
+            authenticate_peer(connection, b"another job's secret", is_listener=False)
+        assert socket.recv_fds(connection, 100, 1)[:2] == (b"", [])
+    with connect_socket() as connection:  # It returns the relay's own challenge and proof.
+        for _ in range(2):
+            connection.send(connection.recv(100))
+        assert socket.recv_fds(connection, 100, 1)[:2] == (b"", [])
+    assert callbacks.empty()
+    assert create_network(b"w").connect_peer(listener.getsockname(), b"secret") == b"r"

@@ -49,9 +49,10 @@ KERNEL_FAULT_PREFIX = ["unshare", "--net", "sh", "-ec", KERNEL_FAULT_SCRIPT, "sh
 """Drops and duplicates whole GSO packets."""
 COLD_ROWS = {"sync.min_hot_row_count": 0}
 RELAYS = {"transport.host_relay": True}
+DIRECT_WORKERS = {"transport.host_relay": False}
 SPARE_SERVERS = {"cluster.server_count": 6}
 ROW_SETTINGS = {
-    "hot_rows": {**ONE_ROW_PER_CHUNK, "job.step_count": 100},
+    "hot_rows": {**ONE_ROW_PER_CHUNK, **DIRECT_WORKERS, "job.step_count": 100},
     "cold_rows_and_relays": {**ONE_ROW_PER_CHUNK, **COLD_ROWS, **RELAYS, "job.step_count": 100},
 }
 DEADLINE_MS = 500
@@ -111,7 +112,7 @@ def test_drained_aggregators_deliver_the_cold_rows_of_their_last_step(jobs):
 
 
 def test_training_waits_for_a_partition_without_a_reader(jobs):
-    settings = {"job.step_count": 60, "data.scope": "worker"}
+    settings = {**DIRECT_WORKERS, "job.step_count": 60, "data.scope": "worker"}
     cluster = TracedCluster(jobs, settings, LOSSY_NETWORK)
     job = cluster.run_job([TracedCluster.isolate_worker])
     checker = cluster.create_checker()

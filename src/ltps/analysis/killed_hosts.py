@@ -31,7 +31,8 @@ def find_killed_hosts(summary: JobSummary, is_alive: bool) -> list[Incident]:
             has_outcome = any(
                 launch[0].start_time <= time <= last_header.time for time, _ in summary.outcomes
             )
-            if has_ended and not has_outcome and not last_header.is_end_of_log and len(launch) > 1:
+            has_exited = last_header.is_end_of_log or last_header.event == "process_stopped"
+            if has_ended and not has_outcome and not has_exited and len(launch) > 1:
                 description = f"the launcher on {host} was killed, or its host failed"
                 incidents.append(Incident(last_header.time, description))
     return incidents

@@ -4,6 +4,8 @@ import os
 from pathlib import Path
 from typing import Protocol
 
+from ltps.file_sync import sync_descriptor, sync_path
+
 Buffer = bytes | memoryview
 
 
@@ -58,7 +60,7 @@ class LocalFile:
             remaining = remaining[self._file.write(remaining) :]
 
     def sync(self) -> None:
-        os.fsync(self._file.fileno())
+        sync_descriptor(self._file.fileno(), Path(self._file.name))
 
     def close(self) -> None:
         self._file.close()
@@ -89,11 +91,7 @@ class LocalFileSystem:
         return os.listdir(path)
 
     def sync_directory(self, path: Path) -> None:
-        descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
+        sync_path(path)
 
     def remove_directory(self, path: Path) -> None:
         path.rmdir()

@@ -8,9 +8,11 @@ import typer
 
 from ltps.cli.options import load_faults, validate_selectors
 from ltps.config.loading import ConfigError, parse_assignment, validate_document
-from ltps.launcher.fault_state import read_active_faults, write_active_faults
+from ltps.launcher.fault_state import collect_selectors, read_active_faults, write_active_faults
 from ltps.launcher.launch_record import find_running_job
+from ltps.launcher.output import print_error
 from ltps.link.transport.faults_file import FaultFile, FaultRule
+from ltps.logs.event_log import list_logs
 
 
 def change_faults(
@@ -37,6 +39,13 @@ def change_faults(
         faults = validate_selectors(FaultFile(rule=[*faults.rule, rule]), record.config, "--set")
     if faults is not active_faults:
         write_active_faults(directory, faults)
+        has_relays = any(name.startswith("relay-") for name in list_logs(directory))
+        new_selectors = collect_selectors(faults) - collect_selectors(active_faults)
+        if has_relays and any(selector.startswith("worker") for selector in new_selectors):
+            print_error(
+                "warning: a worker with a relay sends only control messages itself; select "
+                '"relay" or a site, or select the worker in the --faults file of `ltps run`'
+            )
     for rule in faults.rule:
         typer.echo("[[rule]]")
         for key, value in rule.model_dump(exclude_defaults=True).items():

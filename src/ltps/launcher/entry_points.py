@@ -28,7 +28,7 @@ from ltps.launcher.directories import MODEL_FILE_NAME
 from ltps.launcher.launch import Launch
 from ltps.launcher.model_export import export_from_servers, export_from_stores, link_file
 from ltps.launcher.node_process import NodeProcess, ProcessEvents
-from ltps.launcher.output import print_error
+from ltps.launcher.output import print_error, print_in_background
 from ltps.launcher.process_messages import (
     MAX_MESSAGE_BYTES,
     ExceptionRaised,
@@ -116,7 +116,8 @@ class ProcessMain:
                 print_once(f"warning: the metadata store failed: {node.metadata_error}")
             return node.outcome
 
-        return process.run_node(node, get_outcome)
+        with print_in_background():
+            return process.run_node(node, get_outcome)
 
     def _run_server(self) -> Outcome:
         process = NodeProcess(self._launch, self._spec, self._events)
@@ -259,7 +260,12 @@ def _open_metadata(connection: Connection, spec: ProcessSpec) -> MetadataStore:
         config.etcd_key_file,
         config.etcd_password_file,
     )
-    store = EtcdMetadataStore(config.etcd_endpoints, f"{config.etcd_prefix}/{job_id}", files=files)
+    store = EtcdMetadataStore(
+        config.etcd_endpoints,
+        f"{config.etcd_prefix}/{job_id}",
+        files=files,
+        report_warning=functools.cache(lambda text: print_error(f"warning: {text}")),
+    )
     try:
         store.register_coordinator(spec.requested_index or 0, bytes(directory.resolve()))
     except MetadataAccessError:

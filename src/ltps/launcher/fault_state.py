@@ -36,6 +36,10 @@ def read_active_faults(output_directory: Path) -> str | None:
         return None
 
 
+def collect_selectors(faults: FaultFile) -> set[str]:
+    return {selector for rule in faults.rule for selector in (rule.source, rule.destination)}
+
+
 class FaultState:
     """Shared memory that the launcher writes and its forked processes read without a lock."""
 
@@ -43,6 +47,7 @@ class FaultState:
         self._memory = mmap.mmap(-1, _CAPACITY_BYTES)
         self._write_lock = threading.Lock()
         self._seed = faults.seed if faults else 0
+        self.initial_selectors = collect_selectors(faults or FaultFile())
         self._applied_checksum: int | None = None
         self._applied_rules: str | None = None
         self._file_text: str | None = None

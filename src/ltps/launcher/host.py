@@ -21,8 +21,9 @@ from ltps.launcher.entry_points import ProcessMain
 from ltps.launcher.fork_server import ForkServer
 from ltps.launcher.launch import Launch
 from ltps.launcher.launcher_node import LauncherNode
+from ltps.launcher.log_service import LogService
 from ltps.launcher.model_export import export_from_stores, start_download
-from ltps.launcher.output import TracebackPrinter, print_error, run_monitor
+from ltps.launcher.output import TracebackPrinter, print_error, print_in_background, run_monitor
 from ltps.launcher.process_messages import ProcessRole, ProcessSpec
 from ltps.launcher.signals import record_stop_signals
 from ltps.launcher.supervisor import Process, Supervisor
@@ -60,6 +61,7 @@ class HostLauncher:
     def run(self) -> Outcome:
         with contextlib.ExitStack() as monitor_stack, contextlib.ExitStack() as stack:
             self._start_fork_servers(stack)
+            monitor_stack.enter_context(print_in_background())
             monitor_stack.callback(sync_logs, self._launch.output_directory)
             if self._has_coordinator:
                 monitor_stack.enter_context(
@@ -97,9 +99,11 @@ class HostLauncher:
         launch = self._launch
         self._loop = launch.connection.open_loop()
         context = launch.connection.create_context(self._loop, launch.host_directory.host_id)
-        self._client = LauncherNode(context, launch)
+        self._logs = LogService(launch, self._loop)
+        self._client = LauncherNode(context, launch, self._logs)
         self._scores = ScoreHandler(launch, self._loop, self._client)
         self._check_loop = stack.enter_context(run_in_background(self._loop, self._client))
+        stack.callback(self._logs.close)
 
     def _supervise_job(self) -> Outcome:
         while True:
@@ -118,8 +122,6 @@ class HostLauncher:
                 self._request_stop(Outcome(ExitCode.STOP_TIME, reason))
             elif self._has_coordinator:
                 self._evaluate_new_checkpoint()
-            if self._has_coordinator:
-                self._launch.faults.follow_file(self._launch.output_directory)
 
     def _request_stop(self, outcome: Outcome) -> None:
         """Save, then end the job if this host runs a coordinator, or else leave the job."""
@@ -157,6 +159,7 @@ class HostLauncher:
         self._check_loop()
         self._scores.poll_scores()
         for process in self._supervisor.wait_for_exits(POLL_INTERVAL_S):
+            self._logs.recover_lines(process.spec, process.was_stopped)
             self._handle_exit(process)
         self._client.blocked_processes = self._supervisor.find_blocked_processes()
 
@@ -241,8 +244,8 @@ class HostLauncher:
         # After a finished job, scripts run to their end.
         self._stop_processes("worker", timeout_s=exit_timeout_s if outcome.exit_code else math.inf)
         self._stop_processes("relay", timeout_s=OUTCOME_TIMEOUT_S)
-        self._loop.call_soon(self._client.drain_logs)
-        self._wait_until(lambda: self._client.are_logs_drained, LOG_DRAIN_TIMEOUT_S)
+        self._logs.drain_logs()
+        self._wait_until(lambda: self._logs.is_drained, LOG_DRAIN_TIMEOUT_S)
         self._stop_processes("evaluation", timeout_s=math.inf)
         failure = failure or self._reject_foreign_model(outcome)
         return failure or (outcome if outcome.exit_code else self._script_failure or outcome)

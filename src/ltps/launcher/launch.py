@@ -4,14 +4,16 @@ import socket
 from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import get_args
 
 from ltps.launcher.connection import Connection
 from ltps.launcher.directories import COLLECTED_STORE_NAME, HostDirectory
 from ltps.launcher.fault_state import FaultState
-from ltps.launcher.process_messages import ProcessSpec, ReportChannel
+from ltps.launcher.process_messages import ProcessRole, ProcessSpec, ReportChannel
 from ltps.launcher.sources import SourceSnapshot
 from ltps.link.interfaces import Address
 from ltps.link.transport.host_network import create_listener
+from ltps.logs.line_buffer import LineBuffer
 
 
 @dataclass(frozen=True)
@@ -34,15 +36,38 @@ class Launch:
     reports: ReportChannel = field(default_factory=ReportChannel)
     relay_listeners: dict[str, socket.socket] = field(default_factory=dict)
     """By site: the socket of the relay that the host's workers of that site share."""
+    _line_buffers: dict[tuple[str, int], LineBuffer] = field(default_factory=dict)
+    """By role and local index. A restarted process reuses its predecessor's."""
 
     def __post_init__(self) -> None:
-        has_relays = self.connection.config.transport.host_relay
-        if has_relays or (has_relays is None and not self.is_whole_cluster):
-            count = self.worker_count
-            sites = Counter(self._place_process(index, count)[0] for index in range(count))
-            self.relay_listeners.update(
-                (site, create_listener()) for site in sites if sites[site] > 1
-            )
+        indices = filter(self._can_use_relay, range(self.worker_count))
+        sites = Counter(self._place_process(index, self.worker_count)[0] for index in indices)
+        self.relay_listeners.update((site, create_listener()) for site in sites if sites[site] > 1)
+        counts = {"worker": self.worker_count, "server": self.server_count, "relay": len(sites)}
+        for role in get_args(ProcessRole):
+            for index in range(counts.get(role, 1)):
+                self._line_buffers[role, index] = LineBuffer()
+
+    def get_line_buffer(self, spec: ProcessSpec) -> LineBuffer:
+        return self._line_buffers[spec.role, spec.local_index]
+
+    def get_log_directory(self, spec: ProcessSpec) -> Path:
+        return self.output_directory if spec.role == "evaluation" else self.log_directory
+
+    def _can_use_relay(self, local_index: int) -> bool:
+        if (has_relays := self.connection.config.transport.host_relay) is not None:
+            return has_relays
+        # Fault rules apply to datagrams, so a worker that they select has to send its own.
+        selectors = {"worker", f"worker:{local_index}"}
+        return not (self.is_whole_cluster and selectors & self.faults.initial_selectors)
+
+    def get_relay_listener(self, spec: ProcessSpec) -> socket.socket | None:
+        """Return the socket at which a relay listens, or to which a worker connects."""
+        if spec.role == "relay" or (
+            spec.role == "worker" and self._can_use_relay(spec.local_index)
+        ):
+            return self.relay_listeners.get(spec.site)
+        return None
 
     @property
     def is_collector(self) -> bool:

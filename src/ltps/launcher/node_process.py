@@ -31,9 +31,9 @@ class ProcessEvents(EventWriter):
     """Also logs ProcessStarted, and reports the process's first step to the launcher."""
 
     def __init__(self, launch: Launch, spec: ProcessSpec) -> None:
-        directory = launch.output_directory if spec.role == "evaluation" else launch.log_directory
+        directory, buffer = launch.get_log_directory(spec), launch.get_line_buffer(spec)
         max_bytes = launch.connection.config.logs.get_max_bytes()
-        super().__init__(directory, spec.role, spec.site, max_bytes=max_bytes)
+        super().__init__(directory, spec.role, spec.site, max_bytes=max_bytes, buffer=buffer)
         self._reports = launch.reports
         self._spec = spec
         self._has_stepped = False
@@ -73,16 +73,16 @@ class NodeProcess:
             requested_index=spec.requested_index,
         )
         self.host_network: HostNetwork | None = None
-        if spec.role in ("worker", "relay") and (listener := launch.relay_listeners.get(spec.site)):
-            self._open_host_network(listener, spec)
+        if listener := launch.get_relay_listener(spec):
+            self._open_host_network(listener, spec, launch.connection.secret)
         launch.reports.send_report(LoopStarted(spec.name, self.loop.network.peer_id, os.getpid()))
 
-    def _open_host_network(self, listener: socket.socket, spec: ProcessSpec) -> None:
+    def _open_host_network(self, listener: socket.socket, spec: ProcessSpec, secret: bytes) -> None:
         self.host_network, relay = HostNetwork(self.loop), None
         if spec.role == "relay":
-            self.host_network.accept_peers(listener)
+            self.host_network.accept_peers(listener, secret)
         else:
-            relay_id = self.host_network.connect_peer(listener.getsockname())
+            relay_id = self.host_network.connect_peer(listener.getsockname(), secret)
             relay = Peer(relay_id, self.loop.address, "relay", 0, spec.site)
         network = cast(Network, self.host_network)
         self.context = dataclasses.replace(self.context, network=network, relay=relay)

@@ -7,6 +7,7 @@ import threading
 import time
 import traceback
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from rich.console import Console
@@ -23,9 +24,29 @@ MONITOR_GC_THRESHOLD = 100_000
 MAX_TRACEBACK_COUNT = 20
 
 
+_print_pool: ThreadPoolExecutor | None = None
+
+
 def print_error(text: str) -> None:
-    with contextlib.suppress(OSError):
-        print(escape_control_characters(text, allowed="\n\t"), file=sys.stderr, flush=True)
+    def write_text() -> None:
+        with contextlib.suppress(OSError):
+            print(escape_control_characters(text, allowed="\n\t"), file=sys.stderr, flush=True)
+
+    if pool := _print_pool:
+        pool.submit(write_text)
+    else:
+        write_text()
+
+
+@contextlib.contextmanager
+def print_in_background() -> Iterator[None]:
+    """Keep `print_error` from blocking on a stalled file or pipe. Do not fork in this block."""
+    global _print_pool
+    with ThreadPoolExecutor(1, thread_name_prefix="ltps-print") as _print_pool:
+        try:
+            yield
+        finally:
+            _print_pool = None
 
 
 def print_result(text: str) -> None:

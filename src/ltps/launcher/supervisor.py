@@ -62,6 +62,8 @@ class Process:
     progress_time: float = -math.inf
     """When the CPU time of `cpu_sample` last grew."""
     kill_reason: str | None = None
+    was_stopped: bool = False
+    """Killed only because the launcher is exiting."""
     job_stop_reason: str | None = None
     outcome: Outcome | None = None
     """None unless the process exited deliberately."""
@@ -92,6 +94,8 @@ class Process:
             return self.outcome.reason
         if self.kill_reason:
             return self.kill_reason
+        if self.was_stopped:
+            return "its host has left the job"
         if self.return_code >= 0:
             return f"exited with code {self.return_code}"
         return f"ended by signal {-self.return_code} ({signal.strsignal(-self.return_code)})"
@@ -142,17 +146,21 @@ class Supervisor:
         self._scheduled = [process for process in self._scheduled if process.spec.role not in roles]
         if self._end_time is None:
             self._end_time = self._clock.now
-        for name, process in self.running.items():
+        for process in self.running.values():
             if process.spec.role in roles and not process.has_identity:
-                self._fork_servers[process.spec.role].kill_process(name)
+                self._stop_process(process)
 
     def has_processes(self, *roles: ProcessRole) -> bool:
         return any(process.spec.role in roles for process in self.running.values())
 
     def kill_processes(self, *roles: ProcessRole) -> None:
-        for name, process in self.running.items():
+        for process in self.running.values():
             if process.spec.role in roles:
-                self._fork_servers[process.spec.role].kill_process(name)
+                self._stop_process(process)
+
+    def _stop_process(self, process: Process) -> None:
+        process.was_stopped = True
+        self._fork_servers[process.spec.role].kill_process(process.spec.name)
 
     def wait_for_exits(self, timeout_s: float) -> list[Process]:
         """Start due restarts, wait up to `timeout_s` for reports, and return exited processes."""

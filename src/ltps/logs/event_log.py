@@ -15,13 +15,13 @@ import msgspec
 from ltps.config.schema import LogsSection
 from ltps.logs.base import Event
 from ltps.logs.exchange_events import GradientDiscarded, StepsSkipped, WorkerStep
+from ltps.logs.line_buffer import LineBuffer
 from ltps.logs.segments import SegmentReader, SegmentWriter, is_per_step, sync_log
 
 LOG_NAME_PATTERN = re.compile(r"[a-z]+-[^/]+")
 FLUSH_INTERVAL_S = 0.2
 SYNC_INTERVAL_S = 5.0
 MAX_BATCH_RECORD_COUNT = 50_000
-_MAX_PENDING_LINE_COUNT = 100_000
 _DEFAULT_MAX_BYTES = LogsSection().get_max_bytes()
 _DECODER = msgspec.json.Decoder()
 
@@ -30,6 +30,10 @@ Record = dict[str, Any]
 
 class LogClosed(Event, tag="log_closed"):
     """The last record of a process that was not killed."""
+
+
+class ProcessStopped(Event, tag="process_stopped"):
+    """The last record of a process that its launcher killed in order to exit."""
 
 
 def get_log_root(directory: Path) -> Path:
@@ -49,9 +53,36 @@ def sync_logs(directory: Path) -> None:
         sync_log(get_log_root(directory) / name)
 
 
+def complete_log(directory: Path, lines: list[bytes], max_bytes: int, was_stopped: bool) -> None:
+    """Append those of an exited process's `lines` that its log in `directory` lacks."""
+    with contextlib.suppress(OSError):
+        writer = SegmentWriter(directory, max_bytes)
+        writer.append_lines(lines)
+        reader = SegmentReader(directory, writer.last_sequence - 1)
+        for last in _decode_lines(reader.read_lines()) if was_stopped else ():
+            source = last["node"], last["site"], last["incarnation"]
+            if not reader.is_closed:
+                writer.append_lines([_encode_line(ProcessStopped(), *source, last["sequence"] + 1)])
+
+
 def _encode_unknown(value: Any) -> Any:
     """Convert NumPy values and paths, which msgspec does not encode."""
     return value.tolist() if hasattr(value, "tolist") else str(value)
+
+
+_ENCODER = msgspec.json.Encoder(enc_hook=_encode_unknown)
+
+
+def _encode_line(event: Event, node: str, site: str, incarnation: str, sequence: int) -> bytes:
+    metadata = {
+        "node": node,
+        "site": site,
+        "incarnation": incarnation,
+        "time": round(time.time(), 6),
+        "monotonic": round(time.monotonic(), 6),
+        "sequence": sequence,
+    }
+    return _ENCODER.encode(event)[:-1] + b"," + _ENCODER.encode(metadata)[1:]
 
 
 def _reports_lost_data(event: Event, node_name: str) -> bool:
@@ -66,9 +97,10 @@ def _reports_lost_data(event: Event, node_name: str) -> bool:
 class EventWriter:
     """The EventSink of a real process.
 
-    A background thread writes per-step events, so that a slow disk delays no step. Any other
-    event, and any that reports lost data, is in the file when `emit` returns, and therefore
-    survives SIGKILL. Lines that cannot be written are dropped, which leaves a gap in `sequence`.
+    `emit` only appends to `buffer`, and never waits for the disk. A background thread writes
+    per-step events periodically, and at once any other event and any that reports lost data.
+    If the process is killed, its parent passes the rest of `buffer` to `complete_log`.
+    Lines that cannot be buffered or written are dropped, which leaves a gap in `sequence`.
     """
 
     def __init__(
@@ -78,6 +110,7 @@ class EventWriter:
         site: str,
         incarnation: str | None = None,
         max_bytes: int = _DEFAULT_MAX_BYTES,
+        buffer: LineBuffer | None = None,
     ) -> None:
         self._node_name = node_name
         self._site = site
@@ -85,49 +118,47 @@ class EventWriter:
         log_name = f"{node_name.partition(':')[0]}-{self._incarnation}"
         self._directory = get_log_root(output_directory) / log_name
         self._segments = SegmentWriter(self._directory, max_bytes)
-        self._encoder = msgspec.json.Encoder(enc_hook=_encode_unknown)
         self._sequences = itertools.count()
-        self._pending_lines: list[bytes] = []
-        self._pending_lock = threading.Lock()
+        self._buffer = buffer or LineBuffer()
+        self._buffer.set_log_name(log_name)
+        self._pid = os.getpid()
+        self._sequence_lock = threading.Lock()
         self._file_lock = threading.Lock()
-        self._closed = threading.Event()
+        self._has_urgent_lines = threading.Event()
+        self._is_closed = False
         threading.Thread(target=self._flush_periodically, name="event-log", daemon=True).start()
 
     def set_node_name(self, name: str) -> None:
         self._node_name = name
 
     def emit(self, event: Event) -> None:
-        with self._pending_lock:
-            if self._closed.is_set():
+        if os.getpid() != self._pid:  # A forked child shares the buffer, but not its lock.
+            return
+        with self._sequence_lock:
+            if self._is_closed:
                 return
-            metadata = {
-                "node": self._node_name,
-                "site": self._site,
-                "incarnation": self._incarnation,
-                "time": round(time.time(), 6),
-                "monotonic": round(time.monotonic(), 6),
-                "sequence": next(self._sequences),
-            }
-            line = self._encoder.encode(event)[:-1] + b"," + self._encoder.encode(metadata)[1:]
-            if len(self._pending_lines) < _MAX_PENDING_LINE_COUNT:
-                self._pending_lines.append(line)
-            if isinstance(event, LogClosed):
-                self._closed.set()
-        if not is_per_step(line) or _reports_lost_data(event, self._node_name):
-            self.flush()
+            source = self._node_name, self._site, self._incarnation
+            line = _encode_line(event, *source, next(self._sequences))
+            is_urgent = not is_per_step(line) or _reports_lost_data(event, self._node_name)
+            self._buffer.append_line(line, can_use_reserve=is_urgent)
+            self._is_closed = isinstance(event, LogClosed)
+        if is_urgent:
+            self._has_urgent_lines.set()
 
     def flush(self) -> None:
-        with self._file_lock, contextlib.suppress(OSError):
-            with self._pending_lock:
-                lines, self._pending_lines = self._pending_lines, []
+        """Blocks, so it is not for an event loop."""
+        with self._file_lock, self._buffer.consume_lines() as lines, contextlib.suppress(OSError):
             self._segments.append_lines(lines)
 
     def close(self) -> None:
         self.emit(LogClosed())
+        self.flush()
 
     def _flush_periodically(self) -> None:
         sync_time = time.monotonic() + SYNC_INTERVAL_S
-        while not self._closed.wait(FLUSH_INTERVAL_S):
+        while not self._is_closed:
+            self._has_urgent_lines.wait(FLUSH_INTERVAL_S)
+            self._has_urgent_lines.clear()
             self.flush()
             with self._file_lock, contextlib.suppress(OSError):
                 self._segments.rotate_if_full()

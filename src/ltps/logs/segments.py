@@ -12,6 +12,8 @@ import os
 import zlib
 from pathlib import Path
 
+from ltps.file_sync import sync_path
+
 SEGMENT_BYTES = 2**20
 _BLOCK_BYTES = 4096
 _READ_BYTES = 2**16
@@ -28,7 +30,6 @@ _PER_STEP_PREFIXES = tuple(
         b"gradient_carried",
         b"transport_counters",
         b"process_stalled",
-        # A recovery logs these on every server, while its fsyncs can block other writes.
         b"account_closed",
         b"peer_unresponsive",
         b"metrics",
@@ -83,25 +84,17 @@ def _read_tail(path: Path, offset: int) -> bytes:
         os.close(descriptor)
 
 
-def _sync_path(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
-
-
 def sync_log(directory: Path) -> None:
     """Make the written lines survive a power loss. Safe while another thread appends or rotates."""
     with contextlib.suppress(OSError):
         for start, suffix in _list_segments(directory)[-1:]:
-            _sync_path(_get_path(directory, start, suffix))
+            sync_path(_get_path(directory, start, suffix))
 
 
 def _write_compressed(path: Path, data: bytes) -> None:
     temporary_path = path.with_name("segment.tmp")
     temporary_path.write_bytes(gzip.compress(data, compresslevel=4))
-    _sync_path(temporary_path)
+    sync_path(temporary_path)
     temporary_path.replace(path)
 
 

@@ -1,9 +1,10 @@
 """A `Network` that reaches some processes of its host through shared memory."""
 
-import contextlib
 import functools
+import hmac
 import os
 import socket
+import struct
 import threading
 from collections.abc import Callable, Iterator
 from typing import Any, Protocol
@@ -14,6 +15,7 @@ from ltps.link.transport.shared_memory import MAX_RECORD_SIZE, SentCallback, Sha
 from ltps.link.transport.time_slice import request_short_time_slice
 
 _RETRY_INTERVAL_S = 0.01
+_NONCE_SIZE = 32
 
 
 def create_listener() -> socket.socket:
@@ -22,6 +24,26 @@ def create_listener() -> socket.socket:
     listener.bind("")
     listener.listen(socket.SOMAXCONN)
     return listener
+
+
+def authenticate_peer(connection: socket.socket, secret: bytes, is_listener: bool) -> None:
+    """Raise ConnectionError unless the other process has this user id and knows `secret`.
+
+    An abstract socket has no permissions. Each proof names its side, so it cannot be reflected.
+    """
+
+    def compute_proof(is_from_listener: bool, challenge: bytes) -> bytes:
+        return hmac.digest(secret, b"relay socket %d" % is_from_listener + challenge, "sha256")
+
+    credentials = connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12)
+    if (user_id := struct.unpack("iII", credentials)[1]) != os.geteuid():
+        raise ConnectionError(f"the process at the socket's other end has user id {user_id}")
+    nonce = os.urandom(_NONCE_SIZE)
+    connection.send(nonce)
+    connection.send(compute_proof(is_listener, connection.recv(_NONCE_SIZE)))
+    expected = compute_proof(not is_listener, nonce)
+    if not hmac.compare_digest(connection.recv(len(expected)), expected):
+        raise ConnectionError("the process at the socket's other end lacks the job secret")
 
 
 class Loop(Protocol):
@@ -60,12 +82,13 @@ class HostNetwork:
     def __getattr__(self, name: str) -> Any:
         return getattr(self._endpoint, name)
 
-    def connect_peer(self, address: bytes) -> PeerId:
+    def connect_peer(self, address: bytes, secret: bytes) -> PeerId:
         """Block until the process that listens at `address` answers."""
         while True:
             connection = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
             connection.connect(address)
             try:
+                authenticate_peer(connection, secret, is_listener=False)
                 channel = SharedMemoryChannel(connection, self._endpoint.peer_id)
             except ConnectionError:
                 connection.close()
@@ -76,10 +99,14 @@ class HostNetwork:
             threading.Thread(target=self._watch_channel, args=[channel], daemon=True).start()
             return channel.peer_id
 
-    def accept_peers(self, listener: socket.socket) -> None:
+    def accept_peers(self, listener: socket.socket, secret: bytes) -> None:
         def serve_connection(connection: socket.socket) -> None:
-            with contextlib.suppress(ConnectionError):
+            try:
+                authenticate_peer(connection, secret, is_listener=True)
                 channel = SharedMemoryChannel(connection, self._endpoint.peer_id)
+            except ConnectionError:
+                connection.close()
+            else:
                 self._loop.call_soon(functools.partial(self.add_channel, channel))
                 self._watch_channel(channel)
 
