@@ -63,8 +63,12 @@ class LoggedProcess(subprocess.Popen):
 def start_local_job(
     job: str, directory: Path, overrides: Sequence[str], fault_rules: str = "", fault_seed: int = 0
 ) -> LoggedProcess:
-    """Start `ltps run`. `fault_rules` is a comma-separated list of inline TOML tables."""
+    """Start `ltps run`. `fault_rules` is a comma-separated list of inline TOML tables.
+
+    Fault rules act per datagram, so the MTU is 1,500 unless `overrides` sets it.
+    """
     command = [*LTPS_COMMAND, "run", job, f"--output-directory={directory}"]
+    command.append("--set=transport.mtu=1500")
     if fault_rules:
         fault_path = directory / "benchmark-faults.toml"
         fault_path.write_text(f"seed = {fault_seed}\nrule = [{fault_rules}]\n")

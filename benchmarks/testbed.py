@@ -27,7 +27,6 @@ from concurrent.futures import ThreadPoolExecutor
 NETWORK_PREFIX = "10.200.0.0/13"
 MAX_SITE_COUNT = 8
 MAX_HOST_COUNT = 4096
-MTU = 1500
 ROUTER_MAC = "02:00:00:00:00:01"
 HOST_MAC = "02:00:00:00:00:02"
 HOST_TRANSMIT_BUFFER_KB = 16384
@@ -88,10 +87,10 @@ def disable_offloads(namespace: str, device: str) -> None:
     run_in_namespace(namespace, f"ethtool -K {device} {features}")
 
 
-def limit_rate(namespace: str, device: str, rate_mbit: float, buffer_kb: int) -> None:
+def limit_rate(namespace: str, device: str, rate_mbit: float, buffer_kb: int, mtu: int) -> None:
     """Attach a tail-drop tbf with a 1 ms token bucket; rate_mbit=0 means unlimited."""
     if rate_mbit:
-        burst_bytes = max(3 * MTU, int(rate_mbit * 125))
+        burst_bytes = max(3 * mtu, int(rate_mbit * 125))
         run_in_namespace(
             namespace,
             f"tc qdisc replace dev {device} root tbf rate {rate_mbit}mbit"
@@ -109,6 +108,7 @@ class Testbed:
     site_mbit: float = 0
     host_mbit: float = 0
     buffer_kb: int = 512
+    mtu: int = 1500
     _loss_percent_by_address: dict[str, float] = dataclasses.field(default_factory=dict, init=False)
 
     def __enter__(self) -> Testbed:
@@ -194,13 +194,13 @@ class Testbed:
         device = f"site{remote_site}"
         gateway = self.get_gateway(remote_site)
         commands = [
-            f"link set {device} mtu {MTU} up",
+            f"link set {device} mtu {self.mtu} up",
             f"neighbor add {gateway} lladdr {ROUTER_MAC} dev {device} nud permanent",
             f"route add 10.{200 + remote_site}.0.0/16 via {gateway} dev {device} onlink",
         ]
         run_in_namespace(router, "ip -batch -", commands)
         disable_offloads(router, device)
-        limit_rate(router, device, self.site_mbit, self.buffer_kb)
+        limit_rate(router, device, self.site_mbit, self.buffer_kb, self.mtu)
 
     def _create_host(self, host: int) -> None:
         namespace = self.get_host_namespace(host)
@@ -212,14 +212,14 @@ class Testbed:
         peer = f"peer name eth0 address {HOST_MAC} netns {namespace}"
         router_commands = [
             f"link add {port} address {ROUTER_MAC} type veth {peer}",
-            f"link set {port} mtu {MTU} up",
+            f"link set {port} mtu {self.mtu} up",
             f"neighbor add {address} lladdr {HOST_MAC} dev {port} nud permanent",
             f"route add {address}/32 dev {port}",
         ]
         run_in_namespace(router, "ip -batch -", router_commands)
         host_commands = [
             "link set lo up",
-            f"link set eth0 mtu {MTU} up",
+            f"link set eth0 mtu {self.mtu} up",
             f"address add {address}/32 dev eth0",
             f"neighbor add {gateway} lladdr {ROUTER_MAC} dev eth0 nud permanent",
             f"route add {self.get_host_route(host)}",
@@ -227,8 +227,8 @@ class Testbed:
         run_in_namespace(namespace, "ip -batch -", host_commands)
         disable_offloads(namespace, "eth0")
         disable_offloads(router, port)
-        limit_rate(namespace, "eth0", self.host_mbit, HOST_TRANSMIT_BUFFER_KB)
-        limit_rate(router, port, self.host_mbit, self.buffer_kb)
+        limit_rate(namespace, "eth0", self.host_mbit, HOST_TRANSMIT_BUFFER_KB, self.mtu)
+        limit_rate(router, port, self.host_mbit, self.buffer_kb, self.mtu)
 
     def set_loss(self, percent: float, host: int | None = None) -> None:
         """Set the random loss in each direction.
@@ -249,7 +249,7 @@ class Testbed:
             raise TestbedError(f"rate_mbit={rate_mbit} must be positive")
         for site, remote_site in itertools.permutations(range(self.site_count), 2):
             router = self.get_site_namespace(site)
-            limit_rate(router, f"site{remote_site}", rate_mbit, self.buffer_kb)
+            limit_rate(router, f"site{remote_site}", rate_mbit, self.buffer_kb, self.mtu)
 
     def configure_tcp(self, congestion_control: str = "cubic", is_tuned: bool = False) -> None:
         """Configure new connections on all hosts; is_tuned adds quickack and TUNED_TCP_SYSCTLS."""

@@ -28,7 +28,7 @@ from ltps.exchange.messages import Bundle, Reply
 from ltps.exchange.server_exchange import ServerExchange
 from ltps.exchange.worker_exchange import WorkerExchange
 from ltps.exchange.worker_gradient import Gradient
-from ltps.link.burst import PACKET_OVERHEAD
+from ltps.link.burst import BASE_MTU, PACKET_OVERHEAD
 from ltps.link.frames import TRAILER_SIZE
 from ltps.link.interfaces import ChunkBatch, NodeContext, Peer, PeerId, Priority, Role
 from ltps.tensors.layout import DENSE_SEGMENT, Layout
@@ -133,7 +133,7 @@ def create_cluster(config: JobConfig, layout: Layout) -> LocalCluster:
     assignment = Assignment(
         generation=1,
         first_step=0,
-        chunk_size=config.transport.mtu - PACKET_OVERHEAD - TRAILER_SIZE,
+        chunk_size=min(config.transport.mtu, BASE_MTU) - PACKET_OVERHEAD - TRAILER_SIZE,
         shard_servers=servers,
         workers=workers,
         initial_workers=frozenset(worker.peer_id for worker in workers),

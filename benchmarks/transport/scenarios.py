@@ -40,7 +40,9 @@ Figures = dict[str, float]
 
 
 def create_testbed(options: argparse.Namespace, host_count: int, **topology: int) -> Testbed:
-    return Testbed(f"link{os.getpid()}", host_count, buffer_kb=options.queue_kb, **topology)
+    return Testbed(
+        f"link{os.getpid()}", host_count, buffer_kb=options.queue_kb, mtu=options.mtu, **topology
+    )
 
 
 def measure_traffic(
@@ -52,7 +54,7 @@ def measure_traffic(
 ) -> tuple[list[ProcessResult], Figures]:
     buffer_size = STOCK_BUFFER_SIZE if options.stock_buffers else DEFAULT_BUFFER_SIZE
     round_count = round(options.duration_s / period_s)
-    traffic = Traffic(processes, period_s, round_count, not options.uncontrolled)
+    traffic = Traffic(processes, period_s, round_count, not options.uncontrolled, options.mtu)
     with testbed:
         testbed.set_loss(options.loss_percent)
         results = run_processes(testbed, plan_traffic(traffic, buffer_size), on_start)
@@ -209,6 +211,7 @@ def main() -> None:
     parser.add_argument("--duration-s", type=float, default=12)
     parser.add_argument("--loss-percent", type=float, default=0)
     parser.add_argument("--queue-kb", type=int, default=256)
+    parser.add_argument("--mtu", type=int, default=1500)
     parser.add_argument("--stock-buffers", action="store_true", help="208 KiB socket buffers")
     parser.add_argument("--uncontrolled", action="store_true", help="no credit and no pacing")
     parser.add_argument("--blocking-ms", type=float, default=0, help="block servers every round")

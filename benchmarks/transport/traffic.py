@@ -11,19 +11,24 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from ltps.config.schema import ClusterSection, JobConfig, JobSection, TransportSection
+from ltps.link.burst import BASE_MTU, PACKET_OVERHEAD
+from ltps.link.frames import TRAILER_SIZE
 from ltps.link.interfaces import ChunkBatch, Message, Network, Peer, PeerId, Priority
 from ltps.logs.base import Event
 from ltps.logs.link_events import TransportCounters
 
 FRAME_BITS = 1514 * 8
 """A full chunk datagram in an Ethernet frame."""
+_BASE_CHUNK_SIZE = BASE_MTU - PACKET_OVERHEAD - TRAILER_SIZE
 
 
-def create_config(sender_count: int = 1, **transport_options: Any) -> JobConfig:
+def create_config(
+    sender_count: int = 1, mtu: int = BASE_MTU, **transport_options: Any
+) -> JobConfig:
     return JobConfig(
         job=JobSection(script=Path(__file__)),
         cluster=ClusterSection(worker_count=2, shard_count=2 * sender_count, sites=["a", "b"]),
-        transport=TransportSection(**transport_options),
+        transport=TransportSection(mtu=mtu, **transport_options),
     )
 
 
@@ -95,11 +100,15 @@ class Traffic:
     period_s: float
     round_count: int
     congestion_control: bool = True
+    mtu: int = BASE_MTU
+    """Chunk counts are those at `BASE_MTU`. A larger one carries the same bytes in fewer chunks."""
 
     def create_config(self) -> JobConfig:
         """Return a job with as many servers per site as a receiver has senders."""
         destinations = Counter(index for spec in self.processes for index in spec.destinations)
-        return create_config(max(destinations.values()), congestion_control=self.congestion_control)
+        return create_config(
+            max(destinations.values()), self.mtu, congestion_control=self.congestion_control
+        )
 
     def list_neighbors(self, index: int) -> list[int]:
         sources = [other for other, spec in enumerate(self.processes) if index in spec.destinations]
@@ -110,8 +119,8 @@ class Traffic:
 class ProcessResult:
     """Times are relative to the start of round 0."""
 
-    arrivals: list[tuple[float, int]] = field(default_factory=list)
-    """(time, chunk count)"""
+    arrivals: list[tuple[float, float]] = field(default_factory=list)
+    """(time, chunk count at `BASE_MTU`)"""
     end_markers: list[tuple[EndOfRound, float]] = field(default_factory=list)
     """(message, arrival time)"""
     round_ends: list[tuple[int, float]] = field(default_factory=list)
@@ -127,6 +136,12 @@ class ProcessResult:
 
     def set_node_name(self, name: str) -> None:
         pass
+
+
+def _create_chunks(phase: Phase, network: Network) -> ChunkBatch:
+    size, max_length = phase.chunk_count * _BASE_CHUNK_SIZE, network.get_chunk_size()
+    lengths = np.minimum(size - np.arange(0, size, max_length), max_length).astype(np.int32)
+    return ChunkBatch(np.ones((len(lengths), max_length), np.uint8), lengths)
 
 
 class TrafficNode:
@@ -145,8 +160,7 @@ class TrafficNode:
         self._traffic, self._spec, self._network = traffic, traffic.processes[index], network
         first_phase = Phase(0, self._spec.priority, self._spec.chunk_count)
         self._phases = (first_phase, *self._spec.later_phases)
-        count, size = max(phase.chunk_count for phase in self._phases), network.get_chunk_size()
-        self._chunks = ChunkBatch(np.ones((count, size), np.uint8), np.full(count, size, np.int32))
+        self._chunks = {phase: _create_chunks(phase, network) for phase in self._phases}
         for peer in peers:
             network.add_peer(peer)
         self._destinations = [p.peer_id for p in peers if p.index in self._spec.destinations]
@@ -161,7 +175,8 @@ class TrafficNode:
             self.result.end_markers.append((message, now - self._start_time))
 
     def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
-        self.result.arrivals.append((now - self._start_time, len(chunks)))
+        count = int(chunks.lengths.sum()) / _BASE_CHUNK_SIZE
+        self.result.arrivals.append((now - self._start_time, count))
 
     def poll(self, now: float) -> float:
         period_s = self._traffic.period_s
@@ -189,7 +204,7 @@ class TrafficNode:
             if phase.priority != Priority.BULK:
                 self._network.send_message(peer_id, end)
 
-        chunks = self._chunks[: phase.chunk_count]
+        chunks = self._chunks[phase]
         self._network.send_chunks(peer_id, chunks, phase.priority, on_sent=send_end)
 
 

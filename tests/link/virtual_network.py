@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 from benchmarks.transport.traffic import ProcessResult, Traffic, TrafficNode, create_config
 from ltps.config.schema import JobConfig
-from ltps.link.burst import PACKET_OVERHEAD, TIMESTAMP_MODULUS, Burst
+from ltps.link.burst import PACKET_OVERHEAD, TIMESTAMP_MODULUS, Burst, count_units
 from ltps.link.endpoint import Endpoint
 from ltps.link.interfaces import Peer
 from ltps.simulation.scheduler import Scheduler
@@ -57,7 +57,8 @@ class VirtualProcess:
         capacity = network.conditions.receive_capacity
         self.endpoint = Endpoint(config, self.peer.peer_id, self.node, capacity)
         self.endpoint.set_identity(self.peer)
-        self.iteration_count = 0
+        self.iteration_count, self.mtu = 0, config.transport.mtu
+        self.egress_mtu = math.inf
         self.clock_offset_us = network.random.randrange(TIMESTAMP_MODULUS)
         self._network, self._scheduler = network, network.scheduler
         self._bursts: list[Burst] = []
@@ -71,8 +72,8 @@ class VirtualProcess:
         count = 0
         for size in burst.get_payload_sizes():
             if self._queued_count < self._network.conditions.receive_capacity:
-                # Linux charges 832 bytes for a small datagram and 2,304 for a large one.
-                self._queued_count += 1 if size > 200 else 0.36
+                # Linux charges 832 bytes for a small datagram, 2,304 at 1,500 and 16,640 at 9,000.
+                self._queued_count += 0.36 if size <= 200 else 1 + 1.24 * (count_units(size) - 1)
                 count += 1
         self._network.overflow_count += len(burst) - count
         if not count:
@@ -154,14 +155,14 @@ class VirtualNetwork:
         for index, size in enumerate(burst.get_payload_sizes()):
             self.sent_count += 1
             size += PACKET_OVERHEAD
-            assert size <= 1500
+            assert size <= source.mtu
             delay_s = self._enqueue_packet(source.peer, destination.peer, size)
             if conditions.burst_probability and draw() < conditions.burst_probability:
                 conditions.burst_length = int(self.random.expovariate(1 / 20))
             if conditions.burst_length:
                 conditions.burst_length -= 1
                 continue
-            if delay_s is None or size > conditions.mtu:
+            if delay_s is None or size > min(conditions.mtu, source.egress_mtu, destination.mtu):
                 continue
             for copy in range(1 + (draw() < conditions.duplication)):
                 if draw() < conditions.loss:

@@ -226,6 +226,8 @@ class JobRunner:
         """Start `ltps run`. A second launch with the same `output_name` resumes."""
         command = [subcommand, job_file, *arguments]
         command += ["--output-directory", self.directory / output_name]
+        if faults and not (Path(job_file).is_file() and "mtu" in Path(job_file).read_text()):
+            command.append("--set=transport.mtu=1500")  # Rules then hit parts of a message.
         command += [f"--set={assignment}" for assignment in _format_assignments(overrides or {})]
         if faults:
             command += [

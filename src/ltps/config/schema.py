@@ -149,7 +149,8 @@ class TransportSection(Section):
     inter_site_row_encoding: RowEncoding | None = None
     """int4 saves a third of the rows' bytes. Off, because it ruins rows with a dominant column;
     turn it on for slow links after comparing the model's quality (journal/exchange.md)."""
-    mtu: int = Field(default=1500, ge=576, le=9000)
+    mtu: int = Field(default=9000, ge=576, le=9000)
+    """An upper bound: a job uses the largest MTU that all its paths carry."""
     site_rate_mbit: float | None = Field(default=None, gt=0)
     congestion_control: bool = True
     error_correction: bool = True

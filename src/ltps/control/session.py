@@ -6,6 +6,7 @@ from collections import deque
 from ltps.control import messages
 from ltps.control.clock import HEARTBEATS_PER_TIMEOUT, ActiveClock
 from ltps.control.load_sampler import LoadSampler
+from ltps.control.path_probing import PathHeartbeat, probe_server_paths
 from ltps.control.peer_list import AssignmentDecoder, PeerList, apply_delta
 from ltps.control.probing import get_probe_count
 from ltps.control.reachability import ReachabilityMonitor
@@ -58,6 +59,7 @@ class SessionNode:
         self._is_registered = False
         self._persistent_messages: dict[type[Message], Message] = {}
         self._next_tick = -math.inf
+        self._probed_server_count = self._reported_server_count = 0
 
     def request_stop(self, exit_code: ExitCode, reason: str, save: bool = True) -> None:
         """End the whole job, after a checkpoint if `save` is set."""
@@ -91,6 +93,9 @@ class SessionNode:
             self._reachability.send_probes()
             self._check_leader_timeout()
             self._handle_tick()
+        elif not self._generation and self._count_probed_servers() > self._reported_server_count:
+            self._idle_tick_count = 0  # A generation may be waiting for this report.
+            self._send_heartbeat()
         return self._next_tick
 
     def _handle_leader_message(self, message: Message) -> None:
@@ -160,6 +165,9 @@ class SessionNode:
         if self._leader is not None:
             self._network.send_message(self._leader, registration)
 
+    def _count_probed_servers(self) -> int:
+        return 0 if self._network.count_pending_probes() else self._probed_server_count
+
     def _send_heartbeat(self) -> None:
         is_answered = self._is_registered and self._reply.sequence == self._sequence
         if is_answered and self._idle_tick_count:
@@ -167,7 +175,8 @@ class SessionNode:
             return
         self._idle_tick_count = self._clock.get_idle_tick_count(self._slot.role)
         self._sequence += 1
-        heartbeat = messages.Heartbeat(
+        self._reported_server_count = self._count_probed_servers()
+        heartbeat = PathHeartbeat(
             sequence=self._sequence,
             term=self._reply.term,
             leader_time=self._reply.leader_time,
@@ -180,6 +189,7 @@ class SessionNode:
             epoch=self._assignments.placement.epoch if self._assignments.placement else 0,
             is_idle=self._is_idle(),
             load=self._load.take_report(),
+            probed_server_count=self._reported_server_count,
         )
         if self._leader and self._sequence - self._reply.sequence <= _DISCOVERY_THRESHOLD:
             self._network.send_unreliable(self._leader, heartbeat)
@@ -248,6 +258,7 @@ class SessionNode:
             if peer.peer_id != self._network.peer_id:
                 self._network.add_peer(peer)
         self._fence_peers(delta.removed)
+        self._probed_server_count = probe_server_paths(self._context, self._slot.role, self._peers)
         self._update_probed_servers()
 
     def _update_probed_servers(self) -> None:

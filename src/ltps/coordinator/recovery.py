@@ -27,6 +27,8 @@ from ltps.coordinator.replicas import (
 )
 from ltps.coordinator.warm_start import WarmStartSelection
 from ltps.exchange.assignment import ExitCode, compute_routes
+from ltps.link.burst import PACKET_OVERHEAD
+from ltps.link.frames import TRAILER_SIZE
 from ltps.logs.control_events import GenerationStarted
 from ltps.tensors.model import ModelSpec, describe_model_difference
 
@@ -72,7 +74,7 @@ class RecoveryAttempt:
             self._check_grant()
             return None
         self._catalog.replicate_state(self._cluster.servers)
-        if self._restoring or not self._catalog.is_committed:
+        if self._restoring or not self._catalog.is_committed or self._is_probing_paths():
             return None
         return self._start_generation()
 
@@ -214,6 +216,15 @@ class RecoveryAttempt:
             raise RecoveryBlockedError("no worker is running")
         return workers
 
+    def _is_probing_paths(self) -> bool:
+        """Return whether a new process may still report a smaller chunk size."""
+        servers = self._shard_servers + self._spare_servers
+        return not self._cluster.clock.has_elapsed(self._start_time) and any(
+            member.count_probed_servers() < len(servers)
+            for member in servers + self._get_workers()
+            if not member.generation
+        )
+
     def _start_generation(self) -> RunningGeneration:
         workers, base = self._get_workers(), self._record.base
         servers = self._shard_servers + self._spare_servers
@@ -237,6 +248,7 @@ class RecoveryAttempt:
                 restored_generation=base.generation if base else None,
                 reason=self._reason,
                 shard_servers=[peer.index for peer in placement.shard_servers],
+                mtu=placement.chunk_size + TRAILER_SIZE + PACKET_OVERHEAD,
             )
         )
         generation = RunningGeneration(self._cluster, placement)

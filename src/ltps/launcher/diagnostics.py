@@ -164,11 +164,7 @@ def check_path(
         yield Finding("error", f"{peer}: unreachable; {cause}")
         return
     yield Finding("ok", f"{peer}: reachable, RTT {path.rtt_s * 1e3:.2f} ms")
-    if path.mtu < config.transport.mtu:
-        advice = f"below transport.mtu = {config.transport.mtu}; jobs will send smaller datagrams"
-        yield Finding("warning", f"{peer}: MTU {path.mtu} is {advice}")
-    else:
-        yield Finding("ok", f"{peer}: MTU {path.mtu} passes")
+    yield Finding("ok", f"{peer}: MTU {path.mtu} passes")
     for direction, loss, rate in zip(
         ("to", "from"), path.loss_fractions, path.bytes_per_s, strict=True
     ):

@@ -51,6 +51,7 @@ class _ChunkSource:
     def __init__(self, network: Network, peer_id: PeerId) -> None:
         network.set_identity(Peer(network.peer_id, ("", 0), "launcher", 0, "local"))
         network.add_peer(Peer(peer_id, network.get_address(peer_id), "launcher", 1, "remote"))
+        network.probe_path(peer_id)
         self._network = network
         self.peer_id = peer_id
         self.end_time = -math.inf

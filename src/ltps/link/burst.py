@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from ltps.link.compilation import Bytes, Record, Words
+from ltps.link.compilation import Bytes, Record, Words, jitable
 from ltps.link.interfaces import Address, ChunkBatch, PeerId
 
 IP_UDP_HEADER_SIZE = 28
@@ -16,6 +16,7 @@ HEADER_SIZE = 28
 TAG_SIZE = 32
 PACKET_OVERHEAD = IP_UDP_HEADER_SIZE + HEADER_SIZE + TAG_SIZE
 """Size of an IP packet minus the size of its plaintext payload."""
+BASE_MTU = 1500
 TIMESTAMP_MODULUS = 2**32
 UNKNOWN_PEER_ID = bytes(16)
 MAX_BATCH_SIZE = 1024
@@ -24,6 +25,12 @@ MAX_BATCH_SIZE = 1024
 def get_row_size(payload_size: int) -> int:
     """Return the row size of a received `ChunkBatch`: `payload_size` in whole cache lines."""
     return -(-max(payload_size, 1) // 64) * 64
+
+
+@jitable
+def count_units(payload_size: int) -> int:
+    """Return a datagram's size in the unit of credit and quanta, which is `BASE_MTU` bytes."""
+    return (payload_size + PACKET_OVERHEAD - 1) // BASE_MTU + 1
 
 
 class Kind(enum.IntEnum):

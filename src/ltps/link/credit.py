@@ -43,6 +43,8 @@ class CreditAccount(Record):
     demand_count: int
     reservation: int
     """The datagrams that this account currently holds of the pool."""
+    datagram_unit_count: int = 1
+    """Of the data that arrived last."""
     priority: int
     is_progressing: bool
     is_balanced: bool
@@ -64,22 +66,31 @@ class CreditPool(Record):
     expiry_time: float = -math.inf
 
 
-def _divide_capacity(capacity: int, peer_count: int) -> tuple[int, int]:
-    """Return how many datagrams may be in flight, and how many of them without a grant per peer."""
+def _divide_capacity(capacity: int, peer_count: int, excess_count: int) -> tuple[int, int]:
+    """Return how many units may be in flight, and how many of them without a grant per peer."""
     # The rest is for statuses, which need no credit, and for memory that Linux frees late.
     usable_count = int(max(0.68 * capacity, min(0.85 * capacity, _MIN_POOL_SIZE)))
     allowance = max(capacity // 3, usable_count - _MIN_POOL_SIZE) // peer_count
-    return usable_count, min(allowance, _MAX_ALLOWANCE)
+    return usable_count, max(min(allowance - excess_count, _MAX_ALLOWANCE), 0)
 
 
 def configure_pool(
-    pool: CreditPool, socket_capacity: int, ring_capacity: int, peer_count: int, is_enabled: bool
+    pool: CreditPool,
+    socket_capacity: int,
+    ring_capacity: int,
+    max_unit_count: int,
+    peer_count: int,
+    is_enabled: bool,
 ) -> None:
+    """Capacities are in units, of which a datagram has up to `max_unit_count`."""
+    excess_count = max_unit_count - 1  # A sender with any credit may send a whole datagram.
     # A few fast senders can fill the socket before the reader thread moves anything to its ring.
     ring_capacity = min(ring_capacity, 2 * socket_capacity) * (peer_count > UNDELAYED_PEER_COUNT)
-    socket_count, allowance = _divide_capacity(socket_capacity, peer_count)
-    buffer_count, balanced_allowance = _divide_capacity(socket_capacity + ring_capacity, peer_count)
-    allowance = min(allowance, INCAST_PEER_COUNT**4 // peer_count**4)
+    socket_count, allowance = _divide_capacity(socket_capacity, peer_count, excess_count)
+    buffer_count, balanced_allowance = _divide_capacity(
+        socket_capacity + ring_capacity, peer_count, excess_count
+    )
+    allowance = min(allowance, max(INCAST_PEER_COUNT**4 // peer_count**4 - excess_count, 0))
     pool.peer_count = peer_count
     pool.socket_count = socket_count - allowance * peer_count
     pool.buffer_count = buffer_count - allowance * peer_count
@@ -138,7 +149,7 @@ def record_demand(
     account.demand_count = status.sent_count + status.backlog_count
     account.granted_count = min(account.granted_count, account.demand_count)
     account.priority = status.backlog_priority
-    consume_credit(pool, account, later_count)
+    consume_credit(pool, account, later_count * account.datagram_unit_count)
 
 
 @jitable

@@ -17,6 +17,7 @@ from ltps.link.burst import (
     UNKNOWN_PEER_ID,
     Burst,
     BurstBatch,
+    count_units,
     get_row_size,
 )
 from ltps.link.compilation import NULL
@@ -32,6 +33,7 @@ from ltps.link.interfaces import (
     Priority,
 )
 from ltps.link.message_codec import ProtocolError, decode_message, encode_message
+from ltps.link.path_mtu import start_probing
 from ltps.link.paths import PathTable
 from ltps.link.remotes import Remote, SenderCounter
 from ltps.link.stream import encode_record
@@ -53,7 +55,9 @@ class Endpoint:
         events: EventSink,
         receive_capacity: int = STOCK_RECEIVE_CAPACITY,
         get_overflow_count: Callable[[], int] = lambda: 0,
+        mtu: int | None = None,
     ) -> None:
+        """`receive_capacity` is in the units of `count_units`. `mtu` replaces `transport.mtu`."""
         self.peer_id = peer_id
         self.identity: Peer | None = None
         self.destinations: list[tuple[PeerId, Address]] = []
@@ -68,7 +72,7 @@ class Endpoint:
         self._events = events
         self._get_overflow_count = get_overflow_count
         self._receive_capacity, self._ring_capacity = receive_capacity, 0
-        self._max_payload_size = config.transport.mtu - PACKET_OVERHEAD
+        self._max_payload_size = (mtu or config.transport.mtu) - PACKET_OVERHEAD
         self.tables = tables.LinkTables(self._max_payload_size)
         self._paths = PathTable(config, self.tables)
         self._transfers = TransferTable(self.tables)
@@ -81,6 +85,8 @@ class Endpoint:
         self._removed_addresses: dict[PeerId, Address | None] = {}
         """Never pruned. A second connection to an incarnation would have the same key and start
         again at packet number 1, which reuses nonces and accepts replayed datagrams."""
+        self._probed_indices: set[int] = set()
+        """The connections with a pending `probe_path`."""
         self._recovered_count = 0
         self._senders = SenderCounter()
         self._close_connection(self._create_connection(UNKNOWN_PEER_ID, ("0.0.0.0", 0)))  # NULL
@@ -130,8 +136,20 @@ class Endpoint:
     def get_address(self, peer_id: PeerId) -> Address:
         return self._removed_addresses.get(peer_id) or self._remotes[self._indices[peer_id]].address
 
+    def probe_path(self, peer_id: PeerId) -> None:
+        if index := self._find_connection(peer_id):
+            connection = self.tables.connections[index]
+            start_probing(connection.path_mtu, self._max_payload_size)
+            if connection.path_mtu.is_probing:
+                self._probed_indices.add(index)
+                state.request_flush(connection)
+
+    def count_pending_probes(self) -> int:
+        return len(self._probed_indices)
+
     def get_chunk_size(self) -> int:
-        sizes = self.tables.connections["path_mtu"]["payload_size"][list(self._indices.values())]
+        paths = self.tables.connections["path_mtu"][list(self._indices.values())]
+        sizes = paths["payload_size"][paths["carries_chunks"]]
         return int(sizes.min(initial=self._max_payload_size)) - TRAILER_SIZE
 
     def get_receive_counts(self) -> tuple[int, int]:
@@ -303,6 +321,7 @@ class Endpoint:
     def _close_connection(self, index: int) -> None:
         self._remotes[index].is_closed = True
         self._remotes[index].streams.clear()
+        self._probed_indices.discard(index)
         tables.close_connection(self.tables.arrays, (index,))
 
     def _count_peer(self, remote: Remote, change: int) -> int:
@@ -318,7 +337,11 @@ class Endpoint:
         count = self._senders.get_sender_count()
         if count != self.peer_count:
             self.peer_count, is_enabled = count, self._config.transport.congestion_control
-            capacities = self._receive_capacity, self._ring_capacity
+            capacities = (
+                self._receive_capacity,
+                self._ring_capacity,
+                count_units(self._max_payload_size),
+            )
             configure_pool(self.tables.shared.pool, *capacities, count, is_enabled)
 
     def _handle_notification(self, kind: int, index: int, start: int, stop: int) -> None:
@@ -334,6 +357,8 @@ class Endpoint:
             self.tables.grow_symbols()
         elif kind == state.SPANS_EXHAUSTED:
             self.tables.reserve_spans(index)
+        elif kind == state.PATH_PROBED:
+            self._probed_indices.discard(index)
         elif kind == state.PEER_UNRESPONSIVE:
             self._events.emit(PeerUnresponsive(self._remotes[index].get_name(), start / 1e3, stop))
         else:

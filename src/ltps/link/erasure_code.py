@@ -37,6 +37,8 @@ class SymbolSet(Record):
     """The known symbols of a group: their distinct points and their rows in the symbol table."""
 
     symbol_count: int
+    max_size: int
+    """The bytes after which all symbols are zero, except for their last word."""
     points: Annotated[Bytes, np.uint8, MAX_GROUP_SIZE]
     rows: Annotated[NDArray[np.int32], np.int32, MAX_GROUP_SIZE]
 
@@ -61,17 +63,24 @@ def prepare_interpolation(interpolator: Interpolator, known: SymbolSet) -> None:
 def interpolate_symbol(
     interpolator: Interpolator, known: SymbolSet, symbols: Words, point: int, target_row: int
 ) -> None:
-    """Write the symbol at `point`, which is not in `known`, to `symbols[target_row]`.
-
-    Horner's rule over the coefficients' bits needs only XORs and doublings, which vectorize.
-    """
+    """Write the symbol at `point`, which is not in `known`, to `symbols[target_row]`."""
     count, numerator = known.symbol_count, 0
     for index in range(count):
         numerator += _LOGARITHMS[known.points[index] ^ point]
     for index in range(count):
         denominator = interpolator.denominators[index] + _LOGARITHMS[known.points[index] ^ point]
         interpolator.coefficients[index] = _POWERS[(numerator - denominator) % _GROUP_ORDER]
-    target, rows = symbols[target_row], interpolator.selected_rows
+    last_column = symbols.shape[1] - 1
+    _combine_symbols(interpolator, known, symbols, target_row, 0, (known.max_size + 7) // 8)
+    _combine_symbols(interpolator, known, symbols, target_row, last_column, last_column + 1)
+
+
+@jitable
+def _combine_symbols(
+    interpolator: Interpolator, known: SymbolSet, symbols: Words, row: int, start: int, stop: int
+) -> None:
+    """Horner's rule over the coefficients' bits needs only XORs and doublings, which vectorize."""
+    count, rows, target = known.symbol_count, interpolator.selected_rows, symbols[row, start:stop]
     for column in range(len(target)):
         target[column] = 0
     for bit in range(7, -1, -1):
@@ -85,7 +94,7 @@ def interpolate_symbol(
             row_count += interpolator.coefficients[index] >> bit & 1
         rows[row_count] = rows[row_count + 1] = rows[row_count + 2] = ZERO_ROW
         for index in range(0, row_count, 4):
-            first, second = symbols[rows[index]], symbols[rows[index + 1]]
-            third, fourth = symbols[rows[index + 2]], symbols[rows[index + 3]]
+            first, second = symbols[rows[index], start:], symbols[rows[index + 1], start:]
+            third, fourth = symbols[rows[index + 2], start:], symbols[rows[index + 3], start:]
             for column in range(len(target)):
                 target[column] ^= first[column] ^ second[column] ^ third[column] ^ fourth[column]

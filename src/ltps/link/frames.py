@@ -7,7 +7,8 @@ from numba.np.unsafe.ndarray import to_fixed_tuple
 from ltps.link.compilation import Bytes, Words, jitable
 from ltps.link.interfaces import Priority
 
-SEGMENTS_FRAME, STATUS_FRAME, UNRELIABLE_FRAME, PADDING_FRAME = range(4)
+SEGMENTS_FRAME, STATUS_FRAME, UNRELIABLE_FRAME, PADDING_FRAME, LIMIT_FRAME = range(5)
+"""A limit frame is padding of the largest size that its sender uses on the path."""
 FRAME_TYPE_SIZE = 1
 ACK_NONE, ACK_DELAYED, ACK_IMMEDIATE_AFTER_LOSS, ACK_IMMEDIATE = range(4)
 """How soon a status must be acknowledged. All but `ACK_NONE` make it ack-eliciting."""
@@ -44,7 +45,7 @@ class Status(NamedTuple):
     credit_limit: int
     """The value that the recipient's `sent_count` may reach."""
     sent_count: int
-    """Datagrams sent against credit."""
+    """What was sent against credit. Credit and backlog are in the units of `count_units`."""
     backlog_count: int
     backlog_priority: int
     largest: int

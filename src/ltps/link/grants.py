@@ -2,6 +2,7 @@
 
 import math
 
+from ltps.link.burst import BASE_MTU
 from ltps.link.compilation import jitable
 from ltps.link.credit import (
     POOL_EXHAUSTED,
@@ -61,7 +62,7 @@ def serve_grants(link: Link, now: float) -> tuple[float, bool]:
                 break
             pop_item(scheduler, link.successors)
             if not get_allowance(pool, connection.account):
-                charge_bytes(scheduler, count * scheduler.mtu, now)
+                charge_bytes(scheduler, count * BASE_MTU, now)
             if count:
                 schedule_grant(link, connection)
             if count or is_sender_blocked(connection.account):  # The allowance may have grown.

@@ -1,6 +1,6 @@
 """Processes a batch of authenticated datagrams."""
 
-from ltps.link.burst import PACKET_OVERHEAD, BatchArrays, BurstHeader
+from ltps.link.burst import PACKET_OVERHEAD, BatchArrays, BurstHeader, count_units
 from ltps.link.chunk_delivery import gather_chunks, hold_chunks
 from ltps.link.compilation import Bytes, jitable
 from ltps.link.congestion import add_delay_sample, add_loss_sample
@@ -13,6 +13,7 @@ from ltps.link.credit import (
 )
 from ltps.link.frames import (
     FRAME_TYPE_SIZE,
+    LIMIT_FRAME,
     MAX_SEGMENT_COUNT,
     PADDING_FRAME,
     PRIORITY_COUNT,
@@ -24,7 +25,7 @@ from ltps.link.frames import (
 )
 from ltps.link.grants import schedule_grant
 from ltps.link.parity_receiver import receive_protected
-from ltps.link.path_mtu import update_path_mtu
+from ltps.link.path_mtu import finish_probing, start_probing, update_path_mtu
 from ltps.link.receive_history import ReplayWindow, accept_packet, record_arrival
 from ltps.link.recovery import apply_bitmap
 from ltps.link.state import (
@@ -33,6 +34,7 @@ from ltps.link.state import (
     FIRST_CONTACT,
     MESSAGE_RECEIVED,
     MTU_REDUCED,
+    PATH_PROBED,
     Connection,
     Link,
     Path,
@@ -50,7 +52,7 @@ from ltps.link.status_handler import (
 from ltps.link.transmitter import CHUNK_KIND, DISCOVERY_KIND, PROTECTED_KIND
 from ltps.tensors.memory import get_pointer, memmove
 
-_FEEDBACK_PACKET_COUNT = 48
+_FEEDBACK_UNIT_COUNT = 48
 _FEEDBACK_INTERVAL_S = 0.0015
 _IDLE_TIMEOUT_S = 0.01
 
@@ -99,17 +101,18 @@ def _record_granted_arrival(
 
 
 @jitable
-def _record_data(link: Link, connection: Connection, count: int, now: float) -> None:
-    """Account for `count` data datagrams, and send feedback during a long transfer."""
+def _record_data(link: Link, connection: Connection, count: int, size: int, now: float) -> None:
+    """Account for `count` datagrams with `size` bytes of data, and send feedback if it is due."""
     pool, account, history = link.shared.pool, connection.account, connection.history
-    consume_credit(pool, account, count)
+    account.datagram_unit_count = count_units(size)
+    consume_credit(pool, account, count * account.datagram_unit_count)
     # A sender that rotates among many peers in another site needs feedback on every quantum.
     is_inter_site = link.paths[connection.path_index].is_inter_site
     if now - connection.data_time > _IDLE_TIMEOUT_S and not is_inter_site:
         connection.feedback_time = now
     connection.data_time = now
     allowance = get_allowance(pool, account)
-    max_count = max(allowance * 3 >> 2, _FEEDBACK_PACKET_COUNT)
+    max_count = max(allowance * 3 >> 2, _FEEDBACK_UNIT_COUNT) // account.datagram_unit_count
     is_due = (
         history.window.largest - history.acknowledged_largest >= max_count
         or now - connection.feedback_time >= _FEEDBACK_INTERVAL_S + connection.ack_delay / 2
@@ -151,7 +154,7 @@ def _handle_status(
         if status.received_count > connection.acknowledged_count:
             record_feedback(connection, path, status, burst, now)
             apply_bitmap(link, connection, status, data, offset, now)
-            if update_path_mtu(connection.path_mtu, status, shared.max_payload_size, now):
+            if update_path_mtu(connection.path_mtu, status, now):
                 mtu = connection.path_mtu.payload_size + PACKET_OVERHEAD
                 add_notification(link, MTU_REDUCED, connection.index, mtu, 0)
         set_credit_limit(link, connection, status.credit_limit)
@@ -205,6 +208,8 @@ def receive_batch(link: Link, batch: BatchArrays, burst_count: int, now: float) 
                 add_notification(link, FIRST_CONTACT, index, 0, 0)
             history.received_count += count
             history.payload_size = max(history.payload_size, max_size)
+            mtu = connection.path_mtu
+            mtu.max_received_size = max(mtu.max_received_size, max_size)
             record_arrival(history, burst, lowest, highest, now)
             path = link.paths[connection.path_index]
             record_loss(connection, path, advance, advance - count)
@@ -218,11 +223,13 @@ def receive_batch(link: Link, batch: BatchArrays, burst_count: int, now: float) 
             receive_protected(link, batch, connection, burst)
             burst.kind = CHUNK_KIND
         if burst.kind == CHUNK_KIND:
-            _record_data(link, connection, advance, now)
+            _record_data(link, connection, advance, max_size, now)
             hold_chunks(link, connection, CHUNKS_RECEIVED, burst.start, burst.stop)
             shared.has_transfer_ended |= not advance  # Its closing status may have overtaken it.
         else:
             _handle_frames(link, batch, connection, burst, window.largest - highest, now)
+        if finish_probing(connection.path_mtu):
+            add_notification(link, PATH_PROBED, index, 0, 0)
         schedule_grant(link, connection)
 
 
@@ -237,27 +244,31 @@ def _handle_frames(
 ) -> None:
     """`later_count` received packets have overtaken `burst`."""
     data, index = batch.data, connection.index
-    target, data_count = burst.start * batch.row_size, 0
+    target, data_count, data_size = burst.start * batch.row_size, 0, 0
     for row in range(burst.start, burst.stop):
         start = row * batch.row_size
         offset, end, frame_type = start + FRAME_TYPE_SIZE, start + batch.lengths[row], data[start]
         if burst.kind == DISCOVERY_KIND:
             add_notification(link, DISCOVERY_RECEIVED, index, start, end)
-        elif offset > end or frame_type > PADDING_FRAME:
+        elif offset > end or frame_type > LIMIT_FRAME:
             link.shared.rejected_count += 1
         elif frame_type == UNRELIABLE_FRAME:
             add_notification(link, MESSAGE_RECEIVED, index, offset, end)
             target = end
+        elif frame_type == LIMIT_FRAME:
+            start_probing(connection.path_mtu, end - start)
+            request_flush(connection)
         elif frame_type != PADDING_FRAME:
             # A status's `sent_count` includes the preceding segments.
             data_count = data_count + 1 if frame_type == SEGMENTS_FRAME else 0
+            data_size = max(data_size, end - start)
             if frame_type == STATUS_FRAME:
                 offset = _handle_status(
                     link, connection, burst, data, offset, end, later_count, now
                 )
             target = _read_segments(link, index, data, offset, end, target)
     if data_count:
-        _record_data(link, connection, data_count, now)
+        _record_data(link, connection, data_count, data_size, now)
 
 
 @jitable

@@ -94,8 +94,14 @@ class Network(Protocol):
     def get_address(self, peer_id: PeerId) -> Address:
         """Return the source address of the peer's datagrams."""
 
+    def probe_path(self, peer_id: PeerId) -> None:
+        """Find the MTU of the path to `peer_id` and back, once. The node is polled at the end."""
+
+    def count_pending_probes(self) -> int:
+        """Return the number of peers for which `probe_path` has no result yet."""
+
     def get_chunk_size(self) -> int:
-        """Return the largest chunk, in bytes, that all paths probed so far deliver."""
+        """Return the largest chunk, in bytes, for the paths that were probed or carry chunks."""
 
     def get_receive_counts(self) -> tuple[int, int]:
         """Return how many datagrams were received, and how many the full socket buffer dropped."""

@@ -40,7 +40,7 @@ _RING_CHECK_INTERVAL_S = 0.0005
 @jitable
 def _has_ring_room(link: Link, scheduler: Scheduler, unsent_count: int, must_yield: bool) -> bool:
     """The send ring is FIFO, so background data in it would delay markers and critical data."""
-    backlog = unsent_count + link.shared.output_row_count
+    backlog = (unsent_count + link.shared.output_row_count) * scheduler.datagram_unit_count
     if scheduler.traffic_class == CRITICAL and not must_yield:
         return backlog < _MAX_CRITICAL_BACKLOG
     return backlog < _MAX_BACKGROUND_BACKLOG and not link.shared.has_due_callback
@@ -65,6 +65,9 @@ def _serve_path(
         quantum, connection.send_class = get_quantum(scheduler), scheduler.traffic_class
         size = send_queued(link, batch, connection, scheduler.priority, quantum, now)
         charge_bytes(scheduler, size, now)
+        scheduler.datagram_unit_count = max(
+            connection.queues[scheduler.priority].chunk_unit_count, 1
+        )
         if CRITICAL_PRIORITIES >> scheduler.priority & 1:
             for path_index in range(len(link.paths)):
                 pause_bulk_data(link.paths[path_index].send_scheduler, now)
@@ -129,12 +132,14 @@ def fill_batch(
                     connection.timer = math.inf
                 elif connection.unreliable_spans.head:
                     send_unreliable(link, batch, connection)
-                elif connection.path_mtu.probe_size:
+                elif connection.path_mtu.probe_size and now >= shared.mtu_probe_time:
                     send_mtu_probe(link, batch, connection)
                 else:
                     send_status_if_due(link, batch, connection, now)
                     recovery_time = get_recovery_timer(link, connection)
                     connection.timer = min(connection.status_due_time, recovery_time)
+                    if connection.path_mtu.probe_size:
+                        connection.timer = min(connection.timer, shared.mtu_probe_time)
             next_time = min(next_time, connection.timer)
     if shared.used_span_count + MIN_FREE_SPAN_COUNT > len(link.spans):
         add_notification(link, SPANS_EXHAUSTED, shared.used_span_count, 0, 0)

@@ -38,7 +38,7 @@ def _recover_chunks(link: Link, group: ReceivedGroup) -> bool:
             prepare_interpolation(shared.decoder, group.known)
             is_prepared = True
         interpolate_symbol(shared.decoder, group.known, link.symbols, point, row)
-        if link.symbols[row, -1] > shared.max_payload_size - TRAILER_SIZE:
+        if link.symbols[row, -1] > group.known.max_size:
             shared.rejected_count += 1
             return False
         group.delivered_mask |= 1 << point
@@ -78,6 +78,7 @@ def _add_symbol(link: Link, connection: Connection, pointer: int, size: int) -> 
     row = allocate_row(link)
     store_symbol(link, row, pointer, size, length)
     known.points[known.symbol_count], known.rows[known.symbol_count] = point, row
+    known.max_size = max(known.max_size, size) if known.symbol_count else size
     known.symbol_count += 1
     if known.symbol_count >= group.chunk_count:
         connection.complete_group_mask |= int(_recover_chunks(link, group)) << age

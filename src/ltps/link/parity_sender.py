@@ -7,6 +7,7 @@ a chunk.
 
 import math
 
+from ltps.link.burst import BASE_MTU
 from ltps.link.compilation import NULL, jitable
 from ltps.link.erasure_code import (
     MAX_GROUP_SIZE,
@@ -16,7 +17,7 @@ from ltps.link.erasure_code import (
 )
 from ltps.link.frames import TRAILER_SIZE, pack_trailer
 from ltps.link.scheduler import QUEUE_COUNT
-from ltps.link.send_queue import count_datagrams, create_span, enqueue_span
+from ltps.link.send_queue import count_queued_units, create_span, enqueue_span
 from ltps.link.state import (
     CHUNKS_REPAIRED,
     Connection,
@@ -33,7 +34,7 @@ _MAX_REPAIR_PROBABILITY = 0.002
 _MAX_RESIDUAL_LOSS_RATE = 0.01
 """The expected fraction of chunks that a transfer without `repair` loses."""
 _MAX_REPAIRED_TAIL_COUNT = 3 * MAX_GROUP_SIZE
-"""About the chunks that a 256 KiB queue holds, whose retransmission would wait behind it."""
+"""About the units that a 256 KiB queue holds, whose retransmission would wait behind it."""
 _MAX_LOSS_RATE = 0.3
 """Higher rates come from outages and overload, against which parity is useless."""
 _WAKE_UP_DELAY_S = 0.0005
@@ -69,7 +70,8 @@ def enqueue_groups(link: Link, connection: Connection, transfer_index: int) -> b
     transfer = link.transfers[transfer_index]
     chunk_count, is_repaired = transfer.chunk_count, transfer.mode == CHUNKS_REPAIRED
     # Retransmission is cheaper, and repairs the earlier chunks while the last ones are sent.
-    protected_count = min(chunk_count, _MAX_REPAIRED_TAIL_COUNT) if is_repaired else chunk_count
+    tail_count = _MAX_REPAIRED_TAIL_COUNT // transfer.chunk_unit_count
+    protected_count = min(chunk_count, tail_count) if is_repaired else chunk_count
     group_size = (protected_count - 1) // ((protected_count - 1) // MAX_GROUP_SIZE + 1) + 1
     loss_rate = estimate_send_loss_rate(connection, link.paths[connection.path_index])
     parity_count = choose_parity_count(group_size, loss_rate, is_repaired, 0.0)
@@ -90,14 +92,14 @@ def enqueue_groups(link: Link, connection: Connection, transfer_index: int) -> b
 
 @jitable
 def _count_free_rounds(link: Link, connection: Connection, priority: int, count: int) -> float:
-    """Return how many repairs fit in the time for `count` datagrams and the site's other peers."""
+    """Return how many repairs fit in the time for `count` units and the site's other peers."""
     scheduler = link.paths[connection.path_index].send_scheduler
     previous, index = NULL, scheduler.heads[priority]
     while index != previous:
-        count += count_datagrams(link.connections[index], priority)
+        count += count_queued_units(link.connections[index], priority)
         previous, index = index, link.successors[index * QUEUE_COUNT + priority]
     repair_time = connection.probe.smoothed_rtt + connection.probe.host_delay + _WAKE_UP_DELAY_S
-    return count * link.shared.max_payload_size / scheduler.rate / repair_time
+    return count * BASE_MTU / scheduler.rate / repair_time
 
 
 @jitable
@@ -106,7 +108,7 @@ def resize_parity(link: Link, connection: Connection, spans: SpanList) -> bool:
     span = link.spans[spans.head]
     transfer = link.transfers[span.transfer_index]
     loss_rate = estimate_send_loss_rate(connection, link.paths[connection.path_index])
-    later_count = spans.item_count - (span.stop - span.start)
+    later_count = (spans.item_count - (span.stop - span.start)) * transfer.chunk_unit_count
     round_count = _count_free_rounds(link, connection, transfer.priority, later_count)
     queued_span_count = 1 + 2 * (transfer.last_span_start - span.start) // MAX_PARITY_COUNT
     chunk_count = min(transfer.span_count - queued_span_count, transfer.group_size)
@@ -128,14 +130,14 @@ def _load_group(link: Link, transfer_index: int, start: int, count: int) -> None
     encoder, transfer = link.shared.encoder, link.transfers[transfer_index]
     if encoder.transfer_index == transfer_index and encoder.start == start:
         return
-    encoder.transfer_index, encoder.start, encoder.max_length = transfer_index, start, 0
+    encoder.transfer_index, encoder.start, encoder.known.max_size = transfer_index, start, 0
     encoder.known.symbol_count = count
     for point in range(count):
         length = get_chunk_length(link, transfer, start + point)
         pointer = transfer.data_pointer + (start + point) * transfer.row_size
         store_symbol(link, FIRST_SOURCE_ROW + point, pointer, length, length)
         encoder.known.points[point], encoder.known.rows[point] = point, FIRST_SOURCE_ROW + point
-        encoder.max_length = max(encoder.max_length, length)
+        encoder.known.max_size = max(encoder.known.max_size, length)
     prepare_interpolation(encoder.interpolator, encoder.known)
 
 
@@ -155,7 +157,7 @@ def write_protection(link: Link, transfer_index: int, item: int, pointer: int, s
         _load_group(link, transfer_index, start, count)
         point += MAX_GROUP_SIZE
         interpolate_symbol(encoder.interpolator, encoder.known, link.symbols, point, PARITY_ROW)
-        size, length = encoder.max_length, link.symbols[PARITY_ROW, -1]
+        size, length = encoder.known.max_size, link.symbols[PARITY_ROW, -1]
         memmove(pointer, get_pointer(link.symbols[PARITY_ROW]), size)
     scratch = link.shared.scratch
     number, is_repaired = (

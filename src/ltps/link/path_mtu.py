@@ -1,67 +1,97 @@
-"""Detection of paths that silently drop large datagrams, after RFC 8899.
+"""Path MTU discovery and black hole detection, after RFC 8899.
 
-Ordinary traffic confirms sizes. Padding is sent only after the largest datagram was lost.
+Ordinary traffic confirms sizes. Padding is sent on request, and after the largest datagram was
+lost. The size only decreases, and both ends of a path converge on the smaller one.
 """
 
 import math
 
-from ltps.link.burst import PACKET_OVERHEAD
+from ltps.link.burst import BASE_MTU, PACKET_OVERHEAD
 from ltps.link.compilation import Record, jitable
 from ltps.link.frames import Status
 
-_MTUS = (576, 1000, 1200, 1280, 1400, 1450, 1500, 4000)
+_MTUS = (576, 1000, 1200, 1280, 1400, 1450, BASE_MTU, 4000, 8500)
 MIN_PAYLOAD_SIZE = _MTUS[0] - PACKET_OVERHEAD
+BASE_PAYLOAD_SIZE = BASE_MTU - PACKET_OVERHEAD
 _MAX_FAILURE_COUNT = 12
 _CONFIRMATION_LIFETIME_S = 1.0
-_REDUCTION_LIFETIME_S = 600.0
 
 
 class PathMtu(Record):
     payload_size: int
+    """The limit: no larger payload is sent."""
+    max_confirmed_size: int = BASE_PAYLOAD_SIZE
+    max_received_size: int
+    carries_chunks: bool
+    has_probed: bool
+    is_probing: bool
+    """Until `payload_size` has passed in both directions."""
     probe_size: int
-    """The size of the padding to send now, or 0."""
+    """The size of the padding to send next, or 0."""
     confirmed_size: int = MIN_PAYLOAD_SIZE
     confirmation_expiry: float = -math.inf
-    reduction_expiry: float = math.inf
     tested_size: int
     tested_number: int
     failure_count: int
 
 
 @jitable
+def get_frame_size(mtu: PathMtu) -> int:
+    """Messages use a jumbo frame only after one has passed."""
+    return min(mtu.payload_size, mtu.max_confirmed_size)
+
+
+@jitable
+def start_probing(mtu: PathMtu, max_size: int) -> None:
+    """Probe the path, unless that was done already with a limit of at most `max_size`."""
+    if not mtu.has_probed or max_size < mtu.payload_size:
+        mtu.probe_size = mtu.payload_size = min(mtu.payload_size, max(max_size, MIN_PAYLOAD_SIZE))
+        mtu.carries_chunks = mtu.has_probed = mtu.is_probing = True
+        mtu.confirmed_size, mtu.tested_size, mtu.failure_count = 0, 0, 0
+
+
+@jitable
+def finish_probing(mtu: PathMtu) -> bool:
+    """Return True once, when the limit has passed in both directions."""
+    if mtu.is_probing and min(mtu.confirmed_size, mtu.max_received_size) >= mtu.payload_size:
+        mtu.is_probing = False
+        return True
+    return False
+
+
+@jitable
 def record_sent_size(mtu: PathMtu, size: int, packet_number: int) -> None:
     """Test the largest size. The test lasts until the last packet of a run of that size."""
     is_run = size == mtu.tested_size and packet_number == mtu.tested_number + 1
-    if size > MIN_PAYLOAD_SIZE and (size > mtu.tested_size or is_run):
+    if size >= MIN_PAYLOAD_SIZE and (size > mtu.tested_size or is_run):
         mtu.tested_size, mtu.tested_number = size, packet_number
 
 
 @jitable
-def update_path_mtu(mtu: PathMtu, status: Status, max_payload_size: int, now: float) -> bool:
+def update_path_mtu(mtu: PathMtu, status: Status, now: float) -> bool:
     """Return whether `payload_size` was reduced."""
-    if now > mtu.confirmation_expiry:
+    if now > mtu.confirmation_expiry and not mtu.is_probing:
         mtu.confirmed_size = MIN_PAYLOAD_SIZE
-    if now > mtu.reduction_expiry:
-        mtu.payload_size, mtu.reduction_expiry = max_payload_size, math.inf
     if mtu.tested_size <= mtu.confirmed_size:
         mtu.tested_size = 0
     elif status.max_payload_size >= mtu.tested_size:
         mtu.confirmed_size, mtu.tested_size = mtu.tested_size, 0
+        mtu.max_confirmed_size = max(mtu.max_confirmed_size, mtu.confirmed_size)
         mtu.confirmation_expiry = now + _CONFIRMATION_LIFETIME_S
         mtu.failure_count = 0
     elif status.largest >= mtu.tested_number:
         failed_size, mtu.tested_size = mtu.tested_size, 0
         mtu.failure_count += 1
         if mtu.failure_count < _MAX_FAILURE_COUNT:
-            mtu.probe_size = failed_size
+            mtu.probe_size = max(mtu.probe_size, failed_size)
             return False
-        mtu.failure_count = 0
         smaller_size = MIN_PAYLOAD_SIZE
         for packet_size in _MTUS:
             if packet_size - PACKET_OVERHEAD < failed_size:
                 smaller_size = packet_size - PACKET_OVERHEAD
+        is_reduced, mtu.confirmed_size = smaller_size < mtu.payload_size, 0
         mtu.probe_size = mtu.payload_size = min(mtu.payload_size, smaller_size)
-        mtu.confirmed_size = MIN_PAYLOAD_SIZE
-        mtu.reduction_expiry = now + _REDUCTION_LIFETIME_S
-        return True
+        # The path is known to drop large datagrams, so the next size needs less evidence.
+        mtu.failure_count = _MAX_FAILURE_COUNT // 2
+        return is_reduced
     return False

@@ -49,7 +49,6 @@ class PathTable:
         index = self._indices[site] = self._tables.add_path()
         path: Path = self._tables.paths[index]
         transport = self._config.transport
-        path.send_scheduler.mtu = path.grant_scheduler.mtu = transport.mtu
         _configure_controllers(path.send_scheduler, _INITIAL_LOCAL_RATE, sender_count=1)
         site_count = len(self._config.cluster.sites)  # The grants to all sites share one port.
         _configure_controllers(path.grant_scheduler, _INITIAL_LOCAL_RATE / site_count, site_count)

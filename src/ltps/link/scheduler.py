@@ -6,6 +6,7 @@ A caller runs `pop_item` and `charge_bytes` while `select_priority` allows.
 import math
 from typing import Annotated
 
+from ltps.link.burst import BASE_MTU
 from ltps.link.compilation import NULL, Record, Words, jitable
 from ltps.link.congestion import (
     HORIZON_S,
@@ -41,7 +42,8 @@ class Scheduler(Record):
 
     item_count: int
     first_queue_index: int
-    mtu: int
+    datagram_unit_count: int = 1
+    """Of the chunks that were sent last."""
     is_controlled: bool = True
     max_rate: float = math.inf
     priority: int
@@ -134,7 +136,7 @@ def _get_lead_time(scheduler: Scheduler) -> float:
     if scheduler.traffic_class == BULK or scheduler.max_rate < math.inf:
         return 0.0
     controller = scheduler.controllers[scheduler.traffic_class]
-    size = get_burst_size(controller) - get_quantum(scheduler) * scheduler.mtu
+    size = get_burst_size(controller) - get_quantum(scheduler) * BASE_MTU
     return max(size, 0.0) / controller.base_rate
 
 
@@ -149,8 +151,8 @@ def _get_send_time(scheduler: Scheduler) -> float:
 
 @jitable
 def get_quantum(scheduler: Scheduler) -> int:
-    """Return the number of datagrams that one item may send."""
-    count = scheduler.rate * QUANTUM_S / scheduler.mtu
+    """Return the number of units that one item may send."""
+    count = scheduler.rate * QUANTUM_S / BASE_MTU
     return int(min(max(count, MIN_QUANTUM_COUNT), _MAX_QUANTUM_COUNT))
 
 

@@ -2,8 +2,10 @@
 
 import math
 
+from ltps.link.burst import count_units
 from ltps.link.compilation import NULL, jitable
 from ltps.link.frames import FRAME_TYPE_SIZE, SEGMENT_OVERHEAD
+from ltps.link.path_mtu import get_frame_size
 from ltps.link.scheduler import add_item
 from ltps.link.state import (
     STREAM,
@@ -85,15 +87,17 @@ def get_stream_size(queue: SendQueue) -> int:
 
 
 @jitable
-def count_datagrams(connection: Connection, priority: int) -> int:
+def count_queued_units(connection: Connection, priority: int) -> int:
     if not connection.queued_priorities >> priority & 1:
         return 0
     queue = connection.queues[priority]
-    count = queue.lost_chunks.item_count + queue.chunks.item_count
+    count = (queue.lost_chunks.item_count + queue.chunks.item_count) * queue.chunk_unit_count
     stream_size = get_stream_size(queue)
     if stream_size:
-        capacity = connection.path_mtu.payload_size - FRAME_TYPE_SIZE - SEGMENT_OVERHEAD
-        count += (stream_size - SEGMENT_OVERHEAD - 1) // capacity + 1
+        frame_size = get_frame_size(connection.path_mtu)
+        capacity = frame_size - FRAME_TYPE_SIZE - SEGMENT_OVERHEAD
+        full_count, last_size = divmod(stream_size - SEGMENT_OVERHEAD - 1, capacity)
+        count += full_count * count_units(frame_size) + count_units(last_size)
     if not count:
         connection.queued_priorities ^= 1 << priority
     return count
@@ -121,5 +125,6 @@ def enqueue_span(link: Link, connection: Connection, index: int) -> None:
         request_flush(connection)
     else:
         spans = queue.lost_chunks if span.last_number else queue.chunks
+        queue.chunk_unit_count = transfer.chunk_unit_count
         schedule_queue(link, connection, transfer.priority)
     append_span(link, spans, index)

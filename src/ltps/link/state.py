@@ -27,9 +27,10 @@ PEER_UNRESPONSIVE = 6
 """`start` is the duration in microseconds, and `stop` the number of unacknowledged datagrams."""
 MTU_REDUCED = 7
 """`start` is the new MTU."""
+PATH_PROBED = 8
 # For these types, the index is a transfer's.
-TRANSFER_SENT, TRANSFER_RELEASED, CHUNKS_OVERSIZED = range(8, 11)
-SYMBOLS_EXHAUSTED, SPANS_EXHAUSTED = range(11, 13)
+TRANSFER_SENT, TRANSFER_RELEASED, CHUNKS_OVERSIZED = range(9, 12)
+SYMBOLS_EXHAUSTED, SPANS_EXHAUSTED = range(12, 14)
 """A table should grow. The index is the number of its used entries."""
 MIN_FREE_SPAN_COUNT = 512
 NOTIFICATION_SIZE = 6
@@ -44,6 +45,8 @@ class TransferState(Record):
     data_pointer: int
     lengths_pointer: int
     row_size: int
+    chunk_unit_count: int
+    """Of the largest chunk."""
     stream_offset: int
     span_count: int
     has_callback: bool
@@ -90,6 +93,8 @@ class SendQueue(Record):
     segments: SpanList
     lost_chunks: SpanList
     chunks: SpanList
+    chunk_unit_count: int
+    """The estimated size of each queued chunk."""
     stream_offset: int
     """Of the next message."""
 
@@ -106,7 +111,6 @@ class GroupEncoder(Record):
 
     transfer_index: int
     start: int
-    max_length: int
     known: SymbolSet
     interpolator: Interpolator
 
@@ -200,6 +204,8 @@ class SharedState(Record):
     notification_count: int
     has_due_callback: bool
     output_time: float
+    mtu_probe_time: float
+    """When the next path MTU probe may leave."""
     output_delay: float
     """How long datagrams currently wait in this process before they are sent."""
     is_output_taken: bool

@@ -2,7 +2,7 @@
 
 import math
 
-from ltps.link.burst import BurstHeader
+from ltps.link.burst import BASE_MTU, BurstHeader
 from ltps.link.compilation import jitable
 from ltps.link.congestion import LOW_RATE, add_delay_sample, add_loss_sample, limit_to_delivery_rate
 from ltps.link.credit import INCAST_PEER_COUNT
@@ -17,7 +17,7 @@ from ltps.link.frames import (
 from ltps.link.noise_limit import update_noise_limit
 from ltps.link.probe_timer import record_acknowledgment
 from ltps.link.receive_history import UNDELAYED_PEER_COUNT, convert_timestamp_difference
-from ltps.link.send_queue import count_datagrams, schedule_queue
+from ltps.link.send_queue import count_queued_units, schedule_queue
 from ltps.link.state import (
     Connection,
     Link,
@@ -110,7 +110,7 @@ def record_feedback(
             update_noise_limit(
                 controller.noise_limit, delay / controller.peak_delay, packet_count, lost_count
             )
-            estimator, mtu = path.delivery_rate, path.send_scheduler.mtu
+            estimator, mtu = path.delivery_rate, path.send_scheduler.datagram_unit_count * BASE_MTU
             rate = add_delivery_sample(estimator, connection.index, status.largest, delay, mtu)
             limit_to_delivery_rate(controller, rate, delay, estimator.max_rate)
     connection.acknowledged_time = burst.arrival_time - rtt - _ACK_TIMER_RESOLUTION_S
@@ -122,7 +122,7 @@ def set_credit_limit(link: Link, connection: Connection, limit: int) -> None:
     connection.credit_limit = limit
     if was_blocked != (limit <= connection.sent_count):
         for priority in range(PRIORITY_COUNT):
-            if count_datagrams(connection, priority):
+            if count_queued_units(connection, priority):
                 if was_blocked:
                     schedule_queue(link, connection, priority)
                 else:

@@ -26,7 +26,7 @@ from ltps.link.frames import (
     Status,
     write_status,
 )
-from ltps.link.path_mtu import MIN_PAYLOAD_SIZE
+from ltps.link.path_mtu import BASE_PAYLOAD_SIZE, MIN_PAYLOAD_SIZE
 from ltps.link.probe_timer import await_acknowledgment
 from ltps.link.receive_history import (
     REORDERING_MEMORY_S,
@@ -36,7 +36,7 @@ from ltps.link.receive_history import (
 )
 from ltps.link.recovery import track_span
 from ltps.link.send_queue import (
-    count_datagrams,
+    count_queued_units,
     create_span,
     get_stream_size,
     schedule_queue,
@@ -59,7 +59,8 @@ def _select_small_streams(link: Link, connection: Connection) -> int:
     """Return a bit for each stream that fits in a status, and leave the others to the pacer."""
     # Later probes are small: they have many copies and must pass a path MTU black hole.
     is_small = connection.probe.probe_count > 3
-    free_size = MIN_PAYLOAD_SIZE if is_small else connection.path_mtu.payload_size
+    max_size = MIN_PAYLOAD_SIZE if is_small else BASE_PAYLOAD_SIZE
+    free_size = min(max_size, connection.path_mtu.payload_size)
     free_size -= STATUS_OVERHEAD + get_bitmap_size(connection.history)
     free_count, priorities = MAX_SEGMENT_COUNT, 0
     for priority in range(PRIORITY_COUNT):
@@ -165,7 +166,7 @@ def send_status_if_due(link: Link, batch: BatchArrays, connection: Connection, n
     connection.has_new_segments = False
     backlog_count, backlog_priority = 0, BULK_PRIORITY
     for priority in range(PRIORITY_COUNT):
-        count = count_datagrams(connection, priority)
+        count = count_queued_units(connection, priority)
         if count and not priorities >> priority & 1:
             backlog_count += count
             backlog_priority = min(backlog_priority, priority)

@@ -109,5 +109,5 @@ def _compile_kernel(function: Callable[..., Any], *examples: Any) -> Callable[..
 _BATCH = BurstBatch(1).arrays
 deliver_batch = _compile_kernel(input_kernel.deliver_batch, _BATCH, _BATCH, 0, 0.0)
 fill_batch = _compile_kernel(output_kernel.fill_batch, _BATCH, 0.0, 0.0, 0, 0.0)
-add_transfer = _compile_kernel(transfer_kernels.add_transfer, 0, 0, 0, 0, True, True, (0, 0, 0, 0))
+add_transfer = _compile_kernel(transfer_kernels.add_transfer, 0, 0, 0, 0, True, True, (0,) * 5)
 close_connection = _compile_kernel(transfer_kernels.close_connection, 0)

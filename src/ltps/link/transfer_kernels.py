@@ -2,13 +2,18 @@
 
 import math
 
+from ltps.link.burst import count_units
 from ltps.link.compilation import NULL, jitable
 from ltps.link.credit import release_account, set_balanced
-from ltps.link.frames import GROUP_WINDOW_SIZE, PRIORITY_COUNT
+from ltps.link.frames import GROUP_WINDOW_SIZE, PRIORITY_COUNT, TRAILER_SIZE
 from ltps.link.parity_sender import enqueue_groups
 from ltps.link.send_queue import append_span, create_span, discard_spans, enqueue_span
 from ltps.link.state import STREAM, Link, request_flush
 from ltps.link.symbols import free_rows
+
+Source = tuple[int, int, int, int, int]
+"""The number of chunks or bytes and the data pointer; for chunks also the pointer to their lengths,
+their row size and their largest length."""
 
 
 @jitable
@@ -20,15 +25,15 @@ def add_transfer(
     mode: int,
     has_callback: bool,
     is_protected: bool,
-    source: tuple[int, int, int, int],
+    source: Source,
 ) -> int:
-    """Return the number of used spans.
-
-    `source` is the number of chunks or bytes, the data pointer, and for chunks the pointer to
-    their lengths and their row size.
-    """
+    """Return the number of used spans."""
     transfer, connection = link.transfers[transfer_index], link.connections[connection_index]
-    item_count, transfer.data_pointer, transfer.lengths_pointer, transfer.row_size = source
+    item_count, transfer.data_pointer, transfer.lengths_pointer, transfer.row_size, length = source
+    transfer.chunk_unit_count = count_units(length)
+    if mode < STREAM:
+        connection.path_mtu.carries_chunks = True
+        is_protected &= length + TRAILER_SIZE <= connection.path_mtu.payload_size
     transfer.priority, transfer.mode, transfer.has_callback = priority, mode, has_callback
     transfer.chunk_count = transfer.first_protected = item_count
     transfer.last_span_start = transfer.parity_number = 0

@@ -13,10 +13,11 @@ from ltps.link.interfaces import ChunkBatch
 from ltps.link.state import CHUNKS_ONCE, CHUNKS_REPAIRED, STREAM
 from ltps.link.stream import encode_record
 from ltps.link.tables import LinkTables, add_transfer
+from ltps.link.transfer_kernels import Source
 from ltps.tensors.memory import get_pointer
 
 SentCallback = Callable[[], None] | None
-_SOURCE_TYPE = types.UniTuple(types.int64, 4)
+_SOURCE_TYPE = types.UniTuple(types.int64, 5)
 
 
 @njit(
@@ -26,16 +27,18 @@ _SOURCE_TYPE = types.UniTuple(types.int64, 4)
     ),
     cache=True,
 )
-def _describe_chunks(payloads: Bytes, lengths: NDArray[np.int32]) -> tuple[int, int, int, int]:
+def _describe_chunks(payloads: Bytes, lengths: NDArray[np.int32]) -> Source:
+    max_length = 0
     for index in range(len(lengths)):
         if index >= len(payloads) or not 0 <= lengths[index] <= payloads.shape[1]:
             raise ValueError("chunks.lengths exceeds the shape of chunks.payloads")
-    return len(lengths), get_pointer(payloads), get_pointer(lengths), payloads.shape[1]
+        max_length = max(max_length, lengths[index])
+    return len(lengths), get_pointer(payloads), get_pointer(lengths), payloads.shape[1], max_length
 
 
 @njit(_SOURCE_TYPE(typeof(b"")), cache=True)
-def _describe_bytes(data: bytes) -> tuple[int, int, int, int]:
-    return len(data), get_pointer(np.frombuffer(data, np.uint8)), 0, 0
+def _describe_bytes(data: bytes) -> Source:
+    return len(data), get_pointer(np.frombuffer(data, np.uint8)), 0, 0, 0
 
 
 class OutgoingTransfer:
@@ -120,7 +123,7 @@ class TransferTable:
         self._free_indices.append(index)
 
     def _enqueue_transfer(
-        self, transfer: OutgoingTransfer, source: tuple[int, ...], protect: bool = False
+        self, transfer: OutgoingTransfer, source: Source, protect: bool = False
     ) -> None:
         tables = self._tables
         if self._free_indices:

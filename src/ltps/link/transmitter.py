@@ -1,6 +1,6 @@
 """Turns a connection's queues into numbered datagrams in the output batch, within credit."""
 
-from ltps.link.burst import MAX_BATCH_SIZE, PACKET_OVERHEAD, BatchArrays, Kind
+from ltps.link.burst import MAX_BATCH_SIZE, PACKET_OVERHEAD, BatchArrays, Kind, count_units
 from ltps.link.compilation import NULL, jitable
 from ltps.link.delivery_rate import record_datagrams
 from ltps.link.erasure_code import MAX_PARITY_COUNT
@@ -11,6 +11,7 @@ from ltps.link.frames import (
     BULK_PRIORITY,
     CRITICAL_PRIORITIES,
     FRAME_TYPE_SIZE,
+    LIMIT_FRAME,
     MAX_COPY_COUNT,
     MAX_SEGMENT_COUNT,
     PADDING_FRAME,
@@ -20,10 +21,10 @@ from ltps.link.frames import (
     write_integer,
 )
 from ltps.link.parity_sender import get_chunk_length, resize_parity, write_protection
-from ltps.link.path_mtu import record_sent_size
+from ltps.link.path_mtu import BASE_PAYLOAD_SIZE, get_frame_size, record_sent_size
 from ltps.link.recovery import track_span
 from ltps.link.send_queue import (
-    count_datagrams,
+    count_queued_units,
     create_span,
     free_span,
     get_stream_size,
@@ -48,6 +49,8 @@ from ltps.tensors.memory import get_pointer, memmove
 CHUNK_KIND, FRAME_KIND, DISCOVERY_KIND, PROTECTED_KIND = map(int, Kind)
 _MAX_REPEATED_TAIL_COUNT = 3
 _MTU_PROBE_COPY_COUNT = 2
+_MTU_PROBE_RATE = 8e6
+"""A full queue drops large datagrams and passes small ones, as a black hole does."""
 _LOCAL_FEEDBACK_INTERVAL_S = 0.003
 
 
@@ -114,7 +117,10 @@ def write_segments(
     queue, data = connection.queues[priority], batch.data
     start = link.shared.output_row_count * batch.row_size
     is_in_status = data[start] != SEGMENTS_FRAME
-    offset, free_size = start + size, connection.path_mtu.payload_size - size
+    max_size = get_frame_size(connection.path_mtu)
+    if is_in_status:  # It needs no credit, and has many copies.
+        max_size = min(max_size, BASE_PAYLOAD_SIZE)
+    offset, free_size = start + size, max_size - size
     for _ in range(MAX_SEGMENT_COUNT):
         spans = queue.lost_segments if queue.lost_segments.head else queue.segments
         if not spans.head or free_size <= SEGMENT_OVERHEAD:
@@ -134,8 +140,8 @@ def write_segments(
 @jitable
 def _send_chunk(
     link: Link, batch: BatchArrays, connection: Connection, queue: SendQueue, copy_count: int
-) -> bool:
-    """Send the next chunk or parity. Return False if it moved to the stream or was unnecessary."""
+) -> int:
+    """Send the next chunk or parity. Return its size, or -1 if it is oversized or unnecessary."""
     shared = link.shared
     spans = queue.lost_chunks
     if not spans.head:
@@ -150,13 +156,13 @@ def _send_chunk(
         shared.has_due_callback = True
         transfer.has_callback &= span.stop < transfer.chunk_count  # Otherwise the stream calls it.
         free_span(link, remove_span(link, spans, NULL))
-        return False
+        return -1
     row_pointer = get_pointer(batch.data) + shared.output_row_count * batch.row_size
     memmove(row_pointer, transfer.data_pointer + span.start * transfer.row_size, size)
     is_first_parity = is_parity and not (span.start - transfer.chunk_count) % MAX_PARITY_COUNT
     if is_repaired and is_first_parity and not resize_parity(link, connection, spans):
         free_span(link, _take_items(link, spans, span.stop - span.start))
-        return False
+        return -1
     if is_protected:
         size = write_protection(link, span.transfer_index, span.start, row_pointer, size)
     index = _take_items(link, spans, 1)
@@ -169,33 +175,36 @@ def _send_chunk(
         emit_datagram(link, batch, connection, kind, size, copy_count)
     if is_parity:
         transfer.parity_number = connection.last_number
-    return True
+    return size
 
 
 @jitable
 def send_queued(
     link: Link, batch: BatchArrays, connection: Connection, priority: int, quantum: int, now: float
 ) -> int:
-    """Send up to `quantum` datagrams of `priority` and return their size on the wire."""
+    """Send `quantum` units of `priority`, rounded up to datagrams. Return the bytes on the wire."""
     path, queue = link.paths[connection.path_index], connection.queues[priority]
-    queued_count = count_datagrams(connection, priority)
-    count = min(min(quantum, queued_count), connection.credit_limit - connection.sent_count)
-    if count <= 0:
+    queued_count = count_queued_units(connection, priority)
+    count = min(quantum, connection.credit_limit - connection.sent_count)
+    if min(count, queued_count) <= 0:
         return 0
     # Repeat a short tail on a lossy path: losing it would cost a whole round trip.
     is_tail = queued_count <= min(count, _MAX_REPEATED_TAIL_COUNT) and priority != BULK_PRIORITY
     copy_count = 2 if is_tail and estimate_loss_rate(connection, path) > 0.05 else 1
     previous_sent_bytes, connection.send_time = path.sent_bytes, now
-    while count and count_datagrams(connection, priority) and has_output_room(link):
+    while count > 0 and count_queued_units(connection, priority) and has_output_room(link):
         if get_stream_size(queue):
             batch.data[link.shared.output_row_count * batch.row_size] = SEGMENTS_FRAME
             size = write_segments(link, batch, connection, priority, FRAME_TYPE_SIZE, copy_count)
             emit_datagram(link, batch, connection, FRAME_KIND, size, copy_count)
-        elif not _send_chunk(link, batch, connection, queue, copy_count):
+        else:
+            size = _send_chunk(link, batch, connection, queue, copy_count)
+        if size < 0:
             break
-        connection.sent_count += 1
-        count -= 1
-    if connection.sent_count < connection.credit_limit and count_datagrams(connection, priority):
+        unit_count = count_units(size)
+        connection.sent_count += unit_count
+        count -= unit_count
+    if connection.sent_count < connection.credit_limit and count_queued_units(connection, priority):
         schedule_queue(link, connection, priority)
     else:
         ack_request = ACK_IMMEDIATE_AFTER_LOSS if connection.repairable_count else ACK_DELAYED
@@ -237,5 +246,9 @@ def send_mtu_probe(link: Link, batch: BatchArrays, connection: Connection) -> No
     start = link.shared.output_row_count * batch.row_size
     for offset in range(start, start + size):
         batch.data[offset] = PADDING_FRAME
+    if size == connection.path_mtu.payload_size and connection.path_mtu.carries_chunks:
+        batch.data[start] = LIMIT_FRAME
+    duration = _MTU_PROBE_COPY_COUNT * size / _MTU_PROBE_RATE
+    link.shared.mtu_probe_time = link.shared.output_time + duration
     emit_datagram(link, batch, connection, FRAME_KIND, size, _MTU_PROBE_COPY_COUNT)
     request_acknowledgment(connection, ACK_IMMEDIATE)

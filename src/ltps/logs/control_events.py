@@ -43,6 +43,8 @@ class GenerationStarted(Event, tag="generation_started"):
     """The generation that saved the restored checkpoint; None for initial values."""
     reason: str
     shard_servers: list[int]
+    mtu: int | None = None
+    """The size of a full chunk's IP packet."""
 
 
 class ShardRestored(Event, tag="shard_restored"):

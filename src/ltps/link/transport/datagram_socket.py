@@ -6,8 +6,10 @@ import os
 import socket
 import struct
 
+import psutil
+
 from ltps.config.schema import JobConfig
-from ltps.link.burst import PACKET_OVERHEAD
+from ltps.link.burst import PACKET_OVERHEAD, count_units
 from ltps.link.endpoint import Endpoint
 from ltps.link.interfaces import Address, Node
 from ltps.link.transport import io_kernel, socket_reader
@@ -25,6 +27,16 @@ DEFAULT_BUFFER_SIZE = 8 * 2**20
 _SEND_TIMEOUT_US = 10_000
 """How long a full send buffer blocks the event loop before datagrams are dropped."""
 _MEMORY_INFO = struct.Struct("9I")
+
+
+def _list_interface_mtus(host: str) -> list[int]:
+    """Return the MTUs of the interfaces that have the address `host`."""
+    addresses = psutil.net_if_addrs()
+    return [
+        statistics.mtu
+        for name, statistics in psutil.net_if_stats().items()
+        if any(address.address == host for address in addresses.get(name, ()))
+    ]
 
 
 class DatagramSocket:
@@ -45,15 +57,16 @@ class DatagramSocket:
             self._socket.close()
             raise
         self.address: Address = self._socket.getsockname()
-        mtu = config.transport.mtu
+        mtu = min([config.transport.mtu, *_list_interface_mtus(self.address[0])])
         # The kernel charges each datagram its power-of-two allocation and a `struct sk_buff`.
         charged_size = 2 ** (mtu + 384).bit_length() + 256
         granted_size = self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
-        peer_id, capacity = os.urandom(16), granted_size // charged_size
-        self.network = Endpoint(config, peer_id, events, capacity, self.get_overflow_count)
+        peer_id, payload_size = os.urandom(16), mtu - PACKET_OVERHEAD
+        capacity = granted_size // charged_size * count_units(payload_size)
+        self.network = Endpoint(config, peer_id, events, capacity, self.get_overflow_count, mtu)
         self.wakeup = EventCounter()
         """Adding to it ends the current or next wait of `exchange_datagrams`. Thread-safe."""
-        descriptor, payload_size = self._socket.fileno(), mtu - PACKET_OVERHEAD
+        descriptor = self._socket.fileno()
         key_context = create_key_context(secret, peer_id)
         uses_gso = self._try_option(abi.SOL_UDP, abi.UDP_SEGMENT, 0)
         self._ring = create_ring(descriptor, key_context, payload_size, uses_gso)

@@ -1,0 +1,138 @@
+"""Path MTU discovery: on a virtual clock, and by jobs in network namespaces, which need root."""
+
+import os
+
+import pytest
+
+from benchmarks import testbed
+from benchmarks.transport.traffic import create_config as create_link_config
+from ltps.link.burst import PACKET_OVERHEAD
+from ltps.link.frames import TRAILER_SIZE
+from ltps.link.interfaces import Priority
+from ltps.simulation import Scenario, create_config, run_scenario
+from tests.launcher.scripts import ENDLESS_STEP_COUNT, EXACT_SETTINGS
+from tests.link.support import NumberedMessage, create_chunks, list_chunks
+from tests.link.virtual_network import Conditions, VirtualNetwork
+
+SCRIPT = """
+import time
+import torch
+import ltps.torch
+
+model = torch.nn.Linear(256, 256, bias=False)
+torch.nn.init.zeros_(model.weight)
+with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), lr=1.0)) as trainer:
+    for batch in trainer.iterate_batches(lambda partition, step: step):
+        time.sleep(0.02)
+        (-model.weight.sum()).backward()
+        trainer.step()
+"""
+
+
+def get_mtu(process):
+    return process.endpoint.get_chunk_size() + TRAILER_SIZE + PACKET_OVERHEAD
+
+
+def probe_path(network, prober, peer):
+    prober.endpoint.probe_path(peer.peer.peer_id)
+    assert prober.endpoint.count_pending_probes() == 1
+    assert network.run_until(lambda: not prober.endpoint.count_pending_probes(), timeout_s=2)
+
+
+@pytest.mark.parametrize("loss", [0, 0.2])
+@pytest.mark.parametrize(
+    ("path_mtu", "expected_mtu"),
+    [(9000, 9000), (8950, 8500), (1500, 1500), (1300, 1280), (576, 576)],
+)
+def test_probing_finds_the_path_mtu(path_mtu, expected_mtu, loss):
+    for seed in range(10):
+        network = VirtualNetwork(Conditions(loss, mtu=path_mtu, delay_s=0.002), seed)
+        prober, peer = network.add_pair(mtu=9000)
+        probe_path(network, prober, peer)
+        assert get_mtu(prober) == expected_mtu
+
+
+@pytest.mark.parametrize("is_prober_limited", [False, True])
+def test_a_path_that_is_narrow_in_one_direction_limits_both_ends(is_prober_limited):
+    network = VirtualNetwork()
+    prober, peer = network.add_pair(mtu=9000)
+    (prober if is_prober_limited else peer).egress_mtu = 1500
+    probe_path(network, prober, peer)
+    assert get_mtu(prober) == get_mtu(peer) == 1500
+
+
+def test_probes_of_many_peers_do_not_overflow_a_slow_link():
+    network, config = VirtualNetwork(Conditions(0.1, site_mbit=200)), create_link_config(mtu=9000)
+    processes = [network.add_process(site, config) for site in "ab" * 16]
+    for process in processes:
+        for other in (item for item in processes if item is not process):
+            process.endpoint.add_peer(other.peer)
+            process.endpoint.probe_path(other.peer.peer_id)
+    network.run_for(3)
+    assert not any(process.endpoint.count_pending_probes() for process in processes)
+    assert set(map(get_mtu, processes)) == {9000}
+
+
+def test_messages_cross_a_narrow_path_without_limiting_the_chunk_size():
+    network = VirtualNetwork(Conditions(mtu=1500))
+    sender, receiver = network.add_pair(mtu=9000)
+    message = NumberedMessage(0, bytes(100_000))
+    sender.endpoint.send_message(receiver.peer.peer_id, message)
+    assert network.run_until(lambda: receiver.node.messages == [message], timeout_s=0.02)
+    assert sender.node.events == [] and get_mtu(sender) == 9000
+
+
+def test_a_process_with_a_small_mtu_exchanges_the_protected_chunks_of_a_larger_one():
+    network = VirtualNetwork(Conditions(0.1))
+    small = network.add_process("a", create_link_config(mtu=1500))
+    large = network.add_process("b", create_link_config(mtu=9000))
+    small.endpoint.add_peer(large.peer)
+    large.endpoint.add_peer(small.peer)
+    probe_path(network, small, large)
+    chunks = create_chunks(100, 5000, 8904)
+    for sender, receiver in [(small, large), (large, small)]:
+        sender.endpoint.send_chunks(receiver.peer.peer_id, chunks, Priority.ROWS, protect=True)
+        network.run_for(1)
+        assert receiver.node.chunks == list_chunks(chunks)
+
+
+@pytest.mark.parametrize("inter_site_mtu", [1280, 1500, 9000])
+def test_a_simulated_job_starts_with_the_chunk_size_of_its_narrowest_path(inter_site_mtu):
+    config = create_config({"transport.mtu": 9000})
+    result = run_scenario(Scenario(config=config, inter_site_mtu=inter_site_mtu))
+    assert not result.violations
+    starts = result.get_records("generation_started")
+    assert [record["mtu"] for record in starts] == [inter_site_mtu]
+
+
+@pytest.fixture
+def network():
+    with testbed.Testbed(f"mtu{os.getpid()}", host_count=4, site_count=2, mtu=9000) as bed:
+        yield bed
+
+
+def test_a_job_follows_a_black_hole_and_a_late_host_with_a_smaller_mtu(jobs, network):
+    def start_host(index, **options):
+        prefix = network.build_command(index, [])
+        site = "ab"[index % 2]
+        return jobs.start_node(
+            job_file, f"host-{index}", site=site, command_prefix=prefix, **options
+        )
+
+    rule = "add rule ip testbed transit oifname site1 meta length > 4000 drop"
+    testbed.run_in_namespace(network.get_site_namespace(0), "nft -f -", [rule])
+    testbed.run_in_namespace(network.get_host_namespace(3), "ip link set eth0 mtu 1400")
+    settings = {"job.step_count": ENDLESS_STEP_COUNT, "cluster.sites": ["a", "b"]}
+    job_file = jobs.write_job(SCRIPT, settings | EXACT_SETTINGS)
+    jobs.coordinator = f"{network.get_address(0)}:7000"
+    job = start_host(0, server_count=1, worker_count=1, run_coordinator=True)
+    start_host(2, server_count=1)
+    replaced_host = start_host(1, worker_count=1)
+    job.wait_for_step(20)
+    assert [record["mtu"] for record in job.read_events("generation_started")] == [4000]
+
+    replaced_host.kill_host()
+    start_host(3, worker_count=1)
+    restart = job.wait_for_event("generation_started", mtu=1400)
+    assert restart["first_step"] >= 20
+    job.wait_for_step(restart["first_step"] + 20, generation=restart["generation"])
