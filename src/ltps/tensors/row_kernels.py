@@ -30,7 +30,7 @@ def compute_local_rows(ids: Ids, row_count: int, shard_count: int) -> Ids:
 def generate_dynamic_rows(initializer: Initializer, seed: int, ids: Ids, width: int) -> Values:
     """Return rows that depend only on `seed` and their id. Exported models depend on this."""
     samples = np.empty((len(ids), width + -width % 4), np.float32)
-    _sample_quantiles(samples, ids, derive_key(str(seed)), _compute_quantiles(initializer))
+    _sample_quantiles(samples, ids, derive_key(str(seed)), compute_quantiles(initializer))
     values = np.ascontiguousarray(samples[:, :width])
     if initializer.padding_row is not None:
         values[ids == initializer.padding_row] = 0
@@ -66,7 +66,7 @@ def generate_bits(key: np.uint64, index: int) -> np.uint64:
 
 
 @functools.cache
-def _compute_quantiles(initializer: Initializer) -> Values:
+def compute_quantiles(initializer: Initializer) -> Values:
     """Rows are generated within steps, and a table lookup is faster than a Box-Muller transform."""
     if initializer.kind == "constant":
         return np.full(_QUANTILE_COUNT, initializer.arguments[0], np.float32)

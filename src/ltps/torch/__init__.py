@@ -3,6 +3,7 @@
 from ltps.torch.dynamic_embedding import DynamicEmbedding, DynamicEmbeddingBag
 from ltps.torch.initializers import constant_initializer, normal_initializer, uniform_initializer
 from ltps.torch.rowwise_adagrad import RowwiseAdagrad
+from ltps.torch.serving import convert_for_serving
 from ltps.torch.trainer import Trainer, get_job_config, get_worker_count, get_worker_index
 
 __all__ = [
@@ -11,6 +12,7 @@ __all__ = [
     "RowwiseAdagrad",
     "Trainer",
     "constant_initializer",
+    "convert_for_serving",
     "get_job_config",
     "get_worker_count",
     "get_worker_index",

@@ -216,7 +216,12 @@ class DynamicEmbeddingBag(DynamicModule):
     def forward(
         self, input: Tensor, offsets: Tensor | None = None, per_sample_weights: Tensor | None = None
     ) -> Tensor:
-        positions, weight, padding_idx = self._resolve_ids(input)
+        return self._look_up_bags(input, offsets, per_sample_weights)
+
+    def _look_up_bags(
+        self, ids: Tensor, offsets: Tensor | None, per_sample_weights: Tensor | None
+    ) -> Tensor:
+        positions, weight, padding_idx = self._resolve_ids(ids)
         return functional.embedding_bag(
             positions,
             weight,
