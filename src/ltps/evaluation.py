@@ -22,12 +22,14 @@ class Checkpoint:
     metrics: dict[str, float] = field(default_factory=dict)
     """What `log_metrics` has recorded."""
     _request_finish: Callable[[str], None] = lambda reason: None
+    _report_metrics: Callable[[dict[str, float]], None] = lambda metrics: None
 
     def log_metrics(self, values: Mapping[str, SupportsFloat]) -> None:
         """Record held-out metrics. A slice is named "metric/slice", as in "ndcg/site:a"."""
         floats = {name: float(value) for name, value in values.items()}
         self.metrics.update(floats)
         self._events.emit(MetricsLogged(self.step, "evaluation", dict(floats)))
+        self._report_metrics(self.metrics)
 
     def stop_job(self, reason: str = "early stopping") -> None:
         """Let the job finish after the steps in progress: saved, exported, with exit code 0."""

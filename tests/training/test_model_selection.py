@@ -57,7 +57,7 @@ def test_worker_stops_the_job_and_the_best_version_is_kept(jobs, host_count):
         job.wait_for_exit()
     assert read_held_out_metrics(job, "error")[:4] == [(3, 6), (6, 3), (9, 6), (12, 9)]
     assert read_best(job) == ({"step": 6, "metrics": {"error": 3}}, 6)
-    assert len(list(job.output_directory.glob("best-*"))) == 1
+    assert [path.name for path in jobs.directory.glob("*/best*")] == ["best"]
     assert job.load_model()["weight"] in (12, 12.5)  # Worker 0 may have started step 12.
     assert job.read_output().count("last epoch 4") == 2 // host_count
     assert "worker:1 ('no improvement')" in job.read_events("job_ended")[-1]["reason"]

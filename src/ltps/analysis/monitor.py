@@ -15,7 +15,7 @@ from ltps.analysis import terminal
 from ltps.analysis.bias import BiasFinding
 from ltps.analysis.degraded_links import describe_degraded_links
 from ltps.analysis.prometheus import MetricsServer
-from ltps.analysis.report import build_report
+from ltps.analysis.report import build_report, read_best_checkpoint
 from ltps.analysis.status import (
     MAX_STATUS_AGE_S,
     STATUS_FILE_NAME,
@@ -115,7 +115,9 @@ class JobMonitor:
         self._save_summary()
         self._findings = find_current_bias(self._summary)
         self._publish_status(is_alive=False)
-        report = build_report(self._summary, is_alive=False)
+        report = build_report(
+            self._summary, False, best=read_best_checkpoint(self._output_directory)
+        )
         if report.executed_step_count:
             self._console.print()
             self._console.print(terminal.render_summary(report))

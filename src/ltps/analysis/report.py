@@ -1,5 +1,7 @@
 """The figures and the verdict of a whole job, as `ltps report --json` prints them."""
 
+from pathlib import Path
+
 import msgspec
 
 from ltps.analysis.bias import BiasFinding
@@ -24,6 +26,7 @@ from ltps.analysis.step_breakdown import StepBreakdown
 from ltps.analysis.summary import JobSummary
 from ltps.analysis.verdict import Verdict, build_verdict
 from ltps.analysis.verification import VerificationResult
+from ltps.checkpoint.score import BEST_DIRECTORY_NAME, Score, read_score
 
 
 class ShardReport(msgspec.Struct):
@@ -41,10 +44,8 @@ class Evaluation(msgspec.Struct):
     values: dict[str, float | None]
 
 
-class BestCheckpointReport(msgspec.Struct):
-    step: int
-    metrics: dict[str, float | None]
-    path: str = ""
+class BestCheckpointReport(Score, frozen=True):
+    path: str
 
 
 class RoleUsage(msgspec.Struct):
@@ -106,8 +107,16 @@ class JobReport(msgspec.Struct):
     best_checkpoint: BestCheckpointReport | None = None
 
 
+def read_best_checkpoint(output_directory: Path) -> BestCheckpointReport | None:
+    score = read_score(path := output_directory.resolve() / BEST_DIRECTORY_NAME)
+    return BestCheckpointReport(score.step, score.metrics, str(path)) if score else None
+
+
 def build_report(
-    summary: JobSummary, is_alive: bool, verification: VerificationResult | None = None
+    summary: JobSummary,
+    is_alive: bool,
+    verification: VerificationResult | None = None,
+    best: BestCheckpointReport | None = None,
 ) -> JobReport:
     state = get_job_state(summary, is_alive)
     findings = find_bias(summary, summary.delivery)
@@ -132,7 +141,7 @@ def build_report(
     start_time = min((p.start_time for p in summary.processes.values()), default=None)
     end_time = max((p.header.time for p in summary.processes.values()), default=0.0)
     return JobReport(
-        verdict=build_verdict(summary, state, findings, verification),
+        verdict=build_verdict(summary, state, findings, verification, best),
         state=state,
         exit_code=summary.ended.exit_code if summary.ended else None,
         step_count=summary.get_step(),
@@ -185,4 +194,5 @@ def build_report(
         step_breakdown=compute_breakdown(summary, summary.step_samples.select_job_samples()),
         partition_batches=partitions,
         site_batches=sum_by_site(partitions),
+        best_checkpoint=best,
     )

@@ -218,5 +218,7 @@ def render_summary(report: JobReport) -> RenderableType:
     if report.lost_time_s or report.recomputed_step_count:
         fields.append(("Incidents", format_cost(report.lost_time_s, report.recomputed_step_count)))
     fields.append(("Saved step", "none" if report.saved_step is None else str(report.saved_step)))
+    if best := report.best_checkpoint:
+        fields.append(("Best checkpoint", f"step {best.step} ({format_metrics(best.metrics)})"))
     headline = render_text(report.verdict.headline, _LEVEL_STYLES[report.verdict.level])
     return Group(headline, _render_fields(fields))

@@ -18,6 +18,8 @@ from ltps.analysis.status import (
 from ltps.analysis.summary import JobSummary
 from ltps.analysis.text import format_names
 from ltps.analysis.verification import VerificationExitCode, VerificationResult
+from ltps.checkpoint.score import Score
+from ltps.config.schema import CheckpointSection
 
 MAX_HEALTHY_DISCARDED_FRACTION = 0.01
 MAX_HARMLESS_DISCARDED_FRACTION = 0.0005
@@ -42,6 +44,7 @@ def build_verdict(
     state: JobState,
     findings: list[BiasFinding],
     verification: VerificationResult | None,
+    best: Score | None,
 ) -> Verdict:
     links, active_links = summary.degraded_links.values(), get_active_degraded_links(summary)
     if len(active_links) > MAX_SEPARATE_LINK_COUNT:  # The job ended, or is, in a burst.
@@ -74,6 +77,8 @@ def build_verdict(
         for promise in (verification.promises if verification else ())
         if promise.violations
     ]
+    if state in ("finished", "stopped", "failed"):
+        problems += _list_selection_problems(summary, best)
     if state == "finished" and (problem := _find_missing_training(summary)):
         problems.insert(0, problem)
     if state == "running" and (wait_reason := summary.describe_wait()):
@@ -117,6 +122,27 @@ def _list_training_problems(summary: JobSummary) -> list[str]:
     if summary.malformed_event_count:
         problems.append(f"{summary.malformed_event_count} malformed log records were ignored")
     return problems
+
+
+def _list_selection_problems(summary: JobSummary, best: Score | None) -> list[str]:
+    config = CheckpointSection.model_construct(**summary.config.get("checkpoint", {}))
+    if (name := config.best_metric) is None:
+        return []
+    scores = [Score(*item) for item in sorted(summary.evaluations.items())]
+    names = sorted({key for score in scores for key in score.metrics})
+    is_expected = scores or (summary.ended and not summary.ended.exit_code)
+    if name not in names and is_expected and not best:
+        reported = f"only {format_names(names)}" if names else "no held-out metric"
+        return [f'checkpoint.best_metric = "{name}" was never reported: the job logged {reported}']
+    # A resume evaluates the unsaved steps again.
+    saved = [score for score in scores if score.step <= (summary.saved_step or 0)]
+    top = max(saved, key=lambda score: score.compute_rank(config), default=None)
+    if top and top.improves_on(best, config):
+        return [
+            f"step {top.step} had the best {name} ({top.metrics[name]:.4g}), but is not the best "
+            "checkpoint: training had passed it, or the job ended before it was saved"
+        ]
+    return []
 
 
 def _find_missing_training(summary: JobSummary) -> str | None:

@@ -4,7 +4,7 @@ import contextlib
 import io
 import math
 import os
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -24,6 +24,7 @@ from ltps.checkpoint.format import (
 from ltps.checkpoint.mapped_checkpoint import MappedCheckpoint
 from ltps.checkpoint.parts import decode_buffers, decode_workers_part
 from ltps.checkpoint.records import GenerationRecord
+from ltps.checkpoint.score import BEST_DIRECTORY_NAME, SCORE_FILE_NAME, read_score
 from ltps.checkpoint.store import CHECKPOINTS_DIRECTORY, GRANT_FILE, StoreReader
 from ltps.checkpoint.tensor_stream import LazyTensor
 from ltps.exchange.assignment import WorkerState
@@ -33,7 +34,7 @@ from ltps.tensors.safetensors_header import create_entry, encode_header, read_he
 from ltps.tensors.shard_state import PARAMETERS, get_parameter_rows
 
 BEST_DIRECTORY_PREFIX = "best-step-"
-"""Of the copy of the best checkpoint, which is not one of the stores of its output directory."""
+"""Of temporary copies of the best checkpoint, and of those of releases up to 0.2."""
 OUTDATED_STORE_NAME = "outdated-checkpoint"
 """Of a collected checkpoint after its run has saved a newer one."""
 _OMITTED_PREFIXES = (BEST_DIRECTORY_PREFIX, OUTDATED_STORE_NAME)
@@ -51,10 +52,13 @@ class SavedCheckpoint:
     manifest: Manifest
     stores: list[StoreReader]
     record: GenerationRecord | None = None
+    is_newest: bool = True
 
     def describe_missing_stores(self) -> str | None:
         """Return why other stores may hold a newer checkpoint, or None if they cannot."""
         checkpoint_id, record = self.manifest.checkpoint_id, self.record
+        if not self.is_newest:
+            return None
         if record and record.voter_sets:
             if self.has_quorum() or any(map(self._is_copy, self.stores)):
                 return None
@@ -114,7 +118,13 @@ def find_stores(directories: Iterable[Path]) -> list[StoreReader]:
     store_directories = set()
     for directory in directories:
         for parent, children, _ in os.walk(directory):
-            children[:] = [name for name in children if not name.startswith(_OMITTED_PREFIXES)]
+            children[:] = [
+                name
+                for name in children
+                if not (
+                    name.startswith(_OMITTED_PREFIXES) or _is_best_directory(Path(parent, name))
+                )
+            ]
             if CHECKPOINTS_DIRECTORY in children and (
                 Path(parent, GRANT_FILE).exists()
                 or any(Path(parent, CHECKPOINTS_DIRECTORY).glob("generation-*-step-*"))
@@ -122,6 +132,37 @@ def find_stores(directories: Iterable[Path]) -> list[StoreReader]:
                 store_directories.add(Path(parent).resolve())
                 children.remove(CHECKPOINTS_DIRECTORY)
     return [StoreReader(LocalFileSystem(), path) for path in sorted(store_directories)]
+
+
+def _is_best_directory(path: Path) -> bool:
+    return path.name == BEST_DIRECTORY_NAME and (path / SCORE_FILE_NAME).exists()
+
+
+def is_best_reference(directory: Path) -> bool:
+    """Return whether `directory` only names the best checkpoint in the stores of its parent."""
+    return _is_best_directory(directory.resolve()) and not any(
+        store.list_manifests() for store in find_stores([directory])
+    )
+
+
+def find_checkpoint_at_step(directories: Sequence[Path], step: int) -> SavedCheckpoint:
+    """Return a retained checkpoint. A store that has replaced another has only the record of it."""
+    stores, record = select_run(find_stores(directories))
+    manifests = [manifest for store in stores for manifest in store.list_manifests()]
+    manifests += [record.run.best.manifest] if record and record.run.best else []
+    for manifest in sorted(manifests, key=lambda item: item.checkpoint_id, reverse=True):
+        key = manifest.checkpoint_id
+        if key.step == step and not (record and record.is_abandoned(key)):
+            return SavedCheckpoint(manifest, stores, is_newest=False)
+    raise NoCheckpointError(f"no checkpoint at step {step} in {', '.join(map(str, directories))}")
+
+
+def _find_best_checkpoint(directory: Path) -> SavedCheckpoint:
+    """The record is newer than the score in `directory` if the launcher was killed."""
+    output_directory = directory.resolve().parent
+    record, score = select_run(find_stores([output_directory]))[1], read_score(directory)
+    steps = [record.run.best.manifest.checkpoint_id.step] if record and record.run.best else []
+    return find_checkpoint_at_step([output_directory], max([*steps, score.step if score else 0]))
 
 
 def find_newest_checkpoint(directories: Iterable[Path]) -> SavedCheckpoint:
@@ -135,6 +176,8 @@ def find_newest_checkpoint(directories: Iterable[Path]) -> SavedCheckpoint:
 def find_newest_local_checkpoint(directories: Iterable[Path]) -> SavedCheckpoint:
     """Like `find_newest_checkpoint`, but stores outside `directories` may have a newer one."""
     directories = list(directories)
+    if len(directories) == 1 and is_best_reference(directories[0]):
+        return _find_best_checkpoint(directories[0])
     stores, record = select_run(find_stores(directories))
     manifests: dict[CheckpointId, Manifest | None] = {}
     if record and record.base:

@@ -1,19 +1,17 @@
 """`ltps report`."""
 
-import contextlib
 from pathlib import Path
 from typing import Annotated
 
-import msgspec
 import typer
 
-from ltps.analysis.report import BestCheckpointReport, JobReport, build_report
+from ltps.analysis.report import JobReport, build_report, read_best_checkpoint
 from ltps.analysis.status import has_live_process
 from ltps.analysis.summary_file import load_summary
 from ltps.analysis.verification import verify_records
 from ltps.cli.log_commands import JsonOption, OutputDirectoryArgument, print_json, print_line
 from ltps.config.loading import ConfigError
-from ltps.launcher.directories import BEST_LINK_NAME, BEST_METRICS_FILE_NAME, MODEL_FILE_NAME
+from ltps.launcher.directories import MODEL_FILE_NAME
 from ltps.logs.event_log import read_events
 
 
@@ -28,8 +26,9 @@ def write_report(
     """Write a self-contained HTML report with a verdict, or print its figures as JSON."""
     summary = load_summary(output_directory)
     verification = verify_records(read_events(output_directory)) if verify else None
-    report = build_report(summary, has_live_process(summary), verification)
-    _add_model_paths(report, output_directory.resolve())
+    best = read_best_checkpoint(output_directory)
+    report = build_report(summary, has_live_process(summary), verification, best)
+    _add_model_path(report, output_directory.resolve())
     if as_json:
         print_json(report)
         return
@@ -44,11 +43,7 @@ def write_report(
     print_line(f"wrote {output_file}")
 
 
-def _add_model_paths(report: JobReport, output_directory: Path) -> None:
+def _add_model_path(report: JobReport, output_directory: Path) -> None:
     # Only a finished job exports a model; any other file is from an earlier run.
     if report.state == "finished" and (output_directory / MODEL_FILE_NAME).exists():
         report.model_path = str(output_directory / MODEL_FILE_NAME)
-    with contextlib.suppress(FileNotFoundError):
-        content = (output_directory / BEST_LINK_NAME / BEST_METRICS_FILE_NAME).read_bytes()
-        report.best_checkpoint = best = msgspec.json.decode(content, type=BestCheckpointReport)
-        best.path = str(output_directory / BEST_LINK_NAME)

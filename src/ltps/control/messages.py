@@ -7,6 +7,7 @@ import msgspec
 from ltps.checkpoint.format import CheckpointId, Manifest, PartInfo
 from ltps.checkpoint.records import GenerationRecord, Slot
 from ltps.checkpoint.replication import PartLocation
+from ltps.checkpoint.score import Score
 from ltps.config.schema import DataScope, JobConfig
 from ltps.exchange.assignment import Outcome, WorkerState
 from ltps.link.interfaces import Message, Peer, PeerId
@@ -290,6 +291,8 @@ class CheckpointAnnounced(Message, frozen=True):
     is_final: bool
     is_immediate: bool = False
     """Whether the shards are at this step already, and no further step is expected."""
+    score: Score | None = None
+    """If set, the workers wait in `average_metrics` until all servers accept the snapshot."""
 
 
 class CheckpointMissed(Message, frozen=True):
@@ -336,6 +339,8 @@ class ReplicaCorrupt(Message, frozen=True):
 
 class LocateCheckpoint(Message, frozen=True):
     number: int
+    step: int | None = None
+    """Of a retained checkpoint; by default, the newest."""
 
 
 class CheckpointLocated(Message, frozen=True):

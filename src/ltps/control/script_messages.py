@@ -1,4 +1,4 @@
-"""The messages by which scripts end the job early, average metrics and select a checkpoint."""
+"""The messages by which scripts end the job early, report activity and average metrics."""
 
 from ltps.link.interfaces import Message
 
@@ -39,31 +39,13 @@ class AveragingDeclined(Message, frozen=True):
     is_rejoining: bool
 
 
-class CheckpointScored(Message, frozen=True):
-    """Asks a launcher to keep the checkpoint at `step` if `values` make it the best."""
-
-    number: int
-    step: int
-    values: dict[str, float]
-
-
-class ScoreHandled(Message, frozen=True):
-    number: int
-
-
 class MetricsAveraged(Message, frozen=True):
     """A worker repeats its latest one to each new leader, for the workers that it did not reach."""
 
     offer_ids: frozenset[int]
-    step: int
     values: dict[str, float]
 
 
 ScriptRequest = (
-    FinishRequested
-    | ScriptActive
-    | MetricsOffered
-    | AveragingDeclined
-    | MetricsAveraged
-    | ScoreHandled
+    FinishRequested | ScriptActive | MetricsOffered | AveragingDeclined | MetricsAveraged
 )

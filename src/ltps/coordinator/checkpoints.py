@@ -3,14 +3,17 @@
 import math
 from collections import deque
 from dataclasses import dataclass, field
+from typing import Literal
 
 from ltps.checkpoint.format import WORKERS_PART, CheckpointId, Manifest, get_part_names
+from ltps.checkpoint.score import Score
 from ltps.control import messages
+from ltps.control.best_messages import SnapshotAccepted
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.errors import format_names
 from ltps.coordinator.generation import RunningGeneration
 from ltps.coordinator.member import Member
-from ltps.coordinator.replicas import ReplicaSet
+from ltps.coordinator.replicas import ReplicaSet, list_replicas
 from ltps.logs.control_events import CheckpointDelayed, CheckpointSaved, CheckpointStarted
 
 _MIN_LEAD_TICK_COUNT = 2
@@ -19,6 +22,8 @@ _RATE_WINDOW_TICK_COUNT = 10
 _DELAY_TIMEOUT_COUNT = 10
 _IDLE_TICK_COUNT = 4
 """After this long without a step, a checkpoint that cannot wait is taken at the current one."""
+_MAX_PENDING_COUNT = 4
+"""Each holds a snapshot in the servers' memory until it is written."""
 
 
 @dataclass
@@ -30,7 +35,12 @@ class _PendingCheckpoint:
     owners: list[Member]
     """The servers that create the parts."""
     recipients: set[Member] = field(default_factory=set)
+    acceptors: set[Member] = field(default_factory=set)
     manifest: Manifest | None = None
+
+    @property
+    def checkpoint_id(self) -> CheckpointId:
+        return self.announcement.checkpoint_id
 
 
 class CheckpointScheduler:
@@ -46,8 +56,12 @@ class CheckpointScheduler:
         self._clock = cluster.clock
         self._generation = generation
         self._part_names = get_part_names(cluster.config.cluster.shard_count)
-        self._pending: _PendingCheckpoint | None = None
-        self._saved_replicas: ReplicaSet | None = None
+        self._pending: dict[CheckpointId, _PendingCheckpoint] = {}
+        """Several only if `save_version` was called while an earlier one was being written."""
+        self._missed_steps: set[int] = set()
+        self._saved_replicas: dict[CheckpointId, ReplicaSet] = {}
+        """Of the newest and the best checkpoint."""
+        self._is_version_due = False
         self._step_samples: deque[tuple[float, int]] = deque(maxlen=_RATE_WINDOW_TICK_COUNT)
         self._highest_step = generation.placement.first_step
         self._lead_tick_count = _MIN_LEAD_TICK_COUNT
@@ -56,30 +70,57 @@ class CheckpointScheduler:
         self._knows_all_manifests = not generation.is_adopted
         """False while a store may hold an earlier leader's manifest that is newer than `saved`."""
 
+    @property
+    def _oldest(self) -> _PendingCheckpoint | None:
+        return self._pending[min(self._pending)] if self._pending else None
+
     def handle_part(self, member: Member, created: messages.PartCreated) -> None:
-        if self._pending and created.checkpoint_id == self._pending.replicas.checkpoint_id:
-            self._pending.replicas.add_part(member, created)
+        if pending := self._pending.get(created.checkpoint_id):
+            pending.replicas.add_part(member, created)
 
     def handle_copy_result(self, member: Member, result: messages.CopyEnded) -> None:
-        for replicas in (self._saved_replicas, self._pending.replicas if self._pending else None):
-            if replicas and replicas.checkpoint_id == result.checkpoint_id:
-                replicas.handle_copy_result(member, result)
+        if pending := self._pending.get(result.checkpoint_id):
+            pending.replicas.handle_copy_result(member, result)
+        if replicas := self._saved_replicas.get(result.checkpoint_id):
+            replicas.handle_copy_result(member, result)
+
+    def handle_acceptance(self, member: Member, accepted: SnapshotAccepted) -> None:
+        if pending := self._pending.get(CheckpointId(accepted.generation, accepted.score.step)):
+            pending.acceptors.add(member)
 
     def handle_miss(self, miss: messages.CheckpointMissed) -> None:
-        pending = self._pending
-        if (
-            pending
-            and not pending.manifest
-            and miss.checkpoint_id == pending.replicas.checkpoint_id
-        ):
-            self._pending = None
-            if pending.announcement.is_immediate:
+        pending = self._pending.get(miss.checkpoint_id)
+        if pending and not pending.manifest:
+            self._drop_pending(pending)
+            if pending.announcement.is_immediate and not pending.announcement.score:
                 self._idle_tick_count *= 4
                 self._step_time = self._clock.now
-            if self._knows_all_manifests:
+            if self._knows_all_manifests and not self._pending:
                 self._catalog.discard_checkpoints(older_than=miss.checkpoint_id)
             self._highest_step = max(self._highest_step, miss.step)
             self._lead_tick_count = min(2 * self._lead_tick_count, _MAX_LEAD_TICK_COUNT)
+
+    def save_version(self, score: Score) -> Literal["waiting", "accepted", "missed"]:
+        """Save the version that the shards are at, `score.step`. Call it until that is saved."""
+        checkpoint_id = CheckpointId(self._generation.number, score.step)
+        announcement = messages.CheckpointAnnounced(checkpoint_id, False, True, score)
+        if score.step in self._missed_steps:
+            return "missed"
+        if pending := self._pending.get(checkpoint_id):
+            if pending.manifest or pending.announcement.is_final:
+                return "accepted"
+            if not pending.announcement.score:
+                pending.announcement, pending.recipients = announcement, set()
+                self._send_announcement(pending)
+            return "accepted" if pending.acceptors.issuperset(pending.owners) else "waiting"
+        self._is_version_due = self.is_due = True
+        if (
+            self._generation.servers
+            and not self.is_paused
+            and len(self._pending) < _MAX_PENDING_COUNT
+        ):
+            self._announce_checkpoint(announcement)
+        return "waiting"
 
     def get_final_step(self) -> int | None:
         step = self._generation.get_final_step()
@@ -96,21 +137,28 @@ class CheckpointScheduler:
         return self._generation.has_reports_after(self._unfinished_time)
 
     def advance_checkpoint(self, is_urgent: bool, is_stopping: bool, requested_step: int) -> bool:
-        """Advance the pending checkpoint, and return whether it has just been saved."""
+        """Advance the pending checkpoints, and return whether the last has just been saved."""
         self._sample_step()
-        self.is_due = False
-        if self._pending and self._is_abandoned(self._pending):
-            self._pending = None
-        if self._pending:
-            self._advance_pending(self._pending)
+        self.is_due, self._is_version_due = self._is_version_due, False
+        for pending in list(self._pending.values()):
+            if self._is_abandoned(pending):
+                self._drop_pending(pending)
+            else:
+                self._advance_pending(pending)
         self._catalog.replicate_state(self._cluster.servers)
-        pending, saved = self._pending, self._catalog.saved
-        if pending and saved and pending.manifest is saved:
-            self._acknowledge_checkpoint(pending, saved)
-            return True
+        if saved := self._catalog.saved:
+            completed = self._pending.get(saved.checkpoint_id)
+            self._pending = {
+                key: item for key, item in self._pending.items() if key > saved.checkpoint_id
+            }
+            if completed and completed.manifest is saved:
+                self._acknowledge_checkpoint(completed, saved)
+                return not self._pending
         if self._catalog.is_committed:
             self._repair_replicas()
-            if self._generation.servers and self._cluster.model and not self.is_paused:
+            has_version = any(item.announcement.score for item in self._pending.values())
+            is_blocked = self.is_paused or self.is_due or has_version
+            if self._generation.servers and self._cluster.model and not is_blocked:
                 is_requested = requested_step > (saved.checkpoint_id.step if saved else 0)
                 self._schedule_checkpoint(
                     is_urgent=is_urgent or is_stopping or is_requested,
@@ -120,20 +168,28 @@ class CheckpointScheduler:
 
     def needs_server(self, member: Member) -> bool:
         """Return whether the loss of `member` could leave a part with too few replicas."""
-        pending, saved = self._pending, self._saved_replicas
-        if not self._catalog.is_committed or (pending and member in pending.owners):
+        if not self._catalog.is_committed:
             return True
-        if pending and pending.manifest and pending.replicas.find_incomplete_parts():
-            return True
-        return bool(saved and saved.find_incomplete_parts())
+        for pending in self._pending.values():
+            if member in pending.owners or (
+                pending.manifest and pending.replicas.find_incomplete_parts()
+            ):
+                return True
+        saved, servers = self._catalog.saved, self._cluster.servers
+        return any(
+            # A resume from a collected checkpoint may have no replica of the best one.
+            (saved and key == saved.checkpoint_id) or part in list_replicas(servers, key)
+            for key, replicas in self._saved_replicas.items()
+            for part in replicas.find_incomplete_parts()
+        )
 
     def is_copying(self) -> bool:
-        """Return whether the pending checkpoint can be saved without any further step."""
-        pending = self._pending
-        return pending is not None and len(pending.replicas.parts) == len(self._part_names)
+        """Return whether a pending checkpoint can be saved without any further step."""
+        part_counts = (len(pending.replicas.parts) for pending in self._pending.values())
+        return len(self._part_names) in part_counts
 
     def describe_wait(self) -> str:
-        pending = self._pending
+        pending = self._oldest
         if pending is None or pending.manifest:
             errors = self._catalog.describe_store_errors()
             return f"no majority of the checkpoint stores can write a manifest{errors}"
@@ -142,6 +198,11 @@ class CheckpointScheduler:
             return f"{format_names(missing)} did not reach {replicas.checkpoint_id}"
         parts = format_names(replicas.find_incomplete_parts())
         return f"{parts} lacks a second replica ({replicas.last_error or 'still copying'})"
+
+    def _drop_pending(self, pending: _PendingCheckpoint) -> None:
+        del self._pending[pending.checkpoint_id]
+        if pending.announcement.score:
+            self._missed_steps.add(pending.checkpoint_id.step)
 
     def _is_abandoned(self, pending: _PendingCheckpoint) -> bool:
         """Return whether a server that has handed its shards over cannot provide their parts."""
@@ -177,7 +238,7 @@ class CheckpointScheduler:
 
     def _needs_immediate_checkpoint(self) -> bool:
         """Return whether all shards rest at one unsaved step that no checkpoint will cover."""
-        step, pending, saved = self._highest_step, self._pending, self._catalog.saved
+        step, pending, saved = self._highest_step, self._oldest, self._catalog.saved
         idle_time = self._step_time + self._idle_tick_count * self._clock.tick_interval_s
         return (
             step > (saved.checkpoint_id.step if saved else 0)
@@ -187,13 +248,13 @@ class CheckpointScheduler:
         )
 
     def _schedule_checkpoint(self, is_urgent: bool, may_be_immediate: bool) -> None:
-        config, pending, saved = self._cluster.config, self._pending, self._catalog.saved
+        config, pending, saved = self._cluster.config, self._oldest, self._catalog.saved
         if (final_step := self.get_final_step()) is not None:
             if saved is None or saved.checkpoint_id.step < final_step:
-                self._announce_checkpoint(final_step, is_final=True)
+                self._replace_pending(final_step, is_final=True)
             return
         if may_be_immediate and self._needs_immediate_checkpoint():
-            self._announce_checkpoint(self._highest_step, is_final=False, is_immediate=True)
+            self._replace_pending(self._highest_step, is_immediate=True)
             return
         interval_s = self._cluster.rollbacks.get_checkpoint_interval()
         is_due = is_urgent or self._clock.now - self.last_start >= interval_s
@@ -205,27 +266,41 @@ class CheckpointScheduler:
             return
         if pending is None:
             if is_due:
-                self._announce_checkpoint(step, is_final=False)
+                self._replace_pending(step)
         elif self._clock.has_elapsed(pending.start_time) and not pending.replicas.parts:
             # Steps have become much slower than they were at the announcement.
             distance = pending.replicas.checkpoint_id.step - self._highest_step
             if distance > 8 * (step - self._highest_step):
-                self._announce_checkpoint(step, is_final=False)
+                self._replace_pending(step)
 
-    def _announce_checkpoint(self, step: int, is_final: bool, is_immediate: bool = False) -> None:
-        checkpoint_id, now = CheckpointId(self._generation.number, step), self._clock.now
+    def _replace_pending(
+        self, step: int, is_final: bool = False, is_immediate: bool = False
+    ) -> None:
+        checkpoint_id = CheckpointId(self._generation.number, step)
         announcement = messages.CheckpointAnnounced(checkpoint_id, is_final, is_immediate)
-        if self._pending is None or self._pending.announcement != announcement:
-            replicas = ReplicaSet(self._cluster.membership, self._clock, checkpoint_id, {})
-            self._pending = _PendingCheckpoint(
-                announcement, replicas, now, now, self._generation.shard_servers
-            )
-            self._cluster.events.emit(CheckpointStarted(checkpoint_id.generation, step))
-            self._advance_pending(self._pending)
+        if [pending.announcement for pending in self._pending.values()] != [announcement]:
+            self._pending = {}
+            self._announce_checkpoint(announcement)
+
+    def _announce_checkpoint(self, announcement: messages.CheckpointAnnounced) -> None:
+        """It replaces the announcements of later steps, which no server has reached."""
+        checkpoint_id, now = announcement.checkpoint_id, self._clock.now
+        replicas = ReplicaSet(self._cluster.membership, self._clock, checkpoint_id, {})
+        pending = _PendingCheckpoint(
+            announcement, replicas, now, now, self._generation.shard_servers
+        )
+        self._pending = {
+            key: item
+            for key, item in self._pending.items()
+            if key < checkpoint_id or item.announcement.score
+        } | {checkpoint_id: pending}
+        self._cluster.events.emit(CheckpointStarted(checkpoint_id.generation, checkpoint_id.step))
+        self._advance_pending(pending)
 
     def _advance_pending(self, pending: _PendingCheckpoint) -> None:
         replicas, checkpoint_id = pending.replicas, pending.replicas.checkpoint_id
-        if len(replicas.parts) < len(self._part_names):
+        is_newest = checkpoint_id == max(self._pending)
+        if len(replicas.parts) < len(self._part_names) and (is_newest or not pending.recipients):
             self._send_announcement(pending)
         replicas.request_copies(self._cluster.connectivity.usable_servers)
         if (
@@ -244,6 +319,7 @@ class CheckpointScheduler:
                 replicas={part: list(replicas.get_holders(part)) for part in self._part_names},
                 history_id=self._catalog.record.history_id,
                 is_final=pending.announcement.is_final,
+                parent=self._catalog.run.parent,
             )
             self._catalog.add_manifest(pending.manifest)
         if self._clock.has_elapsed(pending.warning_time, _DELAY_TIMEOUT_COUNT):
@@ -263,7 +339,7 @@ class CheckpointScheduler:
                 self._cluster.membership.send_message(member, pending.announcement)
 
     def _acknowledge_checkpoint(self, pending: _PendingCheckpoint, manifest: Manifest) -> None:
-        self._pending, self._saved_replicas = None, pending.replicas
+        self._saved_replicas[pending.checkpoint_id] = pending.replicas
         self.last_start, self._knows_all_manifests = pending.start_time, True
         self._lead_tick_count = max(self._lead_tick_count * 3 // 4, _MIN_LEAD_TICK_COUNT)
         self._cluster.events.emit(
@@ -276,12 +352,12 @@ class CheckpointScheduler:
         )
 
     def _repair_replicas(self) -> None:
-        saved, replicas = self._catalog.saved, self._saved_replicas
-        if saved is None:
-            return
-        if replicas is None or replicas.checkpoint_id != saved.checkpoint_id:
-            membership = self._cluster.membership
-            replicas = ReplicaSet(membership, self._clock, saved.checkpoint_id, saved.parts)
-            self._saved_replicas = replicas
-        if self._generation.servers:
+        best, membership = self._catalog.run.best, self._cluster.membership
+        self._saved_replicas = {
+            manifest.checkpoint_id: self._saved_replicas.get(manifest.checkpoint_id)
+            or ReplicaSet(membership, self._clock, manifest.checkpoint_id, manifest.parts)
+            for manifest in (self._catalog.saved, best and best.manifest)
+            if manifest
+        }
+        for replicas in self._saved_replicas.values() if self._generation.servers else ():
             replicas.request_copies(self._cluster.connectivity.usable_servers)

@@ -8,11 +8,13 @@ import msgspec
 from ltps.checkpoint.replication import PartLocation
 from ltps.config.schema import DataScope
 from ltps.control import messages
+from ltps.control.best_messages import BestMessage, SnapshotAccepted
 from ltps.control.peer_list import PeerList
 from ltps.control.placement_messages import DrainRequested, HandoverReport
 from ltps.control.reader_messages import ReaderStatus
 from ltps.control.script_messages import ScriptRequest
 from ltps.control.warm_start_messages import WarmStartInspected
+from ltps.coordinator.best_checkpoint import BestCheckpointSelector
 from ltps.coordinator.checkpoints import CheckpointScheduler
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.drains import DrainTracker
@@ -49,7 +51,8 @@ class JobController:
         self._clock = cluster.clock
         self._membership = self.cluster.membership
         self._catalog = self.cluster.catalog
-        self._scripts = ScriptRequests(cluster)
+        self._best = BestCheckpointSelector(cluster)
+        self._scripts = ScriptRequests(cluster, self._best)
         self._shutdown = Shutdown(self.cluster)
         self._attempt: RecoveryAttempt | None = None
         self._generation: RunningGeneration | None = None
@@ -67,6 +70,8 @@ class JobController:
         self._progress_time = self._activity_time = cluster.clock.now
         self._stop: tuple[Outcome, int] | None = None
         """A requested outcome, and the lowest step that must be saved before it."""
+        self._abort: tuple[Outcome, float] | None = None
+        """An outcome that waits only for the best checkpoint, and since when it does."""
         self._requested_step = 0
         self._eviction_step: int | None = None
         """The step in which an eviction last restarted the stall timeout."""
@@ -79,11 +84,13 @@ class JobController:
 
     @property
     def is_stopping(self) -> bool:
-        return bool(self._stop or self.job_outcome)
+        return bool(self._stop or self._abort or self.job_outcome)
 
     def request_stop(self, outcome: Outcome, should_save: bool) -> None:
-        if not should_save:
-            self._end_job(outcome)
+        if not should_save and self._best.is_saving:
+            self._abort = self._abort or (outcome, self._clock.now)
+        elif not should_save:
+            self._end_job(self._abort[0] if self._abort else outcome)
         elif self._stop is None:
             self._stop = (outcome, -1)
             self._activity_time = self._clock.now
@@ -109,14 +116,21 @@ class JobController:
             except JobError as error:
                 self.request_stop(error.outcome, error.should_save)
             self._check_end()
+        self._serve_scripts()
         if self.job_outcome:
             self.may_exit = self._shutdown.announce_outcome(self.job_outcome)
-        if self._scripts.has_requests():
-            self._scripts.serve_requests(*self._list_script_workers())
         metadata = self._leadership.metadata
         indexes = self._membership.indexes.get_persistent_records()
         if metadata.indexes != indexes:
             self._leadership.metadata = msgspec.structs.replace(metadata, indexes=indexes)
+
+    def _serve_scripts(self) -> None:
+        """The second pass answers the workers whose metrics need no new checkpoint."""
+        for _ in range(2):
+            self._best.update_selection(None if self.job_outcome else self._checkpoints)
+            if not self._scripts.has_requests():
+                return
+            self._scripts.serve_requests(*self._list_script_workers())
 
     def _handle_member_message(self, member: Member, message: Message) -> None:
         match message:
@@ -157,11 +171,15 @@ class JobController:
             case messages.ReplicaCorrupt():
                 self._mark_corrupt(message)
             case messages.LocateCheckpoint():
-                self._locate_checkpoint(member, message.number)
+                self._locate_checkpoint(member, message)
             case messages.StopRequested():
                 self.request_stop(message.outcome, message.should_save)
             case messages.EndAcknowledged():
                 self._shutdown.acknowledged.add(member.peer.peer_id)
+            case _ if isinstance(message, BestMessage):
+                self._best.handle_message(member, message)
+                if self._checkpoints and isinstance(message, SnapshotAccepted):
+                    self._checkpoints.handle_acceptance(member, message)
             case _ if isinstance(message, ScriptRequest):
                 self._scripts.handle_message(member, message)
 
@@ -198,13 +216,15 @@ class JobController:
                 self.cluster.events.emit(StoreFailed(report.store_id, reason, member.peer.name))
                 member.corrupt_replicas.add((report.checkpoint_id, report.part, report.store_id))
 
-    def _locate_checkpoint(self, member: Member, number: int) -> None:
+    def _locate_checkpoint(self, member: Member, request: messages.LocateCheckpoint) -> None:
         locations, saved = [], self._catalog.saved
         if self.job_outcome and not self._catalog.has_committed:
             # The metadata store, which is all that this leader has read, may have missed a write.
             with contextlib.suppress(JobError):
                 self._catalog.merge_reports(self._membership.get_members("server"))
                 saved = self._catalog.manifest
+        if request.step is not None:
+            saved = self._best.find_manifest(request.step)
         if saved:
             key = saved.checkpoint_id
             replicas = list_replicas(self._membership.get_members("server"), key)
@@ -212,7 +232,9 @@ class JobController:
                 PartLocation(key, part, info, sort_replicas(replicas.get(part, {}), member))
                 for part, info in saved.parts.items()
             ]
-        self._membership.send_message(member, messages.CheckpointLocated(number, saved, locations))
+        self._membership.send_message(
+            member, messages.CheckpointLocated(request.number, saved, locations)
+        )
 
     def _advance_job(self) -> None:
         self.cluster.update_state()
@@ -336,7 +358,10 @@ class JobController:
 
     def _check_end(self) -> None:
         saved_step = -1 if self.saved_step is None else self.saved_step
-        if self._checkpoints and self._checkpoints.has_saved_final_step():
+        if self._abort:
+            if not self._best.is_saving or self._clock.has_elapsed(self._abort[1], 2):
+                self._end_job(self._abort[0])
+        elif self._checkpoints and self._checkpoints.has_saved_final_step():
             if self._stop and self._stop[0].exit_code == ExitCode.FAILED:
                 self._end_job(self._stop[0])
             suffix = f": {request.reason}" if (request := self._scripts.finish_request) else ""

@@ -13,11 +13,13 @@ from ltps.checkpoint.replication import (
     PartLocation,
     StoreSink,
 )
+from ltps.checkpoint.score import Score
 from ltps.checkpoint.store import CheckpointStore
 from ltps.checkpoint.warm_start.provider import WarmStartProvider
 from ltps.control import messages
+from ltps.control.best_messages import BestChanged, CheckpointScored, CheckpointsPinned
 from ltps.control.placement_messages import DrainEnded, DrainRequested
-from ltps.control.script_messages import CheckpointScored, FinishRequested, ScoreHandled
+from ltps.control.script_messages import FinishRequested
 from ltps.control.session import SessionNode
 from ltps.control.warm_start_messages import InspectWarmStart, WarmStartInspected
 from ltps.link.interfaces import Message, NodeContext, Peer, PeerId, Role
@@ -33,6 +35,7 @@ _PEER_IDS_PER_DATAGRAM = 20
 class _CheckpointDownload:
     store: CheckpointStore
     on_done: DownloadCallback
+    step: int | None
     attempt_count: int = 0
     failure_time: float | None = None
     """Set between a failed attempt and its retry."""
@@ -48,9 +51,7 @@ class CoordinatorClient(SessionNode):
         self.drain_result: DrainEnded | None = None
         self.blocked_processes: list[PeerId] = []
         """Set by the owner: the processes that are running, although their event loops are not."""
-        self.keeps_best_checkpoint = False
-        """Set by the owner, which then answers each `score` with `acknowledge_score`."""
-        self.score: CheckpointScored | None = None
+        self.best_change: BestChanged | None = None
         self._warm_start = WarmStartProvider(context.config)
         self._exchange = PartExchange(
             context.network, context.executor, self._warm_start.read_range
@@ -79,9 +80,12 @@ class CoordinatorClient(SessionNode):
         """Let the job finish after the steps in progress."""
         self._send_persistent(FinishRequested(0, reason))
 
-    def acknowledge_score(self, score: CheckpointScored) -> None:
-        if score is self.score:
-            self._send_to_leader(ScoreHandled(score.number))
+    def pin_checkpoints(self, first_step: int, stop_step: int | None) -> None:
+        self._send_persistent(CheckpointsPinned(first_step, stop_step))
+
+    def report_score(self, score: Score, history_id: str | None) -> None:
+        """Offer a pinned checkpoint, or the newest one, as the best."""
+        self._send_persistent(CheckpointScored(score, history_id))
 
     def request_drain(self, node: str) -> None:
         """Move all work off a server ("server:3") or a host (its id or IP address)."""
@@ -95,12 +99,14 @@ class CoordinatorClient(SessionNode):
         slot = messages.Slot(self._context.host_id, role, local_index)
         self._send_to_leader(messages.ChildExited(slot, peer_id, reason))
 
-    def download_checkpoint(self, store: CheckpointStore, on_done: DownloadCallback) -> None:
-        """Copy the newest saved checkpoint into `store`, then call `on_done(manifest, error)`.
+    def download_checkpoint(
+        self, store: CheckpointStore, on_done: DownloadCallback, step: int | None = None
+    ) -> None:
+        """Copy the checkpoint at `step`, or the newest one, then call `on_done(manifest, error)`.
 
-        Both arguments are None if no checkpoint is saved. Downloads run one at a time.
+        Both arguments are None if there is none. Downloads run one at a time.
         """
-        self._downloads.append(_CheckpointDownload(store, on_done))
+        self._downloads.append(_CheckpointDownload(store, on_done, step))
         if len(self._downloads) == 1:
             self._locate_checkpoint()
 
@@ -119,10 +125,8 @@ class CoordinatorClient(SessionNode):
                     lambda: WarmStartInspected(generation, self._warm_start.inspect_source(model)),
                     lambda reply, now: self._send_to_leader(reply.result()),
                 )
-            case CheckpointScored():
-                self.score = message
-                if not self.keeps_best_checkpoint:
-                    self.acknowledge_score(message)
+            case BestChanged():
+                self.best_change = message
             case DrainEnded():
                 self._persistent_messages.pop(DrainRequested, None)
                 self.drain_result = message
@@ -167,7 +171,9 @@ class CoordinatorClient(SessionNode):
         self._downloads[0].attempt_count += 1
         self._downloads[0].failure_time = None
         self._request_number += 1
-        self._send_persistent(messages.LocateCheckpoint(self._request_number))
+        self._send_persistent(
+            messages.LocateCheckpoint(self._request_number, self._downloads[0].step)
+        )
 
     def _download_parts(self, manifest: Manifest) -> None:
         download = self._downloads[0]

@@ -3,7 +3,9 @@
 import math
 from dataclasses import dataclass, field
 
+from ltps.checkpoint.score import Score
 from ltps.control import script_messages as messages
+from ltps.coordinator.best_checkpoint import BestCheckpointSelector
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.errors import format_names
 from ltps.coordinator.member import Member
@@ -19,15 +21,15 @@ class _Averaging:
     declines: dict[Member, messages.AveragingDeclined] = field(default_factory=dict)
     result: messages.MetricsAveraged | None = None
     """None until every worker has offered or declined."""
-    handled: set[Member] = field(default_factory=set)
 
 
 class ScriptRequests:
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, best: BestCheckpointSelector) -> None:
         self.finish_request: messages.FinishRequested | None = None
         self.activity_time = -math.inf
         """The latest `script_activity_time` of any worker."""
         self._cluster = cluster
+        self._best = best
         self._membership = cluster.membership
         self._finish_recipients: set[Member] = set()
         self._offers: dict[Member, messages.MetricsOffered] = {}
@@ -55,8 +57,6 @@ class ScriptRequests:
                 known_ids = (result.offer_ids for result in self._inherited_results)
                 if message.offer_ids not in known_ids:
                     self._inherited_results.append(message)
-            case messages.ScoreHandled() if averaging:
-                averaging.handled.add(member)
 
     def has_requests(self) -> bool:
         return bool(self.finish_request or self._offers)
@@ -88,15 +88,9 @@ class ScriptRequests:
             if not all(member in averaging.declines for member in others):
                 return
             averaging.result = self._compute_result(averaging)
-        result = averaging.result
-        if self._cluster.config.checkpoint.best_metric in result.values:
-            launchers = self._list_launchers()
-            score = messages.CheckpointScored(0, result.step, result.values)
-            self._send_once(score, launchers, averaging.asked)
-            if not averaging.handled.issuperset(launchers):
-                return
-        self._send_result(result)
-        self._averaging = None
+        if not self._best.is_awaiting_snapshot:
+            self._send_result(averaging.result)
+            self._averaging = None
 
     def _compute_result(self, averaging: _Averaging) -> messages.MetricsAveraged:
         offers = {
@@ -109,6 +103,8 @@ class ScriptRequests:
         # The call that precedes a restarted script's loops covers only that worker's data.
         if values and not all(offer.is_rejoining for offer in offers.values()):
             self._cluster.events.emit(MetricsLogged(step, "evaluation", dict(values)))
+            generation = averaging.announcement.generation
+            self._best.offer_version(generation, Score.from_values(step, values))
             declines = averaging.declines.items()
             present = {
                 *offers,
@@ -116,7 +112,7 @@ class ScriptRequests:
             }
             self._report_absent_workers(step, present)
         offer_ids = frozenset(offer.offer_id for offer in offers.values())
-        return messages.MetricsAveraged(offer_ids, step, values)
+        return messages.MetricsAveraged(offer_ids, values)
 
     def _report_absent_workers(self, step: int, present: set[int]) -> None:
         indexes = range(self._cluster.config.cluster.worker_count)
@@ -130,17 +126,6 @@ class ScriptRequests:
                 del self._offers[member]
                 self._averaging = None
                 self._membership.send_message(member, result)
-
-    def _list_launchers(self) -> list[Member]:
-        """Return those that may hold an output directory, unlike that of `ltps export`."""
-        hosts = {
-            member.registration.slot.host_id for member in self._membership.get_members("server")
-        }
-        return [
-            member
-            for member in self._membership.get_members("launcher")
-            if member.registration.is_collector or member.registration.slot.host_id in hosts
-        ]
 
     def _send_once(self, message: Message, members: list[Member], recipients: set[Member]) -> None:
         for member in members:

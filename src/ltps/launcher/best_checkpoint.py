@@ -1,116 +1,136 @@
-"""Keeps the checkpoint with the best held-out metric in the output directory."""
+"""`DIR/best` on a coordinator's host.
 
-import json
-import math
+While the job runs, it holds only the score of the checkpoint that the run's record names. When the
+job ends, the launcher adds that checkpoint and its model, as it does for the newest one.
+"""
+
 import os
 import shutil
-import tempfile
-import threading
-from collections.abc import Mapping
+from collections.abc import Callable
 from pathlib import Path
 
-from ltps.checkpoint.export import BEST_DIRECTORY_PREFIX
+from ltps.checkpoint.export import (
+    BEST_DIRECTORY_PREFIX,
+    export_checkpoint,
+    find_checkpoint_at_step,
+    find_stores,
+)
 from ltps.checkpoint.format import CheckpointError
-from ltps.control.script_messages import CheckpointScored
+from ltps.checkpoint.score import BEST_DIRECTORY_NAME, Score, read_score, write_score
+from ltps.control.best_messages import BestChanged
 from ltps.coordinator.launcher_session import CoordinatorClient
-from ltps.launcher.directories import BEST_LINK_NAME, BEST_METRICS_FILE_NAME, MODEL_FILE_NAME
+from ltps.launcher.directories import MODEL_FILE_NAME
 from ltps.launcher.launch import Launch
-from ltps.launcher.model_export import copy_from_servers, copy_from_stores, export_from_stores
+from ltps.launcher.model_export import link_checkpoint, start_download
 from ltps.launcher.output import print_error
 from ltps.link.transport.event_loop import EventLoop
 
 
-class BestCheckpoint:
-    """`best` is a symbolic link, so that a better checkpoint replaces it atomically."""
-
-    def __init__(self, launch: Launch) -> None:
+class BestDirectory:
+    def __init__(
+        self, launch: Launch, loop: EventLoop, client: CoordinatorClient, evaluation_directory: Path
+    ) -> None:
         self._launch = launch
-        self._config = launch.connection.config.checkpoint
-        self._link = launch.output_directory / BEST_LINK_NAME
-
-    def is_improved_by(self, values: Mapping[str, float]) -> bool:
-        name = self._config.best_metric
-        if name is None or not math.isfinite(values.get(name, math.nan)):
-            return False
-        path = self._link / BEST_METRICS_FILE_NAME
-        best = json.loads(path.read_text())["metrics"].get(name) if path.exists() else None
-        sign = 1 if self._config.best_mode == "max" else -1
-        return best is None or sign * values[name] > sign * best
-
-    def copy_newest_checkpoint(self, directory: Path, has_job_ended: bool = False) -> int:
-        """Make `directory` a store with the newest saved checkpoint, and return its step."""
-        if self._launch.is_whole_cluster or has_job_ended:
-            return copy_from_stores([self._launch.store_root], directory)
-        return copy_from_servers(self._launch.connection, directory)
-
-    def replace_best(self, source_directory: Path, step: int, values: Mapping[str, float]) -> None:
-        """Move the store and the exported model in `source_directory` to `best`."""
-        target = self._link.with_name(f"{BEST_DIRECTORY_PREFIX}{step}-{os.urandom(4).hex()}")
-        shutil.move(source_directory, target)
-        metrics = {name: item if math.isfinite(item) else None for name, item in values.items()}
-        (target / BEST_METRICS_FILE_NAME).write_text(json.dumps({"step": step, "metrics": metrics}))
-        _sync_paths(*target.rglob("*"), target)
-        previous = self._link.resolve() if self._link.is_symlink() else None
-        (new_link := target.with_suffix(".link")).symlink_to(target.name)
-        new_link.replace(self._link)
-        _sync_paths(target.parent)
-        if previous and previous.name.startswith(BEST_DIRECTORY_PREFIX):
-            shutil.rmtree(self._link.with_name(previous.name), ignore_errors=True)
-
-
-class ScoreHandler:
-    """Saves and keeps the version for which the workers have averaged a better metric."""
-
-    def __init__(self, launch: Launch, loop: EventLoop, client: CoordinatorClient) -> None:
-        self._best = BestCheckpoint(launch)
-        self._host_directory = launch.host_directory.path
         self._loop = loop
         self._client = client
-        self._score: CheckpointScored | None = None
-        self._thread: threading.Thread | None = None
-        client.keeps_best_checkpoint = launch.coordinator_address is not None
+        self._config = launch.connection.config.checkpoint
+        self._path = launch.output_directory / BEST_DIRECTORY_NAME
+        self._download_path = launch.output_directory / f"{BEST_DIRECTORY_PREFIX}download"
+        self._evaluation_directory = evaluation_directory
+        self._is_enabled = bool(launch.coordinator_address and self._config.best_metric)
+        self._change: BestChanged | None = None
+        self._reported_score: Score | None = None
+        self._is_evaluated_step_unknown = False
+        self.score = read_score(self._path) if self._is_enabled else None
+        if self.score and (history_id := self._read_history_id()):
+            self._report_score(self.score, history_id)  # A final evaluation follows the job's end.
 
-    def poll_scores(self) -> None:
-        client, score = self._client, self._client.score
-        if score is None or (self._thread and self._thread.is_alive()):
+    def follow_record(self) -> None:
+        if self._is_evaluated_step_unknown and (score := read_score(self._evaluation_directory)):
+            self._is_evaluated_step_unknown = False
+            self._pin_checkpoints(score.step, score.step + 1)
+        if not self._is_enabled or (change := self._client.best_change) is self._change:
             return
-        if score is not self._score:
-            self._score, self._thread = score, None
-            if score.step and self._best.is_improved_by(score.values):
-                self._loop.call_soon(lambda _: client.request_checkpoint(score.step))
-            else:
-                self._start_thread(score, should_keep=False)
-        elif self._thread is None and (client.saved_step or 0) >= score.step:
-            self._start_thread(score, should_keep=True)
+        self._change = change
+        # The record lacks a copy of release 0.2 or earlier, which remains until it is surpassed.
+        if change and (
+            change.score.improves_on(self.score, self._config)
+            if self._read_history_id() == change.history_id
+            else change.score != self.score
+        ):
+            self._replace_score(change.score)
 
-    def _start_thread(self, score: CheckpointScored, should_keep: bool) -> None:
-        def handle_score() -> None:
-            try:
-                if should_keep:
-                    self._keep_checkpoint(score)
-            except (CheckpointError, OSError) as error:
-                print_error(f"warning: cannot keep step {score.step} as the best: {error}")
-            finally:
-                self._loop.call_soon(lambda _: self._client.acknowledge_score(score))
+    def begin_evaluation(self, min_step: int) -> None:
+        """Have the stores retain the evaluated checkpoint until it has a score."""
+        if self._is_enabled:
+            shutil.rmtree(self._evaluation_directory, ignore_errors=True)
+            self._is_evaluated_step_unknown = True
+            self._pin_checkpoints(min_step, None)
 
-        self._thread = threading.Thread(target=handle_score, name="best-checkpoint", daemon=True)
-        self._thread.start()
+    def end_evaluation(self, has_job_ended: bool) -> None:
+        if not self._is_enabled:
+            return
+        self._is_evaluated_step_unknown = False
+        self.follow_record()
+        if (score := read_score(self._evaluation_directory)) is not None:
+            if score.improves_on(self._reported_score, self._config):
+                self._report_score(score, None)
+            if has_job_ended and score.improves_on(self.score, self._config):
+                self._replace_score(score)
+        self._pin_checkpoints(0, 0)
 
-    def _keep_checkpoint(self, score: CheckpointScored) -> None:
-        with tempfile.TemporaryDirectory("", BEST_DIRECTORY_PREFIX, self._host_directory) as name:
-            directory = Path(name, "candidate")
-            if (step := self._best.copy_newest_checkpoint(directory)) != score.step:
-                raise CheckpointError(
-                    f"training had continued to step {step}; call average_metrics on every worker"
-                )
-            export_from_stores([directory], directory / MODEL_FILE_NAME)
-            self._best.replace_best(directory, step, score.values)
+    def download_checkpoint(self, wait_until: Callable[[Callable[[], bool]], None]) -> None:
+        """Fetch the best checkpoint before the servers exit, unless this host has it already."""
+        self.follow_record()
+        score = self.score
+        is_local = self._launch.is_whole_cluster or self._read_history_id()
+        if score and score.step != self._client.saved_step and not is_local:
+            shutil.rmtree(self._download_path, ignore_errors=True)
+            download = start_download(self._loop, self._client, self._download_path, score.step)
+            wait_until(download.done)
+            if error := download.exception():
+                print_error(f"warning: cannot download the best checkpoint: {error}")
 
+    def complete_directory(self) -> None:
+        """Add the checkpoint and its model, once no evaluation can change the score."""
+        self.follow_record()
+        if (score := self.score) is None:
+            return
+        if read_score(self._path) != score or not self._read_history_id():
+            sources = [self._launch.store_root, self._download_path]
+            checkpoint = find_checkpoint_at_step(sources, score.step)
+            self._remove_copy()
+            write_score(self._path, score)
+            link_checkpoint(checkpoint, self._path)
+        if not (model_path := self._path / MODEL_FILE_NAME).exists():
+            export_checkpoint(find_checkpoint_at_step([self._path], score.step), model_path)
+        shutil.rmtree(self._download_path, ignore_errors=True)
 
-def _sync_paths(*paths: Path) -> None:
-    for path in paths:
-        descriptor = os.open(path, os.O_RDONLY)
+    def _read_history_id(self) -> str | None:
+        """Return None unless the directory holds a checkpoint."""
+        manifests = (item for store in find_stores([self._path]) for item in store.list_manifests())
+        return next((manifest.history_id for manifest in manifests), None)
+
+    def _replace_score(self, score: Score) -> None:
+        self.score = score
         try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
+            self._remove_copy()
+            write_score(self._path, score)
+        except (CheckpointError, OSError) as error:
+            print_error(f"warning: cannot name step {score.step} in {self._path}: {error}")
+
+    def _remove_copy(self) -> None:
+        if self._path.is_symlink():  # As releases up to 0.2 wrote it.
+            self._path.unlink()
+        elif find_stores([self._path]):
+            self._path.rename(self._path.with_name(BEST_DIRECTORY_PREFIX + os.urandom(4).hex()))
+        for path in self._path.parent.glob(f"{BEST_DIRECTORY_PREFIX}*"):
+            if path != self._download_path:
+                shutil.rmtree(path, ignore_errors=True)
+
+    def _report_score(self, score: Score, history_id: str | None) -> None:
+        self._reported_score = score
+        self._loop.call_soon(lambda _: self._client.report_score(score, history_id))
+
+    def _pin_checkpoints(self, first_step: int, stop_step: int | None) -> None:
+        self._loop.call_soon(lambda _: self._client.pin_checkpoints(first_step, stop_step))

@@ -21,8 +21,6 @@ from ltps.checkpoint.store import StoreReader
 from ltps.config.loading import ConfigError
 
 MODEL_FILE_NAME = "model.safetensors"
-BEST_LINK_NAME = "best"
-BEST_METRICS_FILE_NAME = "metrics.json"
 COLLECTED_STORE_NAME = "collected-checkpoint"
 LOCK_TIMEOUT_S = 3.0
 """Covers the time that the processes of a killed launcher need to exit."""

@@ -11,9 +11,9 @@ import traceback
 from concurrent.futures import Future, wait
 from pathlib import Path
 
-from ltps.checkpoint.export import BEST_DIRECTORY_PREFIX
 from ltps.checkpoint.file_system import LocalFileSystem
 from ltps.checkpoint.format import CheckpointError
+from ltps.checkpoint.score import Score, write_score
 from ltps.checkpoint.store import CheckpointStore
 from ltps.coordinator.metadata import MetadataAccessError, MetadataError, MetadataStore
 from ltps.coordinator.metadata_sqlite import SqliteMetadataStore
@@ -22,11 +22,10 @@ from ltps.evaluation import Checkpoint, set_current_checkpoint
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.exchange.relay import RelayNode
 from ltps.launcher import runtime
-from ltps.launcher.best_checkpoint import BestCheckpoint
 from ltps.launcher.connection import Connection
 from ltps.launcher.directories import MODEL_FILE_NAME
 from ltps.launcher.launch import Launch
-from ltps.launcher.model_export import export_from_servers, export_from_stores, link_file
+from ltps.launcher.model_export import export_from_servers, export_from_stores
 from ltps.launcher.node_process import NodeProcess, ProcessEvents
 from ltps.launcher.output import print_error, print_in_background
 from ltps.launcher.process_messages import (
@@ -214,32 +213,32 @@ class ProcessMain:
         if job.evaluation_script is None:
             raise ValueError("job.evaluation_script is not set")
         step, path = self._spec.exported_step, launch.output_directory / MODEL_FILE_NAME
-        best, candidate = BestCheckpoint(launch), self._directory / f"{BEST_DIRECTORY_PREFIX}new"
         if step is None:
             os.nice(EVALUATION_NICENESS)
             shutil.rmtree(self._directory, ignore_errors=True)
-            path = candidate / MODEL_FILE_NAME
+            path = self._directory / MODEL_FILE_NAME
             try:
-                if self._config.checkpoint.best_metric:  # The stores may drop it meanwhile.
-                    best.copy_newest_checkpoint(candidate)
-                    step = export_from_stores([candidate], path)
-                elif launch.is_whole_cluster:
+                if launch.is_whole_cluster:
                     step = export_from_stores([launch.store_root], path)
                 else:
                     step = export_from_servers(launch.connection, path)
             except (CheckpointError, OSError) as export_error:
                 return Outcome(ExitCode.FAILED, f"cannot export for evaluation: {export_error}")
-        checkpoint = Checkpoint(step, path, self._config, self._events, {}, self._request_finish)
-        set_current_checkpoint(checkpoint)
+
+        def report_metrics(metrics: dict[str, float]) -> None:
+            write_score(self._directory, Score.from_values(step, metrics))
+
+        report_metrics({})
+        set_current_checkpoint(
+            Checkpoint(
+                step, path, self._config, self._events, {}, self._request_finish, report_metrics
+            )
+        )
         error = run_script(SourceSnapshot(job.evaluation_script), job.arguments)
         finalize_script()
         if error:
+            report_metrics({})
             return self._describe_script_failure("job.evaluation_script", error)
-        if best.is_improved_by(checkpoint.metrics):
-            if self._spec.exported_step is not None:
-                best.copy_newest_checkpoint(candidate, has_job_ended=True)
-                link_file(path, candidate / MODEL_FILE_NAME)
-            best.replace_best(candidate, step, checkpoint.metrics)
         return Outcome(ExitCode.FINISHED, f"evaluated step {step}")
 
     def _request_finish(self, reason: str) -> None:

@@ -14,7 +14,7 @@ from ltps.checkpoint.format import CheckpointError
 from ltps.config.schema import parse_stop_time
 from ltps.control.session import EXPORTING_EXIT_CODES
 from ltps.exchange.assignment import ExitCode, Outcome
-from ltps.launcher.best_checkpoint import ScoreHandler
+from ltps.launcher.best_checkpoint import BestDirectory
 from ltps.launcher.connection import run_in_background
 from ltps.launcher.directories import MODEL_FILE_NAME
 from ltps.launcher.entry_points import ProcessMain
@@ -101,7 +101,7 @@ class HostLauncher:
         context = launch.connection.create_context(self._loop, launch.host_directory.host_id)
         self._logs = LogService(launch, self._loop)
         self._client = LauncherNode(context, launch, self._logs)
-        self._scores = ScoreHandler(launch, self._loop, self._client)
+        self._best = BestDirectory(launch, self._loop, self._client, self._evaluation_directory)
         self._check_loop = stack.enter_context(run_in_background(self._loop, self._client))
         stack.callback(self._logs.close)
 
@@ -157,7 +157,7 @@ class HostLauncher:
         if self._signals.count(signal.SIGINT) > 1:
             raise KeyboardInterrupt
         self._check_loop()
-        self._scores.poll_scores()
+        self._best.follow_record()
         for process in self._supervisor.wait_for_exits(POLL_INTERVAL_S):
             self._logs.recover_lines(process.spec, process.was_stopped)
             self._handle_exit(process)
@@ -167,6 +167,7 @@ class HostLauncher:
         spec, role, reason = process.spec, process.spec.role, process.describe_exit()
         outcome = process.outcome or Outcome(ExitCode.FAILED, f"{spec.name} {reason}")
         if role == "evaluation":
+            self._best.end_evaluation(self._has_ended)
             if stop_reason := process.job_stop_reason:
                 self._loop.call_soon(lambda _: self._client.request_finish(stop_reason))
             if outcome.exit_code and spec.exported_step is not None:
@@ -226,6 +227,7 @@ class HostLauncher:
     def _start_evaluation(self, exported_step: int | None) -> None:
         if self._config.job.evaluation_script and not self._supervisor.has_processes("evaluation"):
             self._evaluated_step = self._client.saved_step
+            self._best.begin_evaluation(self._evaluated_step or 0)
             site, directory = self._launch.connection.site, str(self._evaluation_directory)
             spec = ProcessSpec("evaluation", 0, site, directory, exported_step=exported_step)
             self._supervisor.start_process(spec)
@@ -247,7 +249,7 @@ class HostLauncher:
         self._logs.drain_logs()
         self._wait_until(lambda: self._logs.is_drained, LOG_DRAIN_TIMEOUT_S)
         self._stop_processes("evaluation", timeout_s=math.inf)
-        failure = failure or self._reject_foreign_model(outcome)
+        failure = failure or self._reject_foreign_model(outcome) or self._complete_best(outcome)
         return failure or (outcome if outcome.exit_code else self._script_failure or outcome)
 
     def _reject_foreign_model(self, outcome: Outcome) -> Outcome | None:
@@ -266,6 +268,19 @@ class HostLauncher:
             "nothing was trained: the servers' stores hold another run, which finished at step "
             f"{self._client.saved_step}; use a new --output-directory on every host",
         )
+
+    def _complete_best(self, outcome: Outcome) -> Outcome | None:
+        """Return a failure that replaces `outcome`."""
+        shutil.rmtree(self._evaluation_directory, ignore_errors=True)
+        has_model = self._has_coordinator and outcome.exit_code in EXPORTING_EXIT_CODES
+        try:
+            self._best.complete_directory()
+        except (CheckpointError, OSError) as error:
+            reason = f"cannot collect the best checkpoint: {error}"
+            if has_model:
+                return Outcome(ExitCode.FAILED, reason)
+            print_error(f"warning: {reason}")
+        return None
 
     def _wait_for_final_reads(self) -> None:
         """Servers run until every script has left its Trainer and a collector has the model."""
@@ -293,6 +308,7 @@ class HostLauncher:
             has_checkpoint = self._client.job_outcome and self._client.saved_step is not None
             if self._launch.is_collector and (has_model or has_checkpoint):
                 self._download_checkpoint()
+                self._best.download_checkpoint(self._wait_until)
             if has_model:
                 self._export_model()
         except (CheckpointError, OSError) as error:

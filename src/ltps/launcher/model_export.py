@@ -12,9 +12,11 @@ from ltps.checkpoint.export import (
     SavedCheckpoint,
     export_checkpoint,
     find_newest_checkpoint,
+    is_best_reference,
 )
 from ltps.checkpoint.file_system import LocalFileSystem
 from ltps.checkpoint.format import CheckpointError, Manifest
+from ltps.checkpoint.score import read_score
 from ltps.checkpoint.store import CheckpointStore
 from ltps.coordinator.launcher_session import CoordinatorClient
 from ltps.launcher.connection import Connection
@@ -27,26 +29,25 @@ def export_from_stores(directories: Sequence[Path], output_path: Path) -> int:
     return _read_newest(directories, lambda checkpoint: export_checkpoint(checkpoint, output_path))
 
 
-def copy_from_stores(directories: Sequence[Path], directory: Path) -> int:
-    """Make `directory` a store with the newest checkpoint of `directories`; return its step."""
-
-    def copy_checkpoint(checkpoint: SavedCheckpoint) -> None:
-        shutil.rmtree(directory, ignore_errors=True)
-        store, manifest = CheckpointStore(LocalFileSystem(), directory), checkpoint.manifest
-        for part in manifest.parts:
-            link_file(checkpoint.find_part(part), store.get_part_path(manifest.checkpoint_id, part))
-        store.write_manifest(manifest, store.granted_generation)
-
-    return _read_newest(directories, copy_checkpoint)
+def link_checkpoint(checkpoint: SavedCheckpoint, directory: Path) -> None:
+    """Make `directory` a store with `checkpoint`."""
+    store, manifest = CheckpointStore(LocalFileSystem(), directory), checkpoint.manifest
+    for part in manifest.parts:
+        _link_file(checkpoint.find_part(part), store.get_part_path(manifest.checkpoint_id, part))
+    store.write_manifest(manifest, store.granted_generation)
 
 
-def link_file(source: Path, destination: Path) -> None:
+def _link_file(source: Path, destination: Path) -> None:
     """Create a hard link or, where the file systems allow none, a copy."""
     destination.parent.mkdir(parents=True, exist_ok=True)
+    destination.unlink(missing_ok=True)
     try:
         os.link(source, destination)
     except OSError:
-        shutil.copyfile(source, destination)
+        with source.open("rb") as reader, destination.open("wb") as writer:
+            shutil.copyfileobj(reader, writer)
+            writer.flush()
+            os.fsync(writer.fileno())
 
 
 def _read_newest(directories: Sequence[Path], read: Callable[[SavedCheckpoint], None]) -> int:
@@ -66,16 +67,20 @@ def _read_newest(directories: Sequence[Path], read: Callable[[SavedCheckpoint], 
 
 def export_from_directory(directory: Path, output_path: Path) -> int:
     """Export the checkpoint of an output directory, also while its job runs; return the step."""
-    record = find_running_job(directory)
+    best = read_score(directory) if is_best_reference(directory) else None
+    record = find_running_job(directory.resolve().parent if best else directory)
     if record and record.secret_file:
-        return export_from_servers(Connection(record), output_path)
+        return export_from_servers(Connection(record), output_path, best.step if best else None)
     return export_from_stores([directory], output_path)
 
 
-def start_download(loop: EventLoop, client: CoordinatorClient, directory: Path) -> Future[Manifest]:
-    """Copy the newest saved checkpoint into a store in `directory`."""
+def start_download(
+    loop: EventLoop, client: CoordinatorClient, directory: Path, step: int | None = None
+) -> Future[Manifest]:
+    """Copy the checkpoint at `step`, or the newest saved one, into a store in `directory`."""
     store = CheckpointStore(LocalFileSystem(), directory)
     result: Future[Manifest] = Future()
+    when = "yet" if step is None else f"at step {step}"
 
     def set_result(manifest: Manifest | None, error: str | None) -> None:
         if manifest:
@@ -83,23 +88,18 @@ def start_download(loop: EventLoop, client: CoordinatorClient, directory: Path) 
         elif error:
             result.set_exception(CheckpointError(error))
         else:
-            result.set_exception(NoCheckpointError("no checkpoint is saved yet"))
+            result.set_exception(NoCheckpointError(f"no checkpoint is saved {when}"))
 
-    loop.call_soon(lambda _: client.download_checkpoint(store, set_result))
+    loop.call_soon(lambda _: client.download_checkpoint(store, set_result, step))
     return result
 
 
-def export_from_servers(connection: Connection, output_path: Path) -> int:
+def export_from_servers(connection: Connection, output_path: Path, step: int | None = None) -> int:
     """Export from the servers of a running job and return the checkpoint's step."""
     output_path.parent.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(prefix="download-", dir=output_path.parent) as directory:
-        copy_from_servers(connection, Path(directory))
+        with connection.open_client("export") as (loop, client, wait_until):
+            download = start_download(loop, client, Path(directory), step)
+            wait_until(download.done)
+        download.result()
         return export_from_stores([Path(directory)], output_path)
-
-
-def copy_from_servers(connection: Connection, directory: Path) -> int:
-    """Download a running job's newest checkpoint into a store in `directory`; return its step."""
-    with connection.open_client("export") as (loop, client, wait_until):
-        download = start_download(loop, client, directory)
-        wait_until(download.done)
-    return download.result().checkpoint_id.step

@@ -9,6 +9,7 @@ from ltps.checkpoint.file_system import Buffer
 from ltps.checkpoint.format import WORKERS_PART, CheckpointId, get_shard_part_name
 from ltps.checkpoint.parts import encode_shard_part, encode_workers_part
 from ltps.control import messages
+from ltps.control.best_messages import SnapshotAccepted
 from ltps.control.clock import ActiveClock
 from ltps.exchange.assignment import WorkerState
 from ltps.exchange.server_exchange import ServerExchange
@@ -90,12 +91,16 @@ class PartCreator:
         worker_states: WorkerStateTable,
         clock: ActiveClock,
         send_to_leader: Callable[[Message], None],
+        send_persistent: Callable[[Message], None],
     ) -> None:
         self.worker_states = worker_states
         self._data_plane = data_plane
         self._stores = stores
         self._clock = clock
         self._send_to_leader = send_to_leader
+        self._send_persistent = send_persistent
+        self._scored_id: CheckpointId | None = None
+        """Of the latest accepted announcement with a score, which a new leader may repeat."""
         self._announcement: messages.CheckpointAnnounced | None = None
         self._parts: dict[tuple[CheckpointId, str], messages.PartCreated | None] = {}
         """A repeated announcement reuses these, so a part never changes under its checksum."""
@@ -107,10 +112,21 @@ class PartCreator:
         return shard in self._awaited_shards or (shard == 0 and self._state_wait_start is not None)
 
     def handle_announcement(self, announcement: messages.CheckpointAnnounced) -> None:
-        checkpoint_id = announcement.checkpoint_id
+        checkpoint_id, score = announcement.checkpoint_id, announcement.score
+        if score and checkpoint_id == self._scored_id:
+            for created in self._parts.values():
+                if created and created.checkpoint_id == checkpoint_id:
+                    self._send_to_leader(created)
+            self._send_persistent(SnapshotAccepted(checkpoint_id.generation, score))
+            return
+        self._abandon_announcement(checkpoint_id)
         self._announcement, self._state_wait_start = announcement, None
         step = min(self._data_plane.get_steps().values(), default=0)
-        self._parts = {key: value for key, value in self._parts.items() if key[0].step >= step}
+        self._parts = {
+            key: value
+            for key, value in self._parts.items()
+            if key[0].step >= step or key[0] == self._scored_id
+        }
 
         def create_shard_part(shard: int, state: ShardState) -> None:
             if self._announcement is not announcement or shard not in self._awaited_shards:
@@ -128,6 +144,14 @@ class PartCreator:
             self._report_miss(checkpoint_id)
         elif announcement.is_final:
             self._data_plane.advance_to(checkpoint_id.step)
+        elif score:
+            self._scored_id = checkpoint_id
+            self._send_persistent(SnapshotAccepted(checkpoint_id.generation, score))
+
+    def _abandon_announcement(self, next_id: CheckpointId) -> None:
+        is_incomplete = self._awaited_shards or self._state_wait_start is not None
+        if is_incomplete and self._announcement and self._announcement.checkpoint_id != next_id:
+            self._report_miss(self._announcement.checkpoint_id)
 
     def create_workers_part(self, workers: Iterable[Peer]) -> None:
         """Write the workers' part, if it is due and the states of `workers` have arrived."""
@@ -140,7 +164,9 @@ class PartCreator:
             self._announcement.is_immediate
             or self._data_plane.get_steps()[0] > step + _MAX_STATE_DELAY_STEPS
         )
-        if is_overdue or all(self.worker_states.has_reached(peer.index, step) for peer in workers):
+        # At step 0, the initial state of one worker stands for all.
+        has_states = not step or all(self.worker_states.has_reached(w.index, step) for w in workers)
+        if is_overdue or has_states:
             self._state_wait_start = None
             states = self.worker_states.select_states(step)
             if self._announcement.is_final or any(state.step == step for state in states.values()):
@@ -166,5 +192,7 @@ class PartCreator:
             report_part(created)
 
     def _report_miss(self, checkpoint_id: CheckpointId) -> None:
-        step = max(self._data_plane.get_steps().values())
+        if checkpoint_id == self._scored_id:
+            self._scored_id = None
+        step = max(self._data_plane.get_steps().values(), default=0)
         self._send_to_leader(messages.CheckpointMissed(checkpoint_id, step))

@@ -242,6 +242,7 @@ class ServerNode(SessionNode):
             WorkerStateTable(worker_states or restore.worker_states),
             self._clock,
             self._send_to_leader,
+            self._send_persistent,
         )
         self._handovers = HandoverService(
             ShardHost(

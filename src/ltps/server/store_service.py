@@ -93,8 +93,12 @@ class StoreService:
             return [self._update_store(store, update) for store in self._stores.values()]
 
         # The coordinator has dropped these copies, and their sources are about to be pruned.
+        best = update.record.run.best
         for key in list(self._copies):
-            if update.is_grant or (update.manifest and key[0] < update.manifest.checkpoint_id):
+            is_outdated = update.manifest and key[0] < update.manifest.checkpoint_id
+            if update.is_grant or (
+                is_outdated and not (best and best.manifest.checkpoint_id == key[0])
+            ):
                 self.exchange.cancel_download(self._copies.pop(key))
         self._executor.submit(apply_update, lambda future, now: on_done(future.result()))
 

@@ -1,0 +1,38 @@
+"""The messages that select the best checkpoint; see coordinator/best_checkpoint.py."""
+
+from ltps.checkpoint.score import Score
+from ltps.link.interfaces import Message
+
+
+class SnapshotAccepted(Message, frozen=True):
+    """A server's shards will be saved at `score.step`, whatever the workers push from now on."""
+
+    generation: int
+    score: Score
+
+
+class CheckpointsPinned(Message, frozen=True):
+    """Replaces the range of checkpoints that the stores retain for a launcher's evaluation."""
+
+    first_step: int
+    stop_step: int | None
+    """None while the launcher does not know which checkpoint is being evaluated."""
+
+    def includes(self, step: int) -> bool:
+        return self.first_step <= step and (self.stop_step is None or step < self.stop_step)
+
+
+class CheckpointScored(Message, frozen=True):
+    """A launcher's best result of `job.evaluation_script`."""
+
+    score: Score
+    history_id: str | None
+    """Of the run that an earlier launch's result belongs to."""
+
+
+class BestChanged(Message, frozen=True):
+    score: Score
+    history_id: str
+
+
+BestMessage = SnapshotAccepted | CheckpointsPinned | CheckpointScored

@@ -1,0 +1,158 @@
+"""Selects the checkpoint with the best held-out metric (journal/model-selection.md).
+
+The run's record names it, and the stores retain it. Until then, its score is held by the servers
+that have taken its snapshot or by the launcher that has evaluated it, and both repeat it to a new
+leader.
+"""
+
+from typing import NamedTuple
+
+from ltps.checkpoint.format import CheckpointId, Manifest
+from ltps.checkpoint.records import BestRecord
+from ltps.checkpoint.score import Score
+from ltps.control import best_messages as messages
+from ltps.coordinator.checkpoints import CheckpointScheduler
+from ltps.coordinator.cluster import Cluster
+from ltps.coordinator.member import Member
+from ltps.coordinator.replicas import list_replicas
+
+
+class _Candidate(NamedTuple):
+    score: Score
+    generation: int | None
+    """None if the score is of a checkpoint that was saved before it was evaluated."""
+    history_id: str | None = None
+
+
+class BestCheckpointSelector:
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self._catalog = cluster.catalog
+        self._config = cluster.config.checkpoint
+        self._candidates: list[_Candidate] = []
+        """Scores that are not yet compared with the best, or whose checkpoints are not saved."""
+        self._awaited: _Candidate | None = None
+        """The candidate of whose version some shard has no snapshot yet."""
+        self._manifests: dict[int, Manifest] = {}
+        """Of the saved checkpoints that may be retained, by step."""
+        self._pins: dict[Member, messages.CheckpointsPinned] = {}
+        self._announced_scores: dict[Member, Score] = {}
+
+    @property
+    def is_saving(self) -> bool:
+        return any(item.generation == self._catalog.generation for item in self._candidates)
+
+    @property
+    def is_awaiting_snapshot(self) -> bool:
+        """Whether the workers must not yet change the version of the latest `offer_version`."""
+        return self._awaited in self._candidates
+
+    def offer_version(self, generation: int, score: Score) -> None:
+        """Save the shards' version `score.step` if it is the best so far."""
+        self._awaited = _Candidate(score, generation)
+        self._add_candidate(self._awaited)
+
+    def handle_message(self, member: Member, message: messages.BestMessage) -> None:
+        match message:
+            case messages.SnapshotAccepted():
+                self._add_candidate(_Candidate(message.score, message.generation))
+            case messages.CheckpointScored():
+                self._add_candidate(_Candidate(message.score, None, message.history_id))
+            case messages.CheckpointsPinned():
+                self._pins[member] = message
+
+    def find_manifest(self, step: int) -> Manifest | None:
+        """Return the manifest of the saved checkpoint at `step`, if it is retained."""
+        best = self._catalog.run.best
+        if best and best.manifest.checkpoint_id.step == step:
+            return best.manifest
+        return self._manifests.get(step)
+
+    def update_selection(self, checkpoints: CheckpointScheduler | None) -> None:
+        """`checkpoints` is None while no generation runs."""
+        if self._config.best_metric is None:
+            return
+        if checkpoints is None:
+            self._awaited = None
+        self._update_pins()
+        if self._catalog.has_committed:
+            self._candidates = [
+                item for item in self._candidates if self._advance_candidate(item, checkpoints)
+            ]
+        if (best := self._get_best_score()) and (record := self._catalog.record):
+            change = messages.BestChanged(best, record.history_id)
+            for member in self._cluster.membership.get_members("launcher"):
+                if self._announced_scores.get(member) != best:
+                    self._announced_scores[member] = best
+                    self._cluster.membership.send_message(member, change)
+
+    def _add_candidate(self, candidate: _Candidate) -> None:
+        """Candidates of the running generation improve in order, so few versions are saved."""
+        is_excelled = any(
+            other.generation == self._catalog.generation
+            and not candidate.score.improves_on(other.score, self._config)
+            for other in self._candidates
+        )
+        if self._config.best_metric and not (is_excelled and candidate.generation is not None):
+            self._candidates.append(candidate)
+
+    def _get_best_score(self) -> Score | None:
+        best = self._catalog.run.best
+        return Score(best.manifest.checkpoint_id.step, best.metrics) if best else None
+
+    def _advance_candidate(
+        self, candidate: _Candidate, checkpoints: CheckpointScheduler | None
+    ) -> bool:
+        """Return whether `candidate` may yet become the best."""
+        (score, generation, history_id), saved = candidate, self._catalog.saved
+        if not score.improves_on(self._get_best_score(), self._config):
+            return False
+        if manifest := self.find_manifest(score.step):
+            # A checkpoint of a later generation has other values than the validated version.
+            is_same = generation is None or manifest.checkpoint_id.generation <= generation
+            is_same &= history_id in (None, manifest.history_id)
+            replicas = list_replicas(self._cluster.servers, manifest.checkpoint_id)
+            if is_same and (manifest is saved or replicas.keys() >= manifest.parts.keys()):
+                self._catalog.update_run(best=BestRecord(manifest, score.metrics))
+            return False
+        if generation is None or (
+            saved and saved.checkpoint_id > CheckpointId(generation, score.step)
+        ):
+            return False
+        if checkpoints and generation == self._catalog.generation:
+            progress = checkpoints.save_version(score)
+            if progress == "accepted" and candidate == self._awaited:
+                self._awaited = None
+            return progress != "missed"
+        return True
+
+    def _update_pins(self) -> None:
+        catalog, membership = self._catalog, self._cluster.membership
+        saved, record = catalog.saved, catalog.record
+        manifests = [*self._manifests.values(), saved] if saved else []
+        is_successor = membership.is_incomplete() or not catalog.has_committed
+        if is_successor and saved and record:
+            manifests += [
+                manifest
+                for member in self._cluster.servers
+                for report in member.stores
+                for manifest in report.manifests
+                if manifest.checkpoint_id < saved.checkpoint_id
+                and manifest.history_id == saved.history_id
+                and not record.is_abandoned(manifest.checkpoint_id)
+            ]
+        manifests.sort(key=lambda manifest: manifest.checkpoint_id)
+        by_step = {manifest.checkpoint_id.step: manifest for manifest in manifests}
+        pins = [
+            pin for member, pin in self._pins.items() if member.peer.peer_id in membership.members
+        ]
+        scored_steps = {candidate.score.step for candidate in self._candidates}
+        # Until its launchers have registered, a leader does not know what they evaluate.
+        pinned_steps = {
+            step
+            for step in by_step
+            if is_successor or step in scored_steps or any(pin.includes(step) for pin in pins)
+        }
+        catalog.pinned_ids = frozenset(by_step[step].checkpoint_id for step in pinned_steps)
+        retained_steps = pinned_steps.union(sorted(by_step)[-self._config.retention_count :])
+        self._manifests = {step: by_step[step] for step in retained_steps}

@@ -1,0 +1,74 @@
+"""The best checkpoint is replicated and retained, and saving it stops no worker."""
+
+from pathlib import Path
+
+import pytest
+
+from ltps.checkpoint.store import StoreReader
+from ltps.link.transport.faults_file import FaultRule
+from ltps.simulation import Fault
+from tests.simulation.validation import ValidatedSimulation
+
+SETTINGS = {
+    "job.step_count": 50,
+    "checkpoint.best_metric": "score",
+    "checkpoint.best_mode": "max",
+    "checkpoint.retention_count": 1,
+}
+
+
+def check_best(simulation, expected_step):
+    """A majority of the stores name it, and two hold each part, beside a later checkpoint."""
+    result = simulation.run()
+    assert result.violations == []
+    slots = [slot for slot in simulation.cluster.select_slots("server") if not slot.outage_count]
+    stores = [StoreReader(slot.disk, Path("/data/0")) for slot in slots]
+    records = [store.read_record().run.best for store in stores]
+    assert all(record == records[0] for record in records)
+    manifest, metrics = records[0].manifest, records[0].metrics
+    assert manifest.checkpoint_id.step == expected_step
+    assert metrics == {"score": simulation.scores[expected_step]}
+    for part, info in manifest.parts.items():
+        assert sum(store.verify_part(manifest.checkpoint_id, part, info) for store in stores) >= 2
+    assert len({key for store in stores for key in store.list_checkpoints()}) == 2
+    return result
+
+
+def test_model_that_the_job_starts_from_can_be_the_best_and_be_restored(monkeypatch):
+    settings = SETTINGS | {"checkpoint.interval_s": 100}
+    faults = [Fault("kill", "server:1", delay_s=0.3)]
+    simulation = ValidatedSimulation(monkeypatch, {0: 9, 45: 5}, settings, faults=faults)
+    restore = check_best(simulation, 0).get_records("generation_started")[-1]
+    assert (restore["restored_generation"], restore["first_step"]) == (1, 0)
+
+
+def test_workers_wait_for_no_disk_although_checkpoints_overlap(monkeypatch):
+    scores = {5: 1, 6: 2, 7: 3, 8: 0}
+    settings = SETTINGS | {"checkpoint.interval_s": 100, "cluster.failure_timeout_s": 5}
+    simulation = ValidatedSimulation(monkeypatch, scores, settings, task_duration_s=0.2)
+    result = check_best(simulation, 7)
+    assert min(item["duration_s"] for item in result.get_records("checkpoint_saved")) > 0.5
+    assert max(map(max, simulation.wait_times.values())) < 0.1
+
+
+@pytest.mark.parametrize("delay_s", [0, 0.003, 0.01, 0.03, 0.1])
+@pytest.mark.parametrize("target", ["coordinator", "server:1", "coordinator,server:2"])
+def test_process_is_killed_while_the_best_version_is_saved(monkeypatch, target, delay_s):
+    options = {"rules": [FaultRule(drop=0.05)], "task_duration_s": 0.01}
+    simulation = ValidatedSimulation(monkeypatch, {5: 1, 10: 3, 11: 2}, SETTINGS, **options)
+    faults = [Fault("kill", target)]
+
+    def kill_process(step, index):
+        if (step, index) == (10, 2) and faults:
+            simulation.scheduler.call_later(delay_s, simulation.faults.inject_fault, faults.pop())
+
+    simulation.on_offer = kill_process
+    check_best(simulation, 10)
+
+
+def test_best_checkpoint_outlasts_all_stores_that_first_held_it(monkeypatch):
+    settings = SETTINGS | {"job.step_count": 150}
+    faults = [Fault("empty_disk", f"server:{index}", delay_s=2) for index in range(3)]
+    simulation = ValidatedSimulation(monkeypatch, {5: 1}, settings, faults=faults)
+    check_best(simulation, 5)
+    assert len(simulation.faults.injected_faults) == 3
