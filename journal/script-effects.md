@@ -1,0 +1,54 @@
+# What a script does that the shards never see
+
+## Problem
+
+A worker sends only gradients and hyperparameters. Everything else that a script did to its model or its
+optimizers was dropped, with exit code 0: a clamp through `parameter.data` (the export had -1 for a weight that
+was constrained to be at least 0), optimizer hooks, TorchRec's optimizers in backward (0 of 50 rows trained), and
+a learning rate lowered after validation, which reverted on resume.
+
+## Parameters: compare values
+
+| Option | Result |
+|---|---|
+| Autograd's version counter alone (the earlier check) | Misses `.data`, NumPy and `F.embedding(max_norm=...)` |
+| Push the script's change as a delta | Not built. Workers can differ, a delta can be late or lost, and a late clamp is no clamp |
+| Keep a second copy and compare | Not built: it doubles the worker's dense memory |
+| A checksum per parameter (chosen) | No memory; the sum of each 32-bit word times an odd factor of its index |
+
+On one core of a shared machine, for 1.06 million values in 19 parameters, a step spends 0.11 ms to record the
+checksums, 0.14 ms to check them, 0.04 ms on the list of parameters and 0.06 ms on hyperparameters: 0.1% of 400 ms.
+The comparison is exact, so `add_(noise)` followed by `sub_(noise)` is refused. The version counter stays, since
+it refuses a clamp in the first step, not in the first step in which the clamp binds. The node used to write the
+snapshot when the job ended, even while the script was computing; it now does so only while the script waits.
+
+Refusing every parameter that requires a gradient and has no optimizer would break a common way to fine-tune.
+Such a parameter is therefore examined at its first gradient: if the process has another optimizer for it, that
+one was forgotten; otherwise a warning names it. Optimizer hooks are refused, not run, because the averaged
+gradient and the optimizer's state, which they expect, exist only on the shards.
+
+## Tables: the Parameter is the leaf
+
+Each lookup had a private leaf, so nothing that names the weight worked. Now the weight is an input of the
+lookup's autograd node. Without hooks, the node adds into the row cache as before and returns no gradient.
+With a hook, or under `autograd.grad`, it returns PyTorch's sparse gradient.
+
+- Letting `backward(inputs=...)` through with subclass dispatch disabled would leave it disabled for the whole
+  pass, and a recomputed lookup would read the placeholder's NaNs. The inputs become graph edges instead.
+- `swap_tensors`, which moves a meta-device parameter to the CPU, leaves its hooks attached to the Python object
+  but not to the new storage. They never ran; they are now registered again.
+
+## Hyperparameters: save only the script's edits
+
+Saving all options would make an edited schedule ineffective on resume. Replaying the script cannot repeat a
+decision that came from a metric. So a checkpoint holds the options that differ from what the Trainer last set,
+with their initial values, and the schedulers are still recomputed. Since that also undoes changes in skipped
+epochs, a scheduler in `state` works per epoch without further code. Older checkpoints have no such entry, and
+keep the replay.
+
+Whether a scheduler in `schedulers` counts epochs cannot be known, so that remains a warning about its effect.
+
+## TorchRec's `state_dict()`
+
+Pulling every table at the end of the `with` block would cost each of 512 workers the whole model. The rows are
+pulled only on request, and servers wait for the script's end if the model has such a table.
