@@ -181,10 +181,8 @@ class TrainingLoop:
 
     def _request_next_rows(self, source: BatchSource, step: int) -> None:
         """Have the shards send the predicted rows of `step` together with its dense parameters."""
-        sync = self._client.config.sync
-        if not (sync.get_pipeline_depth() or sync.stale_hot_rows):
-            for batch in source.peek_batches(step, 0)[:1]:
-                self._request_predicted_rows(batch, step)
+        for batch in source.peek_batches(step, 0)[:1]:
+            self._request_predicted_rows(batch, step)
 
     def _request_predicted_rows(self, batch: Batch, step: int) -> dict[str, Ids]:
         if batch.prediction is None or batch.prediction[0] != step:
