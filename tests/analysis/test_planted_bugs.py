@@ -119,13 +119,7 @@ def close_a_step_late(monkeypatch):
 
 
 def drop_the_residual(monkeypatch):
-<<<<<<< Updated upstream
     monkeypatch.setattr(sender.GradientSender, "_compensate_chunks", lambda *arguments: None)
-=======
-    monkeypatch.setattr(
-        sender.GradientSender, "_take_residual", lambda self, step: self._residual.clear() or []
-    )
->>>>>>> Stashed changes
 
 
 def acknowledge_one_replica(monkeypatch):
@@ -225,15 +219,8 @@ def test_checker_fails_if_shards_ignore_what_aggregators_discard(monkeypatch):
 
     add_marker = inbox.Inbox.add_marker
 
-<<<<<<< Updated upstream
     def add_marker_without_discards(self, source, marker, now):
         add_marker(self, source, msgspec.structs.replace(marker, discarded_fraction=0.0), now)
-=======
-    def add_marker_without_discards(self, source, marker, *arguments):
-        add_marker(
-            self, source, msgspec.structs.replace(marker, discarded_fraction=0.0), *arguments
-        )
->>>>>>> Stashed changes
 
     monkeypatch.setattr(inbox.Inbox, "add_marker", add_marker_without_discards)
     assert "no delay was logged" in run_scenario(scenario).verification.promises[4].violations[0]

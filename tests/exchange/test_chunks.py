@@ -104,20 +104,7 @@ def test_dominant_column_does_not_erase_the_others(encoding, width):
     assert abs(round_values(values, encoding) - values).max() < 0.002
 
 
-<<<<<<< Updated upstream
 def test_adaptive_encoding_spends_no_bits_on_normal_or_sparse_blocks():
-=======
-def test_delta_has_a_relative_error_of_a_fifth_within_its_range():
-    generator = np.random.default_rng(0)
-    values = (2 ** generator.uniform(-20, 0, (2000, 64)) * generator.choice([-1, 1], 64)).astype(
-        "f4"
-    )
-    limits = np.maximum(abs(values) / 5, abs(values).max(axis=1, keepdims=True) * 2**-14)
-    assert (abs(round_values(values, E4M1) - values) <= limits).all()
-
-
-def test_normal_and_sparse_gradients_take_about_one_byte_per_value():
->>>>>>> Stashed changes
     context, ids = create_context(width=64), np.arange(1000)
     values = np.random.default_rng(0).standard_normal((1000, 64), np.float32)
     values[::2, 16:] = 0

@@ -26,15 +26,10 @@ class Connection:
         self.sender = GradientSender(context, 0, GradientAccount())
         self.sender.connect_receiver(self.peer_id)
 
-<<<<<<< Updated upstream
     def encode_row(self, row, step, flags=0):
         writer = ChunkWriter(
             self.context, ChunkKind.GRADIENT, [Bucket(0, 0, flags, step, FP32, FP32)]
         )
-=======
-    def encode_row(self, row, step):
-        writer = ChunkWriter(self.context, ChunkKind.GRADIENT, FP32, [Bucket(0, 0, 0, step)])
->>>>>>> Stashed changes
         stripes, ids = self.context.stripes.list_keys(1, np.array([row]))
         writer.add_blocks(stripes, ids, 0 * ids, np.ones((1, 8), np.float32), 0 * ids)
         return writer.build_messages()[0]

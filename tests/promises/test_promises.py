@@ -52,23 +52,8 @@ RELAYS = {"transport.host_relay": True}
 DIRECT_WORKERS = {"transport.host_relay": False}
 SPARE_SERVERS = {"cluster.server_count": 6}
 ROW_SETTINGS = {
-<<<<<<< Updated upstream
     "hot_rows": {**ONE_ROW_PER_CHUNK, **DIRECT_WORKERS, "job.step_count": 100},
     "cold_rows_and_relays": {**ONE_ROW_PER_CHUNK, **COLD_ROWS, **RELAYS, "job.step_count": 100},
-=======
-    "shared_rows": {
-        **ONE_ROW_PER_CHUNK,
-        **DIRECT_WORKERS,
-        "sync.prefetch_depth": 1,
-        "job.step_count": 100,
-    },
-    "private_rows_and_relays": {
-        **ONE_ROW_PER_CHUNK,
-        **PRIVATE_ROWS,
-        **RELAYS,
-        "job.step_count": 100,
-    },
->>>>>>> Stashed changes
 }
 DEADLINE_MS = 500
 PRIORITY_PREFIX = ["nice", "-n", "-20"]
@@ -84,15 +69,7 @@ PRIORITY_PREFIX = ["nice", "-n", "-20"]
             id="relays",
         ),
         pytest.param(
-<<<<<<< Updated upstream
             {"sync.loss_limit": 0.6, "job.arguments": ["--step-time-s=0.1", "--straggle-s=1.5"]},
-=======
-            {
-                "sync.loss_limit": 0.6,
-                "sync.staleness_bound": 10,
-                "job.arguments": ["--step-time-s=0.1", "--straggle-s=1"],
-            },
->>>>>>> Stashed changes
             id="straggler",
         ),
     ],

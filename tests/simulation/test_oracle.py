@@ -28,15 +28,7 @@ SCENARIO = Scenario(
             "transport.mtu": 576,
         }
     ),
-<<<<<<< Updated upstream
     rules=[FaultRule(drop=0.2)],
-=======
-    workload=WorkloadOptions(embedding_row_count=100),
-    rules=[
-        FaultRule(drop=0.2),
-        FaultRule(source="worker:1", delay_ms=500, duration_s=0.3, period_s=1.5),
-    ],
->>>>>>> Stashed changes
     faults=[Fault("power_loss", "*", trigger_event="checkpoint_saved")],
 )
 
