@@ -86,3 +86,14 @@ def test_group_option_that_pytorch_ignores():
     optimizer = optim.Adagrad([{"params": [torch.ones(1)], "initial_accumulator_value": 1}])
     with pytest.raises(ValueError, match="initial_accumulator_value"):
         Schedule([optimizer], [])
+
+
+@pytest.mark.parametrize("create_view", [nn.Parameter, nn.Buffer])
+def test_view_of_a_trained_parameter(create_view):
+    model, values = nn.Module(), torch.ones(4, 4)
+    model.left, model.right = nn.Parameter(values[:, :2]), nn.Parameter(values[:, 2:])
+    schedule = Schedule([optim.SGD(model.parameters())], [])
+    assert len(describe_model(model, schedule, {}, False).parameters) == 2
+    model.tied = create_view(model.right.data.T)
+    with pytest.raises(ValueError, match="'right' and 'tied' share memory"):
+        describe_model(model, schedule, {}, False)

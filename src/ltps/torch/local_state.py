@@ -38,7 +38,9 @@ class LocalState:
             )
         self._model = model
         self._schedule = schedule
-        self._managed_ids = {id(model), *map(id, (*schedule.optimizers, *schedule.schedulers))}
+        self._managed_ids = set(
+            map(id, (*model.modules(), *schedule.optimizers, *schedule.schedulers))
+        )
         """Objects that the Trainer restores by other means, even if they are in `state`."""
         if id(user_state) in self._managed_ids:
             user_state = {}

@@ -1,10 +1,12 @@
 """Derives a ModelSpec from a module, and refuses what the shards cannot train."""
 
+import itertools
 import math
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 
 import msgspec
+import numpy as np
 import torch
 from torch import Tensor, nn
 
@@ -71,6 +73,7 @@ def describe_model(
             and (group_index is None or not find_restriction(groups[group_index], is_table=True))
         )
         specs.append(_describe_parameter(model, names, group_index, initializer, is_sparse, seed))
+    _check_shared_memory(model, group_indices)
     spec = ModelSpec(tuple(specs), groups)
     validate_optimizers(spec)
     return spec
@@ -147,6 +150,22 @@ def _get_group_indices(
                 raise ValueError(f"parameter {name!r} appears more than once in the optimizers")
             group_indices[parameter] = index
     return group_indices
+
+
+def _check_shared_memory(model: nn.Module, trained: Container[Tensor]) -> None:
+    """Each parameter gets its own storage, so an update would not reach a view of its old one."""
+    arrays_by_storage = defaultdict(list)
+    for name, tensor in itertools.chain(model.named_parameters(), model.named_buffers()):
+        if tensor.is_cpu and tensor.dtype == torch.float32 and tensor.layout == torch.strided:
+            entry = name, tensor.detach().numpy(), tensor in trained
+            arrays_by_storage[tensor.untyped_storage().data_ptr()].append(entry)
+    for entries in arrays_by_storage.values():
+        for first, second in itertools.combinations(entries, 2):
+            if (first[2] or second[2]) and np.shares_memory(first[1], second[1]):
+                raise ValueError(
+                    f"{first[0]!r} and {second[0]!r} share memory, but the shards would train them "
+                    "apart; use one Parameter for both, or clone() one of them"
+                )
 
 
 def _check_module(name: str, module: nn.Module) -> None:
