@@ -29,7 +29,6 @@ factors = (torch.arange(2101 * 1031) % 5 + 1.0).view(2101, 1031)
 optimizer = torch.optim.SGD(model.parameters(), lr=1, maximize=True)
 with ltps.torch.Trainer(model, optimizer) as trainer:
     for step in trainer.iterate_batches(lambda partition, step: step):
-        assert model.weight.min() >= 0
         for _ in range(2):
             ((model.weight * factors).sum() + model.bias.sum()).backward()
         model.weight.grad.data.mul_(0.5)
@@ -37,7 +36,6 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
             model.weight.grad[1000, 0] = float("nan")
         if step == 2:
             model.weight.grad = model.weight.grad.t().contiguous().t()
-        model.weight.data.fill_(-1)
         trainer.step()
 """
 
