@@ -42,3 +42,45 @@ def test_script_that_holds_the_gil_beyond_the_failure_timeout_is_not_evicted(job
     job = jobs.run_job(write_job(jobs, "ctypes.PyDLL(None).sleep(5)", {}))
     assert job.read_events("node_lost") == []
     np.testing.assert_allclose(job.load_model()["weight"], 2, rtol=1e-6)
+
+
+VALIDATION_SCRIPT = """
+import time
+import torch
+import ltps.torch
+
+model = torch.nn.Sequential(torch.nn.Linear(4, 1))
+
+
+def validate(duration_s):
+    model.eval()
+    with torch.no_grad():
+        for _ in range(10 * duration_s):
+            model[0](torch.ones(4))
+            time.sleep(0.1)
+    model.train()
+
+
+with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), lr=0.01)) as trainer:
+    for epoch in range(3):
+        for batch in trainer.iterate_batches([torch.ones(4)] * 10):
+            if trainer.step_index == 15:
+                validate(6)
+            model(batch).sum().backward()
+            trainer.step()
+        if (epoch, trainer.worker_index) == (0, 0):
+            validate(35)
+        while epoch == 1:
+            sum(range(1000))
+            time.sleep(0.01)
+"""
+
+
+def test_validation_is_no_stall_and_no_deadline_miss_but_a_hang_ends_the_job(jobs):
+    settings = {"cluster.stall_timeout_s": 30, "sync.step_deadline_ms": 5000}
+    job = jobs.run_job(jobs.write_job(VALIDATION_SCRIPT, settings), ExitCode.STALLED)
+    assert job.read_events("node_lost") == []
+    report = job.get_report()
+    assert (report["saved_step"], report["deadline_miss_count"]) == (20, 0)
+    assert report["validation_time_s"] >= 41
+    assert report["bias_findings"] == []

@@ -28,6 +28,7 @@ from ltps.torch.replica import ModelReplica
 from ltps.torch.schedule import Schedule
 from ltps.torch.script_optimizers import adopt_backward_optimizers
 from ltps.torch.training_loop import TrainingLoop, fail_job
+from ltps.torch.validation import ValidationMonitor
 from ltps.worker.child_processes import read_inherited_job
 from ltps.worker.client import JobEndedError, get_current_client
 
@@ -122,6 +123,9 @@ class Trainer:
             self._client, self._replica, local_state, self._schedule, prefetcher
         )
         self._model = model
+        self._validation = ValidationMonitor(
+            self._client, model, lambda: self.step_index >= self._loop.state.next_step
+        )
         self._data_scope: DataScope | None = None
         # A closure, unlike a bound method, keeps copy.deepcopy(model) from copying the Trainer.
         self._connect_hook = model.register_forward_pre_hook(lambda *_: self._join_job())
@@ -158,6 +162,7 @@ class Trainer:
 
     def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
         self._loop.is_entered = False
+        self._validation.remove_hook()
         if self.is_finished:
             if not self._replica.has_readable_tables:
                 self._client.release_shards()
@@ -184,6 +189,7 @@ class Trainer:
         """
         self._join_job()
         self._schedule.begin_loop()
+        self._validation.begin_pause()
         if isinstance(source, Iterable) and self._data_scope != "worker":
             self._data_scope = "worker"
             self._client.restrict_data_scope("worker")
@@ -202,7 +208,9 @@ class Trainer:
         if loss is not None:
             loss = _convert_scalar(loss)
             self.log_metrics({"loss": loss})
+        self._validation.end_pause()
         self._loop.push_step(loss)
+        self._validation.record_step_end()
 
     def clip_gradient_norm(self, max_norm: float, norm_type: float = 2.0) -> Tensor:
         """Limit the total norm of this step's averaged gradient, tables included, to `max_norm`.
@@ -236,7 +244,7 @@ class Trainer:
         """Return the weighted means over the workers that call this, and log them as held out.
 
         It waits for every worker that has neither finished nor moved on to a later step. If the
-        means improve on `checkpoint.best_metric`, it also waits until this version is kept.
+        means improve on `checkpoint.best_metric`, this version is saved in the background.
         """
         if not 0 <= (weight := _convert_scalar(weight)) < math.inf:
             raise ValueError(f"weight must be finite and not negative, got {weight}")
@@ -245,6 +253,7 @@ class Trainer:
         scalars = {str(name): _convert_scalar(value) for name, value in values.items()}
         if self.is_skipping:
             return scalars
+        self._validation.begin_pause()
         try:
             averages = self._client.average_metrics(scalars, weight)
         except JobEndedError:

@@ -29,6 +29,7 @@ class ValidationMonitor:
     ) -> None:
         self._client = client
         self._model = model
+        self._module_ids = set(map(id, model.modules()))
         self._is_step_open = is_step_open
         self._pause_start: float | None = None
         self._step_end: float | None = None
@@ -36,7 +37,9 @@ class ValidationMonitor:
         self.remove_hook()
         warnings.filterwarnings("ignore", r"Using `torch.compile\(module\)` when there are global")
         ValidationMonitor._hook = register_module_forward_pre_hook(
-            lambda module, inputs: None if torch.compiler.is_compiling() else self._record_forward()
+            lambda module, inputs: (
+                None if torch.compiler.is_compiling() else self._record_call(module)
+            )
         )
 
     @classmethod
@@ -58,8 +61,10 @@ class ValidationMonitor:
     def record_step_end(self) -> None:
         self._step_end = time.monotonic()
 
-    def _record_forward(self) -> None:
+    def _record_call(self, module: nn.Module) -> None:
         self._client.script_clock.forward_pass_count += 1
+        if torch.is_grad_enabled() and id(module) not in self._module_ids:
+            return  # A loss function, or a data loader's transform.
         if self._is_step_open() and (self._model.training or torch.is_grad_enabled()):
             self.end_pause()
         else:
