@@ -8,6 +8,7 @@ import numpy as np
 from ltps.config.schema import JobConfig
 from ltps.link.interfaces import Peer
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Layout
+from ltps.torch.loader_history import needs_full_replay
 from ltps.worker import client as client_module
 from ltps.worker.client import ScriptRestart
 from ltps.worker.node import StepStart
@@ -36,6 +37,7 @@ class ScriptedClient:
         """The `next_record` of each step that no rollback has undone."""
         self.next_record = self.averaged_norm = None
         self.saved_state = self._newest_state = saved_state
+        needs_full_replay.value = False
         self._faults = dict(faults)
         self._index = worker_index
         self._generation = 0

@@ -44,6 +44,7 @@ def train_samples(client, build_loader, stop_step=None, epoch_count=1, **options
         (lambda size: DataLoader(ITEMS, size, shuffle=True), [4, 3, 5]),
         (lambda size: DataLoader(ITEMS, size, shuffle=True, num_workers=1), [4, 3, 5]),
         (lambda size: DataLoader(ChunkShuffler("random", 10), size), [4, 3, 5]),
+        (lambda size: DataLoader(ChunkShuffler("torch", 10), size), [4, 3, 5]),
         (lambda size: torch.tensor(ITEMS).split(size), [4, 2, 3]),
     ],
 )
@@ -77,6 +78,20 @@ def test_resume_with_another_worker_count_reads_each_sample_once(new_count):
     for index in range(new_count):
         train_partition(index, new_count, states[index % 2])
     assert sorted(samples) == list(range(48))
+
+
+@pytest.mark.parametrize(
+    "build_loader",
+    [
+        lambda index, count: DataLoader(torch.arange(48).chunk(count)[index], 3),
+        lambda index, count: DataLoader(ChunkShuffler("random", 10), 3),
+    ],
+)
+def test_another_worker_count_needs_a_distributed_sampler_within_an_epoch(build_loader):
+    client = ScriptedClient({}, 0, 2)
+    train_samples(client, lambda: build_loader(0, 2), stop_step=2)
+    with pytest.raises(ValueError, match=r"finish that epoch with cluster\.worker_count=2"):
+        train_samples(ScriptedClient({}, 0, 3, client.saved_state), lambda: build_loader(0, 3))
 
 
 class ShuffleBuffer(torch.utils.data.IterableDataset):
@@ -113,7 +128,7 @@ def test_loader_processes_that_skip_indices_repeat_no_random_number(monkeypatch)
     assert len({sample // 100 for sample in samples}) == len(samples)
 
 
-def test_restore_and_lag_load_no_batch_that_is_not_trained():
+def test_restore_reloads_only_the_first_batch_and_lag_loads_none():
     loaded = []
 
     def collate(items):
@@ -122,7 +137,8 @@ def test_restore_and_lag_load_no_batch_that_is_not_trained():
 
     client = ScriptedClient({5: "step_count", 10: "lag"})
     samples = train_samples(client, lambda: DataLoader(ITEMS, collate_fn=collate))
-    assert loaded == samples == [*range(10), *range(12, len(ITEMS))]
+    assert samples == [*range(10), *range(12, len(ITEMS))]
+    assert loaded == [*samples[:5], 0, *samples[5:]]
 
 
 @pytest.mark.parametrize("ending", ["break", "islice"])

@@ -8,7 +8,14 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.training.scripted_client import ScriptedClient
-from tests.training.scripts.data_cases import DRAWS, LOADER_OPTIONS, LOOPS, OTHER_LOADERS, Case
+from tests.training.scripts.data_cases import (
+    DRAWS,
+    HIDDEN_STATE_LOADERS,
+    LOADER_OPTIONS,
+    LOOPS,
+    OTHER_LOADERS,
+    Case,
+)
 
 EXAMPLE_COUNT = int(os.environ.get("LTPS_DATA_EXAMPLE_COUNT", 20))
 LOADERS = [*LOADER_OPTIONS, *OTHER_LOADERS]
@@ -44,7 +51,9 @@ def train_case(case, faults):
 @settings(max_examples=EXAMPLE_COUNT, deadline=None, derandomize=True)
 @given(CASES, EXACT_FAULTS)
 def test_steps_equal_plain_pytorch(loader, case, faults):
-    case = dataclasses.replace(case, loader=loader, process_count=0)
+    # What reading ahead changes in a loader's hidden state cannot be undone after a `break`.
+    has_get_ids = case.has_get_ids and loader not in HIDDEN_STATE_LOADERS
+    case = dataclasses.replace(case, loader=loader, process_count=0, has_get_ids=has_get_ids)
     assert train_case(case, faults) == dict(enumerate(case.run_plain_pytorch()))
 
 

@@ -111,7 +111,7 @@ class _Template:
     def serve_requests(self, preloaded_modules: Sequence[str]) -> None:
         runtime.set_process_name("ltps-forkserver")
         runtime.become_subreaper()
-        signals.ignore_stop_signals()
+        signals.survive_stop_signals()
         os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
         gc.disable()
         for module in preloaded_modules:
@@ -151,7 +151,7 @@ class _Template:
         runtime.set_process_name(f"ltps-{spec.role}")
         signal.set_wakeup_fd(-1)
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-        signals.protect_child_processes()
+        signals.configure_forked_process()
         self._requests.close()
         return self._run_process(spec)
 

@@ -5,6 +5,7 @@ import contextlib
 import gc
 import io
 import os
+import re
 import sys
 import threading
 import traceback
@@ -17,6 +18,7 @@ import numpy as np
 from ltps.launcher.sources import SourceSnapshot
 
 _MAX_DESCRIPTION_LENGTH = 300
+_TRACEBACK_END = re.compile(r"Traceback \(most recent call last\):\n(?: .*\n)+(.+)")
 
 
 def set_rank_variables(index: int, count: int, local_index: int, local_count: int) -> None:
@@ -53,7 +55,11 @@ def run_script(sources: SourceSnapshot, arguments: Sequence[str]) -> BaseExcepti
 
 def describe_exception(error: BaseException) -> str:
     """Return one line with the type and message of `error`, and its location in the script."""
-    message = str(error).partition("\n")[0][:_MAX_DESCRIPTION_LENGTH]
+    message, _, details = str(error).partition("\n")
+    # A DataLoader or a process pool puts another process's traceback into the message.
+    if causes := _TRACEBACK_END.findall(details):
+        message = f"{message.removesuffix('.')}: {causes[-1]}"
+    message = message[:_MAX_DESCRIPTION_LENGTH]
     frames = traceback.extract_tb(error.__traceback__)
     frames_in_script = [frame for frame in frames if frame.filename == frames[0].filename]
     description = f"{type(error).__name__}: {message}".encode(errors="replace").decode()

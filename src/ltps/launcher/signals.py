@@ -1,11 +1,11 @@
 """Stop signals. Schedulers send them to every process of a job, but only the launcher may react."""
 
-import multiprocessing.util
 import os
 import signal
-import sys
-import threading
 import time
+from collections.abc import Callable
+
+from ltps.worker.child_processes import StopSignalMonitor, record_stop_signal
 
 STOP_SIGNALS = (
     signal.SIGTERM,
@@ -19,8 +19,6 @@ STOP_SIGNALS = (
 DUPLICATE_INTERVAL_S = 0.1
 """A wrapper such as `timeout` forwards a signal that the process group receives as well."""
 
-_terminated_pids: set[int] = set()
-
 
 def record_stop_signals() -> list[signal.Signals]:
     """Return a list to which each stop signal that this process receives is appended."""
@@ -33,42 +31,32 @@ def record_stop_signals() -> list[signal.Signals]:
             last_time = time.monotonic()
             received.append(signal.Signals(number))
 
-    for number in STOP_SIGNALS:
-        if number != signal.SIGHUP or signal.getsignal(number) != signal.SIG_IGN:  # nohup
-            signal.signal(number, handle_signal)
+    _set_handlers(handle_signal)
     return received
 
 
-def ignore_stop_signals() -> None:
-    """Keep this process and its descendants running, so that the launcher can save a checkpoint."""
+def survive_stop_signals() -> None:
+    """Keep this process and its forks running, so that the launcher can save a checkpoint."""
+    # Unlike SIG_IGN and the signal mask, a handler is not inherited by an executed program.
+    _set_handlers(lambda *_: record_stop_signal())
+
+
+def configure_forked_process() -> None:
+    """Survive stop signals, but leave the default actions to this process's own children."""
+
+    def handle_signal(*_: object) -> None:
+        record_stop_signal()
+        # PyTorch's handler would raise an error in any statement, for the ended loader processes.
+        signal.signal(signal.SIGCHLD, lambda *_: None)
+
+    _set_handlers(handle_signal)
+    os.register_at_fork(after_in_child=lambda: _set_handlers(signal.SIG_DFL))
+
+
+has_ignored_sigterm = StopSignalMonitor().is_end_suspect
+
+
+def _set_handlers(handler: Callable[[int, object], None] | signal.Handlers) -> None:
     for number in STOP_SIGNALS:
-        signal.signal(number, signal.SIG_IGN)
-    # SIG_IGN persists across exec, where it would disable `Popen.terminate`.
-    signal.signal(signal.SIGTERM, lambda *_: _terminated_pids.add(os.getpid()))
-
-
-def has_ignored_sigterm() -> bool:
-    return os.getpid() in _terminated_pids
-
-
-def protect_child_processes() -> None:
-    """Make a multiprocessing child, such as a DataLoader's, accept SIGTERM only from its parent."""
-    os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
-    multiprocessing.util.register_after_fork(_start_sigterm_filter, _start_sigterm_filter)
-
-
-def _start_sigterm_filter(_: object) -> None:
-    # PyTorch replaces any handler in a loader process, but leaves the signal mask.
-    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
-    threading.Thread(target=_filter_sigterm, name="sigterm-filter", daemon=True).start()
-
-
-def _filter_sigterm() -> None:
-    while True:
-        if signal.sigwaitinfo([signal.SIGTERM]).si_pid in (os.getppid(), os.getpid()):
-            torch_data = sys.modules.get("torch.utils.data")
-            if torch_data and torch_data.get_worker_info():
-                os._exit(0)  # As PyTorch's handler would, if it could see the sender.
-            signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
-            signal.raise_signal(signal.SIGTERM)
-            signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+        if number != signal.SIGHUP or signal.getsignal(number) != signal.SIG_IGN:  # nohup
+            signal.signal(number, handler)

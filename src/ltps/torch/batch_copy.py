@@ -23,6 +23,11 @@ class UncopyableBatchError(Exception):
     """The batch holds something other than data, such as a file or a lock."""
 
 
+def is_resource(value: object) -> bool:
+    names = "__del__", "__exit__", "close", "__call__"
+    return any(name in vars(base) for base in type(value).__mro__ for name in names)
+
+
 def copy_batch(batch: Any) -> Any:
     """Unlike `copy.deepcopy`, copy only the viewed part of a tensor, and refuse resources."""
     remaining_cost = _MAX_COST
@@ -44,8 +49,7 @@ def copy_batch(batch: Any) -> Any:
         if type(value) in (list, tuple) or (isinstance(value, tuple) and hasattr(value, "_make")):
             build = getattr(value, "_make", type(value))
             return build([copy_value(item, depth + 1) for item in value])
-        is_resource = any(hasattr(type(value), name) for name in ("__del__", "__exit__", "close"))
-        if is_resource or callable(value):
+        if is_resource(value):
             raise UncopyableBatchError
         if not (isinstance(value, dict) or getattr(value, "__dict__", None)):
             raise UncopyableBatchError

@@ -12,6 +12,7 @@ from ltps.tensors.layout import Ids
 from ltps.tensors.model import get_plain_name
 from ltps.torch.batch_copy import UncopyableBatchError, copy_batch
 from ltps.torch.remote_table import RemoteTable
+from ltps.worker.child_processes import StopSignalMonitor
 from ltps.worker.client import WorkerClient
 
 GetIds = Callable[[Any], Mapping[str, Tensor | list[Tensor] | tuple[Tensor, ...]]]
@@ -68,6 +69,7 @@ class FunctionSource:
         self._step_count = client.config.job.step_count
         self._batches: dict[tuple[int, int], Batch | None] = {}
         self._is_batch_taken = False
+        self._signals = StopSignalMonitor()
 
     def has_batch(self, step: int) -> bool:
         return self._get_batch(step) is not None
@@ -111,14 +113,23 @@ class FunctionSource:
     def _load_once(self, partition: int, step: int) -> Batch | None:
         if (partition, step) not in self._batches:
             try:
-                value = self._load_batch(partition, step)
+                value = self._call_function(partition, step)
             except StopIteration:
+                if self._signals.is_end_suspect():
+                    raise RuntimeError("load_batch ended the data after a stop signal") from None
                 self._batches[partition, step] = None
             else:
                 with contextlib.suppress(UncopyableBatchError):
                     value = copy_batch(value)
                 self._batches[partition, step] = Batch(value, partition)
         return self._batches[partition, step]
+
+    def _call_function(self, partition: int, step: int) -> Any:
+        while True:
+            signals = StopSignalMonitor()
+            value = self._load_batch(partition, step)
+            if not signals.is_data_suspect():
+                return value
 
 
 class RowPrefetcher:

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 from ltps.torch.batch_copy import UncopyableBatchError, copy_batch
+from ltps.torch.batch_digest import Digest
 from ltps.torch.batches import Batch
 from ltps.torch.loader_adapter import Cursor, LoaderAdapter
 from ltps.torch.random_state import States, select_changed
@@ -18,6 +19,7 @@ class _Read(NamedTuple):
     previous_states: States
     """Of the generators that the read drew from."""
     previous_source_state: Any
+    previous_digest: Digest
 
 
 class EpochReader:
@@ -26,8 +28,11 @@ class EpochReader:
     ) -> None:
         self.epoch = cursor.epoch
         self.batch_index = cursor.batch_index
-        self.batch_offset = cursor.sample_offset // (adapter.batch_size or 1)
-        """The whole batches in `Cursor.sample_offset`."""
+        size = adapter.batch_size or 1
+        self.batch_offset = cursor.count_samples(size) // size - cursor.batch_index
+        """Converts `batch_index` to batches of the current size."""
+        self.read_count = cursor.batch_index
+        """Includes the reads ahead, and the one that ended the pass."""
         self._adapter = adapter
         self._cursor = cursor
         self._partition = partition
@@ -35,14 +40,24 @@ class EpochReader:
         self._iterator: Iterator[Any] | None = None
         self._reads: deque[_Read] = deque()
         self._source_state = cursor.source_state
+        self._digest = Digest()
+        self._first_batch_crcs: tuple[int, ...] = ()
+        self._signals = adapter.monitor_signals()
+        self._is_interrupted = False
+        """Whether a stop signal has made the iterator unusable."""
         self._is_exhausted = False
         self._last_states: States = {}
         self._loader_generators = set(cursor.drawn_generators)
         self._script_generators: set[str] | None = None
         """Those that the script draws from between reads; None until it has had the chance."""
 
-    def replay_pass(self) -> None:
-        self._iterator = self._adapter.replay_pass(self._cursor)
+    def replay_pass(self) -> list[Any]:
+        """Move to the cursor, and return up to one of the batches before it."""
+        self._iterator, batches = self._adapter.replay_pass(self._cursor)
+        if self.batch_index:
+            self._digest = self._adapter.digest
+            self._first_batch_crcs = self._cursor.first_batch_crcs or self._adapter.first_batch_crcs
+        return batches
 
     def get_cursor(self) -> Cursor:
         return dataclasses.replace(
@@ -53,6 +68,8 @@ class EpochReader:
             source_state=self._reads[0].previous_source_state
             if self._reads
             else self._source_state,
+            digest=self._reads[0].previous_digest if self._reads else self._digest,
+            first_batch_crcs=self._first_batch_crcs or self._cursor.first_batch_crcs,
         )
 
     def get_random_states(self) -> States:
@@ -65,7 +82,9 @@ class EpochReader:
 
     def has_batch(self) -> bool:
         """Read the next batch, because the script asks for it."""
-        if not (self._reads or self._is_exhausted):
+        while not (self._reads or self._is_exhausted):
+            if self._is_interrupted:
+                self._reopen_pass()
             self._read_batch()
         if self._reads and isinstance(error := self._reads[0].result, Exception):
             self._reads.clear()
@@ -88,6 +107,7 @@ class EpochReader:
             return self.take_batch() is not None
         self._is_exhausted = not adapter.skip_indices()
         self.batch_index += not self._is_exhausted
+        self.read_count, self._digest = self.read_count + 1, adapter.digest
         return not self._is_exhausted
 
     def peek_batches(self, batch_count: int) -> list[Batch]:
@@ -108,12 +128,21 @@ class EpochReader:
         """Undo the draws of the batches that were read ahead, and release the iterator."""
         if self._reads:
             self._adapter.generators.set_states(self.get_random_states())
-            self._source_state = self._reads[0].previous_source_state
+            _, _, self._source_state, self._digest = self._reads[0]
         self._reads.clear()
         self._iterator, self._is_exhausted = iter(()), True
 
+    def _reopen_pass(self) -> None:
+        generators = self._adapter.generators
+        self._cursor, self._iterator = self.get_cursor(), None
+        self._signals, self._is_interrupted = self._adapter.monitor_signals(True), False
+        self.read_count = self.batch_index
+        with generators.substitute_states(generators.get_states() if self.batch_index else {}):
+            self.replay_pass()
+
     def _can_read_ahead(self) -> bool:
-        if self._is_exhausted or not (self._may_read_ahead and self._last_states):
+        is_readable = not (self._is_exhausted or self._is_interrupted)
+        if not (is_readable and self._may_read_ahead and self._last_states):
             return False
         if self._script_generators is None:
             return not self._loader_generators
@@ -121,6 +150,9 @@ class EpochReader:
 
     def _read_batch(self) -> None:
         adapter = self._adapter
+        if self._signals.is_data_suspect():
+            self._is_interrupted = True
+            return
         before = opened = adapter.generators.get_states()
         if self._last_states:
             if self._script_generators is None:
@@ -131,18 +163,31 @@ class EpochReader:
         if self._iterator is None:
             self._iterator = adapter.open_pass(self._cursor)
             opened = adapter.generators.get_states()
-        result: Batch | Exception
-        try:
-            result = Batch(self._protect_value(next(self._iterator)), self._partition)
-        except StopIteration:
-            result, self._is_exhausted, self._iterator = StopIteration(), True, iter(())
-        except Exception as error:  # The script may leave its loop before this batch.
-            result, self._is_exhausted = error, True
+        if (result := self._load_batch(self._iterator)) is None:
+            adapter.generators.set_states(before)
+            self._is_interrupted = True
+            return
+        if isinstance(result, Exception):
+            self._is_exhausted, self._iterator = True, iter(())
         self._last_states = adapter.generators.get_states()
         self._loader_generators.update(select_changed(opened, self._last_states))
         previous_states = select_changed(before, self._last_states)
-        self._reads.append(_Read(result, previous_states, self._source_state))
-        self._source_state = adapter.get_source_state()
+        self._reads.append(_Read(result, previous_states, self._source_state, self._digest))
+        self._source_state, self._digest = adapter.get_source_state(), adapter.digest
+        self._first_batch_crcs = self._first_batch_crcs or adapter.first_batch_crcs
+        self.read_count += 1
+
+    def _load_batch(self, iterator: Iterator[Any]) -> Batch | Exception | None:
+        """Return None if a stop signal may have affected the result."""
+        adapter = self._adapter
+        try:
+            batch = Batch(self._protect_value(adapter.read_batch(iterator)), self._partition)
+        except StopIteration:
+            has_known_end = adapter.is_map_style or adapter.is_sequence
+            return StopIteration() if has_known_end or not self._signals.is_end_suspect() else None
+        except Exception as error:  # The script may leave its loop before this batch.
+            return None if self._signals.is_end_suspect() else error
+        return None if self._signals.is_data_suspect() else batch
 
     def _protect_value(self, value: Any) -> Any:
         if self._may_read_ahead and self._adapter.may_reuse_buffers:

@@ -1,5 +1,6 @@
 """Opens a pass over a loader at any batch, with the order that an earlier pass had."""
 
+import contextlib
 import copy
 import dataclasses
 import functools
@@ -7,6 +8,7 @@ import itertools
 import operator
 import time
 import weakref
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, Self
 
@@ -14,14 +16,18 @@ import torch
 from torch.utils.data import (
     BatchSampler,
     DataLoader,
+    DistributedSampler,
     IterableDataset,
     default_collate,
     get_worker_info,
 )
 
+from ltps.torch.batch_digest import Digest, compute_field_crcs
 from ltps.torch.loader_components import LoaderComponents, find_generators, list_components
+from ltps.torch.loader_epochs import prepare_components, prepare_nested_loaders
 from ltps.torch.local_state import Stateful
 from ltps.torch.random_state import GeneratorSet, RandomLog, States
+from ltps.worker.child_processes import StopSignalMonitor
 
 MAX_RELOAD_BATCH_COUNT = 2000
 MAX_RELOAD_DURATION_S = 10.0
@@ -37,8 +43,8 @@ class Cursor:
 
     epoch: int
     batch_index: int = 0
-    sample_offset: int = 0
-    """The samples that precede batch 0, because a run with another batch size consumed them."""
+    batch_sizes: tuple[tuple[int, int], ...] = ()
+    """The size and the count of the leading batches, which runs with other sizes consumed."""
     start_states: States = dataclasses.field(default_factory=dict)
     start_attributes: dict[str, Any] | None = None
     random_log: dict[int, States] = dataclasses.field(default_factory=dict)
@@ -46,6 +52,24 @@ class Cursor:
     """The loader's state_dict before the batch; None to reach `batch_index` by replay."""
     drawn_generators: tuple[str, ...] = ()
     """Those that the reads of this pass have drawn from."""
+    digest: Digest | None = None
+    """Of the batches before `batch_index`, or of a map-style loader's indices; None if unknown."""
+    first_batch_crcs: tuple[int, ...] = ()
+    """Of the fields of batch 0; empty if it was not read."""
+
+    def count_samples(self, batch_size: int) -> int:
+        resized_count = sum(count for _, count in self.batch_sizes)
+        sample_count = sum(size * count for size, count in self.batch_sizes)
+        return sample_count + (self.batch_index - resized_count) * batch_size
+
+
+class ReplayMismatchError(ValueError):
+    def __init__(self, epoch: int) -> None:
+        super().__init__(
+            f"cannot continue epoch {epoch}: the loader now yields other batches than those that "
+            "were trained. Seed whatever generates, splits or shuffles the data, or give the "
+            "loader a state_dict(). For other data, start a new run from job.initial_checkpoint"
+        )
 
 
 def estimate_length(loader: object) -> int:
@@ -59,46 +83,49 @@ def estimate_length(loader: object) -> int:
         return 0
 
 
-class _Suffix(IterableDataset):
-    """The items of a sampler or dataset from `offset` on."""
+class _ResizedBatchSampler:
+    """Yields the batches of `Cursor.batch_sizes`, and then those of `batch_sampler`'s size."""
 
-    def __init__(self, items: Iterable[Any], offset: int) -> None:
-        self._items = items
-        self._offset = offset
-        self._iterator: Iterator[Any] | None = None
+    def __init__(self, batch_sampler: BatchSampler, sizes: Iterable[tuple[int, int]]) -> None:
+        self._batch_sampler, self._sizes = batch_sampler, sizes
 
-    def __iter__(self) -> Self:
-        if self._iterator is None:
-            self._iterator = iter(self._items)
-        return self
-
-    def __next__(self) -> Any:
-        return next(self.skip_prefix())
-
-    def skip_prefix(self) -> Iterator[Any]:
-        if self._iterator is None:
-            self._iterator = iter(self._items)
-        if offset := self._offset:
-            self._offset = 0
-            next(itertools.islice(self._iterator, offset, offset), None)
-        return self._iterator
+    def __iter__(self) -> Iterator[list[Any]]:
+        sampler, indices = self._batch_sampler, iter(self._batch_sampler.sampler)
+        for size, count in self._sizes:
+            yield from itertools.islice(BatchSampler(indices, size, sampler.drop_last), count)
+        yield from BatchSampler(indices, sampler.batch_size, sampler.drop_last)
 
 
 class _LoggedSampler:
     """Reads a sampler through a RandomLog, and can omit indices so that they are not loaded."""
 
     def configure_pass(self, sampler: Iterable[Any], log: RandomLog, skip_count: int) -> None:
+        """Omit `skip_count` batches after the first."""
         self._sampler, self._log, self._skip_count = sampler, log, skip_count
+        self.first_indices: list[Any] = []
+        self.digests: deque[Digest] = deque()
+        """Up to each batch that the loader has not yielded yet."""
+        self._digest = Digest()
 
     def __iter__(self) -> Self:
         self._iterator = iter(self._sampler)
         return self
 
     def __next__(self) -> Any:
+        indices = self._read_indices()
+        self.first_indices = self.first_indices or [indices]
         while self._skip_count:
             self._skip_count -= 1
-            self._log.read_item(self._iterator)
-        return self._log.read_item(self._iterator)
+            with contextlib.suppress(StopIteration):
+                self._read_indices()
+                self.digests.popleft()
+        return indices
+
+    def _read_indices(self) -> Any:
+        indices = self._log.read_item(self._iterator)
+        self._digest = self._digest.add_batch(indices)
+        self.digests.append(self._digest)
+        return indices
 
 
 class LoaderAdapter:
@@ -122,6 +149,16 @@ class LoaderAdapter:
             type(sampler).__module__.startswith("torch.") for sampler in samplers
         )
         self.process_count: int = options.get("num_workers", 0)
+        self.may_hide_state = not (
+            self.is_stateful
+            or self.is_sequence
+            or self.draws_order_at_start
+            or (self.process_count and not self.is_map_style)
+        )
+        """Whether earlier passes may have left state in this process that decides the order."""
+        self.digest = Digest()
+        """Of the batches that the latest pass has yielded or skipped."""
+        self.first_batch_crcs: tuple[int, ...] = ()
         self.batch_count = 0
         """Of the latest pass; 0 if it is unknown."""
         self.batch_size = (_measure_batches if self.is_sequence else _get_batch_size)(loader)
@@ -132,7 +169,7 @@ class LoaderAdapter:
         """Those that shaped the state of persistent processes; None if too long to reload."""
         self._is_persistent = options.get("persistent_workers", False)
         self._max_log_entry_count = max_log_entry_count
-        self._suffix: _Suffix | None = None
+        self._epoch = 0
         self._clone: Any = None
         if self._is_data_loader:
             self._clone = copy.copy(loader)
@@ -140,10 +177,22 @@ class LoaderAdapter:
             if self._is_persistent:
                 self._clone = _persistent_clones.setdefault(loader, self._clone)
 
-    def can_skip_samples(self) -> bool:
-        """Return whether `Cursor.sample_offset` is supported."""
+    def can_resize_batches(self) -> bool:
+        """Return whether `Cursor.batch_sizes` is supported."""
         has_batches = self._is_data_loader and type(self.loader.batch_sampler) is BatchSampler
         return has_batches and (self.is_map_style or not self.process_count)
+
+    def has_distributed_sampler(self) -> bool:
+        methods = (getattr(type(item), "__iter__", None) for item in self.components.objects)
+        return DistributedSampler.__iter__ in methods
+
+    def monitor_signals(self, is_reopening: bool = False) -> StopSignalMonitor:
+        """Return a monitor that precedes the processes of the next pass."""
+        if not self._is_persistent:
+            return StopSignalMonitor()
+        if is_reopening or self._clone._iterator is None:
+            self._clone._signal_monitor = StopSignalMonitor()
+        return self._clone._signal_monitor
 
     def get_source_state(self) -> Any:
         return copy.deepcopy(self.loader.state_dict()) if self.is_stateful else None
@@ -151,14 +200,18 @@ class LoaderAdapter:
     def capture_cursor(self, epoch: int) -> Cursor:
         """Return the state between two passes."""
         states, attributes = self.generators.get_states(), self.components.get_attributes()
-        return Cursor(epoch, 0, 0, states, attributes, {}, self._get_state_between_passes())
+        return Cursor(epoch, 0, (), states, attributes, {}, self._get_state_between_passes())
 
     def start_epoch(self, epoch: int) -> Cursor:
         """Call `set_epoch`, and return the cursor of the pass that starts now."""
         states, attributes = self.generators.get_states(), self.components.get_attributes()
-        self.components.set_epoch(epoch)  # A loader's state_dict() may already start the pass.
+        self._set_epoch(epoch)  # A loader's state_dict() may already start the pass.
         self.batch_count = estimate_length(self.loader)
-        return Cursor(epoch, 0, 0, states, attributes, {}, self._get_state_between_passes())
+        return Cursor(epoch, 0, (), states, attributes, {}, self._get_state_between_passes())
+
+    def _set_epoch(self, epoch: int) -> None:
+        self._epoch = epoch
+        prepare_components(self.components.objects, epoch)
 
     def _get_state_between_passes(self) -> Any:
         # A loaded state would make torchdata's loader continue a pass that the script has left.
@@ -194,91 +247,128 @@ class LoaderAdapter:
         self.log.logs_first_read = self._is_persistent  # New processes would draw a seed first.
         return self._create_iterator(cursor)
 
-    def replay_pass(self, cursor: Cursor) -> Iterator[Any] | None:
-        """Continue a pass at `cursor`. Return None if `open_pass` can do that instead."""
-        self._stop_processes()
-        if self.is_map_style and self.process_count:
-            try:
-                return self._reload_passes(cursor, time.monotonic() + MAX_RELOAD_DURATION_S)
-            except _ReloadLimitError:
-                self._stop_processes()
-                iterator = self._start_replay(cursor, skips_indices=True)
-                self.log.end_replay()
-                self.earlier_passes = None if self._is_persistent else ()
-                return iterator
-        return self._reload_passes(cursor, None)
+    def read_batch(self, iterator: Iterator[Any]) -> Any:
+        with prepare_nested_loaders(self.components.objects, self._epoch):
+            batch = next(iterator)
+        if not (self.first_batch_crcs or self.is_stateful):
+            self.first_batch_crcs = compute_field_crcs(batch) or (0,)
+        if self.is_map_style:
+            self.digest = self._clone._logged_sampler.digests.popleft()
+        elif not self.is_stateful:
+            self.digest = self.digest.add_batch(batch)
+        return batch
 
     def skip_indices(self) -> bool:
         """Omit a batch of a map-style loader without processes. Return False at its end."""
-        return next(self._clone._logged_sampler, self) is not self
+        if next(self._clone._logged_sampler, self) is self:
+            return False
+        self.digest = self._clone._logged_sampler.digests.popleft()
+        return True
+
+    def replay_pass(self, cursor: Cursor) -> tuple[Iterator[Any] | None, list[Any]]:
+        """Continue a pass at `cursor`, or raise ReplayMismatchError.
+
+        Returns the iterator, or None if `open_pass` can create it, and up to one replayed batch.
+        """
+        self._stop_processes()
+        has_limit = self.is_map_style and self.process_count
+        try:
+            deadline = time.monotonic() + MAX_RELOAD_DURATION_S if has_limit else None
+            iterator, batches = self._reload_passes(cursor, deadline)
+        except _ReloadLimitError:
+            self._stop_processes()
+            iterator, batches = self.reload_pass(cursor, skips_indices=True)
+            self.earlier_passes = None if self._is_persistent else ()
+        if cursor.batch_index and not self.is_stateful:
+            if cursor.digest and not cursor.digest.has_same_samples(self.digest):
+                raise ReplayMismatchError(cursor.epoch)
+            if self.is_map_style:  # The same indices may now select other samples.
+                self.verify_first_batch(cursor)
+        return iterator, batches
+
+    def verify_first_batch(self, cursor: Cursor) -> None:
+        """Require one field in common: augmentations may differ, and CPUs' rounding."""
+        crcs = set(self.first_batch_crcs)
+        if not cursor.first_batch_crcs or crcs.intersection(cursor.first_batch_crcs):
+            return
+        if not (self.is_map_style and crcs) or crcs.intersection(self._reload_first_batch()):
+            raise ReplayMismatchError(cursor.epoch)
+
+    def _reload_first_batch(self) -> tuple[int, ...]:
+        """Return the CRCs of batch 0 with other random numbers; its random fields then differ."""
+        loader, generators = copy.copy(self._clone), self.generators
+        name = "sampler" if loader.batch_sampler is None else "batch_sampler"
+        vars(loader).update({name: loader._logged_sampler.first_indices, "_iterator": None})
+        with generators.substitute_states(states := generators.get_states()):
+            generators.reseed_generators(states, 0)
+            return compute_field_crcs(next(iter(loader)))
 
     def _stop_processes(self) -> None:
         if self._clone is not None:
             self._clone._iterator = None
 
-    def _reload_passes(self, cursor: Cursor, deadline: float | None) -> Iterator[Any] | None:
+    def _reload_passes(
+        self, cursor: Cursor, deadline: float | None
+    ) -> tuple[Iterator[Any] | None, list[Any]]:
         if deadline and (
             self.earlier_passes is None or cursor.batch_index > MAX_RELOAD_BATCH_COUNT
         ):
             raise _ReloadLimitError
         for earlier in (self.earlier_passes or ()) if self._is_persistent else ():
-            self._reload_pass(earlier, deadline)
-        if cursor.batch_index or cursor.sample_offset:
-            return self._reload_pass(cursor, deadline)
+            self.reload_pass(earlier, deadline)
+        if cursor.batch_index:
+            return self.reload_pass(cursor, deadline)
         self.load_cursor(cursor)
-        self.components.set_epoch(cursor.epoch)
-        return None
+        self._set_epoch(cursor.epoch)
+        return None, []
 
-    def _reload_pass(self, cursor: Cursor, deadline: float | None) -> Iterator[Any]:
-        iterator = self._start_replay(cursor, skips_indices=False)
-        if self._suffix and not cursor.batch_index:
-            self._suffix.skip_prefix()
-        is_positioned = self.is_stateful and cursor.source_state is not None
-        for _ in range(0 if is_positioned else cursor.batch_index):
-            if deadline and time.monotonic() > deadline:
-                raise _ReloadLimitError
-            if self.is_map_style and not self.process_count:
-                self.skip_indices()
-            else:
-                next(iterator, None)
-        self.log.end_replay()
-        return iterator
-
-    def _start_replay(self, cursor: Cursor, skips_indices: bool) -> Iterator[Any]:
+    def reload_pass(
+        self, cursor: Cursor, deadline: float | None = None, skips_indices: bool = False
+    ) -> tuple[Iterator[Any], list[Any]]:
+        """Read a pass up to `cursor`. Return its iterator, and the last batch that was loaded."""
         self.load_cursor(cursor)
-        self.components.set_epoch(cursor.epoch)
+        self._set_epoch(cursor.epoch)
         self.log = RandomLog(self.generators, cursor.random_log, self._max_log_entry_count)
         self.log.is_replaying = True
-        return self._create_iterator(cursor, skips_indices)
+        iterator, batches = self._create_iterator(cursor, skips_indices), []
+        is_positioned = self.is_stateful and cursor.source_state is not None
+        read_count = 0 if is_positioned else cursor.batch_index
+        with contextlib.suppress(StopIteration):
+            for index in range(min(read_count, 1) if skips_indices else read_count):
+                if deadline and time.monotonic() > deadline:
+                    raise _ReloadLimitError
+                if index and self.is_map_style and not self.process_count:
+                    self.skip_indices()
+                else:
+                    batches = [self.read_batch(iterator)]
+        self.log.end_replay()
+        return iterator, batches
 
     def _create_iterator(self, cursor: Cursor, skips_indices: bool = False) -> Iterator[Any]:
-        loader = self.loader
+        loader, self.digest, self.first_batch_crcs = self.loader, Digest(), ()
         if self._is_data_loader:
             options = vars(loader) | self._select_overrides(cursor, skips_indices)
             loader = self._clone
             vars(loader).update(options, _iterator=loader._iterator)
-        iterator = iter(loader)
+        with prepare_nested_loaders(self.components.objects, self._epoch):
+            iterator = iter(loader)
         if self.is_map_style or self.process_count or self.is_stateful or self.is_sequence:
             return iterator
         return map(self.log.read_item, itertools.repeat(iterator))
 
     def _select_overrides(self, cursor: Cursor, skips_indices: bool) -> dict[str, Any]:
-        loader, offset = self.loader, cursor.sample_offset
-        self._suffix = None
-        if offset:
-            items = loader.batch_sampler.sampler if self.is_map_style else loader.dataset
-            self._suffix = _Suffix(items, offset)
-        if not self.is_map_style:
-            return {"dataset": self._suffix} if offset else {}
+        loader = self.loader
         name = "sampler" if loader.batch_sampler is None else "batch_sampler"
         sampler = getattr(loader, name)
-        if self._suffix:
-            sampler = BatchSampler(self._suffix, sampler.batch_size, sampler.drop_last)
+        if cursor.batch_sizes and self.can_resize_batches():
+            sampler = _ResizedBatchSampler(sampler, cursor.batch_sizes)
+        if not self.is_map_style:
+            return {name: sampler}
         logged = self._clone._logged_sampler
-        logged.configure_pass(sampler, self.log, cursor.batch_index if skips_indices else 0)
-        if not (skips_indices or offset):
+        logged.configure_pass(sampler, self.log, max(cursor.batch_index - 1, 0) * skips_indices)
+        if not skips_indices:
             return {name: logged}
-        salt = hash((cursor.epoch, offset, cursor.batch_index if skips_indices else 0))
+        salt = hash((cursor.epoch, cursor.batch_index))
         initialize = functools.partial(_reseed_process, loader.worker_init_fn, salt)
         return {name: logged, "worker_init_fn": initialize}
 
@@ -297,7 +387,8 @@ def _reseed_process(initialize: Callable[[int], None] | None, salt: int, index: 
 
 
 def _get_batch_size(loader: Any) -> int | None:
-    for owner in (loader, getattr(loader, "batch_sampler", None)):
+    inner = [item for item in list_components(loader).values() if isinstance(item, DataLoader)]
+    for owner in (loader, getattr(loader, "batch_sampler", None), *inner[:1]):
         if type(size := getattr(owner, "batch_size", None)) is int:
             return size
     return None

@@ -1,30 +1,33 @@
 """The state in a loader's datasets and samplers that decides the order of an epoch."""
 
+import itertools
 import re
 from typing import Any
 
 import numpy as np
-from torch.utils.data import Dataset, IterableDataset, Sampler
+from torch.utils.data import DataLoader, Dataset, IterableDataset, Sampler
 
 from ltps.torch.local_state import Stateful
 from ltps.torch.random_state import GLOBAL_GENERATORS, GeneratorSet, is_generator
 
 MAX_SHUFFLED_LENGTH = 250_000
 """The order of a longer list would take too much of a worker's state."""
-_MAX_CHILD_COUNT = 256
-_CHILD_NAMES = ("dataset", "datasets", "sampler", "batch_sampler", "collate_fn", "transform")
+_MAX_GENERATOR_COUNT = 256
+_CHILD_NAMES = ("dataset", "sampler", "batch_sampler", "collate_fn", "transform")
 _COUNTER_NAME = re.compile("epoch|seed")
 
 
 def list_components(root: object) -> dict[str, Any]:
-    """Return `root` and the datasets, samplers and transforms that it wraps, by attribute path."""
+    """Return `root` and the loaders, datasets, samplers and transforms that it wraps, by path."""
     components, seen_ids = [("loader", root)], {id(root)}
     for path, component in components:
         for name, value in _get_attributes(component).items():
-            if name not in _CHILD_NAMES and not isinstance(value, Dataset | Sampler):
+            is_list = isinstance(value, list | tuple) and (
+                name == "datasets" or any(map(_is_component, value[:1]))
+            )
+            if not (is_list or name in _CHILD_NAMES or _is_component(value)):
                 continue
-            is_list = name == "datasets" and isinstance(value, list | tuple)
-            for index, child in enumerate(value[:_MAX_CHILD_COUNT] if is_list else [value]):
+            for index, child in enumerate(value if is_list else [value]):
                 if id(child) not in seen_ids:
                     seen_ids.add(id(child))
                     components.append((f"{path}.{name}[{index}]", child))
@@ -38,27 +41,26 @@ def find_generators(components: dict[str, Any]) -> dict[str, Any]:
         for name, value in _get_attributes(component).items():
             if is_generator(value) and value is not GLOBAL_GENERATORS["torch"]:
                 generators.setdefault(id(value), (f"{path}.{name}", value))
-    return dict(generators.values())
+    return dict(itertools.islice(generators.values(), _MAX_GENERATOR_COUNT))
 
 
 class LoaderComponents:
-    """Covers generators, and what `__iter__` typically changes: counters and shuffled lists."""
+    """Covers generators, and what `__iter__` typically changes: counters and shuffled lists.
+
+    Restoring these spares a replay the earlier epochs. The digest detects whatever they omit.
+    """
 
     def __init__(self, loader: object) -> None:
-        self._components = list_components(loader)
-        self.generators = GeneratorSet(find_generators(self._components))
+        components = list_components(loader)
+        self.objects = list(components.values())
+        self.generators = GeneratorSet(find_generators(components))
         self._attributes: dict[str, tuple[Any, str, Any]] = {
             f"{path}.{name}": (component, name, value if type(value) is int else value.copy())
-            for path, component in self._components.items()
+            for path, component in components.items()
             if _is_iterated(component)
             for name, value in _get_attributes(component).items()
             if _is_tracked(name, value)
         }
-
-    def set_epoch(self, epoch: int) -> None:
-        for component in self._components.values():
-            if hasattr(component, "set_epoch"):
-                component.set_epoch(epoch)
 
     def get_attributes(self) -> dict[str, Any]:
         """Return the counters that have changed, and the permutation of each shuffled list."""
@@ -91,6 +93,10 @@ class LoaderComponents:
 
 def _get_attributes(component: object) -> dict[str, Any]:
     return getattr(component, "__dict__", {})
+
+
+def _is_component(value: object) -> bool:
+    return isinstance(value, DataLoader | Dataset | Sampler) or hasattr(type(value), "set_epoch")
 
 
 def _is_iterated(component: object) -> bool:

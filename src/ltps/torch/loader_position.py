@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 import torch
 
+from ltps.torch.batch_digest import Digest
 from ltps.torch.loader_adapter import Cursor, LoaderAdapter
 from ltps.torch.loader_components import find_generators, list_components
 from ltps.torch.random_state import States, get_generator_state
@@ -28,12 +29,13 @@ class Position:
     earlier_passes: tuple[Cursor, ...] | None = ()
     loop_ends: tuple[Cursor, ...] = ()
     """The state after the latest loops, without the generators that no loop draws from."""
+    history: tuple[Cursor, ...] | None = None
+    """The ended passes that may have left hidden state; None if they are too many to record."""
     unnamed_states: list[bytes] | None = None
     """Release 0.1 saved the states of a loader's generators by order instead of by name."""
 
     def follows_loop(self, stop_epoch: float) -> bool:
-        cursor = self.cursor
-        is_later = (cursor.epoch, cursor.batch_index + cursor.sample_offset) > (stop_epoch, 0)
+        is_later = (self.cursor.epoch, self.cursor.batch_index) > (stop_epoch, 0)
         return is_later or self.first_epoch >= stop_epoch
 
 
@@ -41,11 +43,11 @@ def parse_position(values: dict[str, Any], random_states: States, seed: int) -> 
     """Build a Position from its decoded fields. The other arguments complete an older format's."""
     if "first_epoch" in values:
         fields: dict[str, Any] = {
-            name: tuple(Cursor(**item) for item in values[name])
-            for name in ("earlier_passes", "loop_ends")
-            if values[name] is not None
+            name: tuple(_parse_cursor(item, values["batch_size"]) for item in values[name])
+            for name in ("earlier_passes", "loop_ends", "history")
+            if values.get(name) is not None
         }
-        fields["cursor"] = Cursor(**values["cursor"])
+        fields["cursor"] = _parse_cursor(values["cursor"], values["batch_size"])
         return Position(**values | fields)
     saved = values["cursor"]
     epoch, batch_index = saved["epoch"], saved["batch_index"]
@@ -62,6 +64,22 @@ def parse_position(values: dict[str, Any], random_states: States, seed: int) -> 
     )
 
 
+def _parse_cursor(values: dict[str, Any], batch_size: int | None) -> Cursor:
+    values = values | {"digest": (digest := values.get("digest")) and Digest(**digest)}
+    # Format 2 omitted the samples that runs with other batch sizes had consumed.
+    if (sample_count := values.pop("sample_offset", 0)) and batch_size:
+        sizes = _divide_samples(sample_count, batch_size)
+        count = sum(count for _, count in sizes)
+        log = {index and index + count: item for index, item in values["random_log"].items()}
+        values.update(batch_index=values["batch_index"] + count, batch_sizes=sizes, random_log=log)
+    return Cursor(**values)
+
+
+def _divide_samples(sample_count: int, batch_size: int) -> tuple[tuple[int, int], ...]:
+    batch_count, remainder = divmod(sample_count, batch_size)
+    return ((batch_size, batch_count), (remainder, 1))[: 1 + bool(remainder)]
+
+
 def convert_position(
     position: Position, adapter: LoaderAdapter, partition: tuple[int, int], first_cursor: Cursor
 ) -> Position:
@@ -76,7 +94,8 @@ def convert_position(
             first_cursor,
             epoch=cursor.epoch,
             batch_index=cursor.batch_index,
-            sample_offset=cursor.sample_offset,
+            batch_sizes=cursor.batch_sizes,
+            first_batch_crcs=cursor.first_batch_crcs if is_own else (),
         )
     position = dataclasses.replace(position, cursor=cursor)
     old_size, new_size = position.batch_size, adapter.batch_size
@@ -84,30 +103,42 @@ def convert_position(
         old_size = new_size = new_size or 1
     if position.partition == partition and adapter.is_stateful:
         return position
-    sample_count = cursor.sample_offset + cursor.batch_index * old_size
+    sample_count = cursor.count_samples(old_size)
     is_streamed = not (adapter.is_map_style or adapter.is_stateful)
     if sample_count and is_streamed and position.process_count not in (None, adapter.process_count):
         raise _describe_change("num_workers", position.process_count, adapter.process_count, cursor)
     if position.partition == partition and old_size == new_size:
         return position
 
-    # With another worker count, each worker has consumed the same fraction of its partition.
-    sample_count = sample_count * position.partition[1] // partition[1]
+    is_repartitioned = position.partition != partition
+    counts = position.partition[1], partition[1]
+    if is_repartitioned:
+        # Of other partitionings, it is unknown whether the consumed samples come first.
+        if sample_count and counts[0] != counts[1] and not adapter.has_distributed_sampler():
+            raise _describe_change("cluster.worker_count", *counts, cursor)
+        sample_count = sample_count * counts[0] // counts[1]
+        cursor = Cursor(cursor.epoch, 0, (), cursor.start_states, cursor.start_attributes)
     batch_count, remainder = divmod(sample_count, new_size)
-    if adapter.can_skip_samples():
-        batch_index, sample_offset = 0, sample_count
+    if sample_count and adapter.can_resize_batches():
+        sizes = _divide_samples(sample_count, new_size)
+        if not is_repartitioned:
+            resized_count = sum(count for _, count in cursor.batch_sizes)
+            sizes = (*cursor.batch_sizes, (old_size, cursor.batch_index - resized_count))
+        batch_index = sum(count for _, count in sizes)
+        cursor = dataclasses.replace(cursor, batch_index=batch_index, batch_sizes=sizes)
+    elif remainder and old_size == new_size:
+        raise _describe_change("cluster.worker_count", *counts, cursor)
     elif old_size != new_size and sample_count and (remainder or adapter.process_count):
         raise _describe_change("batch_size", old_size, new_size, cursor)
     else:
-        batch_index, sample_offset = batch_count, 0
+        cursor = dataclasses.replace(cursor, batch_index=batch_count, first_batch_crcs=())
+    keeps_processes = not (is_repartitioned and adapter.is_map_style and sample_count)
     return dataclasses.replace(
         position,
-        cursor=Cursor(
-            cursor.epoch, batch_index, sample_offset, cursor.start_states, cursor.start_attributes
-        ),
+        cursor=cursor,
         loop_batch_count=(cursor.epoch - position.first_epoch) * adapter.batch_count + batch_count,
         random_states=position.random_states if is_own else {},
-        earlier_passes=None if adapter.is_map_style and sample_count else position.earlier_passes,
+        earlier_passes=position.earlier_passes if keeps_processes else None,
     )
 
 

@@ -2,22 +2,29 @@
 
 import dataclasses
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from ltps.torch.batches import Batch, DataEnd
 from ltps.torch.epoch_reader import EpochReader
-from ltps.torch.loader_adapter import Cursor, LoaderAdapter
+from ltps.torch.loader_adapter import Cursor, LoaderAdapter, ReplayMismatchError
+from ltps.torch.loader_epochs import record_script_epochs
+from ltps.torch.loader_history import History, append_pass, is_repeating_pass, needs_full_replay
 from ltps.torch.loader_position import Position, convert_position
 from ltps.torch.loop_counters import LoopCounters
 from ltps.torch.random_state import select_changed
+from ltps.worker.client import get_current_client
 
 _LOOP_END_COUNT = 3
 """Restores exactly the state of up to this many loaders that take turns."""
 
 
 class LoaderSource:
-    """Numbers epochs consecutively over all loops, and keeps its batches aligned with the steps."""
+    """Numbers epochs consecutively over all loops, and keeps its batches aligned with the steps.
+
+    A restore replays the position's pass. If that differs from the digest, the script runs again
+    and all earlier passes are replayed too. If it still differs, the restore is refused.
+    """
 
     _adapter: LoaderAdapter
 
@@ -39,14 +46,29 @@ class LoaderSource:
         self._batches_per_step = 1
         self._loop_ends: tuple[Cursor, ...] = ()
         self._loop_generators: set[str] = set()
+        self._history: History = ()
+        """Of every pass that this run of the script has read, also for a replay or a sample."""
+        self._saved_history: History = None
+        """Of the latest restored position."""
+        self._is_full_replay = needs_full_replay.value
+        """Only until the first step: a full replay needs loaders that nothing else has read."""
+        self._has_lost_state = False
+        self._replayed_reader: EpochReader | None = None
+        """At the pending position."""
+        self._unverified_cursor: Cursor | None = None
+        """A restored one at the start of a pass, which only the next batch can verify."""
+        self._samples: list[Any] = []
+        """Up to one batch that the open loop has replayed or skipped."""
 
     def open_loop(self, loader: Iterable[Any], epoch_count: float, may_read_ahead: bool) -> None:
         """Read the next `epoch_count` epochs from `loader`."""
         self.close_loop()
+        self._rebuild_lost_state()
         if not self._stop_epoch or loader is not self._adapter.loader:
             self._adapter = LoaderAdapter(loader, self._max_log_entry_count)
         self._first_epoch = self._next_epoch = int(self._stop_epoch)
         self._stop_epoch += epoch_count
+        record_script_epochs(self._adapter.components.objects, self._first_epoch)
         self._is_loop_open, self._may_read_ahead, self.loop_batch_count = True, may_read_ahead, 0
         self._first_cursor = self._start_pass().get_cursor()
 
@@ -59,6 +81,7 @@ class LoaderSource:
         if self.pending_position:
             self._close_skipped_loop(self.pending_position)
             return
+        self._samples = []
         end = self._adapter.capture_cursor(self._next_epoch)
         states = end.start_states
         self._loop_generators.update(select_changed(states, self._first_cursor.start_states))
@@ -75,8 +98,9 @@ class LoaderSource:
         while self._reader or self._next_epoch < self._stop_epoch:
             reader = self._reader or self._start_pass()
             if reader.has_batch():
+                self._verify_pass_start()
                 return True
-            if not (reader.batch_index or reader.get_cursor().sample_offset):
+            if not reader.batch_index:
                 break  # An empty partition would never end unlimited epochs.
             self._end_pass()
         return False
@@ -86,6 +110,7 @@ class LoaderSource:
             return None
         self._taken_count += 1
         self.loop_batch_count += 1
+        self._samples, self._is_full_replay = [], False
         return self._reader.take_batch()
 
     def end_step(self, step: int) -> DataEnd:
@@ -115,11 +140,14 @@ class LoaderSource:
         while self.owed_batch_count > remaining_count:
             if not counters.advance_wrappers(1):
                 return False
-            if not (self._reader and self._reader.skip_batch()):
-                if not (self.has_batch(0) and self._reader):
+            needs_batch = self._unverified_cursor or not (self._samples or counters.count)
+            if needs_batch or not (self._reader and self._reader.skip_batch()):
+                if not (
+                    self.has_batch(0) and self._reader and (batch := self._reader.take_batch())
+                ):
                     self.owed_batch_count -= self.owed_batch_count % self._batches_per_step
                     break
-                self._reader.skip_batch()
+                self._samples = [batch.value]
             self.owed_batch_count -= 1
             self.loop_batch_count += 1
         return True
@@ -157,13 +185,19 @@ class LoaderSource:
             random_states=states,
             earlier_passes=adapter.earlier_passes,
             loop_ends=self._loop_ends,
+            history=self._history,
         )
 
     def restore_position(self, position: Position) -> bool:
         """Make `position` pending. Return False if it belongs to an earlier loop of the script."""
         if position.first_epoch < self._first_epoch:
             return False
-        self.pending_position, self._taken_count = position, 0
+        cursor, reader = position.cursor, self._reader
+        for undone in (*([reader.get_cursor()] if reader else []), *(self._history or ())[::-1]):
+            if undone.epoch == cursor.epoch and not cursor.first_batch_crcs:
+                cursor = dataclasses.replace(cursor, first_batch_crcs=undone.first_batch_crcs)
+        self.pending_position, self._taken_count = dataclasses.replace(position, cursor=cursor), 0
+        self._replayed_reader, self._unverified_cursor, self._samples = None, None, []
         self._batches_per_step = position.batches_per_step
         self.owed_batch_count = position.owed_batch_count
         return True
@@ -175,13 +209,23 @@ class LoaderSource:
             return None
         return convert_position(position, self._adapter, self._partition, self._first_cursor)
 
-    def read_sample(self) -> list[Batch]:
-        """While a position is pending, return any one batch of the open loop, if it has one."""
+    def generate_sample(self) -> Iterator[Any]:
+        """Yield any one batch of the open loop, if it has one, without consuming it."""
+        adapter, is_pending = self._adapter, self.pending_position is not None
         self._end_pass()
-        cursor = self._adapter.capture_cursor(self._first_epoch)
-        batch = EpochReader(self._adapter, cursor, self._partition[0], False).take_batch()
-        self._adapter.load_source_state(cursor)
-        return [batch] if batch else []
+        if is_pending and self._is_full_replay:
+            self._replay_position()
+        cursor, samples = adapter.capture_cursor(self._first_epoch), self._samples
+        if not samples:
+            reader = EpochReader(adapter, cursor, self._partition[0], False)
+            samples = [batch.value] if (batch := reader.take_batch()) else []
+            self._record_pass(reader.get_cursor(), reader.read_count)
+            adapter.load_source_state(cursor)
+        try:
+            yield from samples
+        finally:
+            if not is_pending:
+                adapter.load_cursor(cursor)
 
     def seek_position(self) -> None:
         position, adapter = self.resolve_position(), self._adapter
@@ -189,18 +233,61 @@ class LoaderSource:
         if position is None:
             self._next_epoch = int(self._stop_epoch)
             return
-        self.pending_position, cursor = None, position.cursor
+        reader = self._replayed_reader or self._replay_position()
+        self.pending_position, self._replayed_reader, cursor = None, None, position.cursor
         self.loop_batch_count, self._loop_ends = position.loop_batch_count, position.loop_ends
         self._loop_generators = {name for end in self._loop_ends for name in end.start_states}
-        adapter.earlier_passes = position.earlier_passes
-        reader = EpochReader(adapter, cursor, self._partition[0], self._may_read_ahead)
-        reader.replay_pass()
+        self._unverified_cursor = None if cursor.batch_index else cursor
         if cursor.epoch < self._stop_epoch:
             self._reader, self._next_epoch = reader, cursor.epoch + 1
             adapter.generators.set_states(position.random_states)
         else:
             self._next_epoch = cursor.epoch
             adapter.load_cursor(cursor)
+
+    def _replay_position(self) -> EpochReader | None:
+        """Replay the open loop up to the pending position. Return None if that follows it."""
+        position, adapter = self.resolve_position(), self._adapter
+        self._saved_history = self.pending_position.history if self.pending_position else None
+        is_loop_open, self._is_loop_open = self._is_loop_open, False  # Or an error replays again.
+        for cursor in (self._saved_history or ()) if self._is_full_replay else ():
+            if self._first_epoch <= cursor.epoch < self._stop_epoch:
+                self._samples = adapter.reload_pass(cursor)[1] or self._samples
+                self._record_pass(cursor, cursor.batch_index)
+        if position:
+            adapter.earlier_passes = position.earlier_passes
+            reader = EpochReader(adapter, position.cursor, self._partition[0], self._may_read_ahead)
+            try:
+                self._samples = reader.replay_pass() or self._samples
+            except ReplayMismatchError:
+                self._has_lost_state = True
+                if is_loop_open:  # Otherwise the pass has ended, and a finalizer cannot raise.
+                    self._rebuild_lost_state()
+                    raise
+            self._replayed_reader = reader
+        self._is_loop_open = is_loop_open
+        return self._replayed_reader
+
+    def _verify_pass_start(self) -> None:
+        """Compare the first batch after a restore with what is known of the earlier run."""
+        cursor, adapter, self._unverified_cursor = self._unverified_cursor, self._adapter, None
+        if not (cursor and self._reader and self._reader.epoch == cursor.epoch):
+            return
+        if cursor.first_batch_crcs:
+            self._has_lost_state = cursor.first_batch_crcs != adapter.first_batch_crcs
+        else:
+            self._has_lost_state = is_repeating_pass(self._saved_history, adapter.first_batch_crcs)
+        self._rebuild_lost_state()
+        if self.owed_batch_count:  # Otherwise no batch of this pass was trained.
+            adapter.verify_first_batch(cursor)
+
+    def _rebuild_lost_state(self) -> None:
+        """Run the script again for a full replay, if that can help."""
+        has_lost_state, self._has_lost_state = self._has_lost_state, False
+        can_rebuild = self._saved_history is not None and not self._is_full_replay
+        if has_lost_state and can_rebuild and self._adapter.may_hide_state:
+            needs_full_replay.value = True
+            get_current_client().restart_script()
 
     def _start_pass(self) -> EpochReader:
         cursor = self._adapter.start_epoch(self._next_epoch)
@@ -211,8 +298,14 @@ class LoaderSource:
     def _end_pass(self) -> None:
         if reader := self._reader:
             reader.close()
-            self._adapter.record_pass(reader.get_cursor())
+            self._adapter.record_pass(cursor := reader.get_cursor())
+            self._record_pass(cursor, reader.read_count)
             self._reader = None
+
+    def _record_pass(self, cursor: Cursor, read_count: int) -> None:
+        if self._adapter.may_hide_state:
+            states, limit = self._adapter.generators.get_states(), self._max_log_entry_count
+            self._history = append_pass(self._history, cursor, read_count, states, limit)
 
     def _close_skipped_loop(self, position: Position) -> None:
         """Leave the state that the loop left in the earlier run, for the code after it."""
@@ -224,6 +317,7 @@ class LoaderSource:
             self.seek_position()
             self._end_pass()
             self._next_epoch = int(self._stop_epoch)
+        self._samples = []
 
     def _estimate_remaining_batches(self) -> float | None:
         reader, epoch_size = self._reader, self._adapter.batch_count

@@ -141,9 +141,7 @@ class LoopState:
             yield END_OF_COUNT
         has_batch = source.has_batch(step)
         if not (has_batch or is_last_loop or counters.count) and source.loop_batch_count:
-            source.restore_position(source.get_position())
             yield from self._yield_sample(source)
-            source.seek_position()
         if has_batch or is_last_loop or not source.owed_batch_count:
             self.end_skipping()
         return has_batch
@@ -159,7 +157,7 @@ class LoopState:
         state = self._state_before_skipping = self._state_before_skipping or self.take_snapshot()()
         self.is_skipping = True
         self._local_state.restore_state(state)
-        yield from (batch.value for batch in source.read_sample())
+        yield from source.generate_sample()
         self._local_state.restore_state(state)
 
     def _select_state(self, states: Mapping[int, WorkerState]) -> WorkerState | None:

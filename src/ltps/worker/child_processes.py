@@ -1,13 +1,58 @@
-"""What the processes that a script starts, such as a DataLoader's, inherit from its worker."""
+"""The processes that a script starts, such as a DataLoader's: what they inherit, and their end."""
 
+import ctypes
 import functools
+import mmap
 import multiprocessing
 import os
+import resource
+import signal
+import time
 
 from ltps.config.schema import JobConfig
 
 _CONFIG_VARIABLE = "LTPS_JOB_CONFIG"
 _INDEX_VARIABLE = "LTPS_WORKER_INDEX"
+SIGNAL_DELAY_S = 0.2
+"""How much earlier than a worker its child processes may receive a scheduler's stop signal."""
+
+_stop_signal_time = ctypes.c_double.from_buffer(mmap.mmap(-1, 8))
+"""Shared by a launcher's processes, since a script may replace its own signal handlers."""
+
+
+def record_stop_signal() -> None:
+    _stop_signal_time.value = time.monotonic()
+
+
+class StopSignalMonitor:
+    """Detects that a stop signal may have ended the processes that a script reads from.
+
+    The worker survives the signal, so it would take their truncated output for complete data.
+    """
+
+    def __init__(self) -> None:
+        self._start_time = time.monotonic()
+        self._child_usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+        self._has_waited = False
+
+    def is_data_suspect(self) -> bool:
+        """Return whether a signal since the start may have corrupted the data that is read now."""
+        return _stop_signal_time.value > self._start_time and self._has_had_children()
+
+    def is_end_suspect(self) -> bool:
+        """Return whether a signal since the start may have caused an error or the end of data."""
+        survives_signal = callable(signal.getsignal(signal.SIGTERM))
+        if survives_signal and not self._has_waited and self._has_had_children():
+            self._has_waited = True
+            time.sleep(SIGNAL_DELAY_S)
+        return _stop_signal_time.value > self._start_time
+
+    def _has_had_children(self) -> bool:
+        try:
+            os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        except ChildProcessError:
+            return resource.getrusage(resource.RUSAGE_CHILDREN) != self._child_usage
+        return True
 
 
 def configure_child_processes(config: JobConfig, worker_index: int) -> None:

@@ -8,10 +8,12 @@ import dataclasses
 import io
 import itertools
 import json
+import operator
 import random
 import sys
 import time
 import zlib
+from collections import deque
 from pathlib import Path
 
 import numpy as np
@@ -89,6 +91,35 @@ class InPlaceShuffler(IterableDataset):
         return (int(path.name) for path in select_process_items(self.files))
 
 
+class Wrapper:
+    """Hides its loader from attribute inspection."""
+
+    def __init__(self, loader):
+        self.iterate, self.length = lambda: iter(loader), operator.length_hint(loader)
+
+    def __len__(self):
+        return self.length
+
+    def __iter__(self):
+        return self.iterate()
+
+
+class RotatingFiles(IterableDataset):
+    """Holds the state that decides its order in containers that no checkpoint covers."""
+
+    def __init__(self, generator_name):
+        self.state = {"files": deque(ITEMS), "dataset": Augmented(generator_name)}
+
+    def __len__(self):
+        return len(ITEMS)
+
+    def __iter__(self):
+        files = self.state["files"]
+        files.rotate(3)
+        yield from files
+        files.rotate(self.state["dataset"].draw_number() % 2)
+
+
 class StatefulReader:
     def __init__(self):
         self.index = 0
@@ -130,14 +161,20 @@ LOADER_OPTIONS = {
     "augmented": lambda name: {"dataset": Augmented(name), "shuffle": True},
     "chunk_dataset": lambda name: {"dataset": ChunkShuffler(name, 10)},
     "in_place": lambda _: {"dataset": InPlaceShuffler()},
+    "hidden_dataset": lambda _: {"dataset": RotatingFiles("torch")},
+    "hidden_sampler": lambda _: {"dataset": ITEMS, "sampler": RotatingFiles("numpy")},
     "reused_buffer": lambda _: {"dataset": ITEMS, "collate_fn": build_buffer_collate()},
 }
 OTHER_LOADERS = {
     "list": lambda: torch.tensor(ITEMS).split(BATCH_SIZE),
     "stateful": StatefulReader,
     "torchdata": lambda: StatefulDataLoader(ITEMS, BATCH_SIZE, shuffle=True),
+    "wrapped": lambda: Wrapper(
+        DataLoader(ITEMS, BATCH_SIZE, shuffle=True, generator=torch.Generator().manual_seed(1))
+    ),
     "rebuilt": lambda: torch.randperm(len(ITEMS)).split(BATCH_SIZE),
 }
+HIDDEN_STATE_LOADERS = ["hidden_dataset", "hidden_sampler", "wrapped"]
 LOOPS = ["single", "epochs", "break_after", "break_before", "islice", "zip"]
 BATCH_WRAPPERS = {
     "none": iter,
