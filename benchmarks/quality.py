@@ -36,9 +36,7 @@ class Scenario(NamedTuple):
 # With long timeouts, the results do not depend on the speed or the load of the machine.
 _COMMON = (f"job.step_count={STEP_COUNT}", *LONG_TIMEOUT_SETTINGS)
 _EXACT = ("sync.staleness_bound=0", "transport.encoding=fp32", "sync.loss_limit=0")
-_ZERO_FILL = ("sync.compensation=none", "sync.loss_limit=1")
 _UNIFORM_LOSS = "{drop = 0.1}"
-_SITE_LOSS = '{source = "site:c", drop = 0.25}'
 CALIBRATION_SCENARIOS = {
     "lossless": Scenario(overrides=_EXACT),
     "lossless-short": Scenario(overrides=(*_EXACT, f"job.step_count={SHORT_STEP_COUNT}")),
@@ -50,12 +48,11 @@ SCENARIOS = CALIBRATION_SCENARIOS | {
         "{drop = 0.02}, {drop = 0.184, start_s = 2, duration_s = 3, period_s = 20}"
     ),
     "shard-15": Scenario('{destination = "server:2", drop = 0.15}'),
-    "site-25": Scenario(_SITE_LOSS),
+    "site-25": Scenario('{source = "site:c", drop = 0.25}'),
     "pull-20": Scenario(
         '{source = "server", destination = "worker", drop = 0.2, duplicate = 0.2, '
         "duplicate_delay_ms = 500}"
     ),
-    "site-25-zero-fill": Scenario(_SITE_LOSS, _ZERO_FILL),
     **{f"loss-10-{name}": Scenario(_UNIFORM_LOSS, settings) for name, settings in VARIANTS.items()},
 }
 

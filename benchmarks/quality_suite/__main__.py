@@ -10,7 +10,13 @@ from pathlib import Path
 
 from benchmarks.quality_suite import options, summary
 from benchmarks.quality_suite.catalog import CONDITIONS, SEEDS, match_name
-from benchmarks.quality_suite.runner import LONG_TIMEOUT_SETTINGS, Run, RunOptions, execute_runs
+from benchmarks.quality_suite.runner import (
+    LONG_TIMEOUT_SETTINGS,
+    Run,
+    RunOptions,
+    execute_runs,
+    select_part,
+)
 
 
 def build_parser() -> argparse.ArgumentParser:
@@ -29,6 +35,8 @@ def build_parser() -> argparse.ArgumentParser:
         help=f"for a loaded machine: set {' and '.join(LONG_TIMEOUT_SETTINGS)}",
     )
     parser.add_argument("--step-count", type=int, help="replace all step counts, for a smoke test")
+    parser.add_argument("--part-count", type=int, default=1, help="divide the runs among machines")
+    parser.add_argument("--part-index", type=int, default=0, help="the part to execute, from 0")
     parser.add_argument("--output-directory", type=Path, default=Path("runs/quality"))
     return parser
 
@@ -36,6 +44,10 @@ def build_parser() -> argparse.ArgumentParser:
 def main() -> int:
     parser = build_parser()
     arguments = parser.parse_args()
+    if not 0 <= arguments.part_index < arguments.part_count:
+        parser.error(
+            f"--part-index must be at least 0 and below --part-count {arguments.part_count}"
+        )
     workload_names = options.select_workloads(parser, arguments)
     runs = [
         Run(workload, condition, seed)
@@ -50,23 +62,21 @@ def main() -> int:
     run_options = RunOptions(
         arguments.output_directory, arguments.cache_directory, settings, arguments.step_count
     )
-    results = []
-    for result in execute_runs(runs, run_options, arguments.core_count):
-        results.append(result)
+    suite = summary.SuiteResults(settings, arguments.step_count, runs)
+    part = select_part(runs, arguments.part_index, arguments.part_count)
+    arguments.output_directory.mkdir(parents=True, exist_ok=True)
+    summary.write_summary(suite, arguments.output_directory)
+    for result in execute_runs(part, run_options, arguments.core_count):
+        suite.results.append(result)
         run = result.run
         print(
-            f"[{len(results)}/{len(runs)}] {run.workload} {run.condition} seed {run.seed}:",
+            f"[{len(suite.results)}/{len(part)}] {run.workload} {run.condition} seed {run.seed}:",
             f"{summary.compute_excess([result]):+.2%}, {result.cpu_s:.0f} CPU seconds",
             result.error or "",
             file=sys.stderr,
         )
-        cases = summary.summarize_cases(results)
-        table_path = summary.write_summary(cases, run_options)
-    passed_count = sum(case.is_passed for case in cases)
-    core_hours = sum(result.cpu_s for result in results) / 3600
-    print(table_path.read_text())
-    print(f"{passed_count} of {len(cases)} cases passed, in {core_hours:.2f} core-hours")
-    return int(passed_count < len(cases))
+        summary.write_summary(suite, arguments.output_directory)
+    return int(not summary.report_results(suite, arguments.output_directory))
 
 
 if __name__ == "__main__":

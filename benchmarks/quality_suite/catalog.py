@@ -1,12 +1,13 @@
 """The workloads and conditions of the suite. `tune` selects every learning rate in this file."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from fnmatch import fnmatchcase
 
 from benchmarks.quality_suite import dense_tasks as dense
 from benchmarks.quality_suite import held_out_tasks as held_out
 from benchmarks.quality_suite import table_tasks as table
+from benchmarks.quality_suite.lateness import LateWorkers
 from benchmarks.quality_suite.workload import Workload
 
 SEEDS = (0, 1, 2)
@@ -26,6 +27,11 @@ TUNING_WORKLOADS = {
     ),
     "unscaled_mlp:adam": Workload(dense.UnscaledMlp, 800, ("adam", 0.064)),
     "unscaled_linear:adam": Workload(dense.UnscaledLinear, 500, ("adam", 0.016)),
+    "mixed_units:adam": Workload(dense.MixedUnits, 600, ("adam", 3.2)),
+    "extreme_units:adam": Workload(dense.ExtremeUnits, 600, ("adam", 20.0)),
+    "mixed_units_mlp:rmsprop": Workload(dense.MixedUnitsMlp, 600, ("rmsprop", 0.04)),
+    "mixed_units_mlp:adagrad": Workload(dense.MixedUnitsMlp, 600, ("adagrad", 0.4)),
+    "outlier_linear:sgd": Workload(dense.OutlierLinear, 100, ("sgd", 0.05)),
     "transformer:adamw": Workload(dense.Transformer, 300, ("adamw", 0.032)),
     "clicks:sgd": Workload(table.Clicks, 400, ("adam", 0.004), ("sgd", 256.0)),
     "short_clicks:sgd": Workload(table.Clicks, 100, ("adam", 0.008), ("sgd", 256.0)),
@@ -35,11 +41,17 @@ TUNING_WORKLOADS = {
     ),
     "large_clicks:sgd": Workload(table.LargeClicks, 250, ("adam", 0.008), ("sgd", 4096.0)),
     "factorization:adagrad": Workload(table.Factorization, 600, tables=("adagrad", 0.2)),
+    "warm_factorization:adagrad": Workload(table.WarmFactorization, 300, tables=("adagrad", 4e-4)),
     "eta:adagrad": _ETA,
     "warm_eta:adagrad": Workload(table.Eta, 400, tables=("adagrad", 0.005), pretraining=_ETA),
     "skewed_eta:adagrad": Workload(table.SkewedEta, 800, tables=("adagrad", 0.8)),
     "skewed_eta:sparse_adam": Workload(table.SkewedEta, 800, tables=("sparse_adam", 0.04)),
     "large_eta:adagrad": Workload(table.LargeEta, 800, tables=("adagrad", 0.8)),
+    "routes:rowwise_adagrad": Workload(table.Routes, 300, tables=("rowwise_adagrad", 0.8)),
+    "mixed_units_eta:sparse_adam": Workload(table.MixedUnitsEta, 400, tables=("sparse_adam", 1.28)),
+    "news:sgd": Workload(table.News, 300, tables=("sgd", 128.0)),
+    "news:sparse_adam": Workload(table.News, 300, tables=("sparse_adam", 0.04)),
+    "short_news:sparse_adam": Workload(table.LargeNews, 100, tables=("sparse_adam", 0.08)),
     "rare_eta:sgd": Workload(table.RareEta, 600, tables=("sgd", 16.0)),
     "ranker:rowwise_adagrad": _RANKER,
     "warm_ranker:adagrad": Workload(
@@ -68,6 +80,14 @@ HELD_OUT_WORKLOADS = {
     "rare_accounts:rowwise_adagrad": Workload(
         held_out.RareAccounts, 500, ("adam", 0.128), ("rowwise_adagrad", 0.2)
     ),
+    "assays:rmsprop": Workload(held_out.Assays, 400, ("rmsprop", 0.064)),
+    "meters:momentum": Workload(held_out.Meters, 300, ("momentum", 0.1), ("momentum", 0.4)),
+    "listings:sgd": Workload(held_out.Listings, 150, tables=("sgd", 1024.0)),
+    "listings:adagrad": Workload(held_out.Listings, 150, tables=("adagrad", 0.8)),
+    "short_baskets:sparse_adam": Workload(held_out.Baskets, 100, tables=("sparse_adam", 0.04)),
+    "warm_positions:sparse_adam": Workload(
+        held_out.WarmPositions, 200, tables=("sparse_adam", 1e-4)
+    ),
 }
 WORKLOADS = TUNING_WORKLOADS | HELD_OUT_WORKLOADS
 SPLITS = {"tuning": TUNING_WORKLOADS, "held-out": HELD_OUT_WORKLOADS, "all": WORKLOADS}
@@ -81,6 +101,10 @@ class Condition:
     worker_count: int = DEFAULT_WORKER_COUNT
     core_count: int = 3
     """The share of `--core-count` that one run takes."""
+    has_relays: bool = True
+    """The workers of each site share a relay, as those of a host do with `ltps node`."""
+    late_workers: LateWorkers | None = None
+    """With "first", the late workers also get the examples with the highest labels or ids."""
 
 
 _LOSS = "{drop = 0.1}"
@@ -88,15 +112,34 @@ _LOSS = "{drop = 0.1}"
 _BURSTS = (
     "{drop = 0.02}, {drop = 0.184, burst_length = 4, start_s = 1, duration_s = 1, period_s = 4}"
 )
+MAIN_CONDITION = "loss-10"
 CONDITIONS = {
     "no-loss": Condition(
         ("mlp:momentum", "unscaled_linear:*", "warm_eta:*", "fares:*", "warm_ratings:*")
     ),
-    "loss-10": Condition(("*",), _LOSS),
+    MAIN_CONDITION: Condition(("*",), _LOSS),
+    "no-relays": Condition(
+        ("mixed_units_mlp:rmsprop", "outlier_linear:*", "news:sgd", "meters:*"),
+        _LOSS,
+        has_relays=False,
+    ),
     "bursts": Condition(("mlp:momentum", "clicks:sgd", "warm_eta:*", "gru:*"), _BURSTS),
     # A step of 96 workers costs several CPU seconds.
     "96-workers": Condition(("short_*",), _LOSS, 96, 16),
+    "late-random": Condition(("mlp:momentum", "routes:*"), "", 48, 8, late_workers="random"),
+    "late-biased": Condition(
+        ("mixed_units_mlp:adagrad", "routes:*"), "", 48, 8, late_workers="first"
+    ),
 }
+
+
+def build_workload(name: str, condition_name: str, step_count: int | None = None) -> Workload:
+    """Return the workload as the condition runs it, with `step_count` steps if that is given."""
+    return replace(
+        WORKLOADS[name],
+        step_count=step_count or WORKLOADS[name].step_count,
+        has_sorted_sites=CONDITIONS[condition_name].late_workers == "first",
+    )
 
 
 def match_name(name: str, patterns: Sequence[str]) -> bool:

@@ -10,6 +10,7 @@ from benchmarks.quality_suite.task import (
     Task,
     build_mlp,
     sample_classes,
+    sample_mask,
     sample_normal,
     sample_uniform_ids,
 )
@@ -65,6 +66,50 @@ class UnscaledLinear(RegressionTask):
         features = sample_normal(generator, count, 64)
         labels = features @ self.weights + 0.02 * sample_normal(generator, count, 8)
         return {"features": features * self.feature_scales, "labels": labels}
+
+
+class MixedUnits(RegressionTask):
+    """Linear regression in which every fourth feature is small, but as informative as the rest."""
+
+    small_scale = 1e-3
+
+    def build_teacher(self, generator: Generator) -> None:
+        self.weights = sample_normal(generator, 64, 1) / 8
+
+    def build_model(self) -> nn.Module:
+        return nn.Linear(64, 1)
+
+    def sample_examples(self, generator: Generator, count: int, site_index: int) -> Batch:
+        features = sample_normal(generator, count, 64)
+        labels = features @ self.weights + 0.1 * sample_normal(generator, count, 1)
+        features[:, ::4] *= self.small_scale
+        return {"features": features, "labels": labels}
+
+
+class ExtremeUnits(MixedUnits):
+    """The ratio of the feature scales exceeds the range of a float with 4 exponent bits."""
+
+    small_scale = 1e-5
+
+
+class MixedUnitsMlp(MixedUnits):
+    small_scale = 0.01
+
+    def build_model(self) -> nn.Module:
+        return build_mlp(64, 64, 1)
+
+
+class OutlierLinear(MixedUnits):
+    """Linear regression with clipping. Every tenth step, on average, has a label of 1e6."""
+
+    small_scale, max_gradient_norm = 1.0, 1.0
+
+    def sample_training_batch(
+        self, generator: Generator, count: int, site_index: int, step: int
+    ) -> Batch:
+        batch = self.sample_examples(generator, count, site_index)
+        batch["labels"][sample_mask(generator, 0.1 / self.batch_size, count)] = 1e6
+        return batch
 
 
 class Transformer(Task):

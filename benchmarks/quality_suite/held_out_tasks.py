@@ -9,11 +9,14 @@ from benchmarks.quality_suite.task import (
     BinaryTask,
     RegressionTask,
     Task,
+    TimeOrderedTask,
     build_mlp,
+    build_pretrained_table,
     build_table,
     get_site_masks,
     sample_binary_labels,
     sample_classes,
+    sample_mask,
     sample_normal,
     sample_skewed_ids,
     sample_uniform_ids,
@@ -262,3 +265,140 @@ class RareAccounts(RegressionTask):
     def predict_labels(self, model: nn.Module, batch: Batch) -> Tensor:
         rows = model["accounts"](batch["accounts"])
         return model["tower"](torch.cat([rows, batch["features"]], 1))
+
+
+class Assays(RegressionTask):
+    """Two outputs from 40 measurements, of which 5 are concentrations of about 0.003."""
+
+    def build_teacher(self, generator: Generator) -> None:
+        self.weights = sample_normal(generator, 40, 2) / 40**0.5
+
+    def build_model(self) -> nn.Module:
+        return nn.Sequential(nn.Linear(40, 16), nn.Linear(16, 2))
+
+    def sample_examples(self, generator: Generator, count: int, site_index: int) -> Batch:
+        features = sample_normal(generator, count, 40)
+        labels = features @ self.weights + 0.05 * sample_normal(generator, count, 2)
+        features[:, 3::8] *= 0.003
+        return {"features": features, "labels": labels}
+
+
+class Meters(RegressionTask):
+    """A tower with clipping reads a meter's row and 12 readings, which overflow in 15% of steps."""
+
+    table_names, max_gradient_norm = ("meters",), 0.5
+
+    def build_teacher(self, generator: Generator) -> None:
+        self.offsets = 0.5 * sample_normal(generator, 200, 1)
+        self.weights = sample_normal(generator, 12, 6) / 12**0.5
+
+    def build_model(self) -> nn.Module:
+        return nn.ModuleDict({"meters": build_table(200, 4, 0.1), "tower": build_mlp(16, 48, 1)})
+
+    def sample_examples(self, generator: Generator, count: int, site_index: int) -> Batch:
+        meters = sample_uniform_ids(generator, 200, count)
+        readings = sample_normal(generator, count, 12)
+        labels = self.offsets[meters] + 0.5 * (readings @ self.weights).relu().sum(1, keepdim=True)
+        labels += 0.1 * sample_normal(generator, count, 1)
+        return {"meters": meters, "readings": readings, "labels": labels}
+
+    def sample_training_batch(
+        self, generator: Generator, count: int, site_index: int, step: int
+    ) -> Batch:
+        batch = self.sample_examples(generator, count, site_index)
+        batch["readings"][sample_mask(generator, 0.15 / self.batch_size, count)] *= 65_535
+        return batch
+
+    def predict_labels(self, model: nn.Module, batch: Batch) -> Tensor:
+        return model["tower"](torch.cat([model["meters"](batch["meters"]), batch["readings"]], 1))
+
+
+class Listings(TimeOrderedTask):
+    """Prices as the sum of a listing's and a district's row, times a context, with noise of 0.1.
+
+    Each step adds 240 listings, whose popularity halves every 4 steps. No listing is old.
+    """
+
+    batch_size, table_names = 36_864, ("listings", "districts")
+    ids_per_step, max_age, log_step_count = 240, 40, 150
+
+    def build_teacher(self, generator: Generator) -> None:
+        row_count = self.ids_per_step * (self.log_step_count + self.max_age)
+        self.listings = 0.4 * sample_normal(generator, row_count, 4)
+        self.districts = 0.4 * sample_normal(generator, 3_000, 4)
+
+    def build_model(self) -> nn.Module:
+        tables = (build_table(len(rows), 4, 0.01) for rows in (self.listings, self.districts))
+        return nn.ModuleDict(zip(self.table_names, tables, strict=True))
+
+    def sample_at_steps(self, generator: Generator, steps: Tensor) -> Batch:
+        count = len(steps)
+        ages = torch.from_numpy(generator.geometric(1 - 0.5**0.25, count)).clamp(max=self.max_age)
+        listings = self.ids_per_step * (steps + self.max_age - ages)
+        listings += sample_uniform_ids(generator, self.ids_per_step, count)
+        districts = sample_uniform_ids(generator, len(self.districts), count)
+        context = sample_normal(generator, count, 4)
+        labels = ((self.listings[listings] + self.districts[districts]) * context).sum(1)
+        labels += 0.1 * sample_normal(generator, count)
+        return {"listings": listings, "districts": districts, "context": context, "labels": labels}
+
+    def predict_labels(self, model: nn.Module, batch: Batch) -> Tensor:
+        listings, districts = (model[name](batch[name]) for name in self.table_names)
+        return ((listings + districts) * batch["context"]).sum(1)
+
+
+class Baskets(RegressionTask):
+    """The total of 12 skewed products out of 60,000, whose popularity differs by site.
+
+    Each of 96 workers uses about 2,000 distinct rows per step. The label noise is 0.1.
+    """
+
+    batch_size, table_names, row_count = 19_200, ("products",), 60_000
+
+    def build_teacher(self, generator: Generator) -> None:
+        self.rows = 0.3 * sample_normal(generator, self.row_count, 2)
+
+    def build_model(self) -> nn.Module:
+        return nn.ModuleDict({"products": build_table(self.row_count, 2, 0.01)})
+
+    def sample_examples(self, generator: Generator, count: int, site_index: int) -> Batch:
+        ranks = sample_skewed_ids(generator, self.row_count, count, 12, offset=100)
+        products = (ranks + site_index * self.row_count // 3) % self.row_count
+        return {
+            "products": products,
+            "site_indices": torch.full((count,), site_index),
+            "labels": self.rows[products].sum(1) + 0.1 * sample_normal(generator, count, 2),
+        }
+
+    def predict_labels(self, model: nn.Module, batch: Batch) -> Tensor:
+        return model["products"](batch["products"]).sum(1)
+
+    def get_slice_masks(self, batch: Batch) -> dict[str, Tensor]:
+        return get_site_masks(batch)
+
+
+class WarmPositions(RegressionTask):
+    """Offsets between two of 40,000 beacons, with noise of 0.003, from positions before a drift.
+
+    Positions are about 10, and the drift is 0.002.
+    """
+
+    batch_size, table_names = 18_432, ("beacons",)
+
+    def build_teacher(self, generator: Generator) -> None:
+        self.initial_positions = 10 * sample_normal(generator, 40_000, 6)
+        self.positions = self.initial_positions + 0.002 * sample_normal(generator, 40_000, 6)
+
+    def build_model(self) -> nn.Module:
+        return nn.ModuleDict({"beacons": build_pretrained_table(self.initial_positions)})
+
+    def sample_examples(self, generator: Generator, count: int, site_index: int) -> Batch:
+        beacons = sample_uniform_ids(generator, len(self.positions), count, 2)
+        offsets = self.positions[beacons].diff(dim=1)
+        return {
+            "beacons": beacons,
+            "labels": offsets + 0.003 * sample_normal(generator, count, 1, 6),
+        }
+
+    def predict_labels(self, model: nn.Module, batch: Batch) -> Tensor:
+        return model["beacons"](batch["beacons"]).diff(dim=1)

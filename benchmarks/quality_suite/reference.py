@@ -8,6 +8,7 @@ from pathlib import Path
 
 import torch
 from safetensors.torch import load_file, save_file
+from torch import nn
 
 from benchmarks.quality_suite.task import Metrics, Task, concatenate_batches
 from benchmarks.quality_suite.workload import Workload
@@ -18,8 +19,18 @@ PERTURBATION_STD = 1e-6
 
 @functools.cache
 def _hash_sources(task_class: type[Task]) -> str:
-    paths = [__file__, *map(inspect.getfile, (task_class, Task, Workload, RowwiseAdagrad))]
+    task_classes = (item for item in task_class.__mro__ if issubclass(item, Task))
+    paths = [__file__, *map(inspect.getfile, (*task_classes, Workload, RowwiseAdagrad))]
     return hashlib.sha256(b"".join(Path(path).read_bytes() for path in paths)).hexdigest()
+
+
+def _clip_gradients(model: nn.Module, max_norm: float) -> None:
+    """`clip_grad_norm_` for a model that may have coalesced sparse gradients."""
+    gradients = [parameter.grad for parameter in model.parameters()]
+    norm = nn.utils.get_total_norm(
+        [item.values() if item.is_sparse else item for item in gradients]
+    )
+    nn.utils.clip_grads_with_norm_(model.parameters(), max_norm, norm, foreach=False)
 
 
 def train_reference(
@@ -58,6 +69,8 @@ def train_reference(
                 if parameter.grad.is_sparse:
                     # Otherwise SGD's sparse momentum buffer grows by one batch in every step.
                     parameter.grad = parameter.grad.coalesce()
+            if max_norm := workload.task.max_gradient_norm:
+                _clip_gradients(model, max_norm)
             for item in (*optimizers, *schedulers):
                 item.step()
     cache_directory.mkdir(parents=True, exist_ok=True)

@@ -22,9 +22,14 @@ def sample_uniform_ids(generator: Generator, row_count: int, *shape: int) -> Ten
     return torch.from_numpy(generator.integers(row_count, size=shape))
 
 
-def sample_skewed_ids(generator: Generator, row_count: int, *shape: int) -> Tensor:
-    """Sample id `i` with a probability that is about proportional to `1 / (i + 1)`."""
-    return torch.from_numpy((row_count + 1) ** generator.random(shape)).long() - 1
+def sample_skewed_ids(generator: Generator, row_count: int, *shape: int, offset: int = 1) -> Tensor:
+    """Sample id `i` with a probability that is about proportional to `1 / (i + offset)`."""
+    values = offset * (row_count / offset + 1) ** generator.random(shape)
+    return torch.from_numpy(values).long() - offset
+
+
+def sample_mask(generator: Generator, probability: float, *shape: int) -> Tensor:
+    return torch.from_numpy(generator.random(shape) < probability)
 
 
 def sample_binary_labels(generator: Generator, logits: Tensor) -> Tensor:
@@ -42,6 +47,10 @@ def build_table(row_count: int, width: int, std: float) -> nn.Embedding:
     return table
 
 
+def build_pretrained_table(rows: Tensor) -> nn.Embedding:
+    return nn.Embedding.from_pretrained(rows.clone(), freeze=False, sparse=True)
+
+
 def build_mlp(*widths: int) -> nn.Sequential:
     layers = []
     for index in range(1, len(widths)):
@@ -56,6 +65,8 @@ class Task(ABC):
     """Held-out examples per site."""
     table_names: tuple[str, ...] = ()
     """The keys of the model's sparse tables, and of their ids in a batch."""
+    max_gradient_norm: float | None = None
+    """Clips the total norm of each step's gradient."""
 
     def __init__(self, has_drift: bool = False) -> None:
         generator = np.random.default_rng(1)
@@ -76,6 +87,12 @@ class Task(ABC):
 
     @abstractmethod
     def sample_examples(self, generator: Generator, count: int, site_index: int) -> Batch: ...
+
+    def sample_training_batch(
+        self, generator: Generator, count: int, site_index: int, step: int
+    ) -> Batch:
+        """Override this if training data depends on `step`, or has outliers."""
+        return self.sample_examples(generator, count, site_index)
 
     @abstractmethod
     def compute_losses(self, model: nn.Module, batch: Batch) -> Tensor:
@@ -112,6 +129,25 @@ class RegressionTask(Task):
 
     def convert_to_metric(self, mean_loss: float) -> float:
         return mean_loss**0.5
+
+
+class TimeOrderedTask(RegressionTask):
+    """Training reads a log in time order. Held-out examples are from all of its steps."""
+
+    log_step_count = 300
+
+    @abstractmethod
+    def sample_at_steps(self, generator: Generator, steps: Tensor) -> Batch:
+        """Return one example for each element of `steps`."""
+
+    def sample_examples(self, generator: Generator, count: int, site_index: int) -> Batch:
+        steps = sample_uniform_ids(generator, self.log_step_count, count)
+        return self.sample_at_steps(generator, steps)
+
+    def sample_training_batch(
+        self, generator: Generator, count: int, site_index: int, step: int
+    ) -> Batch:
+        return self.sample_at_steps(generator, torch.full((count,), step % self.log_step_count))
 
 
 class BinaryTask(Task):

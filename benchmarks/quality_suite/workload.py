@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 import numpy as np
 import torch
-from torch import nn, optim
+from torch import Tensor, nn, optim
 from torch.optim.lr_scheduler import LambdaLR
 
 from benchmarks.quality_suite.task import SITES, Batch, Task
@@ -34,6 +34,8 @@ class Workload:
     """The same for tables."""
     pretraining: "Workload | None" = None
     """Makes this a warm start: from that workload's PyTorch model, on drifted labels."""
+    has_sorted_sites: bool = False
+    """A site's examples go to its workers by descending first id, or label if there is no table."""
 
     @functools.cached_property
     def task(self) -> Task:
@@ -61,14 +63,29 @@ class Workload:
         return max(0.0, min(warm_up, 1.0, decay))
 
     def load_batch(self, seed: int, worker_count: int, partition_index: int, step: int) -> Batch:
-        return self.task.sample_examples(
-            np.random.default_rng([2, seed, step, partition_index]),
-            self.task.batch_size // worker_count,
-            get_site_index(partition_index, worker_count),
-        )
+        count = self.task.batch_size // worker_count
+        site_index = get_site_index(partition_index, worker_count)
+        if not self.has_sorted_sites:
+            generator = np.random.default_rng([2, seed, step, partition_index])
+            return self.task.sample_training_batch(generator, count, site_index, step)
+        batch, order = _sample_site_batch(self.task, seed, site_index, step)
+        indices = order.view(-1, count)[partition_index % (worker_count // len(SITES))]
+        return {key: values[indices] for key, values in batch.items()}
 
     def get_ids(self, batch: Batch) -> Batch:
         return {f"{name}.weight": batch[name] for name in self.task.table_names}
+
+
+@functools.lru_cache(1)
+def _sample_site_batch(task: Task, seed: int, site_index: int, step: int) -> tuple[Batch, Tensor]:
+    """Return a site's examples of one step, and their indices in sorted order."""
+    generator, count = (
+        np.random.default_rng([5, seed, step, site_index]),
+        task.batch_size // len(SITES),
+    )
+    batch = task.sample_training_batch(generator, count, site_index, step)
+    keys = batch[task.table_names[0] if task.table_names else "labels"]
+    return batch, keys.reshape(count, -1)[:, 0].argsort(descending=True, stable=True)
 
 
 def get_site_index(worker_index: int, worker_count: int) -> int:
