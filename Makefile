@@ -14,7 +14,7 @@ demo: $(VENV)/runtime.stamp
 # The bytecode and the kernels are compiled once, instead of by every process that the tests start.
 test: system-packages $(VENV)/development.stamp
 	$(VENV)/bin/python -m compileall -q src
-	$(VENV)/bin/python -c 'import ltps.launcher.host, ltps.torch'
+	$(VENV)/bin/ltps compile
 	$(VENV)/bin/pytest -q -n $(TEST_PROCESS_COUNT) --dist loadgroup $(PYTEST_ARGUMENTS)
 
 lint: $(VENV)/development.stamp

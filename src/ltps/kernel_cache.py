@@ -2,7 +2,8 @@
 
 Numba checks only a kernel's own source file, although it compiles in the functions that the kernel
 calls and the constants that it reads. Here a digest of all of them is part of the cache file's
-name. This applies to every `njit(cache=True)` in the package and to no function outside it.
+name, and so is the compiler's target, because Numba's index of targets is written without a lock.
+This applies to every `njit(cache=True)` in the package and to no function outside it.
 """
 
 import ast
@@ -115,8 +116,18 @@ class _DependencyWalker:
             yield re.sub(r" at 0x\w+", "", repr(value)).encode()
 
 
+@functools.cache
+def _describe_target() -> bytes:
+    """Return Numba's version, and the CPU model and features that it compiles for."""
+    import numba
+    from numba.core.registry import cpu_target
+
+    return repr((numba.__version__, cpu_target.target_context.codegen().magic_tuple())).encode()
+
+
 def compute_kernel_digest(function: FunctionType) -> str:
-    return hashlib.sha256(b"\0".join(_DependencyWalker().walk_function(function))).hexdigest()[:16]
+    parts = _describe_target(), *_DependencyWalker().walk_function(function)
+    return hashlib.sha256(b"\0".join(parts)).hexdigest()[:16]
 
 
 class _KernelLocator:
@@ -162,7 +173,21 @@ class _KernelLocator:
 
 
 def _register_locator() -> None:
-    sys.modules[_CACHING_MODULE].CacheImpl._locator_classes.insert(0, _KernelLocator)
+    from ltps import kernel_workers
+
+    caching = sys.modules[_CACHING_MODULE]
+    caching.CacheImpl._locator_classes.insert(0, _KernelLocator)
+    load_overload = caching.Cache.load_overload
+
+    def load_or_compile(cache: Any, *arguments: Any) -> Any:
+        result = load_overload(cache, *arguments)
+        if result is None and isinstance(cache._impl.locator, _KernelLocator):
+            kernel_workers.run_workers()
+            return load_overload(cache, *arguments)
+        return result
+
+    if kernel_workers.DIRECTORY_VARIABLE not in os.environ:
+        caching.Cache.load_overload = load_or_compile
 
 
 class _NumbaImportHook:

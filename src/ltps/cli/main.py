@@ -1,15 +1,32 @@
 """The `ltps` command."""
 
+from typing import Annotated
+
 import typer
 
+from ltps import __version__
 from ltps.launcher.runtime import configure_environment
 
 
+def print_version(is_requested: bool) -> None:
+    if is_requested:
+        typer.echo(f"ltps {__version__}")
+        raise typer.Exit
+
+
+def declare_options(
+    version: Annotated[
+        bool, typer.Option("--version", callback=print_version, help="Print the version.")
+    ] = False,
+) -> None:
+    """A loss-tolerant parameter server for PyTorch."""
+
+
 def create_app() -> typer.Typer:
-    from ltps.cli import doctor, drain, export, faults, launch, report, status, verify
+    from ltps.cli import compile, doctor, drain, export, faults, launch, report, status, verify
 
     app = typer.Typer(
-        help="A loss-tolerant parameter server for PyTorch.",
+        callback=declare_options,
         no_args_is_help=True,
         add_completion=False,
         pretty_exceptions_enable=False,
@@ -24,6 +41,7 @@ def create_app() -> typer.Typer:
     app.command("faults")(faults.change_faults)
     app.command("drain")(drain.drain_node)
     app.command("doctor")(doctor.run_checks)
+    app.command("compile")(compile.compile_kernels)
     return app
 
 

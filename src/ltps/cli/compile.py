@@ -1,0 +1,17 @@
+"""`ltps compile`."""
+
+import importlib
+from importlib.util import find_spec
+
+import typer
+
+from ltps.kernel_workers import KERNEL_MODULES
+
+
+def compile_kernels() -> None:
+    """Compile the kernels now, instead of at the first start, as when building an image."""
+    for name in (*KERNEL_MODULES, *(["ltps.torch"] if find_spec("torch") else [])):
+        importlib.import_module(name)
+    from numba import config
+
+    typer.echo(f"the kernels are compiled for {config.CPU_NAME or 'this CPU model'}")
