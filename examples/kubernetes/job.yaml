@@ -1,4 +1,4 @@
-# For Kubernetes 1.26 or later. The pod's command is tested, but not on a Kubernetes cluster.
+# For Kubernetes 1.31 or later. The pod's command is tested, but not on a Kubernetes cluster.
 #
 #   kubectl create secret generic ltps --from-literal=secret="$(openssl rand -hex 32)"
 #   kubectl apply -f job.yaml
@@ -36,10 +36,16 @@ spec:
   completions: 6
   parallelism: 6
   backoffLimit: 24
+  # Pod 0 holds the result. A pod that is replaced after the job's end would wait for it forever.
+  successPolicy:
+    rules: [{succeededIndexes: "0"}]
   podFailurePolicy:
     rules:
       - action: Ignore
         onPodConditions: [{type: DisruptionTarget, status: "True"}]
+      # When pod 0 is evicted, it saves and ends the job, and every other pod exits with 143 too.
+      - action: Ignore
+        onExitCodes: {operator: In, values: [143]}
       # A new pod cannot repair a script's exception, invalid input, divergence or a lost checkpoint.
       - action: FailJob
         onExitCodes: {operator: In, values: [1, 2, 4, 6]}
@@ -72,6 +78,9 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /data}
             - {name: secret, mountPath: /etc/ltps, readOnly: true}
+            - {name: shared-memory, mountPath: /dev/shm}
       volumes:
         - {name: data, persistentVolumeClaim: {claimName: ltps}}
         - {name: secret, secret: {secretName: ltps}}
+        # DataLoader processes pass batches through /dev/shm, which has only 64 MiB by default.
+        - {name: shared-memory, emptyDir: {medium: Memory}}

@@ -110,8 +110,9 @@ class _Scheduler:
         return self._get_call_template(dispatcher, *arguments)
 
     def _share_callee(self, dispatcher: Any) -> None:
-        from numba.core import config, targetconfig
+        from numba.core import targetconfig
 
+        config: Any = sys.modules["numba.core.config"]
         # A cache ignores the options that a callee inherits from its caller.
         inherits_options = (
             "_nrt" not in dispatcher.targetoptions or targetconfig.ConfigStack().top().fastmath

@@ -103,29 +103,45 @@ def kubernetes_job():
     return list(yaml.safe_load_all((EXAMPLES / "kubernetes" / "job.yaml").read_text()))[-1]["spec"]
 
 
-def test_kubernetes_pod_is_replaced_only_if_the_job_can_continue(jobs, tmp_path, kubernetes_job):
-    def start_pod(settings):
-        environment = ENVIRONMENT | {
-            "JOB_COMPLETION_INDEX": "0",
-            "LTPS_JOB": str(jobs.write_job(create_script(), SETTINGS | settings)),
-            "LTPS_COORDINATOR": jobs.coordinator,
-            "LTPS_SECRET_FILE": str(jobs.secret_file),
-            "LTPS_OUTPUT_DIRECTORY": str(tmp_path / "output"),
-            **{"LTPS_SITE": "main", "LTPS_WORKERS": "2", "LTPS_SERVERS": "2"},
-        }
-        pod = Job(container["command"], tmp_path / "output", tmp_path / "pod.txt", environment)
-        stack.callback(pod.kill_host)
-        return pod
+def find_failure_action(job_spec, exit_code):
+    """Return what Kubernetes does with a failed pod that was not itself evicted."""
+    for rule in job_spec["podFailurePolicy"]["rules"]:
+        if exit_code in rule.get("onExitCodes", {}).get("values", ()):
+            return rule["action"]
+    return "Count"
 
-    [container] = kubernetes_job["template"]["spec"]["containers"]
-    assert kubernetes_job["template"]["spec"]["restartPolicy"] == "Never"
-    fatal_codes = kubernetes_job["podFailurePolicy"]["rules"][-1]["onExitCodes"]["values"]
-    assert ExitCode.DIVERGED in fatal_codes and ExitCode.TERMINATED not in fatal_codes
+
+def test_kubernetes_pod_is_replaced_only_if_the_job_can_continue(jobs, tmp_path, kubernetes_job):
+    def start_pods(settings):
+        job_file, pods = jobs.write_job(create_script(), SETTINGS | settings), []
+        for index in range(2):
+            environment = ENVIRONMENT | {
+                "JOB_COMPLETION_INDEX": str(index),
+                "LTPS_JOB": str(job_file),
+                "LTPS_COORDINATOR": jobs.coordinator,
+                "LTPS_SECRET_FILE": str(jobs.secret_file),
+                "LTPS_OUTPUT_DIRECTORY": str(tmp_path / "output"),
+                **{"LTPS_SITE": "main", "LTPS_WORKERS": "1", "LTPS_SERVERS": "1"},
+            }
+            output_path = tmp_path / f"pod-{index}.txt"
+            pods.append(Job(container["command"], tmp_path / "output", output_path, environment))
+            stack.callback(pods[-1].kill_host)
+        return pods
+
+    pod_spec = kubernetes_job["template"]["spec"]
+    [container] = pod_spec["containers"]
+    assert pod_spec["restartPolicy"] == "Never"
+    assert kubernetes_job["successPolicy"] == {"rules": [{"succeededIndexes": "0"}]}
+    volumes = {volume["name"]: volume for volume in pod_spec["volumes"]}
+    mounts = {mount["mountPath"]: volumes[mount["name"]] for mount in container["volumeMounts"]}
+    assert mounts["/dev/shm"]["emptyDir"]["medium"] == "Memory"
+    assert find_failure_action(kubernetes_job, ExitCode.DIVERGED) == "FailJob"
     with contextlib.ExitStack() as stack:
-        pod = start_pod({})
-        pod.wait_for_step(5)
-        pod.process.send_signal(signal.SIGTERM)  # The kubelet signals only the first process.
-        pod.wait_for_exit(ExitCode.TERMINATED)
-        pod = start_pod({"job.stop_time": "2020-01-01T00:00"})
-        pod.wait_for_exit()
-    assert pod.load_model()["weight"].min() > 5
+        pods = start_pods({})
+        pods[0].wait_for_step(5)
+        pods[0].process.send_signal(signal.SIGTERM)  # The kubelet signals only the first process.
+        for pod in pods:
+            assert find_failure_action(kubernetes_job, pod.wait_for_exit(None)) == "Ignore"
+        first_pod, _ = start_pods({"job.stop_time": "2020-01-01T00:00"})
+        first_pod.wait_for_exit()
+    assert first_pod.load_model()["weight"].min() > 5

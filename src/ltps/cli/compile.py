@@ -1,6 +1,7 @@
 """`ltps compile`."""
 
 import importlib
+import os
 from importlib.util import find_spec
 
 import typer
@@ -12,6 +13,5 @@ def compile_kernels() -> None:
     """Compile the kernels now, instead of at the first start, as when building an image."""
     for name in (*KERNEL_MODULES, *(["ltps.torch"] if find_spec("torch") else [])):
         importlib.import_module(name)
-    from numba import config
-
-    typer.echo(f"the kernels are compiled for {config.CPU_NAME or 'this CPU model'}")
+    cpu_name = os.environ.get("NUMBA_CPU_NAME") or "this CPU model"
+    typer.echo(f"the kernels are compiled for {cpu_name}")
