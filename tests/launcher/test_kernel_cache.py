@@ -102,6 +102,13 @@ def test_workers_call_a_kernel_that_they_skipped_with_its_declared_types(package
     assert call_kernel(package) == (1 + 2 + 3, "cached")
 
 
+def test_version_is_printed_without_loading_any_kernel() -> None:
+    command = [sys.executable, "-X", "importtime", "-m", "ltps", "--version"]
+    result = subprocess.run(command, capture_output=True, text=True, check=True)
+    assert result.stdout == f"ltps {ltps.__version__}\n"
+    assert "ltps.cli.launch" in result.stderr and "numba" not in result.stderr
+
+
 RECORD_COMPILATIONS = """
 import os
 from ltps.launcher.runtime import configure_environment

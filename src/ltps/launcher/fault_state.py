@@ -5,12 +5,15 @@ import struct
 import threading
 import zlib
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import msgspec
 
 from ltps.analysis.summary_file import replace_file
-from ltps.link.transport.faults import FaultInjector
 from ltps.link.transport.faults_file import FaultFile
+
+if TYPE_CHECKING:
+    from ltps.link.transport.faults import FaultInjector
 
 RuleRevision = tuple[int, str]
 """A revision number and the JSON of a FaultFile."""
@@ -87,12 +90,15 @@ class FaultState:
                 _HEADER.pack(len(data), zlib.crc32(data)) + data
             )
 
-    def create_injector(self, stream_name: str) -> FaultInjector:
+    def create_injector(self, stream_name: str) -> "FaultInjector":
+        # The import compiles kernels, which most commands do not need.
+        from ltps.link.transport.faults import FaultInjector
+
         injector = FaultInjector(FaultFile(seed=self._seed), stream_name)
         self.update_injector(injector)
         return injector
 
-    def update_injector(self, injector: FaultInjector) -> None:
+    def update_injector(self, injector: "FaultInjector") -> None:
         """Apply the published state, unless it is unchanged or being written."""
         length, checksum = _HEADER.unpack_from(self._memory)
         if checksum == self._applied_checksum:
