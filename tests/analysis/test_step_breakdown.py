@@ -66,6 +66,12 @@ def test_throttled_server_is_the_only_server_that_is_named():
     assert {last.node for last in breakdown.last_nodes if "server" in last.node} <= {"server:1"}
 
 
+def test_throttled_worker_is_named_with_an_action():
+    report = run_report(faults=[Fault("pause", "worker:5", duration_s=0.06, delay_s=0.065)] * 80)
+    assert list(report.step_breakdown.stalled_nodes) == ["worker:5"]
+    assert "on the hosts of worker:5" in report.verdict.actions[-1]
+
+
 def test_run_queue_delay_after_the_last_completed_step_names_no_server():
     summary = summarize_records(
         run_scenario(Scenario(1, create_config(SETTINGS), WORKLOAD)).records

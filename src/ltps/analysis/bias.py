@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 
 from ltps.analysis.delivery import DeliverySeries, format_link, parse_link
 from ltps.analysis.series import StepSeries, divide_or_zero
+from ltps.analysis.text import format_clock_time
 
 MIN_EXCESS = 0.04
 """Above the 1-3% by which ordinary inter-site links differ from links within a site."""
@@ -45,6 +46,8 @@ class BiasFinding(msgspec.Struct):
     peer_share: float
     first_step: int
     last_step: int
+    times: list[float] = []
+    """The Unix times of those two steps."""
 
     def format_message(self) -> str:
         share, peer_share = f"{self.applied_share:.1%}", f"{self.peer_share:.1%}"
@@ -53,9 +56,10 @@ class BiasFinding(msgspec.Struct):
         else:
             verb = "received" if self.subject.startswith("server:") else "delivered"
             effect = f"{verb} only {share} of its gradient chunks"
+        times = f", from {' to '.join(map(format_clock_time, self.times))}" if self.times else ""
         return (
             f"{self.subject} {effect} (peers: {peer_share}) in steps "
-            f"{self.first_step}-{self.last_step}: {self.cause.replace('_', ' ')}"
+            f"{self.first_step}-{self.last_step}: {self.cause.replace('_', ' ')}{times}"
         )
 
 

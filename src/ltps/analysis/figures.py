@@ -11,6 +11,7 @@ import plotly.graph_objects as go
 
 from ltps.analysis.series import StepSeries
 from ltps.analysis.summary import JobSummary
+from ltps.analysis.text import sort_names
 
 MAX_HEAT_MAP_LINK_COUNT = 24
 MAX_LEGEND_ENTRY_COUNT = 12
@@ -48,9 +49,9 @@ def _compute_ratios(series: StepSeries) -> dict[str, list[float | None]]:
 def _plot_metric_groups(curves: dict[str, Curve], mode: str) -> dict[str, go.Figure]:
     """Return one figure per metric, with its slices ("metric/slice") as thinner lines."""
     groups: dict[str, dict[str, Curve]] = defaultdict(dict)
-    for name, curve in curves.items():
+    for name in sort_names(curves):
         metric, _, slice_name = name.partition("/")
-        groups[metric][slice_name] = curve
+        groups[metric][slice_name] = curves[name]
     figures = {}
     for metric, slices in groups.items():
         figure = figures[metric] = _create_figure("step", metric)

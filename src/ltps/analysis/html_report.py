@@ -5,7 +5,7 @@ import plotly.graph_objects as go
 from markupsafe import Markup
 from plotly.offline import get_plotlyjs
 
-from ltps.analysis import figures, terminal
+from ltps.analysis import advice, figures, incidents, terminal, text
 from ltps.analysis.delivery import format_link
 from ltps.analysis.report import JobReport
 from ltps.analysis.summary import JobSummary
@@ -30,7 +30,9 @@ def render_html(
         render_figure=_render_figure,
         format_time=terminal.format_time,
         format_value=terminal.format_value,
-        format_duration=terminal.format_duration,
+        format_duration=text.format_duration,
+        format_seconds=text.format_seconds,
+        sort_names=text.sort_names,
         format_percent="{:.2%}".format,
     )
     link_names = [format_link(link.source, link.destination) for link in report.links]
@@ -39,12 +41,12 @@ def render_html(
         report=report,
         verification=verification,
         config=summary.config,
-        part_labels=terminal.PART_LABELS,
+        step_parts=advice.STEP_PARTS,
         max_link_count=figures.MAX_HEAT_MAP_LINK_COUNT,
         describe_last_nodes=terminal.describe_last_nodes,
         describe_evaluated_step=terminal.describe_evaluated_step,
         format_metrics=terminal.format_metrics,
-        format_cost=terminal.format_cost,
+        format_cost=incidents.format_cost,
         plotly_source=Markup(get_plotlyjs()),
         evaluation_figures=figures.plot_evaluations(summary),
         training_figures=figures.plot_training_metrics(summary),

@@ -4,7 +4,11 @@ import bisect
 import math
 
 import msgspec
+import numpy as np
 
+from ltps.analysis.pauses import Pauses
+from ltps.analysis.series import StepSeries
+from ltps.analysis.text import format_clock_time, format_seconds
 from ltps.logs import control_events
 from ltps.logs.exchange_events import StepClosed
 
@@ -21,6 +25,8 @@ class Incident(msgspec.Struct):
     lost_time_s: float | None = None
     """Waiting and recomputing. Set in reports; None if an earlier incident's figure includes it."""
     recomputed_step_count: int = 0
+    recomputed_time_s: float = 0.0
+    """The part of `lost_time_s` in which training was not paused."""
 
 
 class GenerationSpan(msgspec.Struct):
@@ -38,6 +44,9 @@ class StepHistory(msgspec.Struct):
     """The duration in seconds and the end time of the longest steps, by generation and step."""
     baseline_ms: float = math.inf
     """Follows the shortest recent steps."""
+    close_times: StepSeries = msgspec.field(
+        default_factory=lambda: StepSeries(1, 400, keeps_maximum=True)
+    )
 
     def add_step(self, event: StepClosed, time: float) -> None:
         span = self.generations.get(event.generation)
@@ -45,6 +54,7 @@ class StepHistory(msgspec.Struct):
             span = self.generations[event.generation] = GenerationSpan(event.step, 0, time, time)
         if event.step >= span.stop_step:
             span.stop_step, span.last_time = event.step + 1, time
+            self.close_times.add_maximum(event.step, "time", time)
             if event.interval_ms:
                 self.baseline_ms = min(self.baseline_ms * 1.002, event.interval_ms)
         elif event.step < span.first_step:
@@ -55,6 +65,14 @@ class StepHistory(msgspec.Struct):
             if len(self.long_steps) > MAX_LONG_STEP_COUNT:
                 ranked = sorted(self.long_steps.items(), key=lambda item: item[1])
                 self.long_steps = dict(ranked[MAX_LONG_STEP_COUNT // 4 :])
+
+    def estimate_times(self, *steps: int) -> list[float]:
+        """Return when `steps` last closed; nothing for a summary that lacks the times."""
+        series = self.close_times
+        if not series.buckets:
+            return []
+        last_steps = np.array(series.get_first_steps()) + series.bucket_width - 1
+        return np.interp(steps, last_steps, series.to_array()[1].ravel()).tolist()
 
     def _is_superseded(self, generation: int, time: float) -> bool:
         """A server that was paused or cut off can close a step after the rollback."""
@@ -67,13 +85,15 @@ class StepHistory(msgspec.Struct):
         duration_s, _ = self.long_steps.get((generation, span.stop_step - 1), (usual_s, 0))
         return span.last_time - duration_s + usual_s
 
-    def find_delays(self, usual_s: float) -> list[list[float]]:
+    def find_delays(self, usual_s: float, pauses: Pauses) -> list[list[float]]:
         """Return the start time, end time and lost seconds of each run of long steps."""
         runs: list[list[float]] = []
         for start, end in sorted(
             (end - duration_s, end)
             for (generation, _), (duration_s, end) in self.long_steps.items()
-            if duration_s > LONG_STEP_FACTOR * usual_s and not self._is_superseded(generation, end)
+            if duration_s - pauses.measure_overlap(end - duration_s, end)
+            > LONG_STEP_FACTOR * usual_s
+            and not self._is_superseded(generation, end)
         ):
             if runs and start <= runs[-1][1] + usual_s / 2:
                 # One delay can appear in consecutive steps on different shards.
@@ -81,10 +101,15 @@ class StepHistory(msgspec.Struct):
                 runs[-1][1] = max(runs[-1][1], end)
             else:
                 runs.append([start, end, end - start - usual_s])
-        return runs
+        return [
+            [start, end, max(0.0, lost_s - pauses.measure_overlap(start, end))]
+            for start, end, lost_s in runs
+        ]
 
 
-def assign_costs(incidents: list[Incident], history: StepHistory, usual_s: float) -> list[Incident]:
+def assign_costs(
+    incidents: list[Incident], history: StepHistory, usual_s: float, pauses: Pauses
+) -> list[Incident]:
     """Return copies of `incidents` with their costs, by time. `usual_s` is the usual step time."""
     incidents = sorted(map(msgspec.structs.replace, incidents), key=lambda item: item.time)
     if not history.generations:
@@ -97,7 +122,7 @@ def assign_costs(incidents: list[Incident], history: StepHistory, usual_s: float
 
     for incident in incidents:
         incident.lost_time_s = 0.0
-    for start, end, lost_s in history.find_delays(usual_s):
+    for start, end, lost_s in history.find_delays(usual_s, pauses):
         causes = [i for i in select_incidents(start, end) if i.lost_time_s is not None]
         for incident in causes:
             total_s = round((incident.lost_time_s or 0) + lost_s, 2)
@@ -113,8 +138,25 @@ def assign_costs(incidents: list[Incident], history: StepHistory, usual_s: float
             incident.lost_time_s = incident.lost_time_s or None
         restore.recomputed_step_count = max(0, previous.stop_step - span.first_step)
         downtime_s = max(0.0, span.first_time - end_time - usual_s)
-        restore.lost_time_s = round(downtime_s + restore.recomputed_step_count * usual_s, 2)
+        restore.recomputed_time_s = round(restore.recomputed_step_count * usual_s, 2)
+        restore.lost_time_s = round(downtime_s + restore.recomputed_time_s, 2)
     return incidents
+
+
+def format_cost(incidents: list[Incident]) -> str:
+    lost_s = sum(incident.lost_time_s or 0 for incident in incidents)
+    recomputed_s = sum(incident.recomputed_time_s for incident in incidents)
+    if not (step_count := sum(incident.recomputed_step_count for incident in incidents)):
+        return f"{format_seconds(lost_s)} paused"
+    return (
+        f"{format_seconds(lost_s)} lost: {format_seconds(max(0, lost_s - recomputed_s))} paused, "
+        f"and {format_seconds(recomputed_s)} for {step_count} steps recomputed"
+    )
+
+
+def format_incident(incident: Incident) -> str:
+    cost = f" ({format_cost([incident])})" if incident.lost_time_s else ""
+    return f"{format_clock_time(incident.time)}: {incident.description}{cost}"
 
 
 def describe_incident(event: object, node: str) -> str | None:

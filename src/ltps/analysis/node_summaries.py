@@ -25,6 +25,8 @@ class ProcessSummary(msgspec.Struct):
     script_failure: str | None = None
     stalled_ms: float = 0.0
     """The time for which a worker process did not run since its last step."""
+    paused_ms: float = 0.0
+    """The time for which its script validated since then."""
     accounts: dict[int, tuple[int, GradientAccount]] = {}
     """(generation, account) by aggregated shard; a worker's key is -1."""
     counters: TransportCounters | None = None

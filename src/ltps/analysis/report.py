@@ -4,12 +4,13 @@ from pathlib import Path
 
 import msgspec
 
+from ltps.analysis.advice import list_step_actions
 from ltps.analysis.bias import BiasFinding
 from ltps.analysis.data_coverage import BatchCounts, sum_by_site
 from ltps.analysis.degraded_links import (
     DegradedLink,
 )
-from ltps.analysis.incidents import Incident
+from ltps.analysis.incidents import Incident, format_cost, format_incident
 from ltps.analysis.series import Quantiles, divide_or_zero
 from ltps.analysis.status import (
     JobState,
@@ -27,6 +28,8 @@ from ltps.analysis.summary import JobSummary
 from ltps.analysis.verdict import Verdict, build_verdict
 from ltps.analysis.verification import VerificationResult
 from ltps.checkpoint.score import BEST_DIRECTORY_NAME, Score, read_score
+
+MAX_RECOVERY_COUNT = 3
 
 
 class ShardReport(msgspec.Struct):
@@ -112,6 +115,16 @@ def read_best_checkpoint(output_directory: Path) -> BestCheckpointReport | None:
     return BestCheckpointReport(score.step, score.metrics, str(path)) if score else None
 
 
+def _describe_recoveries(incidents: list[Incident]) -> list[str]:
+    """Return the costliest restores and delays by time, and the total if there are more."""
+    costly = [item for item in incidents if item.lost_time_s or item.generation is not None]
+    ranked = sorted(costly, key=lambda item: -(item.lost_time_s or 0))[:MAX_RECOVERY_COUNT]
+    lines = [format_incident(item) for item in sorted(ranked, key=lambda item: item.time)]
+    if len(costly) > len(ranked):
+        lines.append(f"All {len(costly)} interruptions: {format_cost(costly)}")
+    return lines
+
+
 def build_report(
     summary: JobSummary,
     is_alive: bool,
@@ -140,8 +153,12 @@ def build_report(
     incidents, partitions = list_incidents(summary, is_alive), count_batches(summary)
     start_time = min((p.start_time for p in summary.processes.values()), default=None)
     end_time = max((p.header.time for p in summary.processes.values()), default=0.0)
+    breakdown = compute_breakdown(summary, summary.step_samples.select_job_samples())
+    verdict = build_verdict(summary, state, findings, verification, best)
+    verdict.recoveries = _describe_recoveries(incidents)
+    verdict.actions += list_step_actions(breakdown) if breakdown and state != "failed" else []
     return JobReport(
-        verdict=build_verdict(summary, state, findings, verification, best),
+        verdict=verdict,
         state=state,
         exit_code=summary.ended.exit_code if summary.ended else None,
         step_count=summary.get_step(),
@@ -191,7 +208,7 @@ def build_report(
         recomputed_step_count=count_recomputed_steps(summary),
         lost_time_s=sum(incident.lost_time_s or 0 for incident in incidents),
         validation_time_s=summary.pauses.total_s,
-        step_breakdown=compute_breakdown(summary, summary.step_samples.select_job_samples()),
+        step_breakdown=breakdown,
         partition_batches=partitions,
         site_batches=sum_by_site(partitions),
         best_checkpoint=best,

@@ -107,7 +107,10 @@ def find_bias(summary: JobSummary, series: DeliverySeries) -> list[BiasFinding]:
     senders = {name for name in node_sites if name.startswith(("worker:", "relay:"))}
     for first, last in summary.relayed_ranges:
         senders -= {f"worker:{index}" for index in range(first, last + 1)}
-    return detect_bias(series, node_sites, senders, summary.get_step())
+    findings = detect_bias(series, node_sites, senders, summary.get_step())
+    for finding in findings:
+        finding.times = summary.step_history.estimate_times(finding.first_step, finding.last_step)
+    return findings
 
 
 def count_batches(summary: JobSummary) -> list[BatchCounts]:
@@ -138,7 +141,7 @@ def list_incidents(summary: JobSummary, is_alive: bool) -> list[Incident]:
     """Return the incidents with their costs, by time."""
     incidents = summary.incidents + find_killed_hosts(summary, is_alive)
     usual_ms = summary.step_times["shard"].get_quantiles().p50 if incidents else None
-    return assign_costs(incidents, summary.step_history, (usual_ms or 0) / 1000)
+    return assign_costs(incidents, summary.step_history, (usual_ms or 0) / 1000, summary.pauses)
 
 
 def find_current_bias(summary: JobSummary) -> list[BiasFinding]:

@@ -42,7 +42,9 @@ class StepSample(msgspec.Struct, array_like=True):
     last_shards: dict[int, int] = {}
     """The number of workers that waited last for each shard's parameters."""
     stalls: dict[str, float] = {}
-    """By server or relay: the time for which it was paused, starved of CPU or blocked."""
+    """By node: the time for which it was paused, starved of CPU or blocked."""
+    has_pause: bool = False
+    """Whether a script validated before this step, so that the others wait in it or in the next."""
 
 
 class LastNode(msgspec.Struct):
@@ -60,7 +62,7 @@ class StepBreakdown(msgspec.Struct):
     last_nodes: list[LastNode]
     """The node that each kind of receiver most often waited for last."""
     stalled_nodes: dict[str, float]
-    """The fraction of the time, for each server or relay that stalled for much of it."""
+    """The fraction of the time, for the servers, relays and workers that stalled the longest."""
 
 
 class StepSamples(msgspec.Struct):
@@ -70,7 +72,12 @@ class StepSamples(msgspec.Struct):
     stride: int = 1
     newest: tuple[int, int] = (-1, 0)
 
-    def add_worker_step(self, event: WorkerStep, interval_ms: float, script_ms: float) -> None:
+    def add_worker_step(
+        self, event: WorkerStep, interval_ms: float, script_ms: float, paused_ms: float
+    ) -> None:
+        for step in (event.step, event.step + 1) if paused_ms else ():
+            if sample := self._get_sample((event.generation, step)):
+                sample.has_pause = True
         if sample := self._get_sample((event.generation, event.step)):
             sample.worker_count += 1
             sample.interval_sum += interval_ms
@@ -127,6 +134,7 @@ def build_breakdown(
     samples: Iterable[StepSample], shard_servers: Mapping[int, str]
 ) -> StepBreakdown | None:
     samples = [sample for sample in samples if sample.worker_count]
+    samples = [sample for sample in samples if not sample.has_pause] or samples
     if not samples:
         return None
     parts = dict.fromkeys(("computation", "push", "slow_workers", *_HOPS, "transfer"), 0.0)
@@ -150,11 +158,16 @@ def build_breakdown(
         for node, duration_ms in sample.stalls.items():
             stalled_ms[node] += min(duration_ms, max_stall_ms) / len(samples)
     step_ms = sum(parts.values())
-    stalled_nodes = {
-        node: round(min(1.0, duration_ms / step_ms), 3)
-        for node, duration_ms in Counter(stalled_ms).most_common(MAX_STALLED_NODE_COUNT)
-        if duration_ms > MIN_STALLED_FRACTION * step_ms
-    }
+    stalled_nodes, stalled_workers = (
+        {
+            node: round(min(1.0, duration_ms / step_ms), 3)
+            for node, duration_ms in Counter(
+                {key: ms for key, ms in stalled_ms.items() if key.startswith("worker") == is_worker}
+            ).most_common(MAX_STALLED_NODE_COUNT)
+            if duration_ms > MIN_STALLED_FRACTION * step_ms
+        }
+        for is_worker in (False, True)
+    )
     last_nodes = []
     for receiver, times in last_times.items():
         min_fraction = MIN_LAST_SHARD_FRACTION if receiver == "worker" else MIN_LAST_NODE_FRACTION
@@ -166,7 +179,7 @@ def build_breakdown(
             if is_cause and fraction >= min_fraction and parts[part] >= MIN_PART_FRACTION * step_ms:
                 last_nodes.append(LastNode(receiver, node, fraction))
     parts = {name: round(ms, 2) for name, ms in parts.items() if last_times.get(name, True)}
-    return StepBreakdown(round(step_ms, 2), parts, last_nodes, stalled_nodes)
+    return StepBreakdown(round(step_ms, 2), parts, last_nodes, stalled_nodes | stalled_workers)
 
 
 def _get_delayed_part(receiver: str, sender: str) -> str:

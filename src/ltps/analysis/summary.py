@@ -237,12 +237,15 @@ class JobSummary(MetricSummary, msgspec.Struct):
                 process.estimated_step_count = event.step_count
             case ScriptPaused():
                 self.pauses.add_pause(header.time - event.duration_ms / 1000, header.time)
+                process.paused_ms += event.duration_ms
             case ScriptFailed():
                 process.script_failure = event.reason
             case ProcessStalled():
                 process.stalled_ms += event.duration_ms
-                if header.node.startswith(("server:", "relay:")) and process.generation >= 0:
-                    stall = (header.node, event.duration_ms + event.busy_ms)
+                if process.generation >= 0:
+                    # A worker's event loop is also blocked while its script holds the GIL.
+                    busy_ms = 0 if header.node.startswith("worker:") else event.busy_ms
+                    stall = (header.node, event.duration_ms + busy_ms)
                     self.step_samples.add_stall(process.generation, process.step, *stall)
             case control_events.ProcessStarted():
                 process.started = event
@@ -366,6 +369,8 @@ class JobSummary(MetricSummary, msgspec.Struct):
     def _add_worker_step(self, process: ProcessSummary, event: exchange_events.WorkerStep) -> None:
         self._advance_generation(event.generation)
         node, script_ms = process.header.node, get_script_ms(event)
+        paused_ms, process.paused_ms = process.paused_ms, 0.0
+        script_ms = script_ms and max(0.0, script_ms - paused_ms)
         if process.generation != event.generation:
             self._get_partition(process).site = process.header.site
             process.counters_step = event.step
@@ -389,7 +394,7 @@ class JobSummary(MetricSummary, msgspec.Struct):
         stalled_ms, process.stalled_ms = process.stalled_ms, 0.0
         if event.interval_ms is None or script_ms is None:
             return
-        self.step_samples.add_worker_step(event, event.interval_ms, script_ms)
+        self.step_samples.add_worker_step(event, event.interval_ms, script_ms, paused_ms)
         deadline_ms = self.get_setting("sync", "step_deadline_ms")
         if deadline_ms and max(script_ms, stalled_ms) > deadline_ms:
             self.unhealthy_worker_step_count += 1
@@ -478,7 +483,7 @@ class JobSummary(MetricSummary, msgspec.Struct):
             format_link(event.source, event.destination),
             DegradedLink(event.source, event.destination, event.step),
         )
-        link.add_event(event, process.generation, process.header.monotonic)
+        link.add_event(event, process.generation, process.header)
 
 
 def _increment_count(counts: dict[Any, int], key: object, amount: int = 1) -> None:

@@ -5,7 +5,7 @@ Logged text passes through `render_text`, so that neither Rich nor the terminal 
 
 from collections import Counter
 from collections.abc import Iterable, Mapping
-from datetime import datetime, timedelta
+from datetime import datetime
 
 from rich.columns import Columns
 from rich.console import Group, RenderableType
@@ -13,33 +13,25 @@ from rich.progress_bar import ProgressBar
 from rich.table import Table
 from rich.text import Text
 
+from ltps.analysis.advice import STEP_PARTS
 from ltps.analysis.delivery import format_link
-from ltps.analysis.incidents import Incident
+from ltps.analysis.incidents import format_cost, format_incident
 from ltps.analysis.report import JobReport
 from ltps.analysis.status import JobStatus
 from ltps.analysis.step_breakdown import StepBreakdown
-from ltps.analysis.text import escape_control_characters
+from ltps.analysis.text import (
+    escape_control_characters,
+    format_duration,
+    format_seconds,
+    sort_names,
+)
 
 MAX_LISTED_ITEM_COUNT = 12
 _LEVEL_STYLES = {"good": "bold green", "warning": "bold yellow", "failed": "bold red"}
-PART_LABELS = {
-    "computation": "computation",
-    "push": "push",
-    "slow_workers": "slow workers",
-    "relay": "relay hop",
-    "aggregator": "aggregator hop",
-    "shard": "shard hop",
-    "transfer": "update and transfer",
-}
 
 
 def render_text(text: str, style: str = "") -> Text:
     return Text(escape_control_characters(text, "\n"), style)
-
-
-def format_cost(lost_time_s: float, recomputed_step_count: int) -> str:
-    duration = f"{lost_time_s:.1f} s" if lost_time_s < 60 else format_duration(lost_time_s)
-    return f"{duration} lost, {recomputed_step_count} steps recomputed"
 
 
 def describe_last_nodes(breakdown: StepBreakdown) -> list[str]:
@@ -55,22 +47,13 @@ def describe_last_nodes(breakdown: StepBreakdown) -> list[str]:
 def _format_breakdown(breakdown: StepBreakdown | None) -> str:
     if breakdown is None:
         return ""
-    parts = [f"{PART_LABELS[name]} {ms:.0f} ms" for name, ms in breakdown.parts_ms.items()]
+    parts = [f"{STEP_PARTS[name].label} {ms:.0f} ms" for name, ms in breakdown.parts_ms.items()]
     return "\n".join([", ".join(parts), *describe_last_nodes(breakdown)])
-
-
-def _format_incident(incident: Incident) -> str:
-    cost = format_cost(incident.lost_time_s or 0, incident.recomputed_step_count)
-    return f"{datetime.fromtimestamp(incident.time):%H:%M:%S} {incident.description} ({cost})"
 
 
 def describe_evaluated_step(step: int | None, saved_step: int | None) -> str:
     is_other_step = saved_step is not None and step != saved_step
     return f"step {step}" + (f", not the saved step {saved_step}" if is_other_step else "")
-
-
-def format_duration(duration_s: float) -> str:
-    return str(timedelta(seconds=round(duration_s)))
 
 
 def format_time(unix_time: float) -> str:
@@ -138,9 +121,12 @@ def render_status(status: JobStatus) -> RenderableType:
         checkpoint += f", saved {format_duration(status.checkpoint_age_s)} ago"
     evaluation = format_metrics(status.evaluation_metrics)
     evaluated_step = describe_evaluated_step(status.evaluation_step, status.saved_step)
-    incidents = [_format_incident(incident) for incident in status.recent_incidents]
+    incidents = [format_incident(incident) for incident in status.recent_incidents]
     if len(incidents) > 1:
-        incidents.append(f"in all: {format_cost(status.lost_time_s, status.recomputed_step_count)}")
+        incidents.append(
+            f"in all: {format_seconds(status.lost_time_s)} lost, "
+            f"{status.recomputed_step_count} steps recomputed"
+        )
     node_counts = Counter(node.role for node in status.nodes)
     running_counts = Counter(node.role for node in status.nodes if node.state == "running")
     nodes = [f"{running_counts[role]}/{count} {role}s" for role, count in node_counts.items()]
@@ -174,7 +160,7 @@ def _describe_evaluations(report: JobReport) -> list[tuple[str, RenderableType]]
     first, last = report.evaluations[0], report.evaluations[-1]
     last_step = describe_evaluated_step(last.step, report.saved_step)
     fields: list[tuple[str, RenderableType]] = []
-    metrics = list(dict.fromkeys(name.partition("/")[0] for name in last.values))
+    metrics = list(dict.fromkeys(name.partition("/")[0] for name in sort_names(last.values)))
     for metric in metrics[:MAX_LISTED_ITEM_COUNT]:
         lines = []
         if metric in last.values:
@@ -215,8 +201,10 @@ def render_summary(report: JobReport) -> RenderableType:
         fields += [("Missing fraction", Columns(shards, padding=(0, 3))), ("Gradients", gradients)]
     fields.append(("Loss bursts", "\n".join(report.verdict.notes)))
     fields.append(("Effect of loss", report.verdict.loss_effect or ""))
+    if report.validation_time_s >= 1:
+        fields.append(("Validation", format_seconds(report.validation_time_s)))
     if report.lost_time_s or report.recomputed_step_count:
-        fields.append(("Incidents", format_cost(report.lost_time_s, report.recomputed_step_count)))
+        fields.append(("Incidents", format_cost(report.incidents)))
     fields.append(("Saved step", "none" if report.saved_step is None else str(report.saved_step)))
     if best := report.best_checkpoint:
         fields.append(("Best checkpoint", f"step {best.step} ({format_metrics(best.metrics)})"))

@@ -4,9 +4,15 @@ from typing import Literal
 
 import msgspec
 
+from ltps.analysis.advice import describe_finding_action
 from ltps.analysis.bias import BiasFinding
 from ltps.analysis.data_coverage import describe_uneven_data
-from ltps.analysis.degraded_links import MAX_SEPARATE_LINK_COUNT, describe_degraded_links
+from ltps.analysis.degraded_links import (
+    MAX_SEPARATE_LINK_COUNT,
+    DegradedLink,
+    describe_degraded_links,
+)
+from ltps.analysis.delivery import format_link
 from ltps.analysis.records import parse_node_index
 from ltps.analysis.series import divide_or_zero
 from ltps.analysis.status import (
@@ -37,6 +43,10 @@ class Verdict(msgspec.Struct):
     """Loss bursts, which the loss limit handles without bias."""
     loss_effect: str | None = None
     """Whether the loss that `problems` name harmed the model."""
+    title: str = "Good: no sign of biased training"
+    recoveries: list[str] = []
+    actions: list[str] = []
+    """What to change."""
 
 
 def build_verdict(
@@ -55,8 +65,8 @@ def build_verdict(
         active_links = [link for link in active_links if link.max_duration_s > max_burst_s]
     faulty_links = [link for link in links if link.is_persistent or link in active_links]
     notes = describe_degraded_links(link for link in links if link not in faulty_links)
-    problems = [finding.format_message() for finding in findings]
-    problems += describe_degraded_links(faulty_links) + _list_training_problems(summary)
+    cluster_problems = _describe_links(findings, faulty_links) + _list_delays(summary)
+    problems = _list_training_problems(summary)
     if state != "failed":
         processes = [p for p in summary.processes.values() if not p.is_from_earlier_run]
         problems += [p.script_failure for p in processes if p.script_failure][-1:]
@@ -85,14 +95,61 @@ def build_verdict(
         problems.insert(0, wait_reason)
     if verification and verification.exit_code == VerificationExitCode.INSUFFICIENT_LOGS:
         problems.append("the logs are insufficient to verify the promises")
-    verdict = Verdict("good", headline, failures + problems, notes)
+    verdict = Verdict("good", headline, failures + problems + cluster_problems, notes)
+    verdict.actions = _list_actions(summary, state, findings, faulty_links)
+    may_be_harmed = bool(problems) or any(item.cause == "slow_worker" for item in findings)
+    if not failures and (faulty_links or any(item.cause != "slow_worker" for item in findings)):
+        verdict.loss_effect, is_harmless = _describe_harm(summary)
+        may_be_harmed |= not is_harmless
     if failures or state in ("failed", "interrupted"):
-        verdict.level = "failed"
-    elif problems or state == "stopped":
-        verdict.level = "warning"
-    if faulty_links or any(finding.cause != "slow_worker" for finding in findings):
-        verdict.loss_effect = None if failures else _describe_harm(summary)
+        verdict.level, verdict.title = "failed", "Failed"
+    elif may_be_harmed:
+        verdict.level, verdict.title = "warning", "Warning: check the model"
+    elif state == "stopped":
+        verdict.level, verdict.title = "warning", "Warning: the job stopped before its end"
+    elif cluster_problems:
+        verdict.level, verdict.title = "warning", "Warning: check the cluster, not the model"
     return verdict
+
+
+def _describe_links(findings: list[BiasFinding], links: list[DegradedLink]) -> list[str]:
+    """A link that has a finding gets one message, with that finding's loss figure."""
+    by_name = {format_link(link.source, link.destination): link for link in links}
+    messages = [
+        f"{finding.format_message()}; {link.describe_excess()}"
+        if (link := by_name.pop(finding.subject, None))
+        else finding.format_message()
+        for finding in findings
+    ]
+    return messages + describe_degraded_links(by_name.values())
+
+
+def _list_actions(
+    summary: JobSummary, state: JobState, findings: list[BiasFinding], links: list[DegradedLink]
+) -> list[str]:
+    actions = list(map(describe_finding_action, findings[:MAX_SEPARATE_LINK_COUNT]))
+    if links and not findings:
+        names = format_names(format_link(link.source, link.destination) for link in links)
+        actions.append(f"Check the links and network interfaces of {names}")
+    if summary.deadline_misses.count and not actions:
+        longest_ms = summary.step_times["all"].maximum
+        actions.append(
+            f"Remove the causes that `ltps verify` names for the deadline misses, or raise "
+            f"sync.step_deadline_ms: the longest step took {longest_ms:.0f} ms"
+        )
+    if state in ("stopped", "interrupted") and summary.saved_step is not None:
+        actions.insert(0, f"Run the same command to resume from step {summary.saved_step}")
+    return actions
+
+
+def _list_delays(summary: JobSummary) -> list[str]:
+    problems, executed_count = [], summary.closed_steps.count
+    if miss_count := summary.deadline_misses.count:
+        problems.append(f"{miss_count} of {executed_count} steps missed the deadline")
+    recomputed_count = count_recomputed_steps(summary)
+    if recomputed_count > MAX_HEALTHY_RECOMPUTED_FRACTION * executed_count:
+        problems.append(f"rollbacks undid {recomputed_count} of {executed_count} executed steps")
+    return problems
 
 
 def _compute_lost_fraction(summary: JobSummary) -> float:
@@ -103,8 +160,6 @@ def _compute_lost_fraction(summary: JobSummary) -> float:
 
 def _list_training_problems(summary: JobSummary) -> list[str]:
     problems = []
-    if miss_count := summary.deadline_misses.count:
-        problems.append(f"{miss_count} of {summary.closed_steps.count} steps missed the deadline")
     discarded = summary.count_discarded_blocks()
     if "non_finite" in discarded:
         problems.append(f"{discarded['non_finite']} gradient blocks were refused as non-finite")
@@ -112,9 +167,6 @@ def _list_training_problems(summary: JobSummary) -> list[str]:
     if lost_fraction > MAX_HEALTHY_DISCARDED_FRACTION:
         problems.append(f"{lost_fraction:.1%} of the gradient was lost and never compensated")
     problems += describe_uneven_data(count_batches(summary), summary.skipped_batch_count)
-    recomputed_count, executed_count = count_recomputed_steps(summary), summary.closed_steps.count
-    if recomputed_count > MAX_HEALTHY_RECOMPUTED_FRACTION * executed_count:
-        problems.append(f"rollbacks undid {recomputed_count} of {executed_count} executed steps")
     if summary.evaluations:
         values = summary.evaluations[max(summary.evaluations)]
         if names := [name for name, value in values.items() if value is None]:
@@ -169,21 +221,21 @@ def _find_missing_training(summary: JobSummary) -> str | None:
     return None
 
 
-def _describe_harm(summary: JobSummary) -> str:
-    """Say what the loss on the named links did to the model."""
+def _describe_harm(summary: JobSummary) -> tuple[str, bool]:
+    """Say what the loss on the named links did to the model, and whether that is nothing."""
     discarded = summary.compute_discarded_fraction()
     accounts = [a for process in summary.processes.values() for _, a in process.accounts.values()]
     if _compute_lost_fraction(summary) > MAX_HARMLESS_DISCARDED_FRACTION:
         return (
             f"The loss may have harmed the model: {discarded:.2%} of the gradient was never "
             "applied. Compare the held-out slices"
-        )
+        ), False
     if any(account.rescaled for account in accounts):
         return (
             "The lost chunks were compensated by rescaling, which keeps each sender's weight but "
             "adds noise to rare rows. Compare the held-out slices"
-        )
+        ), False
     return (
         "The loss did not bias the model: lost chunks were recovered or sent again, and "
         f"{1 - discarded:.2%} of the gradient was applied within the staleness bound"
-    )
+    ), True

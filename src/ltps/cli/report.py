@@ -1,5 +1,6 @@
 """`ltps report`."""
 
+from importlib.util import find_spec
 from pathlib import Path
 from typing import Annotated
 
@@ -7,8 +8,10 @@ import typer
 
 from ltps.analysis.report import JobReport, build_report, read_best_checkpoint
 from ltps.analysis.status import has_live_process
+from ltps.analysis.summary import JobSummary
 from ltps.analysis.summary_file import load_summary
-from ltps.analysis.verification import verify_records
+from ltps.analysis.terminal import truncate_items
+from ltps.analysis.verification import VerificationResult, verify_records
 from ltps.cli.log_commands import JsonOption, OutputDirectoryArgument, print_json, print_line
 from ltps.config.loading import ConfigError
 from ltps.launcher.directories import MODEL_FILE_NAME
@@ -22,6 +25,12 @@ def write_report(
         Path | None, typer.Option(help="The HTML file.", show_default="DIR/report.html")
     ] = None,
     verify: Annotated[bool, typer.Option(help="Include `ltps verify` in the verdict.")] = True,
+    check: Annotated[
+        bool,
+        typer.Option(
+            "--check", help="Exit with 1 unless the job has finished with the verdict `good`."
+        ),
+    ] = False,
 ) -> None:
     """Write a self-contained HTML report with a verdict, or print its figures as JSON."""
     summary = load_summary(output_directory)
@@ -31,7 +40,24 @@ def write_report(
     _add_model_path(report, output_directory.resolve())
     if as_json:
         print_json(report)
-        return
+    else:
+        print_line(f"{report.verdict.level}: {report.verdict.headline}")
+        for problem in truncate_items(report.verdict.problems) if check else ():
+            print_line(f"  {problem}")
+        # A gate must not depend on the optional packages.
+        if not check or output_file or find_spec("plotly"):
+            _write_html(output_directory, output_file, summary, report, verification)
+    if check and (report.verdict.level, report.state) != ("good", "finished"):
+        raise typer.Exit(1)
+
+
+def _write_html(
+    output_directory: Path,
+    output_file: Path | None,
+    summary: JobSummary,
+    report: JobReport,
+    verification: VerificationResult | None,
+) -> None:
     try:
         from ltps.analysis.html_report import render_html
     except ModuleNotFoundError as error:
@@ -39,7 +65,6 @@ def write_report(
     output_file = output_file or output_directory / "report.html"
     page = render_html(output_directory.resolve().name, summary, report, verification)
     output_file.write_text(page, encoding="utf-8")
-    print_line(f"{report.verdict.level}: {report.verdict.headline}")
     print_line(f"wrote {output_file}")
 
 
