@@ -1,10 +1,8 @@
 """Runs one system in the namespace testbed, with every node on a host of its own."""
 
 import contextlib
-import functools
 import os
 import secrets
-import subprocess
 import sys
 import time
 from collections.abc import Callable, Sequence
@@ -21,7 +19,6 @@ from benchmarks.step_times import (
     StepTimes,
     get_time_range,
     read_peer_step_times,
-    read_peer_waits_ms,
     select_step_times,
     select_waits_ms,
     summarize_step_times,
@@ -34,7 +31,6 @@ from ltps.logs.event_log import EventFollower, read_events
 
 _COORDINATOR_PORT = 7000
 _SAMPLE_INTERVAL_S = 2
-_SIZES_FILE_NAME = "sizes.json"
 
 
 class Host(NamedTuple):
@@ -89,18 +85,11 @@ def build_peer_commands(
         [
             *(sys.executable, "-m", "benchmarks.peers", peer, job, "--save-model"),
             f"--hosts-file={hosts_path}",
-            f"--sizes-file={directory / _SIZES_FILE_NAME}",
             f"--host-index={index}",
             f"--output-directory={directory}",
         ]
         for index in range(len(hosts) - 1)
     ]
-
-
-@functools.cache
-def measure_message_sizes(job: str, overrides: tuple[str, ...]) -> bytes:
-    command = (sys.executable, "-m", "benchmarks.peers.message_sizes", job)
-    return subprocess.check_output([*command, *jobs.format_overrides(overrides)])
 
 
 def sample_usage(testbed: Testbed) -> UsageSample:
@@ -177,9 +166,6 @@ def run_system(
         buffer_kb=QUEUE_KB,
     )
     hosts = list_hosts(testbed, config)
-    if system.program == "replay":
-        settings = tuple(item for item in overrides if not item.startswith("job.seed="))
-        (directory / _SIZES_FILE_NAME).write_bytes(measure_message_sizes(job, settings))
     output_directory = directory / hosts[-1].address
     follower = EventFollower(output_directory)
 
@@ -205,17 +191,16 @@ def run_system(
 
     if is_ltps:
         step_times = select_step_times(read_events(output_directory))
-        waits_ms = select_waits_ms(read_events(output_directory))
     else:
-        step_times, waits_ms = read_peer_step_times(directory), read_peer_waits_ms(directory)
+        step_times = read_peer_step_times(directory)
     result = summarize_step_times(step_times) | summarize_usage(samples, step_times)
-    result |= summarize_waits(waits_ms)
     if is_ltps:
+        result |= summarize_waits(select_waits_ms(read_events(output_directory)))
         print(format_critical_path(read_events(output_directory)))
         report = jobs.query_job("report", output_directory)
         result["deadline_misses"] = report["deadline_miss_count"]
         result["retransmit_percent"] = round(100 * report["gradient_retransmit_fraction"], 2)
-    if is_finished and system.program != "replay":
+    if is_finished:
         state = (
             jobs.load_final_state(output_directory) if is_ltps else load_state(directory, config)
         )

@@ -24,7 +24,7 @@ class Condition:
 
 @dataclass(frozen=True)
 class System:
-    program: Literal["ltps", "tcp", "gloo", "replay"]
+    program: Literal["ltps", "tcp", "gloo"]
     arguments: tuple[str, ...] = ()
     congestion_control: str = "cubic"
     is_kernel_tuned: bool = False
@@ -38,18 +38,11 @@ CONDITIONS = {
 }
 
 VARIANTS = {
-    "int8": ("transport.inter_site_encoding=int8",),
-    "bf16": ("transport.inter_site_encoding=bf16",),
+    "fp32": ("transport.encoding=fp32",),
     "direct": ("sync.aggregation=false",),
-    "direct-bf16": ("sync.aggregation=false", "transport.inter_site_encoding=bf16"),
-    "rescale": ("sync.compensation=rescale",),
-    "retransmit": ("sync.retransmission=until_deadline",),
     "no-parity": ("transport.error_correction=false",),
-    "no-deferral": ("sync.defer_rows=false",),
-    "current-rows": ("sync.prefetch_depth=0",),
-    "stale-hot-rows": ("sync.stale_hot_rows=true",),
-    "pipelined": ("sync.pipeline_depth=1",),
-    "no-extrapolation": ("sync.pipeline_depth=1", "sync.extrapolation=false"),
+    "no-private-rows": ("sync.prefetch_depth=1",),
+    "no-prefetch": ("sync.prefetch_depth=0",),
 }
 """The settings for the other side of each trade-off in ltps."""
 
@@ -61,12 +54,8 @@ SYSTEMS = {
     "tcp-synchronous": System(
         "tcp", ("--dense-age=0", "--row-age=2", "--pacing-mbit=12"), "bbr", is_kernel_tuned=True
     ),
-    "tcp-replay": System(
-        "replay",
-        # Two pairs of servers share each 200 Mbit/s link of the reference job.
-        ("--trailer-count=3", "--pacing-mbit=95", "--critical-pacing-mbit=100"),
-        "bbr",
-        is_kernel_tuned=True,
+    "tcp-current": System(
+        "tcp", ("--dense-age=0", "--row-age=0", "--pacing-mbit=12"), "bbr", is_kernel_tuned=True
     ),
     "tcp-default": System("tcp", ("--dense-age=0", "--row-age=0")),
     "gloo": System("gloo"),

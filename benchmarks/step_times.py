@@ -29,14 +29,6 @@ def select_step_times(events: Iterable[dict]) -> StepTimes:
     return list(times_by_worker.values())
 
 
-def read_peer_waits_ms(output_directory: Path) -> list[float]:
-    return [
-        float(line)
-        for path in output_directory.glob("worker-*.waits")
-        for line in path.read_text().split()[WARMUP_STEP_COUNT:]
-    ]
-
-
 def select_waits_ms(events: Iterable[dict]) -> list[float]:
     return [
         event["wait_ms"]

@@ -17,7 +17,7 @@ from pathlib import Path
 
 import torch
 
-from benchmarks.peers import gloo, replay, tcp
+from benchmarks.peers import gloo, tcp
 from benchmarks.peers.ranker import ShardedRanker, save_shard
 from benchmarks.step_times import read_peer_step_times, summarize_step_times
 from benchmarks.testbed import TUNED_TCP_SYSCTLS, run_command
@@ -28,7 +28,7 @@ from ltps.launcher.runtime import configure_allocator
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser("python -m benchmarks.peers", description=__doc__)
-    parser.add_argument("peer", choices=("tcp", "gloo", "replay"))
+    parser.add_argument("peer", choices=("tcp", "gloo"))
     parser.add_argument("job", help="a bundled job")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     parser.add_argument("--hosts-file", type=Path, required=True)
@@ -40,19 +40,6 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--row-age", type=int, default=1, help="tcp: row staleness in steps")
     for name, scope in (("--pacing-mbit", "between sites"), ("--local-pacing-mbit", "in a site")):
         parser.add_argument(name, type=float, default=0, help=f"tcp: per connection {scope}")
-    parser.add_argument("--sizes-file", type=Path, help="replay: from peers.message_sizes")
-    parser.add_argument(
-        "--critical-pacing-mbit",
-        type=float,
-        default=0,
-        help="replay: critical traffic per remote peer; the other rates limit the background",
-    )
-    parser.add_argument(
-        "--stripe-count", type=int, default=1, help="replay: connections per peer and class"
-    )
-    parser.add_argument(
-        "--trailer-count", type=int, default=0, help="replay: small segments after each message"
-    )
     parser.add_argument(
         "--tune-kernel",
         metavar="CONGESTION_CONTROL",
@@ -60,13 +47,6 @@ def parse_arguments() -> argparse.Namespace:
         "they are not restored",
     )
     return parser.parse_args()
-
-
-def record_waits(waits_s: Iterator[float], path: Path) -> Iterator[float]:
-    with path.open("w", buffering=1) as file:
-        for wait_s in waits_s:
-            print(1000 * wait_s, file=file)
-            yield wait_s
 
 
 def record_steps(steps: Iterator[object], path: Path) -> None:
@@ -88,16 +68,6 @@ def run_process(
         rendezvous_url = f"tcp://{cluster.workers[0].address}:{arguments.port}"
         record_steps(gloo.run_worker(ranker, table, rendezvous_url, index), steps_path)
         parameters = ranker.dense[index], table.values
-    elif arguments.peer == "replay":
-        sizes = replay.load_sizes(arguments.sizes_file)
-        options = replay.ReplayOptions(
-            arguments.critical_pacing_mbit, arguments.stripe_count, arguments.trailer_count
-        )
-        if role == "worker":
-            waits_s = replay.run_worker(ranker, cluster, sizes, options, index)
-            record_steps(record_waits(waits_s, steps_path.with_suffix(".waits")), steps_path)
-        else:
-            replay.run_server(cluster, sizes, options, index, config.job.step_count)
     elif role == "worker":
         record_steps(tcp.run_worker(ranker, cluster, index), steps_path)
     else:

@@ -14,8 +14,8 @@ from numba import njit
 from torch.nn.functional import embedding_bag, pad
 from torch.nn.utils import parameters_to_vector, vector_to_parameters
 
+from benchmarks.peers.lookahead import Lookahead, RowLookahead
 from ltps.config.schema import JobConfig
-from ltps.exchange.lookahead import Lookahead, RowLookahead
 from ltps.tensors.initializers import generate_rows
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import GroupSpec, ModelSpec, OptimizerKind, ParameterSpec
@@ -144,7 +144,7 @@ class ShardedRanker:
 
 
 class TowerLookahead:
-    """The correction that ltps workers apply to a tower that is one step old."""
+    """The correction of a tower that is one step old."""
 
     def __init__(self, ranker: ShardedRanker) -> None:
         self._ranker = ranker
@@ -162,7 +162,7 @@ class TowerLookahead:
 
 
 class TableLookahead:
-    """The correction that ltps workers apply to rows that are `row_age` steps old."""
+    """The correction of rows that are `row_age` steps old."""
 
     def __init__(self, ranker: ShardedRanker, row_age: int) -> None:
         self._row_age = row_age

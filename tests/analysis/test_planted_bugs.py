@@ -15,7 +15,7 @@ from ltps.exchange import gradient_receiver as receiver
 from ltps.exchange import gradient_sender as sender
 from ltps.exchange import inbox
 from ltps.exchange.chunk_collector import ChunkCollector
-from ltps.exchange.chunks import OLDEST_STEP
+from ltps.exchange.chunks import ORIGIN_STEP
 from ltps.exchange.worker_exchange import WorkerExchange
 from ltps.link.transport.faults_file import FaultRule
 from ltps.server import restore
@@ -75,7 +75,7 @@ def accept_duplicate_chunks(monkeypatch):
 def accept_stale_chunks(monkeypatch):
     read_field = inbox.read_field
     monkeypatch.setattr(
-        inbox, "read_field", lambda batch, key: read_field(batch, key) + 999 * (key == OLDEST_STEP)
+        inbox, "read_field", lambda batch, key: read_field(batch, key) + 999 * (key == ORIGIN_STEP)
     )
 
 
@@ -92,11 +92,9 @@ def carry_accepted_chunks_forward(monkeypatch):
 
 
 def compute_without_waiting_for_parameters(monkeypatch):
-    prepare_step = WorkerExchange.prepare_step
+    can_start_step = WorkerExchange.can_start_step
     monkeypatch.setattr(
-        WorkerExchange,
-        "prepare_step",
-        lambda self, now: now if self.step else prepare_step(self, now),
+        WorkerExchange, "can_start_step", lambda self: self.step or can_start_step(self)
     )
 
 
@@ -119,7 +117,9 @@ def close_a_step_late(monkeypatch):
 
 
 def drop_the_residual(monkeypatch):
-    monkeypatch.setattr(sender.GradientSender, "_compensate_chunks", lambda *arguments: None)
+    monkeypatch.setattr(
+        sender.GradientSender, "_take_residual", lambda self, step: self._residual.clear() or []
+    )
 
 
 def acknowledge_one_replica(monkeypatch):
@@ -219,8 +219,10 @@ def test_checker_fails_if_shards_ignore_what_aggregators_discard(monkeypatch):
 
     add_marker = inbox.Inbox.add_marker
 
-    def add_marker_without_discards(self, source, marker, now):
-        add_marker(self, source, msgspec.structs.replace(marker, discarded_fraction=0.0), now)
+    def add_marker_without_discards(self, source, marker, *arguments):
+        add_marker(
+            self, source, msgspec.structs.replace(marker, discarded_fraction=0.0), *arguments
+        )
 
     monkeypatch.setattr(inbox.Inbox, "add_marker", add_marker_without_discards)
     assert "no delay was logged" in run_scenario(scenario).verification.promises[4].violations[0]

@@ -44,7 +44,7 @@ def test_logged_amount_equals_the_increments_that_each_checkpoint_lacks(monkeypa
 
     monkeypatch.setattr(CountingWorkload, "compute_gradient", compute_row_counters)
     monkeypatch.setattr(CounterOracle, "_check_increment", record_increment)
-    settings = {"job.step_count": CELL_REUSE_PERIOD, "sync.extrapolation": False}
+    settings = {"job.step_count": CELL_REUSE_PERIOD}
     result = run_job(settings | {"cluster.sites": ["a"]}, [], straggler_probability=0.1)
     carried_counts = summarize_records(result.records).restore_discards.carried_counts
     steps = [record["step"] for record in result.get_records("checkpoint_saved")]

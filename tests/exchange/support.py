@@ -5,7 +5,7 @@ import numpy as np
 
 from ltps.config.schema import ClusterSection, JobConfig, JobSection
 from ltps.exchange.assignment import Assignment
-from ltps.exchange.chunks import add_values, read_keys
+from ltps.exchange.chunks import NO_SCALES, add_values, read_keys
 from ltps.exchange.context import DataContext
 from ltps.link.interfaces import NodeContext, Peer
 from ltps.tensors.layout import Layout
@@ -34,5 +34,5 @@ def decode_chunks(context, chunks):
     """Return the stripes, ids and values of the blocks."""
     stripes, ids = read_keys(chunks.payloads, context.stripes.widths, 0)
     values = np.zeros((len(ids), 64), np.float32)
-    add_values(chunks.payloads, context.stripes.widths, 1.0, values, np.arange(len(ids)))
+    add_values(chunks.payloads, context.stripes.widths, 0, NO_SCALES, values, np.arange(len(ids)))
     return stripes, ids, values

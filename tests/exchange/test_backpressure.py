@@ -9,7 +9,7 @@ from ltps.simulation.workload import WorkloadOptions
 SENDERS = [("worker:1", "worker:1"), ("relay:2", "worker:2")]
 
 
-def run_with_slow_uplink(monkeypatch, sender, worker, has_cold_rows):
+def run_with_slow_uplink(monkeypatch, sender, worker, has_private_rows):
     """Return the result, and the accounts of `sender`."""
     add_peer, has_relays = Endpoint.add_peer, sender != worker
 
@@ -26,7 +26,7 @@ def run_with_slow_uplink(monkeypatch, sender, worker, has_cold_rows):
         "cluster.sites": ["a"],
         "sync.step_deadline_ms": 80,
         "sync.loss_limit": 0.4,
-        "sync.stale_hot_rows": has_cold_rows,
+        "sync.prefetch_depth": 2 if has_private_rows else 0,
     }
     workload = WorkloadOptions(compute_s=0.05, counter_rows_per_step=300)
     config, host_count = create_config(settings), 4 if has_relays else 1
@@ -36,8 +36,8 @@ def run_with_slow_uplink(monkeypatch, sender, worker, has_cold_rows):
 
 
 @pytest.mark.parametrize(("sender", "worker"), SENDERS)
-def test_cold_messages_that_miss_their_stage_are_accepted(monkeypatch, sender, worker):
-    result, accounts = run_with_slow_uplink(monkeypatch, sender, worker, has_cold_rows=True)
+def test_private_messages_that_miss_their_stage_are_accepted(monkeypatch, sender, worker):
+    result, accounts = run_with_slow_uplink(monkeypatch, sender, worker, has_private_rows=True)
     assert [text for text in result.violations if "deadline" not in text] == []
     groups = [group for record in result.get_records("step_closed") for group in record["messages"]]
     assert any(group.get("is_cold") and group["accepted_chunk_count"] for group in groups)
@@ -46,7 +46,7 @@ def test_cold_messages_that_miss_their_stage_are_accepted(monkeypatch, sender, w
 
 @pytest.mark.parametrize(("sender", "worker"), SENDERS)
 def test_slow_uplink_skips_steps_instead_of_queueing_stale_gradients(monkeypatch, sender, worker):
-    result, accounts = run_with_slow_uplink(monkeypatch, sender, worker, has_cold_rows=False)
+    result, accounts = run_with_slow_uplink(monkeypatch, sender, worker, has_private_rows=False)
     # The oracle does not know of the rate limit; `ltps verify` must find the cause in the logs.
     assert [text for text in result.violations if "missed the deadline" not in text] == []
     assert 30 < sum(record["node"] == worker for record in result.get_records("worker_step")) < 90

@@ -9,12 +9,12 @@ from ltps.exchange.chunk_writer import Bucket, ChunkWriter
 from ltps.exchange.chunks import ChunkKind, MessageKey, concatenate_chunks
 from ltps.exchange.stripes import ANY_ID
 from ltps.link.interfaces import ChunkBatch
-from ltps.tensors.codec import ADAPTIVE, BF16, FP32, INT4, INT6, INT8, INT16, ZERO, find_finite_rows
+from ltps.tensors.codec import BF16, E4M1, E4M3, FP32, INT8, INT12, INT16, find_finite_rows
 from tests.exchange.support import GENERATION, create_context, decode_chunks
 
 
 def encode_rows(context, ids, values, encoding, seed=0, kind=ChunkKind.GRADIENT):
-    writer = ChunkWriter(context, kind, [Bucket(300, 100_000, 0, 7, encoding, encoding)], seed)
+    writer = ChunkWriter(context, kind, encoding, [Bucket(300, 100_000, 0, 7)], seed)
     writer.add_blocks(np.ones_like(ids), ids, np.zeros_like(ids), values, np.arange(len(ids)))
     return writer.build_messages()[0]
 
@@ -31,7 +31,7 @@ def round_values(values, encoding, seed=0):
     ids=st.lists(st.integers(0, 300) | st.integers(-(2**63), 2**63 - 1), min_size=1, max_size=200),
     width=st.integers(1, 64),
     chunk_size=st.integers(400, 9000),
-    encoding=st.sampled_from([FP32, BF16, INT16, INT8, INT6, INT4]),
+    encoding=st.sampled_from([FP32, BF16, INT16, INT12, INT8, E4M3]),
 )
 def test_chunks_round_trip_with_any_int64_ids(ids, width, chunk_size, encoding):
     context, ids = create_context(width=width, chunk_size=chunk_size), np.array(ids, np.int64)
@@ -42,9 +42,11 @@ def test_chunks_round_trip_with_any_int64_ids(ids, width, chunk_size, encoding):
     assert key == MessageKey(ChunkKind.GRADIENT, GENERATION, 300, 100_000)
     assert chunks.lengths.max() <= chunk_size
     assert np.array_equal(decoded_ids, ids)
-    if divisor := {INT16: 64_000, INT8: 251, INT6: 61, INT4: 13.8}.get(encoding):
+    if divisor := {INT16: 64_000, INT12: 4050, INT8: 251}.get(encoding):
         limits = abs(values).max(axis=1, keepdims=True) / divisor
         assert (abs(decoded[:, :width] - values) <= limits).all()
+    elif encoding == E4M3:
+        assert (abs(decoded[:, :width] - values) <= abs(values) / 8).all()
     else:
         dtype = torch.float32 if encoding == FP32 else torch.bfloat16
         assert np.array_equal(
@@ -70,10 +72,10 @@ def test_parser_passes_only_chunks_that_are_safe_to_decode():
 
 
 @pytest.mark.parametrize("row_id", [-1, 5000, 2**40, -(2**63)])
-@pytest.mark.parametrize("kind", list(ChunkKind))
+@pytest.mark.parametrize("kind", sorted(set(ChunkKind) - {ChunkKind.MESSAGE}))
 def test_parser_drops_an_id_outside_its_table(kind, row_id):
     context, values = create_context(), np.ones((2, 8), np.float32)
-    chunks = encode_rows(context, np.array([3, row_id]), values, ZERO, kind=kind)
+    chunks = encode_rows(context, np.array([3, row_id]), 0 * values, E4M3, kind=kind)
     assert list(context.split_runs(chunks)) == []
 
 
@@ -88,28 +90,42 @@ def test_collector_keeps_one_copy_and_counts_first_transmissions():
     assert len(decode_chunks(context, concatenate_chunks(collector.batches))[1]) == 25
 
 
-@pytest.mark.parametrize(("encoding", "width"), [(INT4, 5), (INT6, 4)])
-def test_stochastic_rounding_is_unbiased_and_keeps_the_largest_value(encoding, width):
-    values = np.tile(np.float32([1.003, 0.01, -0.05, 0.3, 0][:width]), (20_000, 1))
-    decoded = round_values(values, encoding, seed=12345)
-    assert decoded.mean(axis=0, dtype=np.float64) == pytest.approx(values[0], abs=3e-4)
-    assert abs(decoded[:, 0] - 1.003).max() < 2**-7
+@pytest.mark.parametrize("width", [5, 64])
+def test_stochastic_rounding_is_unbiased(width):
+    values = np.tile(np.resize(np.float32([1.003, 0.01, -0.05, 1.99, 0]), width), (20_000, 1))
+    decoded = round_values(values, E4M3, seed=12345)
+    assert decoded.mean(axis=0, dtype=np.float64) == pytest.approx(values[0], rel=3e-4)
 
 
-@pytest.mark.parametrize("encoding", [INT4 | ADAPTIVE, INT6, INT8 | ADAPTIVE])
 @pytest.mark.parametrize("width", [4, 16, 64])
-def test_dominant_column_does_not_erase_the_others(encoding, width):
-    values = np.random.default_rng(0).uniform(0.5, 1, (100, width)).astype(np.float32)
-    values[:, 0] = 100
-    assert abs(round_values(values, encoding) - values).max() < 0.002
+@pytest.mark.parametrize("decade_count", [2, 4, 5, 30])
+def test_relative_error_of_a_gradient_does_not_depend_on_its_neighbors(width, decade_count):
+    generator = np.random.default_rng(0)
+    values = 10 ** generator.uniform(-decade_count / 2, decade_count / 2, (2000, width))
+    values = (values * generator.integers(-1, 2, values.shape)).astype(np.float32)
+    assert (abs(round_values(values, E4M3, seed=99) - values) <= abs(values) / 8).all()
 
 
-def test_adaptive_encoding_spends_no_bits_on_normal_or_sparse_blocks():
+def test_delta_has_a_relative_error_of_a_fifth_within_its_range():
+    generator = np.random.default_rng(0)
+    values = (2 ** generator.uniform(-20, 0, (2000, 64)) * generator.choice([-1, 1], 64)).astype(
+        "f4"
+    )
+    limits = np.maximum(abs(values) / 5, abs(values).max(axis=1, keepdims=True) * 2**-14)
+    assert (abs(round_values(values, E4M1) - values) <= limits).all()
+
+
+def test_normal_and_sparse_gradients_take_about_one_byte_per_value():
     context, ids = create_context(width=64), np.arange(1000)
     values = np.random.default_rng(0).standard_normal((1000, 64), np.float32)
     values[::2, 16:] = 0
-    sizes = [encode_rows(context, ids, values, INT4 | flag).lengths.sum() for flag in (0, ADAPTIVE)]
-    assert sizes[1] < 1.02 * sizes[0]
+    assert encode_rows(context, ids, values, E4M3).lengths.sum() < 1.1 * values.size
+
+
+@pytest.mark.parametrize("encoding", [E4M1, E4M3, INT8, INT12, INT16, BF16])
+def test_non_finite_values_survive_every_encoding(encoding):
+    values = np.float32([[np.nan, 1, 0, 0], [0, -np.inf, 3e38, 2]])
+    assert np.array_equal(round_values(values, encoding), values, equal_nan=True)
 
 
 def test_values_that_would_overflow_an_optimizer_are_not_finite():

@@ -27,7 +27,6 @@ SETTINGS = {
     "cluster.shard_count": 9,
     "cluster.server_count": 4,
     "cluster.sites": ["a", "b"],
-    "sync.min_hot_row_count": 0,
 }
 
 

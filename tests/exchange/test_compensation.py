@@ -30,7 +30,7 @@ with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), lr=0.1)) as t
 
 @pytest.mark.parametrize("aggregation", [False, True])
 @pytest.mark.parametrize("loss_limit", [0.125, 0.5])
-def test_each_row_is_counted_once_or_logged_as_discarded(jobs, aggregation, loss_limit):
+def test_each_row_is_counted_once(jobs, aggregation, loss_limit):
     settings = {
         "job.step_count": 150,
         "cluster.worker_count": 6,
@@ -48,31 +48,20 @@ def test_each_row_is_counted_once_or_logged_as_discarded(jobs, aggregation, loss
     weight = job.load_model()["weight"]
     counts = weight[:, 0].round()
     assert abs(weight - counts[:, None]).max() < 1e-3
-    assert set(counts.tolist()) <= {0, 1}
-    discards = job.read_events("gradient_discarded")
-    discarded_rows = sorted(row for event in discards for row in event["rows"]["weight"])
-    assert np.flatnonzero(counts == 0).tolist() == discarded_rows
-    print(f"counted fraction: {counts.mean():.5f}")
-    if loss_limit == 0.125:
-        assert counts.mean() >= 0.99
-    else:
-        assert discarded_rows
+    assert set(counts.tolist()) == {1}
+    assert job.read_events("gradient_discarded") == []
     closed_steps = job.read_events("step_closed")
     assert sum(site["missing"] for event in closed_steps for site in event["sites"]) > 0
     job.verify_logs()
 
 
-@pytest.mark.parametrize(
-    ("compensation", "is_unbiased"), [("residual", True), ("rescale", True), ("none", False)]
-)
-def test_drops_on_one_worker_move_the_optimum_only_without_compensation(
-    jobs, compensation, is_unbiased
-):
+@pytest.mark.parametrize("staleness_bound", [4, 0])
+def test_drops_on_one_worker_do_not_move_the_optimum(jobs, staleness_bound):
     settings = {
         "job.step_count": 200,
         "cluster.worker_count": 3,
         "cluster.shard_count": 1,
-        "sync.compensation": compensation,
+        "sync.staleness_bound": staleness_bound,
         "transport.error_correction": False,
     }
     job = jobs.run_job(
@@ -80,4 +69,4 @@ def test_drops_on_one_worker_move_the_optimum_only_without_compensation(
     )
     means = [event["values"]["mean"] for event in job.read_events("metrics") if event["step"] >= 50]
     print(f"mean parameter: {np.mean(means):.4f}")
-    assert (abs(np.mean(means)) < 0.09) == is_unbiased
+    assert abs(np.mean(means)) < 0.03  # Dropping the lost chunks would give less than -0.09.

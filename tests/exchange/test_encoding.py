@@ -1,27 +1,29 @@
-"""Error feedback, dense deltas and the choice of hot rows."""
+"""Gradients, dense deltas, the precision of rows, and messages that travel as chunks."""
 
 import numpy as np
 import pytest
 
-from ltps.config.schema import SyncSection
+from ltps.exchange.chunked_messages import SERIAL_COUNT, MessageAssembler, split_message
 from ltps.exchange.chunks import concatenate_chunks
 from ltps.exchange.dense_copy import DenseCopy
 from ltps.exchange.gradient_encoder import GradientEncoder
-from ltps.exchange.hot_rows import HotRowDetector
+from ltps.exchange.row_keys import decode_keys, encode_keys
+from ltps.exchange.row_precision import RowPrecision
 from ltps.exchange.step_sum import StepSum
 from ltps.exchange.worker_gradient import Gradient
+from ltps.tensors.shard_state import ShardState
 from tests.exchange.support import create_context, decode_chunks
 
 
-def test_rounding_errors_of_dense_gradients_do_not_accumulate():
+def test_rounding_errors_of_a_constant_dense_gradient_average_out():
     context, generator = create_context(dense_row_count=50, shard_count=3), np.random.default_rng(0)
-    encoder, total = GradientEncoder(context, [0, 1, 2]), StepSum(context, 0, "shard", None)
+    encoder, total = GradientEncoder(context, [0, 1, 2]), StepSum(context, 0, "shard")
     gradient = Gradient(np.arange(50), generator.uniform(-1, 1, (50, 64)).astype(np.float32), {})
-    for _ in range(200):
-        for chunks in encoder.encode_gradient(gradient, 0, HotRowDetector(SyncSection())).critical:
+    for _ in range(1000):
+        for chunks in encoder.encode_gradient(gradient, 0, None).critical:
             total.add_batch(chunks)
-    errors = total.critical.values[:50] - 200 * gradient.dense_values[total.critical.ids]
-    assert abs(errors).max() < 0.08
+    expected = 1000 * gradient.dense_values[total.blocks.ids]
+    assert total.blocks.values[:50] == pytest.approx(expected, rel=0.01)
 
 
 @pytest.mark.parametrize("width", [1, 64, 65, 200])
@@ -30,15 +32,15 @@ def test_rows_of_any_width_reach_their_shards(width):
     values = np.random.default_rng(0).standard_normal((len(ids), width), np.float32)
     gradient = Gradient(ids[:0], np.empty((0, 64), np.float32), {"table": (ids, values)})
     encoder, received = GradientEncoder(context, [0, 1, 2, 3]), np.zeros_like(values)
-    encoded = encoder.encode_gradient(gradient, 0, HotRowDetector(SyncSection()))
+    encoded = encoder.encode_gradient(gradient, 0, lambda table, ids: ids < 0)
     for shard, chunks in enumerate(encoded.critical):
         total = StepSum(context, 0, "shard", None)
         total.add_batch(chunks)
-        positions = np.arange(total.critical.count)
-        row_ids, rows = context.stripes.join_blocks(1, total.critical, positions)
+        positions = np.arange(total.blocks.count)
+        row_ids, rows = context.stripes.join_blocks(1, total.blocks, positions)
         assert (context.layout.locate_rows(row_ids)[0] == shard).all()
         received[row_ids // 7] += rows
-    assert abs(received - values).max() < 0.02
+    assert (abs(received - values) <= abs(values) / 8).all()
 
 
 def test_copies_are_bit_identical_with_duplicates_reordering_and_a_late_subscriber():
@@ -57,40 +59,48 @@ def test_copies_are_bit_identical_with_duplicates_reordering_and_a_late_subscrib
             copy.add_chunks(key, run)
         assert copy.versions == {0: 29}
         assert copy.values.tobytes() == shard.values.tobytes()
-    assert abs(shard.values - values).max() < 2e-5
+    assert abs(shard.values - values).max() < 4e-5
     assert len(decode_chunks(context, early_batches[-1])[1]) == 300
-    assert early_batches[-1].lengths.sum() < 0.6 * values.size
+    assert early_batches[-1].lengths.sum() < 0.85 * values.size
 
 
-def classify_rows(draw_ids, step_count):
-    detector, generator = HotRowDetector(SyncSection()), np.random.default_rng(0)
-    for _ in range(step_count):
-        ids = np.unique(draw_ids(generator))
-        detector.record_rows(1, ids, is_first=True)
-        is_hot = detector.find_hot_rows(1, ids)
-        detector.start_step()
-    return ids, is_hot
+@pytest.mark.parametrize("first_serial", [0, SERIAL_COUNT - 3])
+def test_chunked_messages_arrive_once_despite_duplicates_and_reordering(first_serial):
+    context, generator = create_context(chunk_size=100), np.random.default_rng(0)
+    messages = [bytearray(generator.bytes(size)) for size in (1, 79, 80, 158, 5000, 3)]
+    batches = [
+        split_message(data, context.generation, serial, 100)
+        for serial, data in enumerate(messages, first_serial)
+    ]
+    chunks, assembler, received = concatenate_chunks(3 * batches), MessageAssembler(100), []
+    assembler._first_serials[b"peer"] = first_serial
+    for key, run in context.split_runs(chunks[generator.permutation(len(chunks))]):
+        if (data := assembler.add_chunks(b"peer", key.message_id, run)) is not None:
+            received.append(data.tobytes())
+    assert sorted(received) == sorted(messages)
+    assert not assembler._messages
 
 
-@pytest.mark.parametrize("step_count", [8, 70, 200])
-def test_only_the_frequent_rows_of_a_skewed_table_are_hot(step_count):
-    ids, is_hot = classify_rows(lambda rng: (1e6 ** rng.random(20_000)).astype(int), step_count)
-    assert is_hot[ids < 500].all()
-    assert is_hot[ids > 50_000].mean() < 0.01
-    assert is_hot.mean() < 0.35
+@pytest.mark.parametrize("key", [(-1, 1), (5000, 1), (-(2**63), 1), (2**63 - 1, 1), (0, 0), (0, 2)])
+def test_request_with_a_key_outside_the_tables_is_empty(key):
+    stripes, keys = create_context().stripes, np.array([(4999, 1), (0, 1), key])
+    assert np.array_equal(decode_keys(encode_keys(keys, np.arange(2)).data, stripes), keys[:2].T)
+    assert not len(decode_keys(encode_keys(keys, np.arange(3)).data, stripes)[0])
 
 
-@pytest.mark.parametrize("step_count", [8, 70, 200])
-@pytest.mark.parametrize(
-    "draw_ids",
-    [
-        lambda rng: rng.integers(8000, size=8000),
-        lambda rng: rng.integers(100_000, size=8000),
-        lambda rng: rng.integers(2**62, size=8000),
-        lambda rng: np.append(rng.integers(100_000, size=8000), 0),
-        lambda rng: (1e6 ** rng.random(1000)).astype(int),
-    ],
-    ids=["uniform", "sparse_uniform", "all_rare", "padding_id", "few_rows"],
-)
-def test_a_table_without_a_long_tail_is_hot(draw_ids, step_count):
-    assert classify_rows(draw_ids, step_count)[1].mean() > 0.93
+def test_precision_of_rows_follows_the_smallest_column_of_the_typical_row():
+    context = create_context(width=8)
+    state, ids = ShardState(context.layout, 0), np.arange(32)
+    precision, update = RowPrecision(context.stripes, state), np.ones((32, 8), np.float32)
+    update[:10], update[:, 3] = 1000, 0.01
+
+    def apply_update(scale):
+        precision.sample_rows({1: (ids, update)})
+        state.parameters[1][ids] = state.parameters[1][ids] * (scale == 1) + scale * update
+        precision.measure_updates()
+        return precision.max_errors[1]
+
+    assert precision.max_errors[1] == 0
+    assert [apply_update(1) for _ in range(50)][-1] == pytest.approx(0.0025, rel=0.01)
+    state.parameters[1][:] = 0
+    assert apply_update(1e-3) == pytest.approx(2 * 0.0025e-3, rel=0.01)

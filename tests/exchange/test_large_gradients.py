@@ -9,7 +9,6 @@ import safetensors.numpy
 from ltps.exchange import gradient_encoder
 from ltps.exchange.chunks import MessageKey, create_empty_chunk
 from ltps.exchange.gradient_sender import GradientSender
-from ltps.exchange.hot_rows import HotRowDetector
 from ltps.exchange.messages import EndMarker
 from ltps.exchange.worker_gradient import Gradient
 from ltps.logs.exchange_events import GradientAccount
@@ -64,13 +63,13 @@ def test_the_only_end_marker_follows_the_last_slice():
     assert [call.args[1].chunk_count for call in outbox.add_message.call_args_list] == [2]
 
 
-def test_values_below_the_precision_of_the_error_feedback_add_up():
+def test_small_values_beside_large_ones_add_up():
     context, values = create_context(dense_row_count=50), np.ones((50, 64), np.float32)
     encoder, total = gradient_encoder.GradientEncoder(context, [0]), 0.0
     values[:, :16] = 5e-5
     gradient = Gradient(np.arange(0), values[:0], {}, [(0, values)])
     for _ in range(2860):
-        encoded = encoder.encode_gradient(gradient, 0, HotRowDetector(context.config.sync))
+        encoded = encoder.encode_gradient(gradient, 0, None)
         total += decode_chunks(context, encoded.critical[0])[2][:, :16].mean()
     assert total == pytest.approx(2860 * 5e-5, rel=0.02)
 

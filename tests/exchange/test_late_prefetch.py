@@ -7,17 +7,15 @@ from ltps.worker.node import WorkerNode
 
 
 @pytest.mark.parametrize("is_before_push", [True, False])
-def test_late_prefetch_does_not_wait_for_its_own_cold_gradient(monkeypatch, is_before_push):
+def test_late_prefetch_does_not_wait_for_its_own_private_gradient(monkeypatch, is_before_push):
     prefetch_rows, push_gradient = WorkerNode.prefetch_rows, WorkerNode.push_gradient
     held_prefetches, released_steps = {}, []
 
-    def hold_prefetch(node, step, table, ids, is_current=False):
-        if is_current:
-            return prefetch_rows(node, step, table, ids, is_current)
-        held_prefetches[node] = step, table, ids
+    def hold_prefetch(node, *arguments):
+        held_prefetches.setdefault(node, []).append(arguments)
 
     def release_prefetch(node):
-        if arguments := held_prefetches.pop(node, None):
+        for arguments in held_prefetches.pop(node, ()):
             released_steps.append(arguments[0])
             prefetch_rows(node, *arguments)
 
@@ -29,7 +27,7 @@ def test_late_prefetch_does_not_wait_for_its_own_cold_gradient(monkeypatch, is_b
 
     monkeypatch.setattr(WorkerNode, "prefetch_rows", hold_prefetch)
     monkeypatch.setattr(WorkerNode, "push_gradient", push_with_prefetch)
-    config = create_config({"job.step_count": 12, "sync.min_hot_row_count": 0})
+    config = create_config({"job.step_count": 12})
     result = run_scenario(Scenario(config=config))
     assert result.violations == []
     assert max(released_steps) == 11

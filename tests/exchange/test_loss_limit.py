@@ -5,6 +5,7 @@ from ltps.exchange.inbox import IncomingMessage, Sender
 from ltps.exchange.loss_limit import enforce_loss_limit, measure_site
 from ltps.exchange.messages import EndMarker
 from ltps.link.interfaces import Peer
+from tests.exchange.support import create_context
 
 
 def create_relay(step, chunk_counts, worker_count):
@@ -39,4 +40,7 @@ def test_residuals_alone_do_not_close_a_step_without_the_sites_workers(worker_co
     present = create_relay(5, [8], worker_count)
     present.messages[5].collector.chunk_count = 8
     status = measure_site("a", [present, create_relay(4, [], 2)], 5)
-    assert enforce_loss_limit(status, SyncSection(loss_limit=0.6), None) == expected
+    assert (
+        enforce_loss_limit(status, SyncSection(loss_limit=0.6), create_context().assignment, None)
+        == expected
+    )

@@ -9,7 +9,7 @@ from ltps.link.interfaces import ChunkBatch, Priority
 def test_callbacks_run_once_if_a_large_batch_is_queued_twice():
     network, on_sent, count = Mock(), Mock(), MAX_COPIED_CHUNK_COUNT + 1
     network.send_chunks.side_effect = lambda *_, on_sent, **options: on_sent and on_sent()
-    outbox = Outbox(network, 1, uses_parity=False)
+    outbox = Outbox(network, 1, 1400, uses_parity=False)
     chunks = ChunkBatch(np.zeros((count, 32), np.uint8), np.full(count, 32, np.int32))
     for _ in range(2):
         outbox.add_chunks(b"peer", chunks, Priority.PARAMETERS, on_sent=on_sent)

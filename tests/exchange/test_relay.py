@@ -7,7 +7,7 @@ import pytest
 
 from tests.support.jobs import wait_until
 
-# Every batch adds 1 to 20 rows of its own, to 4 hot rows, and to its own dense value.
+# Every batch adds 1 to 20 rows of its own, to 4 shared rows, and to its own dense value.
 COUNTING_SCRIPT = """
 import sys, time, torch, ltps.torch
 
@@ -34,7 +34,6 @@ SETTINGS = {
     "cluster.worker_count": 6,
     "cluster.shard_count": 3,
     "cluster.sites": ["a", "b"],
-    "sync.min_hot_row_count": 0,
     "transport.host_relay": True,
 }
 FAULTS = [{"drop": 0.1, "duplicate": 0.05, "reorder": 0.05}]

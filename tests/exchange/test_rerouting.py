@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import numpy as np
 
 from ltps.exchange.chunk_writer import Bucket, ChunkWriter
-from ltps.exchange.chunks import COLD, ChunkKind
+from ltps.exchange.chunks import ChunkKind
 from ltps.exchange.dense_copy import DenseCopy
 from ltps.exchange.gradient_sender import GradientSender
 from ltps.exchange.messages import Bundle, EndMarker, Receipt, Subscribe
@@ -26,10 +26,8 @@ class Connection:
         self.sender = GradientSender(context, 0, GradientAccount())
         self.sender.connect_receiver(self.peer_id)
 
-    def encode_row(self, row, step, flags=0):
-        writer = ChunkWriter(
-            self.context, ChunkKind.GRADIENT, [Bucket(0, 0, flags, step, FP32, FP32)]
-        )
+    def encode_row(self, row, step):
+        writer = ChunkWriter(self.context, ChunkKind.GRADIENT, FP32, [Bucket(0, 0, 0, step)])
         stripes, ids = self.context.stripes.list_keys(1, np.array([row]))
         writer.add_blocks(stripes, ids, 0 * ids, np.ones((1, 8), np.float32), 0 * ids)
         return writer.build_messages()[0]
@@ -63,7 +61,7 @@ class Connection:
             service.handle_request(self.peer_id, marker, 0.0)
         closed = service.receiver.poll(1.0)
         assert closed, f"step {step} did not close"
-        table = closed.gradient.critical
+        table = closed.gradient.blocks
         return dict(zip(table.ids.tolist(), table.values[:, 0].tolist(), strict=False))
 
 
@@ -118,10 +116,10 @@ def test_oldest_pending_step_covers_late_receipts_and_the_residual():
     assert sender.find_oldest_pending_step(13) == 12 - bound
 
 
-def test_late_workers_cold_rows_stay_in_their_step_after_an_early_cold_message():
+def test_late_workers_private_rows_stay_in_their_step_after_an_early_private_message():
     connection = Connection()
-    sender, marker = connection.sender, EndMarker(0, 0, has_cold_message=True)
+    sender, marker = connection.sender, EndMarker(0, 0, has_private_message=True)
     sender.queue_message(marker, [connection.encode_row(10, 0)])
-    sender.queue_message(EndMarker(0, 0, is_cold=True), [connection.encode_row(11, 0, COLD)])
-    sender.amend_message(marker, [connection.encode_row(12, 0, COLD)])
+    sender.queue_message(EndMarker(0, 0, is_private=True), [connection.encode_row(11, 0)])
+    sender.amend_message(marker, [connection.encode_row(12, 0)])
     assert connection.close_step(0, []) == {10: 1, 12: 1}

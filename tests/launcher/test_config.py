@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from ltps.config.loading import ConfigError, load_config
+from ltps.config.removed_keys import UPGRADE_STEPS
 from ltps.config.schema import JobConfig, parse_stop_time
 from tests.support.jobs import run_ltps
 
@@ -77,10 +78,12 @@ def test_invalid_value_names_the_key_in_one_line(job_file, override):
     assert "\n" not in str(raised.value)
 
 
-@pytest.mark.parametrize("override", ["sync.pipeline_depth=1", "sync.compensation=residual"])
-def test_rejects_options_that_contradict_synchronous_training(job_file, override):
-    with pytest.raises(ConfigError, match="staleness_bound"):
-        load_config(job_file, ["sync.staleness_bound=0", override])
+@pytest.mark.parametrize(
+    "override", [*map("{}=1".format, UPGRADE_STEPS), "transport.encoding=int8"]
+)
+def test_removed_setting_names_the_upgrade_step(job_file, override):
+    with pytest.raises(ConfigError, match=override.partition("=")[0] + ".* removed: delete"):
+        load_config(job_file, [override])
 
 
 def test_override_path_is_relative_to_the_working_directory(job_file, tmp_path, monkeypatch):

@@ -20,7 +20,7 @@ from tests.promises.same_data import check_batches
 class PromiseChecker:
     def __init__(self, directory: Path, claims: Claims) -> None:
         self.claims, cluster = claims, claims.config["cluster"]
-        self.sync = sync = SyncSection(**claims.config["sync"])
+        self.sync = SyncSection(**claims.config["sync"])
         step_count, worker_count = claims.config["job"]["step_count"], cluster["worker_count"]
         self.history = History(directory, step_count, worker_count)
         self.saved_steps: list[tuple[float, int]] = []
@@ -30,10 +30,6 @@ class PromiseChecker:
         rows = np.hstack([windows * count + np.arange(count) for count in counts])
         self.shards = Layout(ModelSpec([], []), cluster["shard_count"]).locate_rows(rows)[0]
         """Indexed by origin step and row."""
-        self.may_be_cold = np.zeros(record.ROW_COUNT, bool)
-        if sync.get_prefetch_depth() and (sync.stale_hot_rows or not sync.min_hot_row_count):
-            first_row = 0 if sync.stale_hot_rows else record.FREQUENT_ROW_COUNT
-            self.may_be_cold[first_row : record.TABLE_ROW_COUNT] = True
 
     def find_violations(self) -> list[str]:
         history = self.history
@@ -45,7 +41,7 @@ class PromiseChecker:
                 steps = self.latest_steps[history.slots[generation, origin_step]]
                 steps[(steps == step - 1) & (self.shards[origin_step] == shard)] = step
         self.delivery = DeliveryChecker(
-            history, self.claims, self.sync, self.shards, self.may_be_cold.any()
+            history, self.claims, self.sync, self.shards, self.sync.prefetch_depth >= 2
         )
         return [
             *self.check_at_most_once(),
@@ -90,16 +86,9 @@ class PromiseChecker:
                 yield f"version decreased: worker:{first.worker_index} {versions}"
 
     def check_reads(self) -> Iterator[str]:
-        """Each row that a worker read must equal one version within the staleness bound."""
-        history, sync = self.history, self.sync
+        """Each row that a worker read must equal one version, from that of its step on."""
+        history = self.history
         window_step_count = record.get_window_step_count(history.worker_count)
-        has_hot_rows = np.ones_like(history.is_sent)
-        for run in history.runs.values() if self.may_be_cold.any() else ():
-            slots = history.slots[run[0].generation, [step.step for step in run]]
-            has_hot_rows[slots, run[0].worker_index] = _find_steps_with_hot_rows(run)
-        # Workers may disagree on whether a row is hot. It then gets a step's update in two stages.
-        is_table = np.arange(record.ROW_COUNT) < record.TABLE_ROW_COUNT
-        can_split_steps = sync.defer_rows and not sync.get_pipeline_depth()
         for step, read in zip(history.steps, history.reads, strict=True):
             run = history.runs[step.process_id, step.generation]
             if step is run[-1] and not history.is_trained(step):
@@ -112,17 +101,9 @@ class PromiseChecker:
                 np.where(is_present, applied, -1).max(axis=1, keepdims=True),
                 np.arange(0, len(values), window_step_count),
             ).repeat(window_step_count, axis=0)[: len(values)]
-            may_be_cold = self.may_be_cold | (is_table & ~has_hot_rows[slots, :, None])
-            # Near its deadline, a worker may use older copies.
-            is_current = ~may_be_cold & (sync.step_deadline_ms is None)
-            if not has_hot_rows[history.slots[step.generation, step.step], step.worker_index]:
-                is_current &= ~is_table
             for name, mask in {
-                "stale read": is_absent & (latest < read.step - sync.staleness_bound),
-                "hot value not current": is_absent
-                & is_current
-                & (latest < read.step - sync.get_pipeline_depth()),
-                "torn row": is_absent & (latest + (may_be_cold & can_split_steps) <= newest),
+                "stale read": is_absent & (latest < read.step),
+                "torn row": is_absent & (latest <= newest),
                 "read from another generation": (is_present & (applied >= stop_steps))
                 | ((values != 0) & ~history.is_sent[slots, :, None]),
             }.items():
@@ -167,10 +148,3 @@ class PromiseChecker:
         for run in self.history.runs.values():
             times_ms[run[0].worker_index] += np.diff([1000 * step.time for step in run]).tolist()
         return times_ms
-
-
-def _find_steps_with_hot_rows(run: list[record.WorkerStep]) -> np.ndarray:
-    """Return in which steps the worker has counted enough ids to know the frequent rows."""
-    steps, indices = np.array([step.step for step in run]), np.arange(len(run))
-    first_indices = np.maximum(indices - 64, 0)
-    return (indices >= 2) & (steps - steps[first_indices] <= 1.25 * (indices - first_indices))

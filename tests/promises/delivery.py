@@ -33,7 +33,7 @@ class DeliveryChecker:
     claims: Claims
     sync: SyncSection
     shards: np.ndarray
-    has_cold_rows: bool
+    has_private_rows: bool
 
     def __post_init__(self) -> None:
         self._generations = self.history.get_final_generations()
@@ -43,11 +43,11 @@ class DeliveryChecker:
     def _is_near_aggregator_loss(self, link: Link, step: int, max_age: int) -> bool:
         """Return whether `step` is at most `max_age` before a message of a lost aggregator.
 
-        The first one that it may not have delivered is the cold message of its last step.
+        The first one that it may not have delivered is the private message of its last step.
         """
         return any(
             key == [link.generation, link.site, link.shard]
-            and lost_step - 1 - max_age <= step <= lost_step + 1 + self.sync.get_pipeline_depth()
+            and lost_step - 1 - max_age <= step <= lost_step + 1
             for *key, lost_step in self.claims.aggregator_losses
         )
 
@@ -71,7 +71,7 @@ class DeliveryChecker:
         A worker is healthy unless it joins or is lost within the staleness bound of the step.
         """
         history, runs_by_site = self.history, defaultdict(list)
-        margin = self.sync.staleness_bound + self.sync.get_pipeline_depth() + 2
+        margin = self.sync.staleness_bound + 2
         margin *= self.claims.has_failures
         for run in history.runs.values():
             runs_by_site[run[0].generation, run[0].site].append(run)
@@ -151,7 +151,7 @@ class DeliveryChecker:
         """
         history, worker_count = self.history, len(link.workers)
         row_count = np.count_nonzero(self.shards[step] == link.shard)
-        row_count += self.has_cold_rows  # One of the step's two messages may be an empty chunk.
+        row_count += self.has_private_rows  # One of the step's two messages may be an empty chunk.
         size = row_count * (1 if is_second_hop else worker_count)
         for origin_step in range(max(step - self.sync.staleness_bound, 0), step):
             index = history.slots[link.generation, origin_step], link.workers

@@ -20,8 +20,8 @@ TABLE_ROW_COUNT = 72
 DENSE_ROW_COUNT = 3
 ROW_COUNT = TABLE_ROW_COUNT + DENSE_ROW_COUNT
 """Rows per window."""
-FREQUENT_ROW_COUNT = 12
-"""With skewed ids, a window's first rows are looked up often enough to be hot."""
+SHARED_ROW_COUNT = 12
+"""A window's first rows are announced in every step, and the others in every second one."""
 READ_STEP_COUNT = 10
 """A worker reads the elements of at least this many previous steps."""
 SEGMENT_WINDOW_COUNT = 20

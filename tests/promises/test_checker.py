@@ -35,7 +35,7 @@ def replace_values(observation, index, value):
 @pytest.fixture(scope="module")
 def lossy_checker(tmp_path_factory):
     with JobRunner(tmp_path_factory.mktemp("lossy")) as jobs:
-        return run_lossy_job(jobs, ROW_SETTINGS["hot_rows"])
+        return run_lossy_job(jobs, ROW_SETTINGS["shared_rows"])
 
 
 def test_sustained_loss_is_compensated(lossy_checker):
@@ -43,20 +43,18 @@ def test_sustained_loss_is_compensated(lossy_checker):
     assert lossy_checker.delivery.measure_unapplied_fraction() < 0.01
 
 
-def test_cold_rows_are_prefetched_and_compensated(jobs):
-    checker = run_lossy_job(jobs, ROW_SETTINGS["cold_rows_and_relays"])
+def test_private_rows_are_prefetched_and_compensated(jobs):
+    checker = run_lossy_job(jobs, ROW_SETTINGS["private_rows_and_relays"])
     assert checker.find_violations() == []
     assert checker.claims.has_relays
     assert checker.delivery.measure_unapplied_fraction() < 0.01
-    checker.may_be_cold[:] = False
-    assert "hot value not current" in list_kinds(checker.check_reads())
     command = [sys.executable, "-m", "tests.promises", "check", jobs.directory / "record"]
     output = subprocess.check_output(command, cwd=Path(__file__).parents[2], text=True)
     assert output.startswith("600 worker steps") and output.endswith("\n0 violations\n")
 
 
 def test_values_alone_reveal_a_job_that_exceeds_the_loss_limit(jobs):
-    settings = {**ROW_SETTINGS["hot_rows"], "job.step_count": 40, "sync.loss_limit": 0.25}
+    settings = {**ROW_SETTINGS["shared_rows"], "job.step_count": 40, "sync.loss_limit": 0.25}
     checker = run_lossy_job(jobs, settings, [{"drop": 0.2}])
     assert checker.find_violations() == []
     checker.sync = checker.sync.model_copy(update={"loss_limit": 0.125})
@@ -94,7 +92,6 @@ def test_checker_detects_planted_reads_and_batches(lossy_checker):
         step.partition_index = (step.partition_index + 1) % WORKER_COUNT
     assert list_kinds(checker.find_violations()) == {
         "stale read",
-        "hot value not current",
         "saved step lost",
         "batch trained twice",
         "uncounted batches",

@@ -25,7 +25,6 @@ ONE_ROW_PER_CHUNK = {
     **NO_PARITY,
     "transport.encoding": "fp32",
     "transport.mtu": 576,
-    "sync.extrapolation": False,
 }
 LOSSY_NETWORK = [
     {"drop": 0.1, "duplicate": 0.1, "reorder": 0.1},
@@ -47,13 +46,23 @@ exec "$@"
 """
 KERNEL_FAULT_PREFIX = ["unshare", "--net", "sh", "-ec", KERNEL_FAULT_SCRIPT, "sh"]
 """Drops and duplicates whole GSO packets."""
-COLD_ROWS = {"sync.min_hot_row_count": 0}
+PRIVATE_ROWS = {"sync.prefetch_depth": 2}
 RELAYS = {"transport.host_relay": True}
 DIRECT_WORKERS = {"transport.host_relay": False}
 SPARE_SERVERS = {"cluster.server_count": 6}
 ROW_SETTINGS = {
-    "hot_rows": {**ONE_ROW_PER_CHUNK, **DIRECT_WORKERS, "job.step_count": 100},
-    "cold_rows_and_relays": {**ONE_ROW_PER_CHUNK, **COLD_ROWS, **RELAYS, "job.step_count": 100},
+    "shared_rows": {
+        **ONE_ROW_PER_CHUNK,
+        **DIRECT_WORKERS,
+        "sync.prefetch_depth": 1,
+        "job.step_count": 100,
+    },
+    "private_rows_and_relays": {
+        **ONE_ROW_PER_CHUNK,
+        **PRIVATE_ROWS,
+        **RELAYS,
+        "job.step_count": 100,
+    },
 }
 DEADLINE_MS = 500
 PRIORITY_PREFIX = ["nice", "-n", "-20"]
@@ -65,11 +74,15 @@ PRIORITY_PREFIX = ["nice", "-n", "-20"]
     [
         pytest.param({"job.arguments": ["--step-time-s=0.1"]}, id="defaults"),
         pytest.param(
-            {**COLD_ROWS, **RELAYS, **NO_PARITY, "job.arguments": ["--step-time-s=0.1"]},
+            {**PRIVATE_ROWS, **RELAYS, **NO_PARITY, "job.arguments": ["--step-time-s=0.1"]},
             id="relays",
         ),
         pytest.param(
-            {"sync.loss_limit": 0.6, "job.arguments": ["--step-time-s=0.1", "--straggle-s=1.5"]},
+            {
+                "sync.loss_limit": 0.6,
+                "sync.staleness_bound": 10,
+                "job.arguments": ["--step-time-s=0.1", "--straggle-s=1"],
+            },
             id="straggler",
         ),
     ],
@@ -82,7 +95,7 @@ def test_every_step_meets_the_deadline_under_sustained_loss(jobs, settings):
     assert checker.find_violations() == []
     times_ms = checker.measure_step_times_ms()
     if "sync.loss_limit" in settings:
-        assert max(times_ms.pop(0)) > 1500
+        assert max(times_ms.pop(0)) > 1000
         assert find_skipped_batches(checker.history)[:, 0].sum() >= 10
     for first_interval_ms, *intervals_ms in times_ms.values():
         assert len(intervals_ms) == 98
@@ -103,9 +116,9 @@ def test_flaky_link_causes_no_bias_and_is_reported(jobs, name):
     assert report["shards"][2]["delayed_step_count"] > 0
 
 
-def test_drained_aggregators_deliver_the_cold_rows_of_their_last_step(jobs):
-    settings = {**ONE_ROW_PER_CHUNK, **COLD_ROWS, **SPARE_SERVERS, "job.step_count": 50}
-    # With this delay, aggregators spend about half of a step in its cold stage.
+def test_drained_aggregators_deliver_the_private_rows_of_their_last_step(jobs):
+    settings = {**ONE_ROW_PER_CHUNK, **PRIVATE_ROWS, **SPARE_SERVERS, "job.step_count": 50}
+    # With this delay, aggregators spend about half of a step in its private stage.
     cluster = TracedCluster(jobs, settings, [{"source": "worker", "delay_ms": 250}])
     cluster.run_job(4 * [TracedCluster.drain_server])
     assert cluster.create_checker().find_violations() == []
@@ -127,16 +140,16 @@ def test_training_waits_for_a_partition_without_a_reader(jobs):
     [
         pytest.param(PROCESS_FAILURES, ONE_ROW_PER_CHUNK, False, id="processes"),
         pytest.param(DISK_FAILURES, NO_PARITY, False, id="disks"),
-        pytest.param(HOST_FAILURES, COLD_ROWS, True, id="hosts"),
+        pytest.param(HOST_FAILURES, PRIVATE_ROWS, True, id="hosts"),
         pytest.param(
             RELAY_FAILURES + 2 * PLACEMENT_FAILURES,
-            {**ONE_ROW_PER_CHUNK, **COLD_ROWS, **RELAYS, **SPARE_SERVERS},
+            {**ONE_ROW_PER_CHUNK, **PRIVATE_ROWS, **RELAYS, **SPARE_SERVERS},
             False,
             id="relays",
         ),
         pytest.param(
             2 * PLACEMENT_FAILURES + PROCESS_FAILURES[:2],
-            {**ONE_ROW_PER_CHUNK, **COLD_ROWS, **SPARE_SERVERS, "job.arguments": ["--clip"]},
+            {**ONE_ROW_PER_CHUNK, **PRIVATE_ROWS, **SPARE_SERVERS, "job.arguments": ["--clip"]},
             False,
             id="clipping",
         ),
@@ -157,9 +170,7 @@ def draw_settings(generator):
         "job.step_count": 140,
         "cluster.shard_count": generator.choice([3, 6]),
         "sync.staleness_bound": bound,
-        # Rescaled values cannot be decoded, so synchronous jobs wait for every chunk.
-        "sync.loss_limit": generator.choice([0.125, 0.6]) if bound else 0,
-        "sync.pipeline_depth": generator.randint(0, min(bound, 2)),
+        "sync.loss_limit": generator.choice([0.125, 0.6]),
         "sync.prefetch_depth": generator.randint(0, 4),
         "sync.aggregation": generator.random() < 0.7,
         "checkpoint.retention_count": generator.randint(1, 2),
@@ -169,7 +180,7 @@ def draw_settings(generator):
 @pytest.mark.parametrize("seed", record.SEEDS)
 def test_promises_hold_in_random_scenario(jobs, seed):
     generator = random.Random(seed)
-    settings = draw_settings(generator) | (COLD_ROWS | NO_PARITY if seed % 2 else {})
+    settings = draw_settings(generator) | (PRIVATE_ROWS | NO_PARITY if seed % 2 else {})
     cluster = TracedCluster(jobs, settings, LOSSY_NETWORK, seed, generator.random() < 0.5)
     failures = generator.choices(PROCESS_FAILURES + HOST_FAILURES + DISK_FAILURES, k=8)
     job = cluster.run_job(failures)
@@ -194,11 +205,10 @@ def test_promises_hold_through_worker_churn(jobs, seed):
 @pytest.mark.parametrize("seed", record.SEEDS)
 def test_promises_hold_through_random_placement_changes(jobs, seed):
     generator = random.Random(seed)
-    settings = {**draw_settings(generator), **COLD_ROWS, **RELAYS, **SPARE_SERVERS}
+    settings = {**draw_settings(generator), **PRIVATE_ROWS, **RELAYS, **SPARE_SERVERS}
     settings["cluster.shard_count"] = generator.choice([3, 5])
-    # Clipping and pipelining each disable the cold stage.
+    # Clipping disables the private stage.
     settings["job.arguments"] = ["--clip"] if seed % 4 == 3 else []
-    settings["sync.pipeline_depth"] *= seed % 4 == 2
     rules = generator.choice([LOSSY_NETWORK, CONGESTED_NETWORK])
     cluster = TracedCluster(jobs, settings, rules, seed)
     failures = generator.choices(3 * PLACEMENT_FAILURES + RELAY_FAILURES + PROCESS_FAILURES, k=8)

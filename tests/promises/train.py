@@ -15,8 +15,6 @@ sys.path.insert(0, str(Path(__file__).parents[2]))
 
 from tests.promises import record
 
-FREQUENT_STEP_COUNT = 40
-"""With skewed ids: how many steps before their window the frequent rows are first looked up."""
 MAX_EXACT_WORKER_COUNT = 6
 """Larger jobs record the exact values of one worker per step."""
 
@@ -32,7 +30,7 @@ config = ltps.torch.get_job_config()
 worker_count = config.cluster.worker_count
 window_step_count = record.get_window_step_count(worker_count)
 window_count = -(-config.job.step_count // window_step_count)
-has_exact_reads = config.transport.encoding == "fp32" and not config.sync.extrapolation
+has_exact_reads = config.transport.encoding == "fp32"
 model = torch.nn.Module()
 model.table = torch.nn.Embedding.from_pretrained(
     torch.zeros(window_count * record.TABLE_ROW_COUNT, record.ROW_WIDTH), freeze=False, sparse=True
@@ -47,22 +45,22 @@ scheduler = torch.optim.lr_scheduler.LambdaLR(
 window_ids = torch.arange(model.table.num_embeddings).view(window_count, -1)
 
 
-def load_batch(partition_index: int, step: int) -> tuple[int, range]:
+def load_batch(partition_index: int, step: int) -> tuple[int, range, int]:
     first_window = max(step - record.READ_STEP_COUNT, 0) // window_step_count
-    return partition_index, range(first_window, step // window_step_count + 1)
+    return partition_index, range(first_window, step // window_step_count + 1), step
 
 
-def get_ids(batch: tuple[int, range]) -> dict[str, torch.Tensor]:
-    start, stop = batch[1].start, batch[1].stop
-    future_count = 0 if config.sync.min_hot_row_count else FREQUENT_STEP_COUNT // window_step_count
-    frequent_ids = window_ids[stop : stop + future_count, : record.FREQUENT_ROW_COUNT]
-    return {"table.weight": torch.cat([window_ids[start:stop].ravel(), frequent_ids.ravel()])}
+def get_ids(batch: tuple[int, range, int]) -> dict[str, torch.Tensor]:
+    """The rows that an odd step omits are private in the step before, and are read all the same."""
+    _, windows, step = batch
+    row_count = record.SHARED_ROW_COUNT if step % 2 else None
+    return {"table.weight": window_ids[windows.start : windows.stop, :row_count].ravel()}
 
 
 process_id, host = os.urandom(6).hex(), f"{socket.gethostname()}:{os.getppid()}"
 state = {"previous_push": []}
 with ltps.torch.Trainer(model, optimizer, scheduler, state, get_ids=get_ids) as trainer:
-    for partition_index, windows in trainer.iterate_batches(load_batch):
+    for partition_index, windows, _ in trainer.iterate_batches(load_batch):
         generation, step, index = trainer.generation, trainer.step_index, trainer.worker_index
         rows = [torch.cat([model.table(window_ids[item]), model.dense[item]]) for item in windows]
         gradient = record.get_gradient(generation) * (1 + arguments.clip)

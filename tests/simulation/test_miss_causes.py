@@ -68,7 +68,7 @@ def test_step_has_no_worker_while_the_only_unfinished_one_restarts():
     assert "no worker was left" in verify_records(records).promises[2].notes[1]
 
 
-@pytest.mark.parametrize(("staleness_bound", "slow_workers"), [(0, [5]), (4, [2, 3, 4, 5])])
+@pytest.mark.parametrize(("staleness_bound", "slow_workers"), [(1, [5]), (4, [2, 3, 4, 5])])
 def test_relay_omits_slow_workers_within_the_loss_limit(staleness_bound, slow_workers):
     settings = {
         "transport.host_relay": True,
@@ -133,24 +133,13 @@ def test_frozen_shard_waits_for_the_election_after_a_pause_of_the_coordinator():
     assert_cause(run_job(settings, faults), "lost coordinator")
 
 
-def test_last_step_of_one_worker_delays_pipelined_workers_at_the_staleness_bound(monkeypatch):
-    delay_pushes(monkeypatch, [(5, 7)])
-    settings = {"job.step_count": 30, "sync.staleness_bound": 2, "sync.pipeline_depth": 2}
-    result = run_job(settings, lag_factors={5: 1.1}, stop_steps=(10, 30, 30, 30, 30, 30))
-    assert_cause(result, "step 12 took")
-    for record in result.get_records("worker_step"):
-        if (record["node"], record["step"]) == ("worker:5", 9):
-            record["interval_ms"] += 20  # A wait ends its uninterrupted script time.
-    assert not verify_records(result.records).violations
-
-
 def test_shard_that_claims_to_have_had_no_worker_explains_nothing():
     result = run_job(faults=[Fault("kill", "worker:0", 2)])
     result.get_records("step_closed")[9].update(interval_ms=60_000.0, worker_count=0)
     assert_unexplained_miss(9, result.records)
 
 
-def test_late_cold_message_that_two_receivers_accepted_is_a_violation():
+def test_late_private_message_that_two_receivers_accepted_is_a_violation():
     result = run_job({"cluster.sites": ["a", "b"], "cluster.server_count": 2})
     for record in result.get_records("step_closed"):
         if record["step"] == 6:

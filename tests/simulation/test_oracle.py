@@ -9,11 +9,12 @@ import pytest
 
 from ltps.coordinator.catalog import Catalog
 from ltps.exchange import gradient_sender as sender
-from ltps.exchange.row_forwarder import RowForwarder
+from ltps.exchange.shard_rows import ShardRows
+from ltps.exchange.step_rows import Lookup
 from ltps.exchange.worker_exchange import WorkerExchange
 from ltps.link.transport.faults_file import FaultRule
 from ltps.server import restore
-from ltps.simulation import Fault, Scenario, create_config, run_scenario
+from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
 from ltps.simulation.disk import OpenFile, ProcessKilled, SimulatedDisk
 from ltps.simulation.metadata import SimulatedMetadataStore
 
@@ -21,14 +22,20 @@ SCENARIO = Scenario(
     config=create_config(
         {
             "job.step_count": 50,
+            "cluster.sites": ["a", "b"],
+            "cluster.worker_count": 4,
             "sync.staleness_bound": 1,
-            "sync.loss_limit": 0.4,
+            "sync.loss_limit": 0.6,
             "transport.error_correction": False,
             "transport.encoding": "fp32",
             "transport.mtu": 576,
         }
     ),
-    rules=[FaultRule(drop=0.2)],
+    workload=WorkloadOptions(embedding_row_count=100),
+    rules=[
+        FaultRule(drop=0.2),
+        FaultRule(source="worker:1", delay_ms=600, duration_s=0.7, period_s=1.5),
+    ],
     faults=[Fault("power_loss", "*", trigger_event="checkpoint_saved")],
 )
 
@@ -65,14 +72,27 @@ def test_unlogged_discard_is_found(monkeypatch):
     assert_violation("nor logged as discarded")
 
 
-def test_stale_cached_rows_are_found(monkeypatch):
-    add_request = RowForwarder.add_request
-
-    def add_request_for_any_version(self, request, *arguments):
-        add_request(self, request._replace(min_version=0), *arguments)
-
-    monkeypatch.setattr(RowForwarder, "add_request", add_request_for_any_version)
+def test_missing_correction_of_an_early_row_is_found(monkeypatch):
+    monkeypatch.setattr(ShardRows, "_remove_changed_rows", lambda *arguments: None)
     assert_violation("of segment 2, whose values match no version")
+
+
+def test_read_that_does_not_wait_for_the_private_stage_is_found(monkeypatch):
+    send_final_replies = ShardRows._send_final_replies
+
+    def send_after_the_first_stage(self, item):
+        version, self._version = self._version, self._published_version
+        has_sent, self._version = send_final_replies(self, item), version
+        return has_sent
+
+    monkeypatch.setattr(ShardRows, "_send_final_replies", send_after_the_first_stage)
+    assert_violation("or the next step had read")
+
+
+def test_second_update_of_a_row_in_one_step_is_found(monkeypatch):
+    monkeypatch.setattr(ShardRows, "find_private_rows", lambda *arguments: {})
+    monkeypatch.setattr(Lookup, "find_private_rows", lambda self, ids: (ids + len(ids)) % 2 == 0)
+    assert_violation("which its first stage had changed")
 
 
 def test_stale_dense_parameters_are_found(monkeypatch):

@@ -109,7 +109,7 @@ def test_job_stops_when_both_replicas_are_lost(kind):
 
 
 def test_job_reaches_its_step_count_when_all_workers_rejoin_after_the_last_step():
-    settings = {"job.step_count": 12, "sync.staleness_bound": 12, "sync.pipeline_depth": 0}
+    settings = {"job.step_count": 12, "sync.staleness_bound": 12}
     config = create_config(settings | {"cluster.worker_count": 1})
     fault = Fault("kill", "worker", duration_s=0.5, trigger_event="checkpoint_saved")
     result = run_scenario(Scenario(0, config, WorkloadOptions(compute_s=0.2), faults=[fault]))
@@ -119,7 +119,7 @@ def test_job_reaches_its_step_count_when_all_workers_rejoin_after_the_last_step(
 
 
 def test_job_finishes_when_end_markers_are_reordered_on_a_congested_link():
-    settings = {"job.step_count": 100, "sync.step_deadline_ms": None, "sync.pipeline_depth": 2}
+    settings = {"job.step_count": 100, "sync.step_deadline_ms": None}
     workload = WorkloadOptions(
         embedding_row_count=3000, lookup_count=1500, compute_s=0.01, weight_row_count=300
     )

@@ -19,19 +19,6 @@ def test_seed_keeps_the_promises(seed):
     assert not result.violations, f"python -m ltps.simulation {seed} --trace"
 
 
-@pytest.mark.parametrize(
-    ("generate", "seed", "has_relays"),
-    [
-        pytest.param(generate_handover_scenario, 822, False, id="lagging_worker_in_last_step"),
-        pytest.param(generate_handover_scenario, 1992, False, id="rescaled_int4"),
-        pytest.param(generate_handover_scenario, 3448, False, id="staleness_bound_of_1"),
-        pytest.param(generate_scenario, 158, True, id="rescaled_int4_and_lagging_workers"),
-    ],
-)
-def test_rare_scenario_keeps_the_promises(generate, seed, has_relays):
-    assert not Simulation(generate(seed, has_relays), keeps_records=False).run().violations
-
-
 def test_seeds_cover_every_fault_kind_and_vary_every_data_plane_setting():
     scenarios = [generate_scenario(seed) for seed in SEEDS]
     scenarios.append(generate_handover_scenario(0, has_relays=True))  # Run by test_relays.py.

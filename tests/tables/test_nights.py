@@ -184,8 +184,8 @@ def test_dynamic_rows_survive_a_rollback_to_the_warm_start_and_a_handover(jobs, 
     assert len(job.read_events("generation_started")) == 2
 
 
-def test_pipelined_job_trains_dynamic_tables(jobs):
-    settings = {"job.step_count": 12, "job.arguments": ["1"], "sync.pipeline_depth": 1}
+def test_default_settings_train_dynamic_tables(jobs):
+    settings = {"job.step_count": 12, "job.arguments": ["1"]}
     model = jobs.run_job(jobs.write_job(chained_nights.PATH, settings)).load_model()
     batches = torch.cat([chained_nights.load_global_batch(step) for step in range(1, 13)])
     np.testing.assert_equal(model["drivers.ids"], batches[:, 0].unique().numpy())

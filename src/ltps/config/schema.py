@@ -16,9 +16,6 @@ from pydantic import (
 
 from ltps.config.etcd_urls import parse_endpoint, redact_password
 
-Encoding = Literal["fp32", "bf16", "int8"]
-RowEncoding = Literal[Encoding, "int4"]
-Compensation = Literal["residual", "rescale", "none"]
 DataScope = Literal["global", "site", "worker"]
 
 
@@ -108,47 +105,12 @@ class SyncSection(Section):
     staleness_bound: int = Field(default=4, ge=0, le=64)
     step_deadline_ms: float | None = Field(default=None, gt=0)
     loss_limit: float = Field(default=0.125, ge=0, le=1)
-    compensation: Compensation | None = None
-    pipeline_depth: int | None = Field(default=None, ge=0, le=2)
-    """Hides the exchange behind the next computation. Off, because it multiplies the error of SGD
-    and RMSprop; turn it on for an Adam job after comparing its quality (journal/exchange.md)."""
-    prefetch_depth: int = Field(default=1, ge=0, le=4)
-    min_hot_row_count: int = Field(default=1024, ge=0)
-    stale_hot_rows: bool = False
-    """Takes every table row off the critical path. Off, because it costs SGD tables 4%; turn it on
-    for Adagrad tables with uniform ids on slow links (journal/exchange.md)."""
-    extrapolation: bool = True
+    prefetch_depth: int = Field(default=2, ge=0, le=4)
     aggregation: bool = True
-    defer_rows: bool = True
-    retransmission: Literal["over_limit", "until_deadline"] = "over_limit"
-
-    @model_validator(mode="after")
-    def _validate_staleness_bound(self) -> Self:
-        if (self.pipeline_depth or 0) > self.staleness_bound:
-            raise ValueError(
-                f"pipeline_depth = {self.pipeline_depth} exceeds "
-                f"staleness_bound = {self.staleness_bound}"
-            )
-        if self.compensation == "residual" and self.staleness_bound == 0:
-            raise ValueError('compensation = "residual" requires staleness_bound >= 1')
-        return self
-
-    def get_compensation(self) -> Compensation:
-        return self.compensation or ("residual" if self.staleness_bound else "rescale")
-
-    def get_pipeline_depth(self) -> int:
-        return self.pipeline_depth or 0
-
-    def get_prefetch_depth(self) -> int:
-        return min(self.prefetch_depth, self.staleness_bound)
 
 
 class TransportSection(Section):
-    encoding: Encoding | None = None
-    inter_site_encoding: Encoding | None = None
-    inter_site_row_encoding: RowEncoding | None = None
-    """int4 saves a third of the rows' bytes. Off, because it ruins rows with a dominant column;
-    turn it on for slow links after comparing the model's quality (journal/exchange.md)."""
+    encoding: Literal["fp32"] | None = None
     mtu: int = Field(default=9000, ge=576, le=9000)
     """An upper bound: a job uses the largest MTU that all its paths carry."""
     site_rate_mbit: float | None = Field(default=None, gt=0)
@@ -157,12 +119,12 @@ class TransportSection(Section):
     host_relay: bool | None = None
     """None is true for `ltps node`, and false for `ltps run`, so that fault rules reach workers."""
 
-    def get_encoding(self, is_inter_site: bool, is_table: bool) -> RowEncoding | None:
-        """Return the configured encoding, or None for the defaults by kind of traffic."""
-        if not is_inter_site:
-            return self.encoding
-        encoding = self.inter_site_encoding or ("fp32" if self.encoding == "fp32" else None)
-        return (self.inter_site_row_encoding if is_table else None) or encoding
+    @field_validator("encoding", mode="before")
+    @classmethod
+    def _refuse_removed_encoding(cls, value: object) -> object:
+        if value in ("bf16", "int8"):
+            raise ValueError(f'"{value}" was removed: delete the key, or set it to "fp32"')
+        return value
 
 
 class CheckpointSection(Section):

@@ -102,8 +102,6 @@ def get_shared_settings(config: JobConfig) -> dict[str, Any]:
         "cluster.shard_count": config.cluster.shard_count,
         "cluster.failure_timeout_s": config.cluster.failure_timeout_s,
         "transport.encoding": config.transport.encoding,
-        "transport.inter_site_encoding": config.transport.inter_site_encoding,
-        "transport.inter_site_row_encoding": config.transport.inter_site_row_encoding,
         **{f"sync.{key}": value for key, value in config.sync.model_dump().items()},
     }
 

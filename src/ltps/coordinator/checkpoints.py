@@ -229,12 +229,7 @@ class CheckpointScheduler:
         start_time, start_step = self._step_samples[0]
         rate = (self._highest_step - start_step) / (self._clock.now - start_time)
         lead_step_count = math.ceil(rate * self._lead_tick_count * self._clock.tick_interval_s)
-        return (
-            self._highest_step
-            + lead_step_count
-            + self._cluster.config.sync.get_pipeline_depth()
-            + self._lead_tick_count // _MIN_LEAD_TICK_COUNT
-        )
+        return self._highest_step + lead_step_count + self._lead_tick_count // _MIN_LEAD_TICK_COUNT
 
     def _needs_immediate_checkpoint(self) -> bool:
         """Return whether all shards rest at one unsaved step that no checkpoint will cover."""

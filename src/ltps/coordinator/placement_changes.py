@@ -43,7 +43,7 @@ class PlacementController:
         self._retry_time = 0.0
         self._plan_inputs: object = None
         self._moves: dict[int, Peer] = {}
-        self._retiring = RetiringAggregators(generation, cluster.config.sync.get_pipeline_depth())
+        self._retiring = RetiringAggregators(generation)
 
     @property
     def has_handovers(self) -> bool:

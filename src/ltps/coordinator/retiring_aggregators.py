@@ -11,7 +11,7 @@ from ltps.coordinator.generation import RunningGeneration
 from ltps.link.interfaces import Peer
 
 _RETIREMENT_STEP_COUNT = 3
-"""Without pipelining, an aggregator's open step is at most two ahead of its shard's version."""
+"""An aggregator's open step is at most two ahead of its shard's version."""
 
 
 def _list_aggregators(placement: Placement) -> set[tuple[int, Peer]]:
@@ -25,9 +25,8 @@ def _list_aggregators(placement: Placement) -> set[tuple[int, Peer]]:
 
 
 class RetiringAggregators:
-    def __init__(self, generation: RunningGeneration, pipeline_depth: int) -> None:
+    def __init__(self, generation: RunningGeneration) -> None:
         self._generation = generation
-        self._step_count = _RETIREMENT_STEP_COUNT + pipeline_depth
         self._retirements: dict[tuple[int, Peer], tuple[float, float]] = {}
         """The start time and the stop step, by shard and server."""
 
@@ -41,7 +40,10 @@ class RetiringAggregators:
         for key, (start_time, stop_step) in list(self._retirements.items()):
             if generation.has_reports_after(start_time):
                 lowest, highest = generation.get_step_range()
-                self._retirements[key] = start_time, min(stop_step, highest + self._step_count)
+                self._retirements[key] = (
+                    start_time,
+                    min(stop_step, highest + _RETIREMENT_STEP_COUNT),
+                )
                 if lowest >= stop_step:
                     del self._retirements[key]
         return len(self._retirements) < previous_count

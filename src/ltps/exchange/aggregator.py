@@ -5,34 +5,35 @@ it accepted. It forwards dense parameters and caches rows, both with their versi
 """
 
 import math
-from collections.abc import Container
+from collections.abc import Callable, Container
 
 import msgspec
 
-from ltps.exchange.chunks import (
-    ALL_SHARDS,
-    COLD,
-    PREFETCH,
-    ChunkKind,
-    MessageKey,
-    concatenate_chunks,
-)
+from ltps.exchange.chunks import ALL_SHARDS, ChunkKind, MessageKey, concatenate_chunks
 from ltps.exchange.closed_step import ClosedStep
 from ltps.exchange.context import DataContext
 from ltps.exchange.inbox import SealedMessage
-from ltps.exchange.messages import EndMarker, Reply, Request, Subscribe, Unsubscribed
+from ltps.exchange.messages import (
+    Computing,
+    EndMarker,
+    Reply,
+    Request,
+    RowRequest,
+    Subscribe,
+    Unsubscribed,
+)
 from ltps.exchange.row_forwarder import RowForwarder
-from ltps.exchange.row_requests import RowRequest
 from ltps.exchange.service import Service
 from ltps.exchange.step_sum import StepSum
+from ltps.exchange.stripes import BlockTable
 from ltps.exchange.upstream import Upstream
 from ltps.link.interfaces import ChunkBatch, Peer, PeerId
 from ltps.logs.exchange_events import DiscardReason, GradientForwarded, Hop
 
 FORWARDED_RANGE_CHUNK_COUNT = 128
 """Dense chunks are forwarded in ranges of this many, and when they complete a version."""
-MAX_COLD_DELAY_S = 0.02
-"""How long after the next version a relay waits for its workers to start the step."""
+MAX_PRIVATE_DELAY_S = 0.02
+"""How long after the next version the private message waits for that version's rows."""
 
 
 class Aggregator:
@@ -41,21 +42,21 @@ class Aggregator:
         self._context = context
         self._shard = shard
         self.upstream = upstream
-        self._rows = RowForwarder(context, shard, upstream)
+        self._rows = RowForwarder(context, shard, upstream.rows)
         self.service: Service | None = None
         """None until the first step is known, and after `retire_service`."""
         self.is_retired = False
         self._retirement_time = math.inf
-        """Finite while a retirement waits for the cold stage."""
+        """Finite while a retirement waits for the private stage."""
         self._clients: tuple[list[Peer], Container[PeerId]] = ([], ())
         self._early_subscriptions: list[Subscribe] = []
         self._unforwarded_dense: list[ChunkBatch] = []
         self._unforwarded_count = 0
         self._has_due_dense = False
         self._dense_version = -1
-        self._unsent_cold: ClosedStep | None = None
-        """Its cold rows wait until `_cold_time`, when the next version has passed the link."""
-        self._cold_time = math.inf
+        self._unsent_private: tuple[int, Callable[[], BlockTable]] | None = None
+        """A step and its private sum, until the next version has passed the link."""
+        self._private_time = math.inf
         self._markers: dict[int, EndMarker] = {}
         """A relay's, for the recent steps."""
         self._start_service(0.0)
@@ -84,6 +85,8 @@ class Aggregator:
     def handle_request(self, source: PeerId, request: Request, now: float) -> None:
         if self.service:
             self.service.handle_request(source, request, now)
+            if isinstance(request, Computing):
+                self.upstream.report_computation(request.step, now)
         elif isinstance(request, Subscribe):
             self._early_subscriptions.append(request)
 
@@ -94,9 +97,7 @@ class Aggregator:
     def handle_chunks(
         self, source: PeerId, key: MessageKey, chunks: ChunkBatch, now: float
     ) -> None:
-        if key.kind == ChunkKind.ROWS:
-            self.upstream.handle_rows(key, chunks)
-        elif key.kind in (ChunkKind.DENSE_VALUES, ChunkKind.DENSE_DELTAS):
+        if key.kind in (ChunkKind.DENSE_VALUES, ChunkKind.DENSE_DELTAS):
             self._forward_dense(key, chunks)
         elif self.service:
             self.service.handle_chunks(source, key, chunks, now)
@@ -104,12 +105,9 @@ class Aggregator:
     def handle_join(self, first_step: int) -> None:
         self.upstream.announce_join(first_step)
 
-    def handle_row_request(self, request: RowRequest, now: float) -> None:
+    def handle_row_request(self, client_id: PeerId, request: RowRequest, now: float) -> None:
         if service := self.service:
-            is_last = self._rows.add_request(request, len(service.clients.subscribers), now)
-            # A request that is no prefetch waits for the cold stage.
-            if self._cold_time < math.inf and (is_last or not request.flags & PREFETCH):
-                self._cold_time = now
+            self._rows.add_request(client_id, request, len(service.clients.subscribers), now)
 
     def _forward_dense(self, key: MessageKey, chunks: ChunkBatch) -> None:
         if new_chunks := self.upstream.dense.add_chunks(key, chunks):
@@ -147,32 +145,34 @@ class Aggregator:
             return now
         if closed:
             return now
-        if self._unsent_cold and self._dense_version > self._unsent_cold.marker.step:
-            delay_s = MAX_COLD_DELAY_S if self._shard == ALL_SHARDS else 0
-            self._cold_time = min(self._cold_time, now + delay_s)
         timer = min(self._rows.poll(now), self.service.receiver.get_timer())
-        if self._cold_time <= now:
-            self.send_pending_cold_message()
-        return min(timer, self._cold_time, self._retirement_time)
+        if self._unsent_private and self._dense_version > (step := self._unsent_private[0]):
+            # The rows of a read that was not announced wait for the private message in turn.
+            delay_s = MAX_PRIVATE_DELAY_S if self._rows.has_pending_reads(step + 1) else 0
+            if self._private_time <= now:
+                self.send_pending_private_message()
+            else:  # The next poll follows the sending of the rows.
+                self._private_time = min(self._private_time, now + delay_s)
+        return min(timer, self._private_time, self._retirement_time)
 
-    def send_pending_cold_message(self) -> None:
-        closed, self._unsent_cold, self._cold_time = self._unsent_cold, None, math.inf
-        if closed:
-            batches = self.upstream.encoder.encode_sum(closed.gradient.sum_cold_rows(), COLD)
-            self.upstream.send_cold_message(closed.marker.step, batches)
+    def send_pending_private_message(self) -> None:
+        unsent, self._unsent_private, self._private_time = self._unsent_private, None, math.inf
+        if unsent:
+            step, get_sum = unsent
+            self.upstream.send_private_message(step, self.upstream.encoder.encode_sum(get_sum()))
 
     def _forward_step(self, closed: ClosedStep, now: float) -> None:
         context, upstream, marker = self._context, self.upstream, closed.marker
-        self.send_pending_cold_message()
-        if marker.is_cold:
-            self._unsent_cold = closed
+        self.send_pending_private_message()
+        if marker.is_private:
+            self._unsent_private = marker.step, lambda: closed.gradient.blocks
             return
-        self._rows.record_close(now)
-        parts = [upstream.encoder.encode_sum(closed.gradient.critical, 0)]
-        if self._shard == ALL_SHARDS and marker.has_cold_message:
-            self._unsent_cold = closed
-        elif (cold_rows := closed.gradient.sum_cold_rows()).count:
-            parts.append(upstream.encoder.encode_sum(cold_rows, COLD))
+        self._rows.record_close(marker.step, now)
+        parts = [upstream.encoder.encode_sum(closed.gradient.blocks)]
+        if self._shard == ALL_SHARDS and marker.has_private_message:
+            self._unsent_private = marker.step, closed.gradient.sum_private_rows
+        elif (private_rows := closed.gradient.sum_private_rows()).count:
+            parts.append(upstream.encoder.encode_sum(private_rows))
         if self._shard == ALL_SHARDS:
             marker = msgspec.structs.replace(
                 marker, absent_workers=closed.absent_senders, missing_fraction=0.0
@@ -211,17 +211,16 @@ class Aggregator:
         marker = msgspec.structs.replace(marker, absent_workers=absent_workers)
         if step in self._markers:
             self._markers[step] = marker
-        gradient, encoder = StepSum(self._context, step, "relay", None), self.upstream.encoder
+        gradient = StepSum(self._context, step, "aggregator")  # Private rows are not kept apart.
         for batch in message.batches:
             gradient.add_batch(batch)
-        critical = encoder.encode_sum(gradient.critical, 0)
-        cold = encoder.encode_sum(gradient.sum_cold_rows(), COLD)
-        for sender, *batches in zip(self.upstream.senders, critical, cold, strict=True):
-            sender.amend_message(marker, batches)
+        batches = self.upstream.encoder.encode_sum(gradient.blocks)
+        for sender, batch in zip(self.upstream.senders, batches, strict=True):
+            sender.amend_message(marker, [batch])
 
     def request_retirement(self, now: float) -> None:
-        """Retire after the cold stage, or the shard would close it without this site's rows."""
-        if self.service and self.service.receiver.has_cold_stage:
+        """Retire after the private stage, or the shard would close it without this site's rows."""
+        if self.service and self.service.receiver.has_private_stage:
             timeout_s = self._context.config.cluster.failure_timeout_s
             self._retirement_time = min(self._retirement_time, now + timeout_s)
         else:
@@ -236,8 +235,9 @@ class Aggregator:
         for request in self._early_subscriptions:
             self._context.outbox.add_message(request.client.peer_id, Unsubscribed(self._shard))
         if service:
-            self._unsent_cold = service.receiver.close_cold_stage([]) or self._unsent_cold
-            self.send_pending_cold_message()
+            if closed := service.receiver.close_private_stage([]):
+                self._forward_step(closed, now)
+            self.send_pending_private_message()
             service.clients.unsubscribe_clients()
             if service.receiver.open_step < (self._context.config.job.step_count or math.inf):
                 self._forward_step(service.receiver.close_without_senders(now), now)
@@ -250,5 +250,5 @@ class Aggregator:
     def close_account(self, reason: DiscardReason) -> None:
         if self.service:
             self.service.receiver.discard_late_messages(reason)
-        self.send_pending_cold_message()
+        self.send_pending_private_message()
         self.upstream.close_account(reason, self._shard)

@@ -36,6 +36,8 @@ class Assignment(msgspec.Struct, frozen=True):
 
     The workers of a site without an entry use the shards directly.
     """
+    unread_count: int = 0
+    """Partitions without a reader, for which no hop waits. Only servers are told."""
 
     @property
     def servers(self) -> list[Peer]:

@@ -8,7 +8,7 @@ from ltps.exchange.chunks import (
     CHUNK_INDEX,
     FLAGS,
     NO_STEP,
-    OLDEST_STEP,
+    ORIGIN_STEP,
     RETRANSMITTED,
     read_integer,
 )
@@ -40,7 +40,7 @@ def _mark_chunks(
         if is_new[chunk]:
             count += 1
             block_count += read_integer(data, BLOCK_COUNT)
-            oldest_step = min(oldest_step, read_integer(data, OLDEST_STEP))
+            oldest_step = min(oldest_step, read_integer(data, ORIGIN_STEP))
         first_transmission_count += not is_repair and not marks[index] & _FIRST_TRANSMISSION
         marks[index] |= _REPAIR if is_repair else _FIRST_TRANSMISSION
     return count, block_count, oldest_step, first_transmission_count, stop_index

@@ -1,7 +1,7 @@
 """Encodes blocks straight into the chunks of many messages, in one pass over the values."""
 
 import itertools
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 from numba import njit
@@ -13,83 +13,36 @@ from ltps.exchange.chunks import (
     GENERATION,
     HEADER_SIZE,
     KIND,
-    LOCATION_SHIFT,
     MAX_KEY_SIZE,
     MESSAGE_ID,
-    OLDEST_STEP,
+    ORIGIN_STEP,
     SHARD,
-    TAG_ENCODING_MASK,
     TAG_HAS_STRIPE,
     TAG_ID_SIZE_SHIFT,
     Lengths,
     write_integer,
 )
 from ltps.exchange.context import DataContext
-from ltps.exchange.stripes import DENSE_STRIPE
 from ltps.link.interfaces import ChunkBatch
 from ltps.tensors.alignment import allocate_rows
-from ltps.tensors.codec import (
-    ADAPTIVE,
-    INLINED,
-    ZERO,
-    Bytes,
-    add_block,
-    encode_block,
-    get_encoded_size,
-)
+from ltps.tensors.codec import FP32, INLINED, Bytes, add_block, encode_block, get_encoded_size
 from ltps.tensors.layout import DENSE_WIDTH, MAX_BLOCK_WIDTH, Ids, Values
 from ltps.tensors.memory import NO_ALLOCATION, get_pointer, memmove
 
 NO_VALUES: Values = np.empty((0, 0), np.float32)
-_NO_BYTES: Bytes = np.empty(0, np.uint8)
-_RECORD_SIZES = [
-    MAX_KEY_SIZE + get_encoded_size.py_func(encoding, MAX_BLOCK_WIDTH)
-    for encoding in range(ADAPTIVE)
-]
-_MAX_RECORD_SIZE = max(_RECORD_SIZES)
+_MAX_RECORD_SIZE = MAX_KEY_SIZE + get_encoded_size.py_func(FP32, MAX_BLOCK_WIDTH)
 # Columns of a bucket's state, after the fields of `Bucket`; and of a chunk's state.
-_SHARD, _MESSAGE_ID, _FLAGS, _STEP, _DENSE_ENCODING, _ROW_ENCODING, _CHUNK, _STRIPE, _ID = range(9)
+_SHARD, _MESSAGE_ID, _FLAGS, _STEP, _CHUNK, _STRIPE, _ID = range(7)
 _BUCKET, _LENGTH, _BLOCK_COUNT = range(3)
 
 
 class Bucket(NamedTuple):
-    """The header and the encodings of some chunks. Blocks of two buckets never share a chunk."""
+    """The header of some chunks. Blocks of two buckets never share a chunk."""
 
     shard: int
     message_id: int
     flags: int
-    oldest_step: int
-    dense_encoding: int = ZERO
-    row_encoding: int = ZERO
-
-
-class Feedback(NamedTuple):
-    """Carries the rounding errors of dense blocks from one encoding to the next.
-
-    Row `id // id_divisor` of the array that has rows is subtracted from a block before encoding.
-    """
-
-    reference: Values = NO_VALUES
-    """The sum of everything sent so far."""
-    id_divisor: int = 1
-    errors: np.ndarray = np.empty((0, 0), np.uint16)
-    """The last rounding errors as bf16, rounded stochastically so that small values add up."""
-
-
-NO_FEEDBACK = Feedback()
-
-
-@njit(**INLINED)
-def _subtract_errors(block: Values, errors: np.ndarray, result: Values) -> None:
-    for column in range(DENSE_WIDTH):
-        result[column] = block[column] - np.uint32(errors[column] << 16).view(np.float32)
-
-
-@njit(**INLINED)
-def _store_errors(residuals: Values, phase: int, errors: np.ndarray) -> None:
-    for column in range(DENSE_WIDTH):
-        dither = np.uint16((phase + column) * 0x9E37)
-        errors[column] = np.uint32(np.float32(-residuals[column]).view(np.uint32) + dither) >> 16
+    origin_step: int
 
 
 @njit(**INLINED)
@@ -111,7 +64,7 @@ def _write_key(data: Bytes, offset: int, state: Ids, stripe: int, block_id: int)
 
 @njit(
     "UniTuple(i8, 2)(u1[:, ::1], i8[:, ::1], i8, i8[:, ::1], i8, i8[::1], i8[::1], i8[::1],"
-    " f4[:, ::1], u1[::1], i8[::1], i8[::1], i8[::1], f4[:, ::1], i8, u2[:, ::1], f4[::1], i8)",
+    " f4[:, ::1], i8[::1], i8[::1], i8[::1], f4[:, ::1], f4[::1], i8, i8)",
     cache=True,
     nogil=True,
     **NO_ALLOCATION,
@@ -126,14 +79,12 @@ def _write_records(
     ids: Ids,
     buckets: Ids,
     values: Values,
-    source: Bytes,
     rows: Ids,
     columns: Ids,
     widths: Ids,
     reference: Values,
-    id_divisor: int,
-    errors: np.ndarray,
     scratch: Values,
+    requested_encoding: int,
     seed: int,
 ) -> tuple[int, int]:
     """Write blocks from `start` on until the pool is full. Return the next, and the chunk count."""
@@ -148,28 +99,13 @@ def _write_records(
         tag_offset = chunk_states[chunk, _LENGTH] if state[_CHUNK] else chunk_size
         offset = _write_key(pool[chunk], tag_offset, state, stripe, block_id)
         encoded = pool[chunk][offset:]
-        encoding = state[_DENSE_ENCODING if stripe == DENSE_STRIPE else _ROW_ENCODING]
-        if len(source):
-            encoding, pointer = rows[index] & TAG_ENCODING_MASK, get_pointer(source)
-            pointer += rows[index] >> LOCATION_SHIFT
-            memmove(get_pointer(encoded), pointer, get_encoded_size(encoding, width))
-        elif encoding != ZERO:
-            block = values[rows[index]][columns[stripe] : columns[stripe] + width]
-            phase = seed + index * MAX_BLOCK_WIDTH if seed else 0
-            if stripe != DENSE_STRIPE or not (len(reference) or len(errors)):
-                encoding = encode_block(block, encoding, phase, encoded)
-            elif len(errors):
-                row_errors = errors[np.uint32(block_id) // np.uint32(id_divisor)]
-                _subtract_errors(block, row_errors, scratch)
-                encoding = encode_block(scratch, encoding, 0, encoded)
-                add_block(encoded, encoding, np.float32(-1), scratch)
-                _store_errors(scratch, phase, row_errors)
-            else:
-                previous = reference[np.uint32(block_id) // np.uint32(id_divisor)]
-                for column in range(DENSE_WIDTH):
-                    scratch[column] = block[column] - previous[column]
-                encoding = encode_block(scratch, encoding, 0, encoded)
-                add_block(encoded, encoding, np.float32(1), previous)
+        block = values[rows[index]][columns[stripe] : columns[stripe] + width]
+        for column in range(DENSE_WIDTH if len(reference) else 0):
+            scratch[column] = block[column] - reference[rows[index], column]
+        source, phase = scratch if len(reference) else block, seed + index * MAX_BLOCK_WIDTH
+        encoding = encode_block(source, requested_encoding, phase, encoded)
+        if len(reference):
+            add_block(encoded, encoding, np.float32(1), reference[rows[index]])
         size = get_encoded_size(encoding, width)
         if offset + size > chunk_size:  # Move the record to a new chunk.
             chunk = chunk_count
@@ -234,14 +170,15 @@ def _gather_chunks(
             write_integer(data, MESSAGE_ID, state[_MESSAGE_ID])
             write_integer(data, CHUNK_INDEX, position - start)
             write_integer(data, BLOCK_COUNT, chunk_states[chunk, _BLOCK_COUNT])
-            write_integer(data, OLDEST_STEP, state[_STEP])
+            write_integer(data, ORIGIN_STEP, state[_STEP])
 
 
 class ChunkWriter:
     def __init__(
-        self, context: DataContext, kind: int, buckets: list[Bucket] | Ids, seed: int = 0
+        self, context: DataContext, kind: int, encoding: int, buckets: list[Bucket], seed: int = 0
     ) -> None:
-        """A nonzero `seed` shuffles the chunks, and is the `phase` of table rows' encoding."""
+        """A nonzero `seed` shuffles the chunks, and is the first `phase` of `encode_block`."""
+        self._encoding = encoding
         self._context = context
         self._kind = int(kind)
         self._seed = seed
@@ -256,45 +193,30 @@ class ChunkWriter:
         stripes: Ids,
         ids: Ids,
         buckets: Ids,
-        values: np.ndarray = NO_VALUES,
-        rows: Ids | None = None,
-        feedback: Feedback = NO_FEEDBACK,
+        values: Values,
+        rows: Ids,
+        reference: Values = NO_VALUES,
     ) -> None:
         """Encode `values[rows[i]]` for `buckets[i]`. `values` holds blocks, or whole rows.
 
-        If `values` holds bytes, `rows` are the locations of encoded blocks, which are copied.
+        With `reference`, encode the difference from its row, and add the rounded one to that row.
         """
         layout = self._context.stripes
-        values, data = (NO_VALUES, values) if values.ndim == 1 else (values, _NO_BYTES)
         columns = layout.columns if values.shape[1] > MAX_BLOCK_WIDTH else 0 * layout.columns
-        source: tuple[Any, ...] = (
-            values,
-            data,
-            ids if rows is None else rows,
-            columns,
-            layout.widths,
-        )
+        source = stripes, ids, buckets, values, rows, columns, layout.widths, reference
         scratch, start = allocate_rows(1, DENSE_WIDTH)[0], 0
         while start < len(ids):
             self._reserve_chunks(len(ids) - start)
             state = self._pool, self._chunk_states, self._chunk_count, self._bucket_states
-            arguments: Any = (
-                *state,
-                start,
-                stripes,
-                ids,
-                buckets,
-                *source,
-                *feedback,
-                scratch,
-                self._seed,
+            start, self._chunk_count = _write_records(
+                *state, start, *source, scratch, self._encoding, self._seed
             )
-            start, self._chunk_count = _write_records(*arguments)
         self._seed += self._seed and len(ids) * MAX_BLOCK_WIDTH
 
     def _reserve_chunks(self, block_count: int) -> None:
-        encodings = self._bucket_states[0, _DENSE_ENCODING:_CHUNK].tolist()
-        size = block_count * max(_RECORD_SIZES[encoding % ADAPTIVE] for encoding in encodings)
+        size = block_count * (
+            MAX_KEY_SIZE + get_encoded_size.py_func(self._encoding, MAX_BLOCK_WIDTH)
+        )
         count = self._chunk_count + size // self._context.chunk_size + 2
         if count > len(self._pool):
             count += self._chunk_count + len(self._bucket_states)

@@ -1,6 +1,7 @@
 """The chunk format, and the reading of chunks; see docs/architecture.md.
 
-A chunk is a header and one record per block, and decodes on its own. `split_runs` validates
+A chunk is a header and one record per block, and decodes on its own; only one of the kind MESSAGE
+has a slice of a message instead of records. `split_runs` validates
 received chunks; every other function here requires chunks that passed it or that were written here.
 """
 
@@ -14,7 +15,7 @@ from numpy.typing import NDArray
 
 from ltps.exchange.stripes import ANY_ID, DENSE_STRIPE, Stripes
 from ltps.link.interfaces import ChunkBatch
-from ltps.tensors.codec import INLINED, INT6, Bytes, add_block, get_encoded_size
+from ltps.tensors.codec import INLINED, Bytes, add_block, get_encoded_size
 from ltps.tensors.layout import MAX_BLOCK_WIDTH, Ids, Values
 from ltps.tensors.memory import NO_ALLOCATION
 
@@ -24,18 +25,16 @@ KIND = (0, 1)
 FLAGS = (1, 1)
 SHARD = (2, 2)  # Plus 1, because ALL_SHARDS is negative.
 GENERATION = (4, 4)
-MESSAGE_ID = (8, 4)  # The step of a gradient, the version of dense parameters, or a row set's id.
+MESSAGE_ID = (8, 4)  # The step of a gradient, the version of dense parameters, or a serial number.
 CHUNK_INDEX = (12, 3)
 BLOCK_COUNT = (15, 2)
-OLDEST_STEP = (17, 4)  # A gradient's origin step, or the lowest version of rows or of a request.
+ORIGIN_STEP = NORM = MESSAGE_SIZE = (17, 4)  # Of a gradient, dense parameters, and a message.
 HEADER_SIZE = 21
 
 # Bits of FLAGS.
 RETRANSMITTED = 1
-COLD = 2
-PREFETCH = 4
-EARLY = 8
-"""A requested row may have the version before the minimum, if that step did not read it."""
+PRIVATE = 2
+"""Tells a relay that the chunk has private rows."""
 
 # A record is a tag byte, a stripe of 2 bytes if it differs from the previous record's, the zigzag
 # code of the difference from the previous record's id, and the encoded block.
@@ -43,23 +42,21 @@ TAG_ENCODING_MASK = 7
 TAG_ID_SIZE_SHIFT = 3
 TAG_HAS_STRIPE = 128
 MAX_KEY_SIZE = 11
-LOCATION_SHIFT = 3
-"""The *location* of an encoded block in a buffer is `offset << LOCATION_SHIFT | encoding`."""
 
 ALL_SHARDS = -1
 """The shard of the traffic between a worker and its relay."""
 NO_STEP = 2**32
 
 Lengths = NDArray[np.int32]
+NO_SCALES: Values = np.empty(0, np.float32)
 
 
 class ChunkKind(enum.IntEnum):
     GRADIENT = 1
     DENSE_VALUES = 2
     DENSE_DELTAS = 3
-    ROW_REQUEST = 4
-    ROWS = 5
-    COLD_GRADIENT = 6
+    PRIVATE_GRADIENT = 4
+    MESSAGE = 5
 
 
 class MessageKey(NamedTuple):
@@ -121,12 +118,12 @@ def count_blocks(payloads: Bytes) -> int:
 
 @njit("UniTuple(i8[::1], 2)(u1[:, ::1], i8[::1], i8)", cache=True, nogil=True)
 def read_keys(payloads: Bytes, widths: Ids, step_factor: int) -> tuple[Ids, Ids]:
-    """Return each block's stripe plus `step_factor` times its chunk's oldest step, and its id."""
+    """Return each block's stripe plus `step_factor` times its chunk's origin step, and its id."""
     groups = np.empty(count_blocks(payloads), np.int64)
     ids, index = np.empty_like(groups), 0
     for chunk in range(len(payloads)):
         data, offset, stripe, block_id = payloads[chunk], HEADER_SIZE, 0, 0
-        first_group = step_factor * read_integer(data, OLDEST_STEP)
+        first_group = step_factor * read_integer(data, ORIGIN_STEP)
         for _ in range(read_integer(data, BLOCK_COUNT)):
             offset, encoding, stripe, block_id = read_key(data, offset, stripe, block_id)
             groups[index], ids[index] = first_group + stripe, block_id
@@ -135,17 +132,25 @@ def read_keys(payloads: Bytes, widths: Ids, step_factor: int) -> tuple[Ids, Ids]
     return groups, ids
 
 
-@njit("f4(u1[:, ::1], i8[::1], f4, f4[:, ::1], i8[::1])", cache=True, nogil=True, **NO_ALLOCATION)
+@njit(
+    "f4(u1[:, ::1], i8[::1], i8, f4[::1], f4[:, ::1], i8[::1])",
+    cache=True,
+    nogil=True,
+    **NO_ALLOCATION,
+)
 def add_values(
-    payloads: Bytes, widths: Ids, scale: float, target: Values, positions: Ids
+    payloads: Bytes, widths: Ids, step: int, scales: Values, target: Values, positions: Ids
 ) -> np.float32:
-    """Add `scale` times block i to `target[positions[i]]`, unless that position is negative.
+    """Add block i to `target[positions[i]]`, unless that position is negative.
 
+    A chunk whose origin is n steps before `step` is multiplied by `scales[n]`, if that exists.
     The result only keeps the compiler from removing the loads that prefetch `target`.
     """
     index, prefetched_sum = 0, np.float32(0)
     for chunk in range(len(payloads)):
         data, offset, stripe = payloads[chunk], HEADER_SIZE, 0
+        age = step - read_integer(data, ORIGIN_STEP)
+        scale = scales[age] if 0 <= age < len(scales) else np.float32(1)
         # The cache misses of this short loop overlap, unlike those of the decoding loop.
         for position in positions[index : index + read_integer(data, BLOCK_COUNT)]:
             if position >= 0 and target.shape[1] == MAX_BLOCK_WIDTH:
@@ -155,7 +160,7 @@ def add_values(
             offset, encoding, stripe, _ = read_key(data, offset, stripe, 0)
             if positions[index] >= 0:
                 block = target[positions[index]][: widths[stripe]]
-                add_block(data[offset:], encoding, np.float32(scale), block)
+                add_block(data[offset:], encoding, scale, block)
             offset += get_encoded_size(encoding, widths[stripe])
             index += 1
     return prefetched_sum
@@ -165,6 +170,8 @@ def add_values(
 def _is_valid(data: Bytes, length: int, widths: Ids, row_counts: Ids) -> bool:
     if not HEADER_SIZE <= length <= len(data):
         return False
+    if read_integer(data, KIND) == ChunkKind.MESSAGE:
+        return True
     is_dense = ChunkKind.DENSE_VALUES <= read_integer(data, KIND) <= ChunkKind.DENSE_DELTAS
     stripe_count = DENSE_STRIPE + 1 if is_dense else len(widths)
     offset, stripe, block_id = HEADER_SIZE, 0, 0
@@ -175,7 +182,7 @@ def _is_valid(data: Bytes, length: int, widths: Ids, row_counts: Ids) -> bool:
         if id_size > 8 or offset + id_size + 2 * (data[offset] >= TAG_HAS_STRIPE) >= length:
             return False
         offset, encoding, stripe, block_id = read_key(data, offset, stripe, block_id)
-        if encoding > INT6 or stripe >= stripe_count:
+        if stripe >= stripe_count:
             return False
         if row_counts[stripe] != ANY_ID and not 0 <= block_id < row_counts[stripe]:
             return False
@@ -241,7 +248,7 @@ def concatenate_chunks(batches: list[ChunkBatch]) -> ChunkBatch:
 def create_empty_chunk(key: MessageKey) -> ChunkBatch:
     """Return the only chunk of a message without blocks."""
     payloads = np.zeros((1, HEADER_SIZE), np.uint8)
-    fields = KIND, GENERATION, SHARD, MESSAGE_ID, OLDEST_STEP
+    fields = KIND, GENERATION, SHARD, MESSAGE_ID, ORIGIN_STEP
     values = key.kind, key.generation, key.shard + 1, key.message_id, key.message_id
     for (offset, size), value in zip(fields, values, strict=True):
         payloads[0, offset : offset + size] = list(value.to_bytes(size, "little"))

@@ -49,7 +49,7 @@ class ClientTable:
         self.subscribers: set[PeerId] = set()
         self._routed: dict[PeerId, Peer] = {}
         self._deferred_clients: list[Peer] | None = None
-        """The argument of `set_clients`, while a cold stage still needs previous clients."""
+        """The argument of `set_clients`, while a private stage still needs previous clients."""
         self._departing: set[PeerId] = set()
         """Aggregators that still deliver what they accepted before their route changed."""
         self._relays: dict[PeerId, Sender] = {}
@@ -61,7 +61,7 @@ class ClientTable:
         context, senders = self._context, self._receiver.senders
         previous, self._routed = self._routed, {peer.peer_id: peer for peer in peers}
         self._deferred_clients = None
-        if self._receiver.has_cold_stage:  # Rerouted workers send its cold rows only to this hop.
+        if self._receiver.has_private_stage:  # Rerouted workers send its rows only to this hop.
             for worker in context.assignment.workers:
                 if worker.peer_id in previous and worker.peer_id not in self._routed:
                     self._routed[worker.peer_id], self._deferred_clients = worker, peers

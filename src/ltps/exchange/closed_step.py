@@ -64,7 +64,7 @@ def combine_markers(
         sorted({segment for message in messages for segment in message.marker.segments}),
         is_flush=all(marker.is_flush for marker in markers) if markers else not worker_count,
         awaits_all_workers=all(marker.is_flush or marker.awaits_all_workers for marker in markers),
-        has_cold_message=any(marker.has_cold_message for marker in markers),
+        has_private_message=any(marker.has_private_message for marker in markers),
         norm_limit=norm_limits[-1] if norm_limits else None,
         worker_count=worker_count,
         missing_fraction=1 - delivered_worker_count / worker_count if worker_count else 0.0,
@@ -95,7 +95,7 @@ def group_messages(messages: list[SealedMessage]) -> list[MessageGroup]:
     groups = defaultdict(list)
     for message in messages:
         peer, marker = message.peer, message.marker
-        groups[peer.site, marker.step, peer.role, marker.is_cold].append(message)
+        groups[peer.site, marker.step, peer.role, marker.is_private].append(message)
     return [
         MessageGroup(
             *key[:3],

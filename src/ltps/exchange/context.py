@@ -3,15 +3,19 @@
 import itertools
 from collections.abc import Iterator
 
+import msgspec
+
 from ltps.exchange.assignment import Assignment, compute_routes
 from ltps.exchange.carry_log import CarryLog
-from ltps.exchange.chunks import ALL_SHARDS, MessageKey, split_runs
-from ltps.exchange.encodings import Encodings, select_encodings, select_relay_encodings
-from ltps.exchange.messages import AnyMessage, Bundle, RelayAssignment
+from ltps.exchange.chunked_messages import MessageAssembler
+from ltps.exchange.chunks import MessageKey, split_runs
+from ltps.exchange.messages import AnyMessage, Bundle, RelayAssignment, RowReply, RowRequest
 from ltps.exchange.outbox import Outbox
 from ltps.exchange.stripes import Stripes
 from ltps.link.interfaces import ChunkBatch, Message, NodeContext, Peer, PeerId, Priority
 from ltps.tensors.layout import Layout
+
+_DECODER = msgspec.msgpack.Decoder(RowRequest | RowReply)
 
 
 class DataContext:
@@ -33,16 +37,27 @@ class DataContext:
         self.first_step = assignment.first_step
         self.chunk_size = assignment.chunk_size
         self.carry_log = CarryLog()
-        self.row_set_ids = itertools.count()
-        self.outbox = Outbox(self.network, self.generation, config.transport.error_correction)
-        self._encodings = [select_encodings(config.transport, flag) for flag in (False, True)]
-        self._relay_encodings = select_relay_encodings(config.transport)
+        self.is_exact = config.transport.encoding == "fp32"
+        self.request_ids = itertools.count()
+        self.fence_steps: dict[int, int] = {}
+        """By worker index: follows the last step that a removed worker may have delivered here."""
+        self.outbox = Outbox(
+            self.network, self.generation, self.chunk_size, config.transport.error_correction
+        )
+        self.outbox.epoch = assignment.epoch
+        self.assignment = assignment
+        self._assembler = MessageAssembler(self.chunk_size)
         self._held_bundles: list[tuple[PeerId, Bundle]] = []
         self.set_assignment(assignment)
 
     def set_assignment(self, assignment: Assignment) -> None:
-        self.assignment = assignment
-        self.outbox.epoch = assignment.epoch
+        previous, self.assignment = self.assignment, assignment
+        # Receivers need not hold bundles for a server that has only joined.
+        if (assignment.shard_servers, assignment.routes) != (
+            previous.shard_servers,
+            previous.routes,
+        ):
+            self.outbox.epoch = assignment.epoch
         if self.relay:
             message = RelayAssignment(assignment, self.layout.model)
             self.network.send_message(self.relay.peer_id, message, Priority.PARAMETERS)
@@ -60,19 +75,15 @@ class DataContext:
             return self.assignment.shard_servers[shard]
         return self.relay or self.get_route(self.identity.site, shard)
 
-    def get_encodings(self, shard: int, site: str | None) -> Encodings:
-        """Return the encodings between `shard` and the clients in `site`; None is every site.
-
-        They also hold on the hop to an aggregator, which would round more precise values anyway.
-        """
-        if shard == ALL_SHARDS:
-            return self._relay_encodings
-        if site is None:
-            return self._encodings[len(self.config.cluster.sites) > 1]
-        return self._encodings[site != self.assignment.shard_servers[shard].site]
-
     def split_runs(self, chunks: ChunkBatch) -> Iterator[tuple[MessageKey, ChunkBatch]]:
         return split_runs(chunks, self.stripes, self.generation)
+
+    def assemble_message(
+        self, source: PeerId, key: MessageKey, chunks: ChunkBatch
+    ) -> RowRequest | RowReply | None:
+        """Return the message that `chunks` of the kind MESSAGE complete, if any."""
+        data = self._assembler.add_chunks(source, key.message_id, chunks)
+        return None if data is None else _DECODER.decode(data.data)
 
     def open_bundle(self, source: PeerId, bundle: Message) -> list[AnyMessage]:
         """Return the messages in `bundle`, or hold it for `take_held_bundles` if it is early."""

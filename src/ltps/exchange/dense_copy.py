@@ -6,7 +6,7 @@ and in order, so every receiver's copy is bit-identical to the shard's own.
 A worker applies chunks as they arrive, so its rows can be newer than their shard's version. Other
 receivers pass their copy on to subscribers, and apply only complete versions.
 
-The OLDEST_STEP field of a version's chunks holds the fp32 norm of the gradient that led to it, or
+The NORM field of a version's chunks holds the fp32 norm of the gradient that led to it, or
 NaN if that step was not clipped. So the norm needs no message, and never arrives late.
 """
 
@@ -17,9 +17,10 @@ import numpy as np
 from numba import njit
 
 from ltps.exchange.chunk_collector import ChunkCollector
-from ltps.exchange.chunk_writer import NO_FEEDBACK, Bucket, ChunkWriter, Feedback
+from ltps.exchange.chunk_writer import NO_VALUES, Bucket, ChunkWriter
 from ltps.exchange.chunks import (
-    OLDEST_STEP,
+    NO_SCALES,
+    NORM,
     ChunkKind,
     MessageKey,
     add_values,
@@ -29,7 +30,7 @@ from ltps.exchange.chunks import (
 from ltps.exchange.context import DataContext
 from ltps.link.interfaces import ChunkBatch
 from ltps.tensors.alignment import allocate_rows
-from ltps.tensors.codec import ADAPTIVE, FP32
+from ltps.tensors.codec import E4M1, FP32
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout, Values
 from ltps.tensors.memory import NO_ALLOCATION
 
@@ -49,7 +50,7 @@ def _prepare_rows(
 
 
 def _view_norms(chunks: ChunkBatch) -> Values:
-    offset, size = OLDEST_STEP
+    offset, size = NORM
     return chunks.payloads[:, offset : offset + size].view("<f4")
 
 
@@ -132,40 +133,36 @@ class DenseCopy:
             positions = positions // self._id_divisor + self._offsets[shard]
             is_replaced = kind == ChunkKind.DENSE_VALUES
             _prepare_rows(positions, self._row_versions, version, is_replaced, self.values)
-            add_values(batch.payloads, widths, 1.0, self.values, positions)
+            add_values(batch.payloads, widths, 0, NO_SCALES, self.values, positions)
 
     def set_version(self, shard: int, version: int, values: Values, is_exact: bool) -> ChunkBatch:
         """Move the only shard's copy towards `values`, and return the chunks that do the same."""
-        encoding = self._context.get_encodings(shard, None).dense
         self.versions[shard] = version
-        if is_exact or encoding == FP32:
+        if is_exact or self._context.is_exact:
             self.values[:] = values
-            return self._encode_version(shard, ChunkKind.DENSE_VALUES, FP32, values, NO_FEEDBACK)
-        # A small value's error is tiny compared with the parameter, so deltas need no more bits.
-        feedback = Feedback(self.values, self._id_divisor)
-        return self._encode_version(
-            shard, ChunkKind.DENSE_DELTAS, encoding & ~ADAPTIVE, values, feedback
-        )
+            return self._encode_version(shard, values, NO_VALUES)
+        return self._encode_version(shard, values, self.values)
 
     def list_chunks(self, shard: int, known_version: int) -> list[ChunkBatch]:
         """Return what brings a receiver from `known_version` to the state of this copy."""
         batches = [batch for item in self._collectors[shard].values() for batch in item.batches]
         if known_version < self.versions[shard]:
-            kind = ChunkKind.DENSE_VALUES
-            batches.append(self._encode_version(shard, kind, FP32, self.values, NO_FEEDBACK))
+            batches.append(self._encode_version(shard, self.values, NO_VALUES))
         return batches
 
-    def _encode_version(
-        self, shard: int, kind: int, encoding: int, values: Values, feedback: Feedback
-    ) -> ChunkBatch:
+    def _encode_version(self, shard: int, values: Values, reference: Values) -> ChunkBatch:
+        """Encode `values` whole, or as deltas from `reference`."""
+        kind, encoding = ChunkKind.DENSE_DELTAS, E4M1
+        if reference is NO_VALUES:
+            kind, encoding = ChunkKind.DENSE_VALUES, FP32
         ids, version = self._get_ids(shard), self.versions[shard]
         if not len(ids):
             key = MessageKey(kind, self._context.generation, shard, version)
             return self._write_norm(create_empty_chunk(key), version)
-        writer = ChunkWriter(self._context, kind, [Bucket(shard, version, 0, version, encoding)])
+        writer = ChunkWriter(self._context, kind, encoding, [Bucket(shard, version, 0, version)])
         zeros = np.zeros(len(ids), np.int64)
         positions = ids // self._id_divisor + self._offsets[shard]
-        writer.add_blocks(zeros, ids, zeros, values, positions, feedback)
+        writer.add_blocks(zeros, ids, zeros, values, positions, reference)
         return self._write_norm(writer.build_messages()[0], version)
 
     def _write_norm(self, chunks: ChunkBatch, version: int) -> ChunkBatch:

@@ -1,20 +1,21 @@
-"""Divides gradients among shards and traffic classes, and encodes them."""
+"""Divides gradients among shards and stages, and encodes them."""
 
+import functools
+import threading
 from collections.abc import Callable
-from dataclasses import dataclass
 
 import numpy as np
 
-from ltps.exchange.chunk_writer import Bucket, ChunkWriter, Feedback
-from ltps.exchange.chunks import ALL_SHARDS, COLD, ChunkKind
+from ltps.exchange.chunk_writer import Bucket, ChunkWriter
+from ltps.exchange.chunks import PRIVATE, ChunkKind
 from ltps.exchange.context import DataContext
-from ltps.exchange.hot_rows import HotRowDetector
+from ltps.exchange.row_plan import Mask
 from ltps.exchange.step_sum import ORIGIN_FACTOR
 from ltps.exchange.stripes import BlockTable
 from ltps.exchange.worker_gradient import Gradient
 from ltps.link.interfaces import ChunkBatch
-from ltps.tensors.codec import FP32, find_finite_rows
-from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Values
+from ltps.tensors.codec import BF16, E4M3, FP32, find_finite_rows
+from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
 
 SLICE_ROW_COUNT = 32_768
 """Large dense gradients leave in slices, so that summing overlaps with encoding."""
@@ -23,16 +24,28 @@ RELAY_SLICE_ROW_COUNT = 4096
 SliceCallback = Callable[[list[ChunkBatch]], None]
 
 
-@dataclass(frozen=True)
 class EncodedGradient:
     """A worker's gradient. Chunks are listed by shard; there are none unless it is finite."""
 
-    critical: list[ChunkBatch]
-    encode_cold: Callable[[], list[ChunkBatch]]
-    """Reads the arrays of the `Gradient`, so it is valid only until the next step starts."""
-    segments: list[int]
-    non_finite_block_count: int = 0
-    cold_segments: tuple[int, ...] = ()
+    def __init__(
+        self,
+        critical: list[ChunkBatch],
+        encode_private: Callable[[], list[ChunkBatch]],
+        segments: list[int],
+        private_segments: list[int],
+        non_finite_block_count: int = 0,
+    ) -> None:
+        self.critical = critical
+        self._encode_private = functools.cache(encode_private)
+        self._lock = threading.Lock()
+        self.segments = segments
+        self.private_segments = private_segments
+        self.non_finite_block_count = non_finite_block_count
+
+    def encode_private(self) -> list[ChunkBatch]:
+        """Safe on any thread. The first call reads the `Gradient`, so it precedes the next step."""
+        with self._lock:
+            return self._encode_private()
 
     @property
     def is_finite(self) -> bool:
@@ -46,12 +59,7 @@ class GradientEncoder:
         self._context = context
         self._shards = shards
         self._slice_row_count = RELAY_SLICE_ROW_COUNT if context.relay else SLICE_ROW_COUNT
-        self._feedback = Feedback()
-        if shards != [ALL_SHARDS] and context.get_encodings(shards[0], None).dense != FP32:
-            id_divisor = context.layout.shard_count // len(shards)
-            row_count = context.layout.segments[DENSE_SEGMENT].local_row_count * len(shards)
-            errors = np.zeros((row_count, DENSE_WIDTH), np.uint16)
-            self._feedback = Feedback(id_divisor=id_divisor, errors=errors)
+        self._encoding = FP32 if context.is_exact else BF16 if context.relay else E4M3
         identity = context.identity
         self._generator = np.random.default_rng(
             (context.config.job.seed, context.generation, *identity.name.encode(), shards[0] + 1)
@@ -61,36 +69,27 @@ class GradientEncoder:
         self._dense_keys: tuple[Ids, ...] = (np.empty(0, np.int64),) * 4
 
     def _create_writer(self, origin_steps: range, flags: int) -> ChunkWriter:
-        context, buckets = self._context, []
-        for shard in self._shards:
-            encodings = context.get_encodings(shard, context.identity.site)
-            row_encoding = encodings.row_gradients
-            if flags & COLD and context.get_next_hop(shard).site != context.identity.site:
-                row_encoding = encodings.cold_gradients
-            buckets += [
-                Bucket(shard, 0, flags, step, encodings.dense, row_encoding)
-                for step in origin_steps
-            ]
-        seed = 0 if context.relay else 1 + int(self._generator.random() * 2**32)
-        return ChunkWriter(context, ChunkKind.GRADIENT, buckets, seed)
+        buckets = [Bucket(shard, 0, flags, step) for shard in self._shards for step in origin_steps]
+        seed = 0 if self._context.relay else 1 + int(self._generator.random() * 2**32)
+        return ChunkWriter(self._context, ChunkKind.GRADIENT, self._encoding, buckets, seed)
 
-    def encode_sum(self, table: BlockTable, flags: int) -> list[ChunkBatch]:
+    def encode_sum(self, table: BlockTable) -> list[ChunkBatch]:
         """Encode a table of `StepSum`. Blocks of different origin steps share no chunk."""
         origins, stripes = table.groups // ORIGIN_FACTOR, table.groups & ORIGIN_FACTOR - 1
         steps = range(origins.min(), origins.max() + 1) if table.count else range(1)
-        writer = self._create_writer(steps, flags)
+        writer = self._create_writer(steps, 0)
         ids = table.ids.copy()
         shards = locate_shards(self._context, self._shards, ids)
         buckets = shards if len(steps) == 1 else shards * len(steps) + origins - steps.start
         positions = np.arange(table.count)
-        writer.add_blocks(stripes, ids, buckets, table.values, positions, self._feedback)
+        writer.add_blocks(stripes, ids, buckets, table.values, positions)
         return writer.build_messages(len(steps))
 
     def encode_gradient(
         self,
         gradient: Gradient,
         step: int,
-        detector: HotRowDetector,
+        find_private_rows: Callable[[str, Ids], Mask],
         send_slice: SliceCallback | None = None,
     ) -> EncodedGradient:
         """`send_slice` takes the first chunks of a large gradient, which the result then lacks."""
@@ -102,33 +101,33 @@ class GradientEncoder:
             segment: (np.ascontiguousarray(ids), np.ascontiguousarray(values))
             for segment, (ids, values) in rows.items()
         }
-        critical, cold = (self._create_writer(range(step, step + 1), flags) for flags in (0, COLD))
+        critical, private = (
+            self._create_writer(range(step, step + 1), flags) for flags in (0, PRIVATE)
+        )
         views = gradient.dense_views
         if not all(find_finite_rows(values).all() for _, values in [*rows.values(), *views]):
             count = sum(len(values) for _, values in views) + sum(
                 len(ids) * layout.segments[i].blocks_per_row for i, (ids, _) in rows.items()
             )
-            return EncodedGradient(critical.build_messages(), cold.build_messages, [], count)
+            return EncodedGradient(critical.build_messages(), private.build_messages, [], [], count)
         if views:
             critical = self._encode_views(views, step, send_slice)
-        cold_indices = {}
+        private_indices = {}
         for segment, (ids, values) in rows.items():
             if segment == DENSE_SEGMENT:
                 self._add_dense_rows(critical, ids, values)
             else:
-                is_hot = detector.find_hot_rows(segment, ids)
-                self._add_table_rows(critical, segment, ids, values, is_hot.nonzero()[0])
-                cold_indices[segment] = (~is_hot).nonzero()[0]
+                is_private = find_private_rows(layout.segments[segment].name, ids)
+                self._add_table_rows(critical, segment, ids, values, (~is_private).nonzero()[0])
+                private_indices[segment] = is_private.nonzero()[0]
 
-        def encode_cold() -> list[ChunkBatch]:
-            for segment, indices in cold_indices.items():
-                self._add_table_rows(cold, segment, *rows[segment], indices)
-            return cold.build_messages()
+        def encode_private() -> list[ChunkBatch]:
+            for segment, indices in private_indices.items():
+                self._add_table_rows(private, segment, *rows[segment], indices)
+            return private.build_messages()
 
-        cold_segments = tuple(key for key, indices in cold_indices.items() if len(indices))
-        return EncodedGradient(
-            critical.build_messages(), encode_cold, sorted(rows), 0, cold_segments
-        )
+        segments = [key for key, indices in private_indices.items() if len(indices)]
+        return EncodedGradient(critical.build_messages(), encode_private, sorted(rows), segments)
 
     def _encode_views(
         self, views: list[tuple[int, Values]], step: int, send_slice: SliceCallback | None
@@ -152,7 +151,7 @@ class GradientEncoder:
                 shards = locate_shards(self._context, self._shards, ids)
                 self._view_shards[key] = shards.astype(np.uint16)
             buckets = self._view_shards[key].astype(np.int64)
-            writer.add_blocks(np.zeros_like(ids), ids, buckets, values, indices, self._feedback)
+            writer.add_blocks(np.zeros_like(ids), ids, buckets, values, indices)
             row_count += len(ids)
         return writer
 
@@ -161,7 +160,7 @@ class GradientEncoder:
             buckets = locate_shards(self._context, self._shards, ids)
             self._dense_keys = np.zeros_like(ids), ids.copy(), buckets, np.arange(len(ids))
         stripes, ids, buckets, indices = self._dense_keys
-        writer.add_blocks(stripes, ids, buckets, values, indices, self._feedback)
+        writer.add_blocks(stripes, ids, buckets, values, indices)
 
     def _add_table_rows(
         self, writer: ChunkWriter, segment: int, ids: Ids, values: Values, indices: Ids

@@ -1,7 +1,9 @@
 """Combines the shards' partial norms of a step's averaged gradient, for clipping."""
 
+import statistics
 from collections import defaultdict
 
+import msgspec
 import numpy as np
 
 from ltps.exchange.context import DataContext
@@ -10,6 +12,8 @@ from ltps.logs.training_events import MetricsLogged
 from ltps.tensors.layout import Values
 
 NORM_METRIC_NAME = "averaged_gradient_norm"
+TYPICAL_STEP_COUNT = 9
+"""The median clipping scale of this many steps is the typical one."""
 
 
 def compute_norm(arrays: list[Values], norm_type: float) -> float:
@@ -17,6 +21,24 @@ def compute_norm(arrays: list[Values], norm_type: float) -> float:
         np.linalg.norm(item.ravel().astype(np.float64), norm_type) for item in arrays if item.size
     ]
     return float(np.linalg.norm(np.append(norms, 0.0), norm_type))
+
+
+class ClippingHistory(msgspec.Struct):
+    """Scales what a clipped step carries into later ones, as if its norm had been typical.
+
+    The late part of an outlier would otherwise replace the gradient of the step that it joins. The
+    step's whole scale would be too much: where every step is clipped, it would apply twice.
+    """
+
+    scales: list[float] = msgspec.field(default_factory=lambda: [1.0] * TYPICAL_STEP_COUNT)
+    """Of the recent steps, newest first."""
+
+    def record_step(self, scale: float, staleness_bound: int) -> Values:
+        """Return the factors for the next step's sum, by age."""
+        self.scales = [scale, *self.scales][: max(TYPICAL_STEP_COUNT, staleness_bound)]
+        typical_scale = statistics.median(self.scales[:TYPICAL_STEP_COUNT])
+        factors = [item / typical_scale if item < typical_scale else 1 for item in self.scales]
+        return np.array([1, *factors], np.float32)
 
 
 class GradientNorms:

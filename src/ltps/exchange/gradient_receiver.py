@@ -4,6 +4,7 @@ Invariants:
 - A message joins exactly one step, never one before its own, and is sealed when it does.
 - A step closes only with every source site's missing fraction within the loss limit. A relay
   is the exception: it names its absent workers, and its next hops apply the limit.
+- The last step that a gradient may join does not close while its worker is still computing it.
 """
 
 import math
@@ -17,7 +18,6 @@ from ltps.exchange.closed_step import (
     combine_markers,
     summarize_messages,
 )
-from ltps.exchange.cold_stage import TIMEOUT_FRACTION, ColdStage
 from ltps.exchange.context import DataContext
 from ltps.exchange.discards import log_discarded_chunks
 from ltps.exchange.inbox import Inbox, IncomingMessage, SealedMessage, Sender
@@ -27,9 +27,9 @@ from ltps.exchange.loss_limit import (
     enforce_loss_limit,
     has_enough_relayed_workers,
     measure_site,
-    request_excess,
 )
 from ltps.exchange.messages import EndMarker
+from ltps.exchange.private_stage import TIMEOUT_FRACTION, PrivateStage
 from ltps.exchange.step_sum import StepSum
 from ltps.exchange.step_timer import StepTimer
 from ltps.link.interfaces import ChunkBatch, PeerId
@@ -42,6 +42,7 @@ from ltps.logs.exchange_events import (
     StepClosed,
     StepDelayed,
 )
+from ltps.tensors.layout import Values
 
 EVALUATION_INTERVAL_PER_SENDER_S = 4e-5
 """Bounds the share of time spent on evaluating a delayed step, which is linear in senders."""
@@ -59,10 +60,10 @@ class GradientReceiver:
         """If set, it takes the chunks of late messages instead of the open step's sum."""
         self.senders: dict[PeerId, Sender] = {}
         self._inbox = Inbox(context, shard)
-        self._cold_inbox = Inbox(context, shard, is_cold=True)
-        self._cold_stage: ColdStage | None = None
-        self._previous_cold_sum: StepSum | None = None
-        self._ended_cold_messages: list[IncomingMessage] = []
+        self._private_inbox = Inbox(context, shard, is_private=True)
+        self._private_stage: PrivateStage | None = None
+        self._previous_private_sum: StepSum | None = None
+        self._ended_private_messages: list[IncomingMessage] = []
         self._timer = StepTimer(context.config, hop != "relay" and first_step > context.first_step)
         self._link_monitors: dict[str, LinkMonitor] = defaultdict(
             lambda: LinkMonitor(context.config.sync.loss_limit)
@@ -70,6 +71,8 @@ class GradientReceiver:
         self._delay_causes: dict[tuple[str, DelayCause], None] = {}
         self._empty_step_limit = 0
         self._evaluation_time = -math.inf
+        self._silence_time = math.inf
+        """When a sender that the open step waits for stops counting as computing."""
         self._start_step(None)
 
     def _start_step(self, previous: StepSum | None) -> None:
@@ -89,9 +92,11 @@ class GradientReceiver:
         established_sites = {sender.peer.site for sender in active if sender.is_established}
         self._expected: dict[str, list[Sender]] = defaultdict(list)
         self._awaited: dict[str, set[Sender]] = defaultdict(set)
+        # At a staleness bound of 0, a late gradient would be refused.
+        self._awaits_all = not self._context.config.sync.staleness_bound
         self._is_flushing = False
-        if self._cold_stage:
-            self._cold_stage.has_changed = True
+        if self._private_stage:
+            self._private_stage.has_changed = True
         self._has_changed = True
         for sender in active:
             site, message = sender.peer.site, sender.messages.get(step)
@@ -114,11 +119,11 @@ class GradientReceiver:
     @property
     def has_accepted_messages(self) -> bool:
         """Whether a late message has joined the open step, or a step is between its stages."""
-        return bool(self._joined_messages or self._cold_stage)
+        return bool(self._joined_messages or self._private_stage)
 
     @property
-    def has_cold_stage(self) -> bool:
-        return self._cold_stage is not None
+    def has_private_stage(self) -> bool:
+        return self._private_stage is not None
 
     def is_overdue(self, now: float) -> bool:
         return self._timer.is_overdue(now)
@@ -129,16 +134,39 @@ class GradientReceiver:
             self._empty_step_limit = stop_step
             self._has_changed = True
 
-    def handle_marker(self, sender: Sender, marker: EndMarker, now: float) -> None:
-        if marker.is_cold:
-            self._cold_inbox.add_marker(sender.cold, marker, now)
-        else:
-            self._inbox.add_marker(sender, marker, now)
+    def set_scales(self, scales: Values) -> None:
+        """Multiply the open step's chunks by `scales`, as in `add_values`."""
+        if (scales != 1).any():
+            self._sum = StepSum(self._context, self.open_step, self._hop, self._sum, scales)
 
-    def handle_cold_chunks(self, sender: Sender, step: int, chunks: ChunkBatch, now: float) -> None:
-        new_chunks = self._cold_inbox.add_chunks(sender.cold, step, chunks, now)
-        if new_chunks and (stage := self._cold_stage) and step == stage.event.step:
-            stage.has_changed |= sender.cold.messages[step].end_time is not None
+    def record_computation(self, sender: Sender, step: int, now: float) -> None:
+        oldest_step = self.open_step - self._context.config.sync.staleness_bound
+        times = {key: time for key, time in sender.computing_times.items() if key >= oldest_step}
+        sender.computing_times = times | {step: now + self._timer.silence_timeout_s}
+
+    def _list_computing_senders(self, senders: list[Sender], now: float) -> list[Sender]:
+        """Return the senders of a gradient for which the open step is the last that it may join."""
+        step = self.open_step - self._context.config.sync.staleness_bound
+        return [
+            sender
+            for sender in senders
+            if sender.computing_times.get(step, -math.inf) > now
+            and sender.last_ended_step < (step if sender.peer.role == "worker" else self.open_step)
+        ]
+
+    def handle_marker(self, sender: Sender, marker: EndMarker, now: float) -> None:
+        if marker.is_private:
+            step = self.open_step - self.has_private_stage
+            self._private_inbox.add_marker(sender.private, marker, step, now)
+        else:
+            self._inbox.add_marker(sender, marker, self.open_step, now)
+
+    def handle_private_chunks(
+        self, sender: Sender, step: int, chunks: ChunkBatch, now: float
+    ) -> None:
+        new_chunks = self._private_inbox.add_chunks(sender.private, step, chunks, now)
+        if new_chunks and (stage := self._private_stage) and step == stage.event.step:
+            stage.has_changed |= sender.private.messages[step].end_time is not None
             stage.gradient.add_batch(new_chunks)
 
     def handle_chunks(self, sender: Sender, step: int, chunks: ChunkBatch, now: float) -> None:
@@ -155,10 +183,7 @@ class GradientReceiver:
         self._timer.record_message(now)
         self._has_changed = True
         if message.step < self.open_step:
-            step = self.open_step
-            if self._hop == "relay" and not self._context.config.sync.staleness_bound:
-                step -= 1  # The next hops may still be waiting for the message.
-            self._joined_messages.append(self._inbox.seal_message(message, step))
+            self._joined_messages.append(self._inbox.seal_message(message, self.open_step))
             if self.forward_late_message:
                 self.forward_late_message(self._joined_messages[-1])
         if message.step < self.open_step or not sender.is_established:
@@ -174,8 +199,8 @@ class GradientReceiver:
                 self._timer.postpone_expiry(now, RELAY_GRACE_FRACTION)
 
     def get_timer(self) -> float:
-        if self._cold_stage:
-            return min(self._cold_stage.get_timer(), self._cold_inbox.get_timer())
+        if self._private_stage:
+            return min(self._private_stage.get_timer(), self._private_inbox.get_timer())
         if self._has_changed:
             interval_s = EVALUATION_INTERVAL_PER_SENDER_S * sum(map(len, self._expected.values()))
             time = self._evaluation_time + (interval_s if self._delay_causes else 0)
@@ -183,24 +208,26 @@ class GradientReceiver:
             time = self._timer.expiry_time
         else:
             time = math.inf
-        return min(time, self._inbox.get_timer(), self._cold_inbox.get_timer())
+        return min(
+            time, self._silence_time, self._inbox.get_timer(), self._private_inbox.get_timer()
+        )
 
     def poll(self, now: float) -> ClosedStep | None:
-        """Close the open step, or the previous step's cold stage, if it is ready."""
-        stage = self._cold_stage
-        for message in self._cold_inbox.pop_ended_messages(now):
-            self._ended_cold_messages.append(message)
+        """Close the open step, or the previous step's private stage, if it is ready."""
+        stage = self._private_stage
+        for message in self._private_inbox.pop_ended_messages(now):
+            self._ended_private_messages.append(message)
             if stage and message.step == stage.event.step:
                 stage.has_changed = True
         if stage:
-            return self._poll_cold_stage(stage, now) if stage.get_timer() <= now else None
-        if self._ended_cold_messages:
-            self._join_late_cold_messages()
+            return self._poll_private_stage(stage, now) if stage.get_timer() <= now else None
+        if self._ended_private_messages:
+            self._join_late_private_messages()
         for message in self._inbox.pop_ended_messages(now):
             self._handle_ended_message(message, now)
         if self.get_timer() > now:
             return None
-        self._has_changed = False
+        self._has_changed, self._silence_time = False, math.inf
         # Workers skip a step that every shard has closed, so their relay must not wait for it.
         is_skipped = self._hop == "relay" and self.open_step + 1 < self._empty_step_limit
         is_expired = is_skipped or now >= self._timer.expiry_time
@@ -215,7 +242,7 @@ class GradientReceiver:
             return None
         if is_skipped:
             return self._close_step(statuses, now)
-        ready_count = sum(self._evaluate_site(status, is_expired) for status in statuses)
+        ready_count = sum(self._evaluate_site(status, is_expired, now) for status in statuses)
         if ready_count < len(self._expected) or (self._is_flushing and self._has_late_messages()):
             return None
         markers = [message.marker for status in statuses for message in status.messages]
@@ -223,35 +250,42 @@ class GradientReceiver:
             if self.open_step < self._empty_step_limit:
                 return self._close_step(statuses, now)
             markers += [message.marker for message in self._joined_messages]
-        if any(marker.worker_count and not marker.is_cold for marker in markers):
+        if any(marker.worker_count and not marker.is_private for marker in markers):
             return self._close_step(statuses, now)
         return None
 
-    def _join_late_cold_messages(self) -> None:
-        messages = self._ended_cold_messages
-        self._ended_cold_messages = [item for item in messages if item.step >= self.open_step]
+    def _join_late_private_messages(self) -> None:
+        messages = self._ended_private_messages
+        self._ended_private_messages = [item for item in messages if item.step >= self.open_step]
         for message in messages:
             sender, step = self.senders.get(message.sender.peer.peer_id), message.step
-            if sender and step < self.open_step and sender.cold.get_ended_message(step) is message:
-                self._joined_messages.append(self._cold_inbox.seal_message(message, self.open_step))
+            if (
+                sender
+                and step < self.open_step
+                and sender.private.get_ended_message(step) is message
+            ):
+                self._joined_messages.append(
+                    self._private_inbox.seal_message(message, self.open_step)
+                )
 
-    def _poll_cold_stage(self, stage: ColdStage, now: float) -> ClosedStep | None:
+    def _poll_private_stage(self, stage: PrivateStage, now: float) -> ClosedStep | None:
         stage.has_changed, is_expired = False, now >= stage.expiry_time
         if is_expired:
             stage.expiry_time = -math.inf
         statuses = stage.measure_sites(self.senders, now)
         if statuses is None or not all(
-            [self._evaluate_site(item, is_expired) for item in statuses]
+            [self._evaluate_site(item, is_expired, now) for item in statuses]
         ):
             return None
-        return self.close_cold_stage(statuses)
+        stage.event.private_stage_ms = round(1000 * (now - stage.start_time), 3)
+        return self.close_private_stage(statuses)
 
-    def close_cold_stage(self, statuses: list[SiteStatus]) -> ClosedStep | None:
-        """End the cold stage, if there is one, with the messages of `statuses`."""
-        if (stage := self._cold_stage) is None:
+    def close_private_stage(self, statuses: list[SiteStatus]) -> ClosedStep | None:
+        """End the private stage, if there is one, with the messages of `statuses`."""
+        if (stage := self._private_stage) is None:
             return None
-        messages, event = stage.seal_messages(statuses, self._cold_inbox), stage.event
-        gradient = self._previous_cold_sum = self._complete_sum(
+        messages, event = stage.seal_messages(statuses, self._private_inbox), stage.event
+        gradient = self._previous_private_sum = self._complete_sum(
             stage.gradient, event.step, messages
         )
         event.summed_chunk_count += sum(map(len, gradient.batches.values()))
@@ -260,10 +294,10 @@ class GradientReceiver:
         expected_count = max(1, sum(site.expected for site in event.sites))
         fraction = round(sum(site.missing for site in event.sites) / expected_count, 5)
         event.end_to_end_missing_fraction = max(event.end_to_end_missing_fraction, fraction)
-        self._cold_stage = None
+        self._private_stage = None
         self._log_step(event, stage.messages)
-        self._cold_inbox.start_step()
-        return ClosedStep(EndMarker(0, event.step, is_cold=True), gradient, [])
+        self._private_inbox.start_step()
+        return ClosedStep(EndMarker(0, event.step, is_private=True), gradient, [])
 
     def _log_step(self, event: StepClosed, messages: list[SealedMessage]) -> None:
         causes = [cause for _, cause in self._delay_causes]
@@ -278,24 +312,29 @@ class GradientReceiver:
             step < self.open_step for sender in self.senders.values() for step in sender.messages
         )
 
-    def _evaluate_site(self, status: SiteStatus, is_expired: bool) -> bool:
+    def _evaluate_site(self, status: SiteStatus, is_expired: bool, now: float) -> bool:
         """Return whether the site lets the step close, and log the delay if it does not."""
         context, counts = self._context, status.counts
         sync = context.config.sync
-        inbox = self._cold_inbox if self._cold_stage else self._inbox
+        inbox = self._private_inbox if self._private_stage else self._inbox
         cause: DelayCause | None
         if self._hop == "relay":
             cause = None if has_enough_relayed_workers(status, sync) else "absent_senders"
         else:
-            cause = enforce_loss_limit(status, sync, inbox)
-        if self._is_flushing and status.absent_senders and not self._cold_stage:
-            cause = "absent_senders"
+            cause = enforce_loss_limit(status, sync, context.assignment, inbox)
+        names = counts.absent_senders
+        if not self._private_stage:
+            if (self._is_flushing or self._awaits_all) and status.absent_senders:
+                cause = "absent_senders"
+            elif not cause and (
+                senders := self._list_computing_senders(status.absent_senders, now)
+            ):
+                cause, names = "computing_workers", [sender.peer.name for sender in senders]
+                step = self.open_step - sync.staleness_bound
+                times = (sender.computing_times[step] for sender in senders)
+                self._silence_time = min(self._silence_time, *times)
         if cause is None:
-            return (
-                is_expired
-                or sync.retransmission != "until_deadline"
-                or not request_excess(status, counts.absent, inbox)
-            )
+            return True
         is_delayed = is_expired or cause != "absent_senders"
         if is_delayed and (counts.site, cause) not in self._delay_causes:
             self._delay_causes[counts.site, cause] = None
@@ -304,11 +343,11 @@ class GradientReceiver:
                     self._hop,
                     context.generation,
                     self._shard,
-                    self.open_step - bool(self._cold_stage),
+                    self.open_step - bool(self._private_stage),
                     counts.site,
                     round(counts.missing / counts.expected, 4),
                     cause,
-                    counts.absent_senders,
+                    names,
                 )
             )
         return False
@@ -348,10 +387,14 @@ class GradientReceiver:
             divisor=context.config.cluster.worker_count,
         )
         add_arrival_times(event, statuses, now)
-        if marker.has_cold_message and self._hop != "relay":
-            gradient = StepSum(context, step, self._hop, self._previous_cold_sum)
+        for sender in (sender for status in statuses for sender in status.absent_senders):
+            # A worker learns from this close that it is late, so it has had no reason to report.
+            if sender.peer.role == "worker" and sender.last_ended_step == step - 1:
+                self.record_computation(sender, step, now)
+        if marker.has_private_message and self._hop != "relay":
+            gradient = StepSum(context, step, self._hop, self._previous_private_sum)
             expiry_time = now + TIMEOUT_FRACTION * self._timer.timeout_s
-            self._cold_stage = ColdStage(marker, event, messages, gradient, expiry_time)
+            self._private_stage = PrivateStage(marker, event, messages, gradient, now, expiry_time)
         else:
             self._log_step(event, messages)
         self.open_step += 1
@@ -363,24 +406,17 @@ class GradientReceiver:
 
     def _complete_sum(self, total: StepSum, step: int, messages: list[SealedMessage]) -> StepSum:
         """Return the sum of `messages`, reusing `total` unless that has a part of any other."""
-        sync, max_scale = self._context.config.sync, 1.0
-        if sync.get_compensation() == "rescale":
-            max_scale = 1 / max(1 - sync.loss_limit, 1e-9)
-        scaled_batches = {
-            id(batch): (batch, min(item.marker.chunk_count / item.accepted_count, max_scale))
-            for item in messages
-            for batch in item.batches
-        }
-        if any(key not in scaled_batches or scaled_batches[key][1] != 1 for key in total.batches):
-            total = StepSum(self._context, step, self._hop, total)
-        for key, (batch, scale) in scaled_batches.items():
+        batches = {id(batch): batch for item in messages for batch in item.batches}
+        if not total.batches.keys() <= batches.keys():
+            total = StepSum(self._context, step, self._hop, total, total.scales)
+        for key, batch in batches.items():
             if key not in total.batches:
-                total.add_batch(batch, scale)
+                total.add_batch(batch)
         return total
 
     def discard_late_messages(self, reason: DiscardReason) -> None:
         """Log the accepted late messages of an open step that will never close."""
-        self.close_cold_stage([])
+        self.close_private_stage([])
         for message in () if self.forward_late_message else self._joined_messages:
             for batch in message.batches:
                 log_discarded_chunks(self._context, self._shard, batch, reason, is_in_account=False)

@@ -1,7 +1,7 @@
 """The sending side of a gradient hop.
 
-The *residual* holds the chunks that a receipt lists as missing. It joins the next message, except
-that its cold chunks wait for an announced cold message: they would make a late sender later still.
+The *residual* holds the chunks that a receipt lists as missing. It joins the next critical message:
+the marks of its step do not hold for a later one.
 
 Invariants:
 - Every pending chunk is in exactly one of: a queued message, a message without a receipt, or the
@@ -21,14 +21,13 @@ import numpy as np
 from numba import njit
 
 from ltps.exchange.chunks import (
-    ALL_SHARDS,
     BLOCK_COUNT,
     CHUNK_INDEX,
-    COLD,
     FLAGS,
     KIND,
     MESSAGE_ID,
-    OLDEST_STEP,
+    NO_STEP,
+    ORIGIN_STEP,
     RETRANSMITTED,
     ChunkKind,
     MessageKey,
@@ -51,18 +50,22 @@ from ltps.tensors.memory import NO_ALLOCATION
 DISCARD_WINDOW_STEP_COUNT = 16
 
 
-@njit("void(u1[:, ::1], i8, i8, i8)", cache=True, **NO_ALLOCATION)
-def _number_chunks(payloads: Bytes, kind: int, step: int, first_index: int) -> None:
+@njit("i8(u1[:, ::1], i8, i8, i8)", cache=True, **NO_ALLOCATION)
+def _number_chunks(payloads: Bytes, kind: int, step: int, first_index: int) -> int:
+    """Return the lowest origin step."""
+    oldest_step = step
     for chunk in range(len(payloads)):
         write_integer(payloads[chunk], KIND, kind)
         write_integer(payloads[chunk], MESSAGE_ID, step)
         write_integer(payloads[chunk], CHUNK_INDEX, first_index + chunk)
+        oldest_step = min(oldest_step, read_integer(payloads[chunk], ORIGIN_STEP))
+    return oldest_step
 
 
 @njit("void(u1[:, ::1], i8, i8[::1])", cache=True, **NO_ALLOCATION)
 def _count_blocks_by_age(payloads: Bytes, step: int, counts: Ids) -> None:
     for chunk in range(len(payloads)):
-        age = step - read_integer(payloads[chunk], OLDEST_STEP)
+        age = step - read_integer(payloads[chunk], ORIGIN_STEP)
         counts[min(max(age, 0), len(counts) - 1)] += read_integer(payloads[chunk], BLOCK_COUNT)
 
 
@@ -71,6 +74,7 @@ class _Message:
     marker: EndMarker
     batches: list[ChunkBatch] = field(default_factory=list)
     chunk_count: int = 0
+    oldest_step: int = NO_STEP
     unsent_batch_count: int = 0
     sent_marker: EndMarker | None = None
     is_partial: bool = False
@@ -85,7 +89,7 @@ class GradientSender:
         self._receiver: PeerId | None = None
         self._queued: deque[tuple[EndMarker, list[ChunkBatch]]] = deque()
         self._sent: dict[tuple[int, bool], _Message] = {}
-        """By step and `is_cold`."""
+        """By step and `is_private`."""
         self._slices: list[ChunkBatch] = []
         """Of the next message to be queued."""
         self._residual: list[ChunkBatch] = []
@@ -104,7 +108,7 @@ class GradientSender:
             next_step = self._queued[0][0].step
         oldest_step = next_step - self._context.config.sync.staleness_bound
         for chunks in self._residual:
-            oldest_step = min(oldest_step, int(read_field(chunks, OLDEST_STEP).min()))
+            oldest_step = min(oldest_step, int(read_field(chunks, ORIGIN_STEP).min()))
         return oldest_step
 
     def needs_flush(self) -> bool:
@@ -115,8 +119,8 @@ class GradientSender:
 
     def has_unsent_chunks(self, stop_step: int) -> bool:
         """Return whether the network still holds a message that was due before `stop_step`."""
-        for (step, is_cold), message in self._sent.items():
-            if step + is_cold < stop_step and message.unsent_batch_count:
+        for (step, is_private), message in self._sent.items():
+            if step + is_private < stop_step and message.unsent_batch_count:
                 return True
         return False
 
@@ -153,7 +157,7 @@ class GradientSender:
             self._send_batches(self._sent.setdefault((step, False), partial), batches)
 
     def queue_message(self, marker: EndMarker, batches: list[ChunkBatch]) -> None:
-        decay = 1 if marker.is_cold else 1 - 1 / DISCARD_WINDOW_STEP_COUNT
+        decay = 1 if marker.is_private else 1 - 1 / DISCARD_WINDOW_STEP_COUNT
         self._recent_computed_count *= decay
         self._recent_discarded_count *= decay
         self._queued.append((marker, self._slices + self._add_to_account(batches)))
@@ -164,13 +168,11 @@ class GradientSender:
         """Add `batches` to the step's message if it has no receipt, else to the residual."""
         batches = self._add_to_account(batches)
         for index, (queued_marker, queued_batches) in enumerate(self._queued):
-            if queued_marker.step == marker.step and not queued_marker.is_cold:
+            if queued_marker.step == marker.step and not queued_marker.is_private:
                 self._queued[index] = marker, queued_batches + batches
                 return
         if message := self._sent.get((marker.step, False)):
             message.marker = marker
-            if (marker.step, True) not in self._sent:  # A change of route sends it early.
-                batches = self._select_stage_chunks(marker, batches)
             self._send_batches(message, batches)
             self._send_due_markers()
             return
@@ -190,27 +192,11 @@ class GradientSender:
             return []
         chunks, self._residual = concatenate_chunks(self._residual), []
         oldest_step = step - self._context.config.sync.staleness_bound
-        is_expired = read_field(chunks, OLDEST_STEP) < oldest_step
+        is_expired = read_field(chunks, ORIGIN_STEP) < oldest_step
         if not is_expired.any():
             return [chunks]
         self._discard_chunks([chunks[is_expired]], "expired")
         return list(filter(None, [chunks[~is_expired]]))
-
-    def _select_stage_chunks(
-        self, marker: EndMarker, batches: list[ChunkBatch]
-    ) -> list[ChunkBatch]:
-        """Return the chunks for the message of `marker`, and move the others to the residual."""
-        if not (marker.has_cold_message or marker.is_cold) or self._shard == ALL_SHARDS:
-            return batches
-        selected_batches = []
-        for batch in batches:
-            is_selected = (batch.payloads[:, FLAGS[0]] & COLD) == COLD * marker.is_cold
-            if np.count_nonzero(is_selected) < len(is_selected):
-                self._residual.append(batch[~is_selected])
-                batch = batch[is_selected]
-            if batch:
-                selected_batches.append(batch)
-        return selected_batches
 
     def _send_queued_messages(self) -> None:
         """A flush waits for the receipts of all earlier messages."""
@@ -220,17 +206,18 @@ class GradientSender:
             ):
                 return
             marker, batches = self._queued.popleft()
-            message = self._sent.setdefault((marker.step, marker.is_cold), _Message(marker))
+            message = self._sent.setdefault((marker.step, marker.is_private), _Message(marker))
             message.marker, message.is_partial = marker, False
-            batches = self._select_stage_chunks(marker, self._take_residual(marker.step) + batches)
+            if not marker.is_private:
+                batches = self._take_residual(marker.step) + batches
             self._send_batches(message, batches)
             if not batches:
                 self._send_due_markers()
 
     def _send_batches(self, message: _Message, batches: list[ChunkBatch]) -> None:
         marker, kind, priority = message.marker, ChunkKind.GRADIENT, Priority.GRADIENTS
-        if marker.is_cold:
-            kind, priority = ChunkKind.COLD_GRADIENT, Priority.DEFERRED_GRADIENTS
+        if marker.is_private:
+            kind, priority = ChunkKind.PRIVATE_GRADIENT, Priority.DEFERRED_GRADIENTS
         present_count = marker.worker_count - len(marker.absent_workers)
         min_count = present_count if marker.absent_workers else min(present_count, 1)
         if (padding_count := min_count - message.chunk_count - sum(map(len, batches))) > 0:
@@ -239,7 +226,8 @@ class GradientSender:
             batches = [*batches, concatenate_chunks([create_empty_chunk(key)] * padding_count)]
         on_sent = functools.partial(self._handle_sent_batch, message)
         for batch in batches:
-            _number_chunks(batch.payloads, int(kind), marker.step, message.chunk_count)
+            step = _number_chunks(batch.payloads, int(kind), marker.step, message.chunk_count)
+            message.oldest_step = min(message.oldest_step, step)
             message.batches.append(batch)
             message.chunk_count += len(batch.lengths)
             if self._receiver:
@@ -262,21 +250,22 @@ class GradientSender:
                     marker,
                     shard=self._shard,
                     chunk_count=message.chunk_count,
+                    max_age=max(marker.step - message.oldest_step, 0),
                     discarded_fraction=marker.discarded_fraction + fraction,
                 )
                 self._context.outbox.add_message(self._receiver, marker)
 
     def handle_retransmit_request(self, request: RetransmitRequest) -> None:
-        if self._receiver and (message := self._sent.get((request.step, request.is_cold))):
+        if self._receiver and (message := self._sent.get((request.step, request.is_private))):
             chunks = concatenate_chunks(message.batches)[np.array(request.chunk_indices)]
             chunks.payloads[:, FLAGS[0]] |= RETRANSMITTED
             self._account.retransmitted_chunk_count += len(chunks)
-            priority = Priority.DEFERRED_GRADIENTS if request.is_cold else Priority.GRADIENTS
+            priority = Priority.DEFERRED_GRADIENTS if request.is_private else Priority.GRADIENTS
             self._context.outbox.add_chunks(self._receiver, chunks, priority)
 
     def handle_receipt(self, receipt: Receipt) -> None:
         context, account = self._context, self._account
-        message = self._sent.pop((receipt.step, receipt.is_cold))
+        message = self._sent.pop((receipt.step, receipt.is_private))
         accepted, accepted_count = (
             message.batches,
             receipt.chunk_count - len(receipt.missing_indices),
@@ -289,7 +278,8 @@ class GradientSender:
             is_missing[receipt.missing_indices] = True
             chunks = concatenate_chunks(message.batches)
             accepted = [chunks[~is_missing]]
-            self._compensate_chunks(chunks[is_missing], accepted_count > 0)
+            if count_blocks((missing := chunks[is_missing]).payloads):
+                self._residual.append(missing)
         block_counts = np.zeros(context.config.sync.staleness_bound + 1, np.int64)
         for batch in accepted:
             _count_blocks_by_age(batch.payloads, receipt.step, block_counts)
@@ -302,18 +292,6 @@ class GradientSender:
                 )
         self._send_due_markers()
         self._send_queued_messages()
-
-    def _compensate_chunks(self, chunks: ChunkBatch, has_accepted_chunks: bool) -> None:
-        compensation = self._context.config.sync.get_compensation()
-        if not (block_count := count_blocks(chunks.payloads)):
-            return
-        if compensation == "residual":
-            self._residual.append(chunks)
-        elif compensation == "rescale" and has_accepted_chunks:
-            self._account.rescaled += block_count
-            self._account.pending -= block_count
-        else:
-            self._discard_chunks([chunks], "uncompensated")
 
     def discard_pending(self, reason: DiscardReason) -> None:
         """Stop sending. Chunks without a receipt count as discarded, though some may be applied."""

@@ -15,7 +15,7 @@ import msgspec
 from ltps.exchange.chunk_collector import ChunkCollector
 from ltps.exchange.chunks import (
     CHUNK_INDEX,
-    OLDEST_STEP,
+    ORIGIN_STEP,
     concatenate_chunks,
     read_field,
 )
@@ -47,6 +47,8 @@ class Sender:
     recent_chunk_counts: tuple[int, ...] = ()
     """Of its last SIZE_HISTORY_LENGTH messages that had any chunk, newest first."""
     messages: dict[int, "IncomingMessage"] = field(default_factory=dict)
+    computing_times: dict[int, float] = field(default_factory=dict)
+    """By step: until when it, or one of its workers, counts as computing that step's gradient."""
 
     def get_worker_count(self) -> int:
         return self.last_marked.marker.worker_count if self.last_marked else self.worker_count
@@ -62,8 +64,8 @@ class Sender:
         return message if message and message.is_ended else None
 
     @functools.cached_property
-    def cold(self) -> "Sender":
-        """The same client, as the sender of cold messages."""
+    def private(self) -> "Sender":
+        """The same client, as the sender of private messages."""
         return Sender(self.peer, 0, True)
 
 
@@ -76,6 +78,8 @@ class IncomingMessage:
     marker_time: float | None = None
     end_time: float | None = None
     requested_indices: set[int] = field(default_factory=set)
+    needs_all_chunks: bool = False
+    """A missing chunk could not be carried into a later step."""
 
     @property
     def is_ended(self) -> bool:
@@ -100,17 +104,17 @@ class SealedMessage:
     lost_count: int
     """Chunks whose first transmission did not arrive."""
 
-    def add_counts(self, cold: "SealedMessage") -> None:
-        """Count the sender's cold message of the same step as a part of this one."""
-        chunk_count = self.marker.chunk_count + cold.marker.chunk_count
+    def add_counts(self, private: "SealedMessage") -> None:
+        """Count the sender's private message of the same step as a part of this one."""
+        chunk_count = self.marker.chunk_count + private.marker.chunk_count
         self.marker = msgspec.structs.replace(self.marker, chunk_count=chunk_count)
-        self.accepted_count += cold.accepted_count
-        self.lost_count += cold.lost_count
+        self.accepted_count += private.accepted_count
+        self.lost_count += private.lost_count
 
 
 class Inbox:
-    def __init__(self, context: DataContext, shard: int, is_cold: bool = False) -> None:
-        self._is_cold = is_cold
+    def __init__(self, context: DataContext, shard: int, is_private: bool = False) -> None:
+        self._is_private = is_private
         self._context = context
         self._shard = shard
         self.duplicate_count = 0
@@ -158,15 +162,22 @@ class Inbox:
             self._reorder_window_s = max(self._reorder_window_s, window_s)
         return new_chunks
 
-    def add_marker(self, sender: Sender, marker: EndMarker, now: float) -> None:
+    def add_marker(self, sender: Sender, marker: EndMarker, open_step: int, now: float) -> None:
+        """`open_step` is the earliest that the message can join."""
         if self._is_sealed(sender, marker.step):
             return
         message = self._get_message(sender, marker.step)
         if message.marker_time is None:
             sender.record_marker(message, marker.chunk_count)
         message.marker, message.marker_time, message.end_time = marker, now, None
-        allowed_count = self._context.config.sync.loss_limit * marker.chunk_count
-        is_sufficient = message.missing_count <= (0 if marker.is_flush else allowed_count)
+        sync = self._context.config.sync
+        message.needs_all_chunks = (
+            marker.is_flush
+            or marker.step < open_step  # Its sender's next message may be late too.
+            or marker.max_age >= sync.staleness_bound
+        )
+        allowed_count = 0 if message.needs_all_chunks else sync.loss_limit * marker.chunk_count
+        is_sufficient = message.missing_count <= allowed_count
         self._schedule_end(message, now if is_sufficient else now + self._reorder_window_s)
 
     def _schedule_end(self, message: IncomingMessage, time: float) -> None:
@@ -181,7 +192,7 @@ class Inbox:
             message = heapq.heappop(self._end_timers)[2]
             if message.end_time is not None or message.step not in message.sender.messages:
                 continue
-            if message.marker.is_flush and message.missing_count > 0:
+            if message.needs_all_chunks and message.missing_count > 0:
                 self.request_chunks(message, message.missing_count)
             else:
                 message.end_time = now
@@ -195,7 +206,7 @@ class Inbox:
             message.requested_indices.update(indices)
             self._context.outbox.add_message(
                 message.sender.peer.peer_id,
-                RetransmitRequest(self._shard, message.step, indices, self._is_cold),
+                RetransmitRequest(self._shard, message.step, indices, self._is_private),
             )
         return len(indices)
 
@@ -210,7 +221,7 @@ class Inbox:
             is_accepted = collector.get_received_mask(marker.chunk_count)
             if collector.oldest_step < oldest_step:
                 chunks = concatenate_chunks(batches)
-                is_stale = read_field(chunks, OLDEST_STEP) < oldest_step
+                is_stale = read_field(chunks, ORIGIN_STEP) < oldest_step
                 is_accepted[read_field(chunks, CHUNK_INDEX)[is_stale]] = False
                 self.refused_count += int(is_stale.sum())
                 batches = [] if is_stale.all() else [chunks[~is_stale]]
@@ -225,7 +236,7 @@ class Inbox:
             missing_indices,
             repaired_count,
             open_step,
-            self._is_cold,
+            self._is_private,
         )
         context.outbox.add_message(peer.peer_id, receipt)
         return SealedMessage(

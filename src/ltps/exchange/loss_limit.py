@@ -5,6 +5,7 @@ import statistics
 from dataclasses import dataclass
 
 from ltps.config.schema import SyncSection
+from ltps.exchange.assignment import Assignment
 from ltps.exchange.inbox import Inbox, IncomingMessage, Sender
 from ltps.logs.exchange_events import DelayCause, SiteCounts
 
@@ -70,31 +71,32 @@ def has_enough_relayed_workers(status: SiteStatus, sync: SyncSection) -> bool:
     return present_count > 0 and absent_count <= allowed_count
 
 
-def enforce_loss_limit(status: SiteStatus, sync: SyncSection, inbox: Inbox) -> DelayCause | None:
+def compute_absence_limit(loss_limit: float, assignment: Assignment) -> float:
+    """Return the fraction of workers that may be absent. Unread partitions share the limit."""
+    unread_count = assignment.unread_count
+    read_count = max(len(assignment.partition_sites) - unread_count, 1)
+    return max(loss_limit - unread_count * (1 - loss_limit) / read_count, 0)
+
+
+def enforce_loss_limit(
+    status: SiteStatus, sync: SyncSection, assignment: Assignment, inbox: Inbox
+) -> DelayCause | None:
     """Return why the step cannot close, after requesting the retransmissions that can help."""
     allowed_count = math.floor(sync.loss_limit * status.counts.expected)
-    lacks_workers = status.absent_worker_fraction > sync.loss_limit
+    lacks_workers = status.absent_worker_fraction > compute_absence_limit(
+        sync.loss_limit, assignment
+    )
     if lacks_workers or status.counts.absent > allowed_count or not status.messages:
         return "absent_senders"
     # A retired aggregator's last message has only residuals, so it cannot stand for its site.
     if status.absent_senders and not any(item.marker.worker_count for item in status.messages):
         return "absent_senders"
-    cause: DelayCause | None = None
-    if sync.get_compensation() == "rescale":
-        # Each message is scaled by itself, so the limit also bounds the weight of its batch.
-        for message in status.messages:
-            chunk_count = message.marker.chunk_count
-            limit = min(math.floor(sync.loss_limit * chunk_count), max(chunk_count - 1, 0))
-            if message.missing_count > limit:
-                unrequested_count = len(message.find_unrequested_indices())
-                inbox.request_chunks(message, max(unrequested_count - limit, 0))
-                cause = "loss"
     discarded_fractions = [message.marker.discarded_fraction for message in status.messages]
     if statistics.fmean(discarded_fractions) > sync.loss_limit and request_excess(
         status, status.counts.absent, inbox
     ):
         return "discards"
-    return "loss" if request_excess(status, allowed_count, inbox) else cause
+    return "loss" if request_excess(status, allowed_count, inbox) else None
 
 
 def request_excess(status: SiteStatus, allowed_count: int, inbox: Inbox) -> bool:

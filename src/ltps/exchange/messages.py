@@ -1,4 +1,7 @@
-"""Reliable messages between a client (a worker, relay or aggregator) and its next hop."""
+"""Reliable messages between a client (a worker, relay or aggregator) and its next hop.
+
+Those about rows travel as chunks, in any order. The others travel in order, in bundles.
+"""
 
 import msgspec
 
@@ -66,9 +69,9 @@ class EndMarker(ShardMessage, frozen=True, tag=7):
     """No message follows to carry a residual, so the receiver must obtain every chunk."""
     awaits_all_workers: bool = False
     """The step follows a pause, so it waits for every worker, as a flush does."""
-    has_cold_message: bool = False
-    """A second message of this step follows, with the gradients of cold rows."""
-    is_cold: bool = False
+    has_private_message: bool = False
+    """A second message of this step follows, with the gradients of private rows."""
+    is_private: bool = False
     norm_limit: tuple[float, float] | None = None
     """The `max_norm` and `norm_type` with which to clip the step's averaged gradient."""
     worker_count: int = 1
@@ -79,12 +82,14 @@ class EndMarker(ShardMessage, frozen=True, tag=7):
     discarded_fraction: float = 0.0
     """The moving average of what this sender and its sources discarded."""
     chunk_count: int = 0
+    max_age: int = 0
+    """The most steps by which a chunk's origin precedes `step`."""
 
 
 class RetransmitRequest(ShardMessage, frozen=True, tag=8):
     step: int
     chunk_indices: list[int]
-    is_cold: bool = False
+    is_private: bool = False
 
 
 class Receipt(ShardMessage, frozen=True, tag=9):
@@ -97,7 +102,7 @@ class Receipt(ShardMessage, frozen=True, tag=9):
     repaired_count: int
     joined_step: int
     """Above `step` for a late message."""
-    is_cold: bool = False
+    is_private: bool = False
 
 
 class PartialNorm(ShardMessage, frozen=True, tag=10):
@@ -121,8 +126,34 @@ class Established(ShardMessage, frozen=True, tag=13):
     """Answers `Establish`. A relay sends it once its own next hops have."""
 
 
-Request = Subscribe | Join | Establish | Leave | WorkersRelayed | EndMarker
-Reply = Subscribed | Established | Unsubscribed | RetransmitRequest | Receipt
+class Computing(ShardMessage, frozen=True, tag=14):
+    """The client, or one of its workers, is late, and will deliver a gradient for `step`."""
+
+    step: int
+
+
+class RowRequest(ShardMessage, frozen=True, tag=15):
+    """Asks for blocks as `step` reads them: with every update of the earlier steps."""
+
+    request_id: int
+    step: int
+    is_prefetch: bool
+    keys: memoryview
+
+
+class RowReply(ShardMessage, frozen=True, tag=16):
+    """Adds blocks to the request's earlier replies, or corrects them; see `row_plan`."""
+
+    request_id: int
+    index: int
+    final_version: int | None
+    """Set in the last reply, which makes all blocks current."""
+    tags: memoryview
+    data: memoryview
+
+
+Request = Subscribe | Join | Establish | Leave | WorkersRelayed | EndMarker | Computing | RowRequest
+Reply = Subscribed | Established | Unsubscribed | RetransmitRequest | Receipt | RowReply
 AnyMessage = Request | Reply | LeaveRequest | PartialNorm | WorkerRemoved
 
 

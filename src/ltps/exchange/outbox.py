@@ -1,9 +1,13 @@
 """Combines what a process sends to one peer, whatever the shards and roles behind it."""
 
 import functools
+import itertools
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
+import msgspec
+
+from ltps.exchange.chunked_messages import split_message
 from ltps.exchange.chunks import concatenate_chunks
 from ltps.exchange.messages import AnyMessage, Bundle
 from ltps.link.interfaces import ChunkBatch, Network, PeerId, Priority
@@ -14,13 +18,18 @@ Callback = Callable[[], None]
 
 
 class Outbox:
-    def __init__(self, network: Network, generation: int, uses_parity: bool) -> None:
+    def __init__(
+        self, network: Network, generation: int, chunk_size: int, uses_parity: bool
+    ) -> None:
         self.epoch = 0
         self.local_items: list[Bundle | ChunkBatch] = []
         """What this process has sent to itself. The owner delivers it."""
         self._network = network
         self._generation = generation
+        self._chunk_size = chunk_size
         self._uses_parity = uses_parity
+        self._serials: dict[PeerId, Iterator[int]] = defaultdict(itertools.count)
+        self._encoder, self._buffer = msgspec.msgpack.Encoder(), bytearray()
         self._messages: dict[PeerId, list[AnyMessage]] = defaultdict(list)
         self._transfers: dict[
             tuple[PeerId, Priority, bool], tuple[list[ChunkBatch], list[Callback]]
@@ -28,6 +37,13 @@ class Outbox:
 
     def add_message(self, peer_id: PeerId, message: AnyMessage) -> None:
         self._messages[peer_id].append(message)
+
+    def add_chunked_message(self, peer_id: PeerId, message: AnyMessage, priority: Priority) -> None:
+        self._encoder.encode_into(message, self._buffer)
+        serial = next(self._serials[peer_id])
+        chunks = split_message(self._buffer, self._generation, serial, self._chunk_size)
+        # Rows take longer to forward than the dense chunks that share their transfer.
+        self.add_chunks(peer_id, chunks, priority, is_first=True)
 
     def add_chunks(
         self,

@@ -8,7 +8,7 @@ import math
 
 from ltps.exchange.aggregator import Aggregator
 from ltps.exchange.assignment import ExitCode, Outcome
-from ltps.exchange.chunks import ALL_SHARDS
+from ltps.exchange.chunks import ALL_SHARDS, ChunkKind
 from ltps.exchange.closed_step import HyperparameterMismatchError
 from ltps.exchange.context import DataContext
 from ltps.exchange.messages import Establish, RelayAssignment, Reply, Request, WorkerRemoved
@@ -113,7 +113,7 @@ class RelayNode:
             for server_id, bundle in self._context.take_held_bundles():
                 self.handle_message(server_id, bundle, now)
             aggregator.upstream.replace_lost_servers()
-            aggregator.send_pending_cold_message()  # An aggregator that retires waits for it.
+            aggregator.send_pending_private_message()  # An aggregator that retires waits for it.
 
     def _start_generation(self, source: PeerId, message: RelayAssignment) -> Aggregator:
         node_context, assignment = self._node_context, message.assignment
@@ -156,7 +156,12 @@ class RelayNode:
     def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
         if self._aggregator:
             for key, run in self._context.split_runs(chunks):
-                self._aggregator.handle_chunks(source, key, run, now)
+                if key.kind != ChunkKind.MESSAGE:
+                    self._aggregator.handle_chunks(source, key, run, now)
+                elif isinstance(item := self._context.assemble_message(source, key, run), Reply):
+                    self._aggregator.handle_reply(source, item, now)
+                elif item:
+                    self._aggregator.handle_request(source, item, now)
 
     def poll(self, now: float) -> float:
         self._now = now

@@ -1,95 +1,92 @@
-"""Answers row requests from a read-through cache, and merges its misses into few requests."""
+"""Merges the row requests of a relay's or aggregator's clients, and passes the replies on."""
 
 import math
 from dataclasses import dataclass, field
 
-import numpy as np
-
-from ltps.exchange.chunks import PREFETCH
+from ltps.exchange.chunks import ALL_SHARDS
 from ltps.exchange.context import DataContext
-from ltps.exchange.row_requests import ReplyWriter, RowRequest
-from ltps.exchange.row_set import LOCATION, VERSION, RowSet
-from ltps.exchange.upstream import Upstream
+from ltps.exchange.messages import RowRequest
+from ltps.exchange.row_client import RequestedPlan, RowClient
+from ltps.exchange.row_reads import MAX_CACHED_BLOCK_COUNT, Read
 from ltps.link.interfaces import PeerId
-from ltps.tensors.layout import Ids
 
 MERGE_FRACTION = 0.15
 """Of a step: how long a prefetch waits for those of the other clients."""
-MAX_CACHED_BLOCK_COUNT = 1 << 19
-"""Bounds the memory that lookups within one version, as in a validation pass, can take."""
 
 
 @dataclass(slots=True)
-class _Cache:
-    rows: RowSet
-    requested_count: int = 0
-    request_time: float = math.inf
+class _Step:
+    plan: RequestedPlan
+    reads: list[Read] = field(default_factory=list)
+    """Those without a final reply."""
     clients: set[PeerId] = field(default_factory=set)
-    reads: list[tuple[RowRequest, Ids, int]] = field(default_factory=list)
-    """Unanswered requests, their blocks' positions, and the block count after their insertion."""
+    request_time: float = math.inf
+    is_prefetch: bool = True
 
 
 class RowForwarder:
-    def __init__(self, context: DataContext, shard: int, upstream: Upstream) -> None:
+    def __init__(self, context: DataContext, shard: int, client: RowClient) -> None:
         self._context = context
-        self._shard = shard
-        self._upstream = upstream
-        self._caches: dict[tuple[int, int], _Cache] = {}
-        """By flags and minimum version."""
-        self._capacities: dict[int, int] = {}
+        self._client = client
+        self._forwards_early = shard != ALL_SHARDS
+        """A relay's workers get all rows in one reply, since shared memory is no bottleneck."""
+        self._steps: dict[int, _Step] = {}
         self._close_time = -math.inf
         self._step_durations_s = [0.0, 0.0, 0.0]
 
-    def record_close(self, now: float) -> None:
-        """The clients have pushed, so no further prefetch is worth waiting for."""
+    def record_close(self, step: int, now: float) -> None:
+        """The clients have pushed `step`, so no further prefetch is worth waiting for."""
         self._step_durations_s = [*self._step_durations_s[1:], now - self._close_time]
         self._close_time = now
-        for cache in self._caches.values():
-            if cache.request_time < math.inf:
-                cache.request_time = now
+        self._steps = {key: item for key, item in self._steps.items() if key >= step or item.reads}
+        for item in self._steps.values():
+            self._request_blocks(item)
 
-    def add_request(self, request: RowRequest, client_count: int, now: float) -> bool:
-        """Return whether every client has made such a request."""
-        key = request.flags, request.min_version
-        cache = self._caches.get(key)
-        if cache is None or (cache.rows.count > MAX_CACHED_BLOCK_COUNT and not cache.reads):
-            self._caches = {
-                (flags, version): item
-                for (flags, version), item in self._caches.items()
-                if item.reads or flags != request.flags or version > request.min_version
-            }
-            capacity = self._capacities.get(request.flags, 0)
-            cache = self._caches[key] = _Cache(self._upstream.create_row_set(capacity))
-        rows = cache.rows
-        cache.reads.append((request, rows.insert_keys(request.ids, request.stripes), rows.count))
-        cache.clients.add(request.client.peer_id)
-        self._capacities[request.flags] = min(rows.capacity, MAX_CACHED_BLOCK_COUNT)
-        is_merging = request.flags & PREFETCH and len(cache.clients) < client_count
+    def has_pending_reads(self, step: int) -> bool:
+        return step in self._steps and bool(self._steps[step].reads)
+
+    def add_request(
+        self, client_id: PeerId, request: RowRequest, client_count: int, now: float
+    ) -> None:
+        item = self._steps.get(request.step)
+        if item is None or (item.plan.count > MAX_CACHED_BLOCK_COUNT and not item.reads):
+            previous = self._steps.get(request.step - 1)
+            plan = RequestedPlan(
+                request.step, self._context.stripes, previous.plan.count if previous else 0
+            )
+            item = self._steps[request.step] = _Step(plan)
+        item.reads.append(Read(self._context, item.plan, client_id, request))
+        item.clients.add(client_id)
+        item.is_prefetch &= request.is_prefetch
+        is_merging = item.is_prefetch and len(item.clients) < client_count
         delay_s = MERGE_FRACTION * min(self._step_durations_s) if is_merging else 0
-        cache.request_time = min(cache.request_time, now + delay_s)
-        return len(cache.clients) >= client_count
+        item.request_time = min(item.request_time, now + delay_s)
+
+    def _request_blocks(self, item: _Step) -> None:
+        self._client.request_blocks(item.plan, item.is_prefetch)
+        item.request_time = math.inf
 
     def poll(self, now: float) -> float:
-        timer = math.inf
-        for (flags, min_version), cache in self._caches.items():
-            rows = cache.rows
-            if cache.request_time <= now:
-                positions = np.arange(cache.requested_count, rows.count)
-                self._upstream.request_blocks(rows, positions, min_version, flags)
-                cache.requested_count, cache.request_time = rows.count, math.inf
-            timer = min(timer, cache.request_time)
-            if cache.reads and cache.reads[0][2] <= rows.arrived_count:
-                self._answer_reads(cache)
-        return timer
-
-    def _answer_reads(self, cache: _Cache) -> None:
-        rows = cache.rows
-        ready = [read for read in cache.reads if read[2] <= rows.arrived_count]
-        del cache.reads[: len(ready)]
-        requests = [read[0] for read in ready]
-        entries = [rows.entries.take(read[1], axis=0) for read in ready]
-        versions = (int(item[:, VERSION].min(initial=2**31)) for item in entries)
-        writer = ReplyWriter(self._context, self._shard, requests, versions)
-        locations = np.concatenate([item[:, LOCATION] for item in entries])
-        writer.add_blocks(slice(None), rows.data, locations)
-        writer.send_replies()
+        """Send the final replies that are ready, or else one early reply."""
+        timer, early_read, has_final_replies = math.inf, None, False
+        for item in self._steps.values():
+            if item.request_time <= now:
+                self._request_blocks(item)
+            timer, plan, reads, item.reads = (
+                min(timer, item.request_time),
+                item.plan,
+                item.reads,
+                [],
+            )
+            for read in reads:
+                if read.stop_position <= plan.final_count:
+                    read.send_reply(plan.version)
+                    has_final_replies = True
+                    continue
+                item.reads.append(read)
+                if self._forwards_early and max(read.revision, 0) < plan.reply_count:
+                    early_read = early_read or (read, plan.reply_count)
+        if early_read and not has_final_replies:
+            read, read.revision = early_read
+            read.send_reply(None)
+        return now if early_read else timer

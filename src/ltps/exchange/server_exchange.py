@@ -31,7 +31,7 @@ from ltps.logs.exchange_events import DiscardReason
 from ltps.tensors.layout import Layout
 from ltps.tensors.shard_state import ShardState
 
-_CLIENT_CHUNK_KINDS = (ChunkKind.GRADIENT, ChunkKind.COLD_GRADIENT, ChunkKind.ROW_REQUEST)
+_CLIENT_CHUNK_KINDS = (ChunkKind.GRADIENT, ChunkKind.PRIVATE_GRADIENT)
 
 
 class ServerExchange:
@@ -46,6 +46,7 @@ class ServerExchange:
         """`states` are the shards that this server has at the start of the generation."""
         self._context = context = DataContext(node_context, identity, assignment, layout)
         self.states = states
+        self.fence_steps = context.fence_steps
         self.failure: str | None = None
         self._norms = GradientNorms(context)
         self._shards = {shard: Shard(context, item, self._norms) for shard, item in states.items()}
@@ -140,12 +141,12 @@ class ServerExchange:
         return {index: shard.version for index, shard in self._shards.items()}
 
     def get_published_version(self, shard: int) -> int:
-        """Return the version of the dense and hot rows, which is ahead during a cold stage."""
+        """Return the version of the dense and shared rows, which leads in a private stage."""
         return self._shards[shard].published_version
 
     def request_snapshot(self, step: int, on_reached: SnapshotCallback) -> bool:
         """Call `on_reached` as each shard reaches `step`. Return False if one is past it."""
-        if any(version > step for version in self.get_steps().values()):
+        if any(shard.published_version > step for shard in self._shards.values()):
             return False
         self._context.carry_log.add_checkpoint(step)
         for shard in self._shards.values():
@@ -215,7 +216,10 @@ class ServerExchange:
     def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
         for key, run in self._context.split_runs(chunks):
             shard = self._get_serving_shard(key.shard, source)
-            if shard and key.kind in _CLIENT_CHUNK_KINDS:
+            if key.kind == ChunkKind.MESSAGE:
+                if message := self._context.assemble_message(source, key, run):
+                    self._dispatch_message(source, message, now)
+            elif shard and key.kind in _CLIENT_CHUNK_KINDS:
                 shard.service.handle_chunks(source, key, run, now)
             elif aggregator := self._aggregators.get(key.shard):
                 aggregator.handle_chunks(source, key, run, now)

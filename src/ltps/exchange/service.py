@@ -8,8 +8,7 @@ from ltps.exchange.context import DataContext
 from ltps.exchange.dense_copy import DenseCopy
 from ltps.exchange.dense_publisher import DensePublisher
 from ltps.exchange.gradient_receiver import GradientReceiver
-from ltps.exchange.messages import EndMarker, Join, Request, Subscribe
-from ltps.exchange.row_requests import RowRequest, parse_requests
+from ltps.exchange.messages import Computing, EndMarker, Join, Request, RowRequest, Subscribe
 from ltps.link.interfaces import ChunkBatch, PeerId
 from ltps.logs.exchange_events import Hop
 
@@ -18,7 +17,7 @@ class ServiceOwner(Protocol):
     def handle_join(self, first_step: int) -> None:
         """Let the shard reach `first_step` even if no worker contributes before it."""
 
-    def handle_row_request(self, request: RowRequest, now: float) -> None: ...
+    def handle_row_request(self, client_id: PeerId, request: RowRequest, now: float) -> None: ...
 
 
 class Service:
@@ -31,7 +30,6 @@ class Service:
         dense: DenseCopy,
         owner: ServiceOwner,
     ) -> None:
-        self._widths = context.stripes.widths
         self._owner = owner
         self.receiver = GradientReceiver(context, shard, hop, first_step)
         self.publisher = DensePublisher(context, dense)
@@ -45,6 +43,11 @@ class Service:
         elif isinstance(request, EndMarker):
             if source in self.clients.subscribers:
                 self.receiver.handle_marker(sender, request, now)
+        elif isinstance(request, RowRequest):
+            if source in self.clients.subscribers:
+                self._owner.handle_row_request(source, request, now)
+        elif isinstance(request, Computing):
+            self.receiver.record_computation(sender, request.step, now)
         else:
             self.clients.update_client(sender, request)
             if isinstance(request, Join):
@@ -58,8 +61,5 @@ class Service:
         sender = self.receiver.senders[source]
         if key.kind == ChunkKind.GRADIENT:
             self.receiver.handle_chunks(sender, key.message_id, chunks, now)
-        elif key.kind == ChunkKind.COLD_GRADIENT:
-            self.receiver.handle_cold_chunks(sender, key.message_id, chunks, now)
-        elif key.kind == ChunkKind.ROW_REQUEST:
-            for request in parse_requests(sender.peer, key.message_id, chunks, self._widths):
-                self._owner.handle_row_request(request, now)
+        elif key.kind == ChunkKind.PRIVATE_GRADIENT:
+            self.receiver.handle_private_chunks(sender, key.message_id, chunks, now)

@@ -1,4 +1,8 @@
-"""A shard: applies each closed step and serves the resulting parameters."""
+"""A shard: applies each closed step and serves the resulting parameters.
+
+A step with private rows has two stages. The first publishes the next version, and the second
+completes it. Snapshots and handovers take only complete versions.
+"""
 
 import math
 from collections.abc import Callable
@@ -10,14 +14,13 @@ from ltps.exchange.client_table import RejoinHistory
 from ltps.exchange.closed_step import ClosedStep
 from ltps.exchange.context import DataContext
 from ltps.exchange.dense_copy import DenseCopy
-from ltps.exchange.gradient_norms import GradientNorms, compute_norm
-from ltps.exchange.messages import PartialNorm
-from ltps.exchange.row_requests import RowRequest
+from ltps.exchange.gradient_norms import ClippingHistory, GradientNorms, compute_norm
+from ltps.exchange.messages import PartialNorm, RowRequest
 from ltps.exchange.service import Service
 from ltps.exchange.shard_rows import ShardRows
-from ltps.exchange.shard_update import SegmentRows, apply_segments, average_rows
+from ltps.exchange.shard_update import SegmentRows, Update, apply_update, average_rows
 from ltps.exchange.update_log import UpdateLog
-from ltps.link.interfaces import Peer
+from ltps.link.interfaces import Peer, PeerId
 from ltps.tensors.layout import DENSE_SEGMENT
 from ltps.tensors.model import Hyperparameters
 from ltps.tensors.shard_state import ShardState
@@ -35,6 +38,7 @@ class FrozenShard(msgspec.Struct):
     published_dense: bytes
     aggregators: list[Peer]
     history: RejoinHistory
+    clipping: ClippingHistory
 
 
 class Shard:
@@ -55,12 +59,14 @@ class Shard:
         self._hyperparameters = [group.options for group in context.layout.model.groups]
         self._dense.versions[shard] = self.version
         self._dense.values[:] = state.parameters[DENSE_SEGMENT]
+        self._clipping = frozen.clipping if frozen else ClippingHistory()
         if frozen:
             self._hyperparameters = frozen.hyperparameters
             self._dense.values.flat[:] = np.frombuffer(frozen.published_dense, np.float32)
             self.service.clients.history.by_index = frozen.history.by_index
             self.service.clients.set_clients(frozen.aggregators, ())
-        self._rows = ShardRows(context, state)
+        self._rows = ShardRows(context, state, self.version)
+        self._withheld_rows: SegmentRows = {}
         self._unapplied: tuple[ClosedStep, SegmentRows] | None = None
         """A closed step, until its norm is known."""
         self._snapshot_request: tuple[int, SnapshotCallback] | None = None
@@ -75,8 +81,8 @@ class Shard:
     def handle_join(self, first_step: int) -> None:
         self.service.receiver.allow_empty_steps(first_step)
 
-    def handle_row_request(self, request: RowRequest, now: float) -> None:
-        self._rows.add_request(request, self.version)
+    def handle_row_request(self, client_id: PeerId, request: RowRequest, now: float) -> None:
+        self._rows.add_request(client_id, request)
 
     def request_snapshot(self, step: int, on_reached: SnapshotCallback) -> None:
         self._snapshot_request = (step, on_reached)
@@ -101,6 +107,7 @@ class Shard:
                 dense,
                 clients.list_aggregators(),
                 clients.history,
+                self._clipping,
             )
             on_frozen(msgspec.msgpack.encode(frozen))
 
@@ -119,7 +126,7 @@ class Shard:
             timer = now
         self._norms.report_unclipped_steps(self._shard, self.version)
         if self._rows.has_work:
-            self._rows.serve_requests(self.version, self.published_version)
+            self._rows.serve_requests()
         return now if self._rows.has_work else timer
 
     def _prepare_update(self, closed: ClosedStep) -> None:
@@ -132,30 +139,36 @@ class Shard:
             self._norms.report_norm(PartialNorm(self._shard, marker.step, norm))
 
     def _apply_step(self, closed: ClosedStep, rows: SegmentRows) -> bool:
-        marker, scale = closed.marker, 1.0
+        marker = closed.marker
+        update = Update(marker, self._hyperparameters, added_rows=self._withheld_rows)
         if marker.norm_limit:
             max_norm, norm_type = marker.norm_limit
             if (norm := self._norms.get_norm(self._shard, marker.step, norm_type)) is None:
                 return False
-            scale = min(max_norm / (norm + 1e-6), 1.0)  # As in `clip_grad_norm_`.
+            update.clipping_scale = min(max_norm / (norm + 1e-6), 1.0)  # As in `clip_grad_norm_`.
             self._dense.averaged_norm = marker.step, norm
-        sync, published = self._context.config.sync, self._state.parameters[DENSE_SEGMENT]
-        age = sync.get_pipeline_depth() if sync.extrapolation and not marker.is_flush else 0
-        previous = published.copy() if age else published
-        apply_segments(self._state, marker, rows, self._hyperparameters, scale)
+        if not marker.is_private:
+            self._rows.set_hyperparameters(self._hyperparameters)
+            self._rows.precision.sample_rows(rows)
+        if marker.has_private_message:
+            update.withheld_masks = self._rows.find_private_rows(rows)
         if self.update_log:
-            self.update_log.add_update(closed, self._hyperparameters, scale)
-        self._unapplied, self._rows.has_work, version = None, True, marker.step + 1
-        if not marker.is_cold:
-            if age:  # Workers use this version `age` steps from now.
-                published = published + age * (published - previous)
-            # A version that may be the last is exact, because scripts keep it.
-            chunks = self._dense.set_version(self._shard, version, published, marker.is_flush)
-            self.service.publisher.publish_chunks(version, chunks)
-        if marker.has_cold_message:
-            return True
-        self.version = version
-        self.service.clients.remove_departed_clients()
-        self._serve_snapshot_request()
-        self._serve_freeze_request()
+            self.update_log.add_update(closed.gradient, update)
+        self._unapplied, self._withheld_rows = None, apply_update(self._state, rows, update)
+        if not marker.is_private:
+            self._publish_version(update)
+        self.version += not marker.has_private_message
+        self._rows.record_update(rows, self.version, self.published_version, marker.is_flush)
+        if not marker.has_private_message:
+            self.service.clients.remove_departed_clients()
+            self._serve_snapshot_request()
+            self._serve_freeze_request()
         return True
+
+    def _publish_version(self, update: Update) -> None:
+        version, values = update.marker.step + 1, self._state.parameters[DENSE_SEGMENT]
+        # A version that may be the last is exact, because scripts keep it.
+        chunks = self._dense.set_version(self._shard, version, values, update.marker.is_flush)
+        self.service.publisher.publish_chunks(version, chunks)
+        bound = self._context.config.sync.staleness_bound
+        self.service.receiver.set_scales(self._clipping.record_step(update.clipping_scale, bound))

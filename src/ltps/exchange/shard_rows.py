@@ -1,106 +1,175 @@
-"""Answers a shard's row requests once it has their minimum versions.
+"""Answers a shard's row requests, so that every read is current.
 
-A cold stage changes only rows that its step has read. The other rows of an EARLY request are
-therefore sent while the stage is open, which overlaps their transfer with that of the gradients.
+A row is *shared* in step t if a request for step t + 1 has announced it by the time that step t - 1
+closes, and otherwise *private*. The final reply for step t carries these marks to the writers.
+
+Invariants:
+- A plan holds only values that equal the shard's: each update removes the rows that it changed.
+- A request's final reply leaves once its step's version is complete, or once it is published and
+  the request has only shared rows. The private stage changes no shared row.
+
+Early replies are an optimization. They have the rows that no pending update is expected to change.
 """
 
-import itertools
-import math
-from collections import defaultdict
+from dataclasses import dataclass, field
 
 import numpy as np
 
-from ltps.exchange.chunks import COLD, EARLY
 from ltps.exchange.context import DataContext
-from ltps.exchange.row_requests import ReplyWriter, RowRequest
-from ltps.tensors.id_index import IdIndex
+from ltps.exchange.messages import RowRequest
+from ltps.exchange.row_plan import Mask, RowPlan
+from ltps.exchange.row_precision import RowPrecision
+from ltps.exchange.row_reads import MAX_CACHED_BLOCK_COUNT, Read
+from ltps.exchange.shard_update import SegmentRows
+from ltps.link.interfaces import PeerId
 from ltps.tensors.id_probe import ABSENT
-from ltps.tensors.shard_state import ShardState
+from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
+from ltps.tensors.model import Hyperparameters
+from ltps.tensors.shard_state import ShardState, can_split_step
 
-MAX_BLOCK_COUNT_PER_POLL = 8192
-"""Of background work, since the pacer sends nothing meanwhile."""
-MAX_RECORDED_BLOCK_COUNT = 1 << 20
-"""Bounds the memory that lookups within one version, as in a validation pass, can take."""
+
+@dataclass(slots=True)
+class _Step:
+    plan: RowPlan
+    reads: list[Read] = field(default_factory=list)
+    """Those without a final reply."""
+    has_prefetch: bool = False
+    shared_count: int = 0
+    """The blocks below this position are shared in the previous step."""
+    marked_count: int = 0
+    values: list[tuple[int, Ids, Values]] = field(default_factory=list)
+    """Of the encoded blocks: the segment, their positions and their rows."""
 
 
 class ShardRows:
-    def __init__(self, context: DataContext, state: ShardState) -> None:
+    def __init__(self, context: DataContext, state: ShardState, version: int) -> None:
         self._context = context
         self._state = state
+        self.precision = RowPrecision(context.stripes, state)
         self.has_work = False
-        """The owner sets this when a version changes."""
-        self._requests: list[RowRequest] = []
-        self._requests_by_step: dict[int, list[RowRequest]] = defaultdict(list)
-        self._recorded_count = 0
-        self._first_recorded_step = math.inf
-        self._read_blocks = -1, IdIndex()
-        """A step, and the blocks that it has read."""
+        self._version = self._published_version = version
+        self._is_exact = context.is_exact
+        self._steps: dict[int, _Step] = {}
+        self._is_splittable = np.zeros(len(context.layout.segments), np.bool_)
+        """By segment: whether a row changes only by its own gradient."""
 
-    def add_request(self, request: RowRequest, version: int) -> None:
-        self._requests.append(request)
-        self.has_work = True
-        if request.flags & EARLY:
-            # Another server may have answered the requests for earlier steps.
-            self._first_recorded_step = min(self._first_recorded_step, request.step + 1)
-        if request.step < self._first_recorded_step:
-            return
-        self._requests_by_step[request.step].append(request)
-        self._recorded_count += len(request.ids)
-        for step in [step for step in self._requests_by_step if step < version]:
-            self._recorded_count -= sum(len(item.ids) for item in self._requests_by_step.pop(step))
-        if self._recorded_count > MAX_RECORDED_BLOCK_COUNT:
-            self._requests_by_step.clear()
-            self._recorded_count, self._first_recorded_step = 0, math.inf
-
-    def serve_requests(self, version: int, published_version: int) -> None:
-        """Answer the critical requests that are ready, or else some background ones.
-
-        `published_version` is `version + 1` between the stages of a step.
-        """
-        ready = [
-            item
-            for item in self._requests
-            if item.min_version <= (version if item.flags & COLD else published_version)
-        ]
-        is_early = not ready and version >= self._first_recorded_step
-        if is_early:
-            ready = [
-                item
-                for item in self._requests
-                if item.flags & EARLY and item.min_version <= published_version
-            ]
-        requests = [item for item in ready if not item.is_background]
-        if not requests:
-            sizes = itertools.accumulate((len(item.ids) for item in ready), initial=0)
-            requests = ready[: sum(size < MAX_BLOCK_COUNT_PER_POLL for size in sizes)]
-        answered = set(map(id, requests))
-        self._requests = [item for item in self._requests if id(item) not in answered]
-        self.has_work = bool(requests and self._requests)
-        if is_early:
-            requests = [self._postpone_read_blocks(item, version) for item in requests]
-        if requests:
-            self._send_replies(requests, version)
-
-    def _postpone_read_blocks(self, request: RowRequest, step: int) -> RowRequest:
-        """Queue the part of `request` that `step` has read, and return the rest."""
-        if self._read_blocks[0] != step:
-            reads = self._requests_by_step[step]
-            self._read_blocks = step, IdIndex(sum(len(item.ids) for item in reads))
-            for item in reads:
-                self._read_blocks[1].insert_keys(item.ids, item.stripes)
-        is_read = self._read_blocks[1].find_positions(request.ids, request.stripes) != ABSENT
-        postponed, rest = (
-            request._replace(
-                flags=request.flags & ~EARLY, stripes=request.stripes[mask], ids=request.ids[mask]
+    def add_request(self, client_id: PeerId, request: RowRequest) -> None:
+        item = self._steps.get(request.step)
+        if item is None or (
+            item.plan.count > MAX_CACHED_BLOCK_COUNT
+            and not item.reads
+            and request.step <= self._version
+        ):
+            previous = self._steps.get(request.step - 1)
+            plan = RowPlan(
+                request.step, self._context.stripes, previous.plan.count if previous else 0
             )
-            for mask in (is_read, ~is_read)
-        )
-        self._requests.append(postponed)
-        return rest
+            item = self._steps[request.step] = _Step(plan)
+        item.reads.append(Read(self._context, item.plan, client_id, request))
+        item.has_prefetch |= request.is_prefetch
+        self.has_work = True
 
-    def _send_replies(self, requests: list[RowRequest], version: int) -> None:
-        writer = ReplyWriter(self._context, self._state.shard, requests, itertools.repeat(version))
-        for segment, indices in self._context.stripes.group_blocks(writer.stripes):
-            values = self._state.read_rows(segment, writer.ids.take(indices))
-            writer.add_blocks(indices, values, np.arange(len(indices)))
-        writer.send_replies()
+    def set_hyperparameters(self, hyperparameters: Hyperparameters) -> None:
+        for segment in range(DENSE_SEGMENT + 1, len(self._is_splittable)):
+            self._is_splittable[segment] = can_split_step(
+                self._context.layout, segment, hyperparameters
+            )
+
+    def find_private_rows(self, gradient: SegmentRows) -> dict[int, Mask]:
+        """Return which rows of the open step's `gradient` belong to its private stage."""
+        return {
+            segment: self._find_private_blocks(ids, self._context.stripes.by_segment[segment].start)
+            for segment, (ids, _) in gradient.items()
+            if self._is_splittable[segment]
+        }
+
+    def _find_private_blocks(self, ids: Ids, stripes: Ids | int) -> Mask:
+        if (following := self._steps.get(self._published_version + 1)) is None:
+            return np.ones(len(ids), np.bool_)
+        positions = following.plan.find_positions(ids, stripes)
+        return (positions == ABSENT) | (positions >= following.shared_count)
+
+    def record_update(
+        self, gradient: SegmentRows, version: int, published_version: int, is_flush: bool
+    ) -> None:
+        """Follow an update. After a flush, which may be the last step, rows are exact."""
+        if published_version > self._published_version:
+            self._is_exact = is_flush or self._context.is_exact
+            if following := self._steps.get(published_version + 1):
+                following.shared_count = following.plan.count
+        self._version, self._published_version, self.has_work = version, published_version, True
+        self._steps = {
+            key: item for key, item in self._steps.items() if key >= version or item.reads
+        }
+        for item in self._steps.values():
+            if item.values:
+                self._remove_changed_rows(item, gradient)
+
+    def _remove_changed_rows(self, item: _Step, gradient: SegmentRows) -> None:
+        plan = item.plan
+        for segment, (ids, _) in gradient.items():
+            if self._is_splittable[segment]:
+                stripes, block_ids = self._context.stripes.list_keys(segment, ids)
+                positions = plan.find_positions(block_ids, stripes)
+                plan.locations[positions[positions != ABSENT]] = ABSENT
+        for segment, positions, values in item.values:
+            if not self._is_splittable[segment]:  # Momentum, expiry or eviction.
+                is_changed = self._state.read_rows(segment, plan.ids[positions]) != values
+                plan.locations[positions[is_changed.any(axis=1)]] = ABSENT
+
+    def serve_requests(self) -> None:
+        """Send the final replies that are ready, or else do one piece of background work."""
+        if any([self._send_final_replies(item) for item in self._steps.values()]):
+            return
+        if self.precision.sample and self._version == self._published_version:
+            self.precision.measure_updates()
+        item = self._steps.get(self._published_version + 1)
+        reads = item.reads if item and item.has_prefetch else []
+        read = next((read for read in reads if read.revision < self._version), None)
+        self.has_work = read is not None
+        if item and read:
+            self._send_early_reply(item, read)
+
+    def _send_final_replies(self, item: _Step) -> bool:
+        plan, stop_position = item.plan, -1
+        if plan.step <= self._published_version:
+            stop_position = plan.count if plan.step <= self._version else item.shared_count
+        if not (ready := [read for read in item.reads if read.stop_position <= stop_position]):
+            return False
+        item.reads = [read for read in item.reads if read.stop_position > stop_position]
+        self._mark_private_blocks(item)
+        for read in ready:
+            self._encode_blocks(item, read.positions)
+            read.send_reply(max(plan.step, self._version))
+        if not item.reads:
+            plan.discard_values()
+            item.values = []
+        return True
+
+    def _mark_private_blocks(self, item: _Step) -> None:
+        """Without an announcement, the next step would wait for the private stage: mark nothing."""
+        plan, following = item.plan, self._steps.get(item.plan.step + 1)
+        if plan.step == self._published_version and following and following.shared_count:
+            new, item.marked_count = slice(item.marked_count, plan.count), plan.count
+            is_splittable = self._is_splittable[self._context.stripes.segments[plan.groups[new]]]
+            is_private = self._find_private_blocks(plan.ids[new], plan.groups[new])
+            plan.is_private[new] = is_private & is_splittable
+
+    def _send_early_reply(self, item: _Step, read: Read) -> None:
+        plan, read.revision = item.plan, self._version
+        positions = read.positions[plan.locations[read.positions] == ABSENT]
+        for step in range(self._version, plan.step):  # A step changes the rows that it reads.
+            if writer := self._steps.get(step):
+                written = writer.plan.find_positions(plan.ids[positions], plan.groups[positions])
+                positions = positions[written == ABSENT]
+        self._encode_blocks(item, positions)
+        read.send_reply(None)
+
+    def _encode_blocks(self, item: _Step, positions: Ids) -> None:
+        plan, max_errors = item.plan, self.precision.max_errors
+        positions = positions[plan.locations[positions] == ABSENT]
+        for segment, indices in self._context.stripes.group_blocks(plan.groups[positions]):
+            part = positions[indices]
+            rows = self._state.read_rows(segment, plan.ids[part])
+            plan.encode_blocks(part, rows, max_errors[:0] if self._is_exact else max_errors)
+            item.values.append((segment, part, rows))

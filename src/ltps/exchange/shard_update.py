@@ -1,12 +1,16 @@
 """Turns the sum of a closed step into the rows of a shard's averaged gradient, and applies it."""
 
+from dataclasses import dataclass, field
+
 import numpy as np
 
 from ltps.exchange.closed_step import ClosedStep
 from ltps.exchange.context import DataContext
 from ltps.exchange.discards import log_discarded_blocks
 from ltps.exchange.messages import EndMarker
+from ltps.exchange.row_plan import Mask
 from ltps.tensors.codec import find_finite_rows
+from ltps.tensors.id_index import IdIndex
 from ltps.tensors.layout import Ids, Values
 from ltps.tensors.model import Hyperparameters
 from ltps.tensors.shard_state import ShardState
@@ -14,11 +18,24 @@ from ltps.tensors.shard_state import ShardState
 SegmentRows = dict[int, tuple[Ids, Values]]
 
 
+@dataclass(slots=True)
+class Update:
+    """What determines a stage's update, besides its averaged rows."""
+
+    marker: EndMarker
+    hyperparameters: Hyperparameters
+    clipping_scale: float = 1.0
+    added_rows: SegmentRows = field(default_factory=dict)
+    """What the step's first stage has withheld."""
+    withheld_masks: dict[int, Mask] = field(default_factory=dict)
+    """Private rows in a critical message. They wait for their stage, to get one update per step."""
+
+
 def average_rows(
     context: DataContext, shard: int, closed: ClosedStep, logs_discards: bool = True
 ) -> SegmentRows:
     """A segment that any worker trained has an entry, even if it has no row on this shard."""
-    table, marker, rows = closed.gradient.critical, closed.marker, {}
+    table, marker, rows = closed.gradient.blocks, closed.marker, {}
     positions_by_segment = dict.fromkeys(marker.segments, np.empty(0, np.int64))
     positions_by_segment.update(context.stripes.group_blocks(table.groups))
     for segment, positions in positions_by_segment.items():
@@ -33,16 +50,33 @@ def average_rows(
     return rows
 
 
-def apply_segments(
-    state: ShardState,
-    marker: EndMarker,
-    rows: SegmentRows,
-    hyperparameters: Hyperparameters,
-    clipping_scale: float,
-) -> None:
+def _add_rows(first: tuple[Ids, Values], second: tuple[Ids, Values]) -> tuple[Ids, Values]:
+    index = IdIndex(len(first[0]) + len(second[0]))
+    index.insert_keys(first[0])
+    positions = index.insert_keys(second[0])
+    values = np.pad(first[1], ((0, index.count - len(first[0])), (0, 0)))
+    values[positions] += second[1]
+    return index.ids.copy(), values
+
+
+def apply_update(state: ShardState, rows: SegmentRows, update: Update) -> SegmentRows:
+    """Apply `rows`, which then holds what was applied. Return the withheld rows."""
+    marker, withheld = update.marker, {}
+    for _, gradient in rows.values() if update.clipping_scale < 1 else ():
+        gradient *= np.float32(update.clipping_scale)
+    for segment, added in update.added_rows.items():
+        rows[segment] = _add_rows(rows[segment], added) if segment in rows else added
+    for segment, mask in update.withheld_masks.items():
+        if mask.any():
+            ids, gradient = rows[segment]
+            withheld[segment], rows[segment] = (
+                (ids[mask], gradient[mask]),
+                (ids[~mask], gradient[~mask]),
+            )
     for segment, (ids, gradient) in rows.items():
-        if clipping_scale < 1:
-            gradient *= np.float32(clipping_scale)
-        state.apply_rows(segment, ids, gradient, hyperparameters, marker.step, marker.is_cold)
-    if not marker.has_cold_message:
+        state.apply_rows(
+            segment, ids, gradient, update.hyperparameters, marker.step, marker.is_private
+        )
+    if not marker.is_private:  # A table whose rows expire has no private stage.
         state.end_step(marker.step)
+    return withheld

@@ -4,9 +4,10 @@ import numpy as np
 from numba import njit
 
 from ltps.exchange.chunks import (
-    COLD,
     FLAGS,
-    OLDEST_STEP,
+    NO_SCALES,
+    ORIGIN_STEP,
+    PRIVATE,
     add_values,
     count_blocks,
     read_integer,
@@ -28,16 +29,16 @@ _GROUP_CHUNK_COUNT = 8
 
 @njit("UniTuple(i8, 2)(u1[:, ::1], i8)", cache=True)
 def _describe_chunks(payloads: Bytes, step: int) -> tuple[int, int]:
-    """Return the number of cold chunks, and the oldest origin step."""
-    cold_count = 0
+    """Return the number of private chunks, and the oldest origin step."""
+    private_count = 0
     for chunk in range(len(payloads)):
-        cold_count += read_integer(payloads[chunk], FLAGS) & COLD != 0
-        step = min(step, read_integer(payloads[chunk], OLDEST_STEP))
-    return cold_count, step
+        private_count += read_integer(payloads[chunk], FLAGS) & PRIVATE != 0
+        step = min(step, read_integer(payloads[chunk], ORIGIN_STEP))
+    return private_count, step
 
 
 @njit(
-    "UniTuple(i8, 2)(u1[:, ::1], i8[::1], i8, f4, i4[::1], i8[:, ::1], f4[:, ::1], i8)",
+    "UniTuple(i8, 2)(u1[:, ::1], i8[::1], i8, i8, f4[::1], i4[::1], i8[:, ::1], f4[:, ::1], i8)",
     cache=True,
     nogil=True,
 )
@@ -45,7 +46,8 @@ def _add_chunks(
     payloads: Bytes,
     widths: Ids,
     origin_factor: int,
-    scale: float,
+    step: int,
+    scales: Values,
     slots: np.ndarray,
     keys: Ids,
     values: Values,
@@ -64,53 +66,57 @@ def _add_chunks(
         for position in range(previous_count, count):
             for column in range(MAX_BLOCK_WIDTH):
                 values[position, column] = 0
-        checksum += int(add_values(chunks, widths, scale, values, positions) > 0)
+        checksum += int(add_values(chunks, widths, step, scales, values, positions) > 0)
     return count, checksum
 
 
 class StepSum:
-    """A shard sums everything in `critical`. Other hops keep cold rows apart."""
+    """A relay gets its workers' private rows with the others, and sums them later and apart."""
 
     def __init__(
-        self, context: DataContext, step: int, hop: Hop, previous: "StepSum | None"
+        self,
+        context: DataContext,
+        step: int,
+        hop: Hop,
+        previous: "StepSum | None" = None,
+        scales: Values = NO_SCALES,
     ) -> None:
+        """`previous` is a sum of similar size. `scales` is as in `add_values`."""
         self._widths = context.stripes.widths
         self._step = step
         self._hop = hop
+        self.scales = scales
         self._origin_factor = 0 if hop == "shard" else ORIGIN_FACTOR
         self._capacities: list[int] = previous._capacities if previous else [0, 0]
-        self.critical, self._cold = map(BlockTable, self._capacities)
-        self._unsummed: list[tuple[Bytes, float]] = []
+        self.blocks, self._private_blocks = map(BlockTable, self._capacities)
+        self._private_payloads: list[Bytes] = []
         self.oldest_origin_step: int | None = None
         self.batches: dict[int, ChunkBatch] = {}
-        """Everything that was added, by object id."""
-        self.scales: list[float] = []
-        """Of `batches`. Adding them again in this order gives the same sum, bit for bit."""
+        """By object id. Adding them again in this order gives the same sum, bit for bit."""
 
-    def add_batch(self, batch: ChunkBatch, scale: float = 1.0) -> None:
+    def add_batch(self, batch: ChunkBatch) -> None:
         self.batches[id(batch)], payloads = batch, batch.payloads
-        self.scales.append(scale)
         step = self._step if self.oldest_origin_step is None else self.oldest_origin_step
-        cold_count, self.oldest_origin_step = _describe_chunks(payloads, step)
-        if self._hop == "shard" or not cold_count:
-            self._add_payloads(self.critical, payloads, scale)
-            return
-        if cold_count < len(payloads):
-            is_cold = payloads[:, FLAGS[0]] & COLD != 0
-            self._add_payloads(self.critical, payloads[~is_cold], scale)
-            payloads = payloads[is_cold]
-        self._unsummed.append((payloads, scale))
-        if self._hop != "relay":  # A relay gets cold rows on the critical path.
-            self.sum_cold_rows()
+        private_count, self.oldest_origin_step = _describe_chunks(payloads, step)
+        if self._hop != "relay" or not private_count:
+            self._add_payloads(self.blocks, payloads)
+        elif private_count == len(payloads):
+            self._private_payloads.append(payloads)
+        else:
+            is_private = payloads[:, FLAGS[0]] & PRIVATE != 0
+            self._add_payloads(self.blocks, payloads[~is_private])
+            self._private_payloads.append(payloads[is_private])
 
-    def sum_cold_rows(self) -> BlockTable:
-        for payloads, scale in self._unsummed:
-            self._add_payloads(self._cold, payloads, scale)
-        self._unsummed = []
-        return self._cold
+    def sum_private_rows(self) -> BlockTable:
+        for payloads in self._private_payloads:
+            self._add_payloads(self._private_blocks, payloads)
+        self._private_payloads = []
+        return self._private_blocks
 
-    def _add_payloads(self, table: BlockTable, payloads: Bytes, scale: float) -> None:
+    def _add_payloads(self, table: BlockTable, payloads: Bytes) -> None:
         table.reserve_keys(count_blocks(payloads))
         state = table.slots, table.keys, table.values, table.count
-        table.count, _ = _add_chunks(payloads, self._widths, self._origin_factor, scale, *state)
-        self._capacities[table is self._cold] = table.capacity
+        table.count, _ = _add_chunks(
+            payloads, self._widths, self._origin_factor, self._step, self.scales, *state
+        )
+        self._capacities[table is self._private_blocks] = table.capacity

@@ -13,7 +13,7 @@ import numpy as np
 from ltps.exchange.closed_step import ClosedStep
 from ltps.exchange.context import DataContext
 from ltps.exchange.messages import EndMarker
-from ltps.exchange.shard_update import apply_segments, average_rows
+from ltps.exchange.shard_update import Update, apply_update, average_rows
 from ltps.exchange.step_sum import StepSum
 from ltps.link.interfaces import ChunkBatch
 from ltps.tensors.model import Hyperparameters
@@ -27,8 +27,24 @@ class _UpdateHeader(msgspec.Struct, array_like=True):
     marker: EndMarker
     hyperparameters: Hyperparameters
     clipping_scale: float
-    batches: list[tuple[int, int, float]]
-    """The shape of each batch's payloads, and its scale, in the order of summation."""
+    added_rows: dict[int, tuple[bytes, bytes]]
+    withheld_masks: dict[int, bytes]
+    scales: list[float]
+    batch_shapes: list[tuple[int, int]]
+    """In the order of summation."""
+
+    def decode_update(self, context: DataContext) -> Update:
+        added_rows = {
+            segment: (
+                np.frombuffer(ids, np.int64).copy(),
+                np.frombuffer(values, np.float32)
+                .reshape(-1, context.stripes.row_widths[segment])
+                .copy(),
+            )
+            for segment, (ids, values) in self.added_rows.items()
+        }
+        masks = {key: np.frombuffer(mask, np.bool_) for key, mask in self.withheld_masks.items()}
+        return Update(self.marker, self.hyperparameters, self.clipping_scale, added_rows, masks)
 
 
 class UpdateLog:
@@ -42,17 +58,21 @@ class UpdateLog:
         """False once the log has exceeded `max_size`, and dropped its updates."""
         return self.size <= self._max_size
 
-    def add_update(
-        self, closed: ClosedStep, hyperparameters: Hyperparameters, clipping_scale: float
-    ) -> None:
-        batches, scales = list(closed.gradient.batches.values()), closed.gradient.scales
-        entries = [
-            (len(batch), batch.payloads.shape[1], float(scale))
-            for batch, scale in zip(batches, scales, strict=True)
-        ]
-        header = msgspec.msgpack.encode(
-            _UpdateHeader(closed.marker, hyperparameters, float(clipping_scale), entries)
+    def add_update(self, gradient: StepSum, update: Update) -> None:
+        batches = list(gradient.batches.values())
+        fields = _UpdateHeader(
+            update.marker,
+            update.hyperparameters,
+            float(update.clipping_scale),
+            {
+                key: (ids.tobytes(), rows.tobytes())
+                for key, (ids, rows) in update.added_rows.items()
+            },
+            {key: mask.tobytes() for key, mask in update.withheld_masks.items() if mask.any()},
+            gradient.scales.tolist(),
+            [(len(batch), batch.payloads.shape[1]) for batch in batches],
         )
+        header = msgspec.msgpack.encode(fields)
         self.size += len(header) + sum(int(batch.lengths.sum()) for batch in batches)
         self._updates.append((header, batches))
         if not self.is_complete:
@@ -78,13 +98,15 @@ def replay_updates(
     """Apply an encoded log to `state`. Safe on any thread that has `state` to itself."""
     while size := _RECORD_SIZE.unpack(read_bytes(_RECORD_SIZE.size))[0]:
         header = msgspec.msgpack.decode(read_bytes(size), type=_UpdateHeader)
-        total = StepSum(context, header.marker.step, "shard", None)
-        for chunk_count, row_size, scale in header.batches:
+        total = StepSum(
+            context, header.marker.step, "shard", None, np.array(header.scales, np.float32)
+        )
+        for chunk_count, row_size in header.batch_shapes:
             lengths = np.frombuffer(read_bytes(4 * chunk_count), np.int32).copy()
             batch = ChunkBatch(np.empty((chunk_count, row_size), np.uint8), lengths)
             data = read_bytes(int(lengths.sum()))
             batch.payloads[_get_used_bytes(batch)] = np.frombuffer(data, np.uint8)
-            total.add_batch(batch, scale)
+            total.add_batch(batch)
         closed = ClosedStep(header.marker, total, [])
         rows = average_rows(context, state.shard, closed, logs_discards=False)
-        apply_segments(state, header.marker, rows, header.hyperparameters, header.clipping_scale)
+        apply_update(state, rows, header.decode_update(context))

@@ -5,18 +5,18 @@ its unanswered requests and the messages that the old server cannot have accepte
 """
 
 import itertools
-import weakref
+import math
 from dataclasses import dataclass
 
 import msgspec
 
-from ltps.exchange.chunk_writer import Bucket, ChunkWriter
-from ltps.exchange.chunks import ALL_SHARDS, ChunkKind, MessageKey
+from ltps.exchange.chunks import ALL_SHARDS
 from ltps.exchange.context import DataContext
 from ltps.exchange.dense_copy import DenseCopy
-from ltps.exchange.gradient_encoder import GradientEncoder, locate_shards
+from ltps.exchange.gradient_encoder import GradientEncoder
 from ltps.exchange.gradient_sender import GradientSender
 from ltps.exchange.messages import (
+    Computing,
     EndMarker,
     Establish,
     Established,
@@ -25,14 +25,15 @@ from ltps.exchange.messages import (
     Receipt,
     Reply,
     RetransmitRequest,
+    RowReply,
     Subscribe,
     Subscribed,
     WorkersRelayed,
 )
-from ltps.exchange.row_set import RowSet
-from ltps.link.interfaces import ChunkBatch, PeerId, Priority
+from ltps.exchange.row_client import RowClient
+from ltps.exchange.step_timer import get_report_interval
+from ltps.link.interfaces import ChunkBatch, PeerId
 from ltps.logs.exchange_events import AccountClosed, DiscardReason, GradientAccount
-from ltps.tensors.layout import Ids
 
 
 @dataclass(slots=True)
@@ -74,7 +75,9 @@ class Upstream:
         self._join_step: int | None = None
         self._unestablished_shards = set(shards if first_step is None else ())
         self._is_establishing = False
-        self._row_sets: weakref.WeakValueDictionary[int, RowSet] = weakref.WeakValueDictionary()
+        self.rows = RowClient(context, shards, self._get_server)
+        self._report_times: dict[int, float] = {}
+        """By step: when the next `Computing` may be sent."""
         for connection in self._connections.values():
             self._subscribe_connection(connection)
         self._order_shards()
@@ -86,7 +89,7 @@ class Upstream:
             context.network.add_peer(server)
         connection.server_id, connection.subscription = server.peer_id, None
         markers = connection.sender.list_pending_markers()
-        pending_step = next((marker.step for marker in markers if not marker.is_cold), None)
+        pending_step = next((marker.step for marker in markers if not marker.is_private), None)
         message = Subscribe(
             shard,
             context.identity,
@@ -96,6 +99,10 @@ class Upstream:
             self._relayed_workers,
         )
         context.outbox.add_message(server.peer_id, message)
+
+    def _get_server(self, shard: int) -> PeerId | None:
+        connection = self._connections[shard]
+        return connection.server_id if connection.subscription else None
 
     def _order_shards(self) -> None:
         """Clients start at different servers. Aggregators come first, being a hop further away."""
@@ -126,6 +133,8 @@ class Upstream:
             return
         if isinstance(reply, Receipt):
             connection.sender.handle_receipt(reply)
+        elif isinstance(reply, RowReply):
+            self.rows.handle_reply(reply)
         elif isinstance(reply, RetransmitRequest):
             connection.sender.handle_retransmit_request(reply)
         elif isinstance(reply, Established):
@@ -139,10 +148,7 @@ class Upstream:
         connection.subscription = subscription
         self._send_participation([connection])
         connection.sender.connect_receiver(connection.server_id)
-        index = self._shards.index(connection.shard)
-        for row_set in self._row_sets.values():
-            for requests in row_set.requests:
-                self._send_request(connection, requests[index])
+        self.rows.repeat_requests(connection.shard)
         replies = [item.subscription for item in self._connections.values() if item.subscription]
         if self.next_step is None and len(replies) == len(self._connections):
             first_step = max(reply.first_step for reply in replies)
@@ -217,38 +223,22 @@ class Upstream:
         for index in self._send_order:
             self.senders[index].queue_message(marker, [part[index] for part in parts])
 
-    def send_cold_message(self, step: int, batches: list[ChunkBatch]) -> None:
-        marker = EndMarker(0, step, is_cold=True)
+    def send_private_message(self, step: int, batches: list[ChunkBatch]) -> None:
+        marker = EndMarker(0, step, is_private=True)
         for index in self._send_order:
             self.senders[index].queue_message(marker, [batches[index]])
 
-    def create_row_set(self, capacity: int) -> RowSet:
-        """Replies reach the set for as long as the caller keeps it."""
-        row_set = RowSet(next(self._context.row_set_ids) % 2**32, capacity, self._context.stripes)
-        self._row_sets[row_set.set_id] = row_set
-        return row_set
-
-    def request_blocks(self, row_set: RowSet, positions: Ids, min_version: int, flags: int) -> None:
-        """Pull the blocks at `positions` once their shards have `min_version`."""
-        if not len(positions):
-            return
-        context, ids = self._context, row_set.ids[positions]
-        buckets = [Bucket(shard, row_set.set_id, flags, min_version) for shard in self._shards]
-        writer = ChunkWriter(context, ChunkKind.ROW_REQUEST, buckets)
-        stripes = row_set.groups[positions]
-        writer.add_blocks(stripes, ids, locate_shards(context, self._shards, ids))
-        requests = writer.build_messages()
-        row_set.requests.append(requests)
-        for index in self._send_order:
-            self._send_request(self._connections[self._shards[index]], requests[index])
-
-    def _send_request(self, connection: _Connection, chunks: ChunkBatch) -> None:
-        if connection.subscription and len(chunks.lengths):
-            self._context.outbox.add_chunks(connection.server_id, chunks, Priority.PARAMETERS)
-
-    def handle_rows(self, key: MessageKey, chunks: ChunkBatch) -> None:
-        if row_set := self._row_sets.get(key.message_id):
-            row_set.add_chunks(chunks)
+    def report_computation(self, step: int, now: float) -> float:
+        """Make the next hops wait for the gradient of `step`. Return when to call this again."""
+        if now >= self._report_times.get(step, -math.inf):
+            self._report_times = {
+                key: time for key, time in self._report_times.items() if time > now
+            }
+            self._report_times[step] = now + get_report_interval(self._context.config)
+            for shard in self._shards:
+                if server_id := self._get_server(shard):
+                    self._context.outbox.add_message(server_id, Computing(shard, step))
+        return self._report_times[step]
 
     def copy_account(self) -> GradientAccount:
         """Return the account for the log."""

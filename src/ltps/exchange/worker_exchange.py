@@ -1,19 +1,22 @@
 """A worker's exchange with all shards during one generation.
 
-Invariant: step t starts only with dense parameters of version `t - staleness_bound` or later,
-and rows for it are requested with at least that minimum version.
+Invariant: step t starts only once every shard has published version t, and its rows are current.
+
+A worker is *late* once a shard has closed its step. It still delivers that step's gradient, and
+reports meanwhile that it is computing, so that no hop passes the staleness bound without it.
 """
 
 import math
 
 import msgspec
+import numpy as np
 
 from ltps.exchange.assignment import Assignment
-from ltps.exchange.chunks import ALL_SHARDS, NO_STEP, ChunkKind
+from ltps.exchange.chunks import ALL_SHARDS, ChunkKind
 from ltps.exchange.context import DataContext
 from ltps.exchange.gradient_encoder import EncodedGradient, SliceCallback
-from ltps.exchange.lookahead import Lookahead
 from ltps.exchange.messages import EndMarker, Reply
+from ltps.exchange.row_plan import Mask
 from ltps.exchange.step_rows import Lookup, StepRows
 from ltps.exchange.upstream import Upstream
 from ltps.exchange.worker_gradient import Gradient
@@ -24,33 +27,29 @@ from ltps.tensors.layout import Ids, Values
 from ltps.tensors.model import Hyperparameters
 from ltps.tensors.shard_state import can_split_step
 
-FALLBACK_DEADLINE_FRACTION = 0.9
-"""A worker uses a shard's previous version if its step would exceed this part of the deadline."""
-MAX_STALE_FRACTION = 0.02
-"""Of all steps, beyond a burst of `staleness_bound` steps."""
-
 
 class WorkerExchange:
     def __init__(self, context: DataContext, is_initial: bool) -> None:
         self.context = context
-        self._sync = sync = context.config.sync
+        self._sync = context.config.sync
         shards = [ALL_SHARDS] if context.relay else list(range(context.layout.shard_count))
         self._upstream = Upstream(context, shards, context.first_step if is_initial else None)
         self.dense_copy = self._upstream.dense
-        self._rows = StepRows(context, self._upstream)
+        self._rows = StepRows(context, self._upstream.rows)
         self._stop_step: float = context.config.job.step_count or math.inf
         self._dense_version = context.first_step
-        self._row_version = NO_STEP
-        """While a step is open, the version that every shard is known to have."""
+        self._lookups: dict[str, Lookup] = {}
+        """The first of each table in the step being computed."""
         self._last_shard: int | None = None
-        is_corrected = sync.extrapolation and sync.get_pipeline_depth()
-        self._lookahead = Lookahead(context.layout) if is_corrected else None
-        self._last_dense_gradient: list[tuple[Ids, Values]] = []
-        self._unsent_cold: tuple[int, EncodedGradient] | None = None
-        """The last step and its gradient, until the cold message is sent."""
+        self._is_computing = False
+        """Whether the script runs: from `start_step`, past the push, until `end_computation`."""
+        self._was_late = True
+        """At the last push."""
+        self._loaded_stop_step = 0
+        """The steps below this one are not skipped, since loading their batches caused the lag."""
+        self._unsent_private: tuple[int, EncodedGradient] | None = None
+        """The last step and its gradient, until the private message is sent."""
         self._push_time: float | None = None
-        self._fallback_time = math.inf
-        self._stale_step_count = 0.0
         self.wait_s = 0.0
         self.script_s: float | None = None
         """The time in the user's script since the previous push, if the caller measures it."""
@@ -82,48 +81,47 @@ class WorkerExchange:
         for source, bundle in self.context.take_held_bundles():
             self.handle_message(source, bundle)
         self._upstream.replace_lost_servers()
-        self._send_cold_message()  # An aggregator that retires waits for it.
+        self._send_private_message()  # An aggregator that retires waits for it.
 
     def handle_message(self, source: PeerId, message: Message) -> None:
         for reply in self.context.open_bundle(source, message):
             if isinstance(reply, Reply):
                 self._upstream.handle_reply(source, reply)
 
-    def _send_cold_message(self) -> None:
-        if self._unsent_cold:
-            (step, gradient), self._unsent_cold = self._unsent_cold, None
-            self._upstream.send_cold_message(step, gradient.encode_cold())
+    def _send_private_message(self) -> None:
+        if self._unsent_private:
+            (step, gradient), self._unsent_private = self._unsent_private, None
+            self._upstream.send_private_message(step, gradient.encode_private())
 
-    def handle_chunks(self, chunks: ChunkBatch) -> None:
+    def handle_chunks(self, source: PeerId, chunks: ChunkBatch) -> None:
         for key, run in self.context.split_runs(chunks):
-            if key.kind == ChunkKind.ROWS:
-                self._upstream.handle_rows(key, run)
+            if key.kind == ChunkKind.MESSAGE:
+                if isinstance(reply := self.context.assemble_message(source, key, run), Reply):
+                    self._upstream.handle_reply(source, reply)
             elif key.kind in (ChunkKind.DENSE_VALUES, ChunkKind.DENSE_DELTAS):
                 is_new = self._upstream.dense.add_chunks(key, run)
-                if is_new and self._row_version == NO_STEP:
+                if is_new and self._dense_version < self.step:
                     self._last_shard = key.shard
 
-    def send_pending(self) -> None:
-        """Call this at the end of every poll."""
-        if self._unsent_cold and (
-            self._upstream.has_aggregator_receipts()  # They then idle until the next version.
-            or (self.get_oldest_version() >= self.step and self._rows.has_rows(self.step))
+    def send_pending(self, now: float) -> float:
+        """Call this at the end of every poll. Return the time of the next call."""
+        upstream, timer = self._upstream, math.inf
+        # Aggregators that have sealed the step idle until the next version.
+        if self._unsent_private and (
+            upstream.has_aggregator_receipts() or self.get_oldest_version() >= self.step
         ):
-            self._send_cold_message()
-        self._send_row_requests()
+            self._send_private_message()
+        self._rows.send_requests(self.step)
+        if self._is_computing and self.has_steps_left and self.is_established and self._is_late():
+            timer = upstream.report_computation(self.step, now)
         self.context.outbox.send_pending()
+        return timer
 
-    def _send_row_requests(self) -> None:
-        self._rows.send_requests(self.step, min(self._row_version, self._get_target_version()))
+    def _is_late(self) -> bool:
+        return max(self._upstream.dense.versions.values()) > self.step
 
     def get_oldest_version(self) -> int:
         return self._upstream.dense.get_oldest_version()
-
-    def _get_target_version(self) -> int:
-        return max(self.step - self._sync.get_pipeline_depth(), self.context.first_step)
-
-    def _get_minimum_version(self) -> int:
-        return max(self.step - self._sync.staleness_bound, self.context.first_step)
 
     @property
     def has_backlog(self) -> bool:
@@ -132,34 +130,31 @@ class WorkerExchange:
         Steps close without a worker whose uplink is too slow. It must skip some, or its queue
         grows without bound and everything in it arrives stale.
         """
-        version = self._get_target_version()
-        return self.get_oldest_version() >= version and self._upstream.has_unsent_chunks(version)
+        step = self.step
+        return self.get_oldest_version() >= step and self._upstream.has_unsent_chunks(step)
 
-    def prepare_step(self, now: float) -> float:
-        """Return when the next step can start, after any substitution of older rows."""
-        if self._upstream.next_step is None:
-            return math.inf
-        versions, target_version = (
-            self._upstream.dense.versions.values(),
-            self._get_target_version(),
+    def end_computation(self) -> None:
+        """Call this when the script starts to wait for its next step."""
+        if self._is_computing and not self._was_late and self._is_late():
+            self._loaded_stop_step = self.step + 1 + max(self._sync.prefetch_depth, 1)
+        self._is_computing = False
+
+    def can_start_step(self) -> bool:
+        return (
+            self._upstream.next_step is not None
+            and self.get_oldest_version() >= self.step
+            and self._rows.has_rows(self.step)
+            and not self.has_backlog
         )
-        if min(versions) < target_version or not self._rows.has_rows(self.step):
-            # A step that no shard has closed is waited for: running ahead would gain nothing.
-            min_version = max(target_version - 1, self._get_minimum_version())
-            if min(versions) < min_version or max(versions) < target_version:
-                return math.inf
-            if now < self._fallback_time:
-                return self._fallback_time
-            if not self._rows.has_rows(self.step):
-                self._rows.use_older_copies(self.step, self._get_minimum_version())
-        is_ready = self._rows.has_rows(self.step) and not self._upstream.has_unsent_chunks(
-            target_version
-        )
-        return now if is_ready else math.inf
 
     def skip_closed_steps(self) -> None:
         """Move a lagging worker to the lowest open step."""
         open_step = self.get_oldest_version()
+        if (
+            self.step < self._loaded_stop_step
+            and open_step <= self.step + self._sync.staleness_bound
+        ):
+            return
         if self._upstream.next_step is not None and self.has_steps_left and open_step > self.step:
             self.context.events.emit(
                 StepsSkipped(self.context.generation, self.step, open_step - self.step)
@@ -170,21 +165,23 @@ class WorkerExchange:
     def start_step(self, dense: Values) -> dict[str, Lookup]:
         """Write the dense parameters, start the background traffic, and return prefetched rows."""
         self.read_dense(dense)
-        self._row_version = self._dense_version
-        self._send_cold_message()
-        return self._rows.copy_lookups(self.step)
+        self._send_private_message()
+        self._is_computing, self._lookups = True, self._rows.copy_lookups(self.step)
+        return dict(self._lookups)
 
     def read_dense(self, dense: Values) -> None:
         self._dense_version = self.get_oldest_version()
         self._upstream.dense.read_values(dense)
-        gradient, self._last_dense_gradient = self._last_dense_gradient, []
-        if self._lookahead and self._dense_version < self.step:
-            for ids, values in gradient:
-                self._lookahead.subtract_update(dense, ids, values)
 
-    def request_rows(self, step: int, table: str, ids: Ids, is_current: bool = False) -> Lookup:
-        self._send_cold_message()  # A request after the push asks for a version that needs it.
-        return self._rows.add_rows(step, table, ids, is_current)
+    def request_rows(self, step: int, table: str, ids: Ids) -> Lookup:
+        lookup = self._rows.add_rows(step, table, ids)
+        if step == self.step:
+            self._lookups.setdefault(table, lookup)
+        return lookup
+
+    def _find_private_rows(self, table: str, ids: Ids) -> Mask:
+        lookup = self._lookups.get(table)
+        return lookup.find_private_rows(ids) if lookup else np.zeros(len(ids), np.bool_)
 
     def request_final_rows(self, table: str, ids: Ids) -> Lookup:
         """Request rows of the finished job's last version."""
@@ -194,16 +191,9 @@ class WorkerExchange:
         self, gradient: Gradient, step: int, send_slice: SliceCallback | None = None
     ) -> EncodedGradient:
         """Safe on the script's thread, between `start_step` and `push_gradient`."""
-        if self._sync.get_compensation() != "residual":  # Needs a shuffle of the whole message.
-            send_slice = None
-        encoded = self._upstream.encoder.encode_gradient(
-            gradient, step, self._rows.detector, send_slice
+        return self._upstream.encoder.encode_gradient(
+            gradient, step, self._find_private_rows, send_slice
         )
-        if self._lookahead and encoded.is_finite:
-            self._last_dense_gradient = [
-                (ids, values.copy()) for ids, values in gradient.iterate_dense_parts()
-            ]
-        return encoded
 
     def send_slice(self, batches: list[ChunkBatch]) -> None:
         """Send a slice of `encode_gradient` as the start of the current step's message."""
@@ -223,8 +213,8 @@ class WorkerExchange:
     ) -> None:
         """Send the current step's gradient, or an empty one if it is not finite."""
         context, upstream, step = self.context, self._upstream, self.step
-        self._send_row_requests()  # Later, they would wait for this step's unsent cold message.
-        self._row_version = NO_STEP
+        self._rows.send_requests(step)
+        self._was_late = self._is_late() or not self.is_established
         is_last = is_last or step + 1 >= self._stop_step
         if block_count := gradient.non_finite_block_count:
             upstream.account.computed += block_count
@@ -235,31 +225,31 @@ class WorkerExchange:
         options = (
             msgspec.msgpack.encode(hyperparameters, order="sorted") if hyperparameters else b""
         )
-        sync, segments = self._sync, gradient.cold_segments
-        has_cold_message = (
-            bool(segments and sync.defer_rows)
-            and not (is_flush or is_last or norm_limit or sync.get_pipeline_depth())
-            and sync.get_compensation() == "residual"
-            and sync.staleness_bound >= 2  # A late shard's rows can also lack its cold stage.
+        segments = gradient.private_segments
+        has_private_message = (
+            bool(segments)
+            and not (is_flush or is_last or norm_limit or self._was_late)
+            and self._sync.staleness_bound > 0  # A late private message joins the next step.
             and all(can_split_step(context.layout, item, hyperparameters) for item in segments)
         )
         marker = EndMarker(
-            *(0, step, options, gradient.segments),
+            shard=0,
+            step=step,
+            hyperparameters=options,
+            segments=gradient.segments,
             is_flush=is_flush or is_last,
             awaits_all_workers=awaits_all_workers,
-            has_cold_message=has_cold_message,
+            has_private_message=has_private_message,
             norm_limit=norm_limit,
         )
-        if has_cold_message and not context.relay:  # A relay separates the cold rows itself.
+        if has_private_message and not context.relay:  # A relay separates the private rows itself.
             upstream.send_message(marker, gradient.critical)
-            self._unsent_cold = step, gradient
+            self._unsent_private = step, gradient
         else:
-            upstream.send_message(marker, gradient.critical, gradient.encode_cold())
+            upstream.send_message(marker, gradient.critical, gradient.encode_private())
         upstream.establish_connections()
         if is_last:
             self.leave()
-        if self._lookahead:
-            self._lookahead.set_hyperparameters(hyperparameters, step)
         self._record_step(step, partition, marker.is_flush or awaits_all_workers, now)
 
     def _record_step(self, step: int, partition: int, is_flush: bool, now: float) -> None:
@@ -281,26 +271,14 @@ class WorkerExchange:
                 last_shard=self._last_shard,
             )
         )
-        self._fallback_time, self._last_shard = math.inf, None
-        if interval_s is not None and (deadline_ms := self._sync.step_deadline_ms):
-            slack_s = FALLBACK_DEADLINE_FRACTION * deadline_ms / 1000 - (interval_s - self.wait_s)
-            # A job that misses its deadline anyway gains nothing from stale parameters.
-            if slack_s > 0 and interval_s * 1000 <= deadline_ms and self._has_fallback_budget():
-                self._fallback_time = now + slack_s
-        self._push_time, self.wait_s, self.script_s = now, 0.0, None
-
-    def _has_fallback_budget(self) -> bool:
-        """Count the pushed step. Frequent stale steps would be pipelining, which harms models."""
-        is_stale = self._dense_version < self.step - 1 - self._sync.get_pipeline_depth()
-        self._stale_step_count = max(self._stale_step_count + is_stale - MAX_STALE_FRACTION, 0)
-        return self._stale_step_count < self._sync.staleness_bound
+        self._push_time, self.wait_s, self.script_s, self._last_shard = now, 0.0, None, None
 
     def leave(self) -> None:
         """Tell every hop that this worker pushes no further step."""
         if self._upstream.next_step is not None and self._upstream.stop_step is None:
             self._stop_step = self.step
             self.context.events.emit(DataEnded(self.context.generation, self.step))
-            self._send_cold_message()
+            self._send_private_message()
             self._upstream.announce_leave(self.step)
 
     @property
@@ -313,5 +291,5 @@ class WorkerExchange:
         )
 
     def close(self, reason: DiscardReason) -> None:
-        self._send_cold_message()
+        self._send_private_message()
         self._upstream.close_account(reason, None)

@@ -10,13 +10,12 @@ import numpy as np
 
 from ltps.config.schema import DataScope, JobConfig
 from ltps.exchange.assignment import ExitCode, WorkerState
-from ltps.exchange.encodings import select_encodings
 from ltps.exchange.worker_gradient import Gradient
 from ltps.launcher.connection import NULL_SINK
 from ltps.launcher.scripts import run_script, set_rank_variables
 from ltps.launcher.sources import SourceSnapshot
 from ltps.link.interfaces import Peer
-from ltps.tensors.codec import ADAPTIVE, get_encoded_size
+from ltps.tensors.codec import E4M1, E4M3, FP32, INT8, get_encoded_size
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, ModelSpec
 from ltps.worker.client import WorkerClient, set_current_client
@@ -47,10 +46,7 @@ class _DryRunClient(WorkerClient):
         self.durations: list[float] = []
         self.worker_bytes: list[int] = []
         self.union_bytes: list[int] = []
-        """The size of the sum of the first n gradients, in the encoding between sites."""
-        self._previous_rows: dict[int, Ids] = {}
-        self._hot_rows: dict[int, Ids] = {}
-        """Estimated as the rows that two consecutive batches share."""
+        """The size of the sum of the first n gradients."""
         self._union_rows: defaultdict[int, Ids] = defaultdict(lambda: np.empty(0, np.int64))
 
     def wait_for_identity(self) -> Peer:
@@ -117,31 +113,22 @@ class _DryRunClient(WorkerClient):
         }
         rows[DENSE_SEGMENT] = np.concatenate([ids for ids, _ in gradient.iterate_dense_parts()])
         for segment, ids in rows.items():
-            self._hot_rows[segment] = np.intersect1d(self._previous_rows.get(segment, ids[:0]), ids)
             self._union_rows[segment] = np.union1d(self._union_rows[segment], ids)
-        self._previous_rows = rows
-        self.worker_bytes.append(self._count_bytes(rows, is_inter_site=False))
-        self.union_bytes.append(self._count_bytes(self._union_rows, is_inter_site=True))
+        self.worker_bytes.append(self._count_bytes(rows))
+        self.union_bytes.append(self._count_bytes(self._union_rows))
         return True
 
-    def _count_bytes(self, rows: dict[int, Ids], is_inter_site: bool) -> int:
+    def _count_bytes(self, rows: dict[int, Ids]) -> int:
         """Return the mean of the sizes of the gradient and of the parameters of `rows`."""
-        size, encodings = 0, select_encodings(self.config.transport, is_inter_site)
+        size, is_exact = 0, self.config.transport.encoding == "fp32"
         for index, ids in rows.items():
-            segment = self._layout.segments[index]
-            hot_count = int(np.isin(ids, self._hot_rows[index]).sum())
-            row_counts = [
-                *((code, hot_count / 2) for code in (encodings.row_gradients, encodings.hot_rows)),
-                (encodings.row_gradients, (len(ids) - hot_count) / 2),
-                (encodings.cold_rows, (len(ids) - hot_count) / 2),
-            ]
-            if index == DENSE_SEGMENT:
-                row_counts = [(encodings.dense, len(ids))]
-            else:
-                size += len(ids) * ROW_ID_BYTES
-            for encoding, row_count in row_counts:
-                block_size = get_encoded_size.py_func(encoding & ~ADAPTIVE, segment.block_width)
-                size += round(row_count * segment.blocks_per_row * block_size)
+            segment, is_dense = self._layout.segments[index], index == DENSE_SEGMENT
+            size += 0 if is_dense else len(ids) * ROW_ID_BYTES
+            for encoding in E4M3, E4M1 if is_dense else INT8:
+                block_size = get_encoded_size.py_func(
+                    FP32 if is_exact else encoding, segment.block_width
+                )
+                size += len(ids) * segment.blocks_per_row * block_size // 2
         return size
 
     def submit_state(self, state: WorkerState) -> None:

@@ -7,7 +7,7 @@ import msgspec
 from ltps.logs.base import Event
 
 Hop = Literal["shard", "aggregator", "relay"]
-DelayCause = Literal["loss", "absent_senders", "discards"]
+DelayCause = Literal["loss", "absent_senders", "discards", "computing_workers"]
 DiscardReason = Literal[
     "expired", "non_finite", "uncompensated", "lost_server", "rollback", "shutdown"
 ]
@@ -25,7 +25,7 @@ class MessageGroup(msgspec.Struct, omit_defaults=True):
     accepted_chunk_count: int
     """Bits set in the receipts."""
     is_cold: bool = False
-    """Whether these are late cold messages. Others count as a part of their critical messages."""
+    """Whether these are late private messages. Others count as a part of the critical ones."""
 
 
 class SiteCounts(msgspec.Struct):
@@ -77,6 +77,8 @@ class StepClosed(Event, tag="step_closed"):
     last_message_ms: float | None = None
     """How long before the close the first, median and last message of the step ended."""
     last_sender: str | None = None
+    private_stage_ms: float | None = None
+    """How long after the close the private stage ended, if the step had one."""
 
 
 class StepDelayed(Event, tag="step_delayed"):
@@ -112,7 +114,7 @@ class GradientAccount(msgspec.Struct):
     """A sender's cumulative counts in one generation.
 
     In blocks, computed = applied + rescaled + pending + discarded. `applied` means accepted by
-    the next hop, and `rescaled` means lost and compensated by the receiver.
+    the next hop. Only the logs of releases up to 0.2.0 have `rescaled` blocks.
     """
 
     computed: int = 0

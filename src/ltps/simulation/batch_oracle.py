@@ -45,9 +45,7 @@ class BatchOracle:
         self._shard_steps: dict[int, int] = {}
         self._first_step = math.inf
         sync = config.sync
-        # Each hop may rescale by its own missing fraction.
-        hop_count = 2 if sync.get_compensation() == "rescale" and sync.aggregation else 1
-        min_fraction = (1 - sync.loss_limit) ** hop_count
+        min_fraction = 1 - sync.loss_limit
         self._max_weight = (1 + WEIGHT_TOLERANCE) / min_fraction if min_fraction else math.inf
         # A restarted worker is fenced from the staleness_bound + 1 steps after its predecessor's.
         self._max_unread_step_count = 2 * (sync.staleness_bound + 2)

@@ -1,6 +1,5 @@
 """Checks each change of a counter cell against what the workers pushed in one generation."""
 
-import math
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -17,16 +16,13 @@ from ltps.tensors.layout import DENSE_SEGMENT
 from ltps.tensors.shard_state import ShardState
 
 INCREMENT_TOLERANCE = 0.05
-INT4_LEVEL_COUNT = 7
-MAX_ROUNDING_ERROR = 0.5
-"""Beyond this, a correction could not be told from an increment."""
 
 
 @dataclass(slots=True)
 class _Increment:
     batch: Batch
     is_explained: bool
-    """Whether the logs or the configuration allow it to remain unapplied."""
+    """Whether the logs allow it to remain unapplied."""
 
 
 class CounterOracle:
@@ -41,28 +37,21 @@ class CounterOracle:
         self._layout = workload.layout
         self._first_dense_row = workload.options.weight_row_count
         self._bound = sync.staleness_bound
-        self._is_rescaled = sync.get_compensation() == "rescale"
         self._batches = batches
         self.lost_aggregators: list[AggregatorLost] = []
         self._counts = counts
         self._report_violation = report_violation
         self._values: dict[tuple[int, int], np.ndarray] = {}
-        self._rounding_errors: dict[Cell, float] = {}
-        """Of a dense cell's last increment, at most. Error feedback corrects it in later steps."""
         self._pending: dict[tuple[int, int], dict[Cell, _Increment]] = {}
         """Pushed increments that are neither applied nor finally discarded, by shard and step."""
 
     def record_push(self, batch: Batch, cells: list[Cell]) -> None:
         shards, _ = self._layout.locate_rows(np.array([row for _, row, _ in cells]))
         for shard, cell in zip(shards.tolist(), cells, strict=True):
-            # Discard events list no dense rows, and rescaling replaces what was lost.
-            is_explained = self._is_rescaled or cell[0] == DENSE_SEGMENT
+            is_explained = cell[0] == DENSE_SEGMENT  # Discard events list no dense rows.
             self._pending.setdefault((shard, batch.step), {})[cell] = _Increment(
                 batch, is_explained
             )
-            if self._is_rescaled and cell[0] == DENSE_SEGMENT:
-                # Error feedback also corrects an increment whose chunk is lost, of unknown scale.
-                self._rounding_errors[cell] = MAX_ROUNDING_ERROR
         self._counts["pushed_cells"] += len(cells)
 
     def record_discard(self, discard: GradientDiscarded) -> None:
@@ -84,9 +73,9 @@ class CounterOracle:
                 increment.is_explained = True
         for row in rows:
             cell = (ROW_COUNTER_SEGMENT, row, 0)
-            if discard.reason in ("expired", "uncompensated"):
+            if discard.reason == "expired":
                 self._counts["discarded_cells"] += 1
-                if not increments.pop(cell, None) and not self._is_rescaled:
+                if not increments.pop(cell, None):
                     self._report_violation(f"{discard} lists row {row}, which is not pending")
             elif cell in increments:
                 increments[cell].is_explained = True
@@ -107,25 +96,18 @@ class CounterOracle:
             first_row = self._first_dense_row if segment == DENSE_SEGMENT else 0
             cells = np.column_stack([local_rows, rows, columns])[rows >= first_row]
             for local_row, row, column in cells.tolist():
-                self._check_increment(closed, (segment, row, column), amounts[local_row].tolist())
+                self._check_increment(
+                    closed, (segment, row, column), float(amounts[local_row, column])
+                )
         if closed:
             self._prune_increments(state.shard, closed.step - self._bound)
 
-    def _check_increment(self, closed: StepClosed, cell: Cell, row_amounts: list[float]) -> None:
-        amount, max_error = row_amounts[cell[2]], INCREMENT_TOLERANCE
-        if self._is_rescaled and cell[0] == DENSE_SEGMENT:
-            if abs(amount) < self._rounding_errors.get(cell, 0):
-                return
-            # Rescaled increments of one row differ, so int4 represents only the largest exactly.
-            if amount < (largest := max(row_amounts)):
-                max_error = min(max_error + largest / INT4_LEVEL_COUNT, MAX_ROUNDING_ERROR)
-            self._rounding_errors[cell] = max_error
+    def _check_increment(self, closed: StepClosed, cell: Cell, amount: float) -> None:
         self._counts["counted_cells"] += 1
-        max_amount = math.inf if self._is_rescaled else 1 + INCREMENT_TOLERANCE
         for step in range(closed.step, closed.step - self._bound - 1, -1):
             if increment := self._pending.get((closed.shard, step), {}).pop(cell, None):
                 self._batches.check_increment(increment.batch, amount / closed.divisor)
-                if 1 - max_error < amount < max_amount:
+                if abs(amount - 1) < INCREMENT_TOLERANCE:
                     return
                 problem = "expected 1"
                 break
@@ -141,7 +123,7 @@ class CounterOracle:
         row_increments = {
             cell: item for cell, item in increments.items() if cell[0] != DENSE_SEGMENT
         }
-        if row_increments and not self._is_rescaled:
+        if row_increments:
             self._pending[shard, expired_step] = row_increments
 
     def check_unapplied_increments(self, finished_workers: set[PeerId]) -> None:

@@ -46,7 +46,6 @@ def generate_scenario(seed: int, has_relays: bool = False) -> Scenario:
     settings = _draw_settings(rng)
     if has_relays:
         settings["transport.host_relay"] = True
-        settings["sync.min_hot_row_count"] = 0 if seed % 5 else 4
         site_count = len(settings["cluster.sites"])
         settings["cluster.worker_count"] = rng.choice([2 * site_count, 2 * site_count + 1, 9])
     worker_count = settings["cluster.worker_count"]
@@ -162,19 +161,10 @@ def _draw_settings(rng: random.Random) -> dict[str, Any]:
         "sync.staleness_bound": bound,
         "sync.step_deadline_ms": rng.choice([None, 300, 300, 600]),
         "sync.loss_limit": rng.choice([0, 0.125, 0.125, 0.125, 0.35, 0.6, 1]),
-        "sync.compensation": rng.choice([None, None, None, "rescale", "none"]),
-        "sync.pipeline_depth": rng.choice([None, None, 0, min(2, bound)]),
-        "sync.prefetch_depth": rng.choice([0, 1, 1, 2, 4]),
-        "sync.extrapolation": rng.random() < 0.7,
+        "sync.prefetch_depth": rng.choice([0, 1, 2, 2, 2, 4]),
         "sync.aggregation": rng.random() < 0.7,
-        "sync.defer_rows": rng.random() < 0.7,
-        "sync.retransmission": rng.choice(["over_limit", "over_limit", "until_deadline"]),
-        "transport.encoding": rng.choice(["fp32", None, "bf16" if job_seed % 2 else None, "int8"]),
+        "transport.encoding": rng.choice(["fp32", None, None]),
         "transport.error_correction": job_seed % 5 < 3,
-        "sync.stale_hot_rows": job_seed % 3 == 0,
-        "sync.min_hot_row_count": 0,
-        "transport.inter_site_encoding": rng.choice([None, None, "fp32", "bf16"]),
-        "transport.inter_site_row_encoding": [None, None, "int8", "int4"][job_seed % 4],
         "transport.mtu": rng.choice([576, 576, 1500, 1500, 9000]),
         "transport.site_rate_mbit": rng.choice([None, None, None, 50]),
         "transport.congestion_control": rng.random() < 0.9,

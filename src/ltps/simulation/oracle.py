@@ -8,7 +8,6 @@ import numpy as np
 
 from ltps.config.schema import JobConfig
 from ltps.exchange.assignment import ExitCode, WorkerState
-from ltps.exchange.encodings import select_encodings
 from ltps.link.interfaces import Peer, PeerId
 from ltps.logs.base import Event
 from ltps.logs.control_events import CheckpointSaved, GenerationStarted, ShardActivated
@@ -20,14 +19,13 @@ from ltps.simulation.counter_oracle import CounterOracle
 from ltps.simulation.process import SimulatedProcess
 from ltps.simulation.value_history import ValueHistory
 from ltps.simulation.workload import EMBEDDING_SEGMENT, Cell, CountingWorkload
-from ltps.tensors.codec import FP32
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
+from ltps.tensors.shard_state import ShardState
 from ltps.worker.node import StepStart, WorkerNode
 
-MAX_LOOKAHEAD = 2
-"""Two learning rates; the workload's learning rate and gradient magnitudes are 1."""
 EXACT_TOLERANCE = 1e-5
-QUANTIZED_TOLERANCE = 0.01
+QUANTIZED_TOLERANCE = 0.004
+"""Half a level of int8."""
 
 
 @dataclass
@@ -56,9 +54,8 @@ class Oracle:
         self._report_violation = report_violation
         self._generations: dict[int, _Generation] = {}
         self._finished_workers: dict[PeerId, WorkerNode] = {}
-        transport = config.transport
-        encodings = {*select_encodings(transport, False), *select_encodings(transport, True)}
-        self._tolerance = EXACT_TOLERANCE if encodings == {FP32} else QUANTIZED_TOLERANCE
+        self._is_exact = config.transport.encoding == "fp32"
+        self._row_tolerance = EXACT_TOLERANCE if self._is_exact else QUANTIZED_TOLERANCE
 
     @staticmethod
     def create_worker_state(worker_index: int, step: int) -> WorkerState:
@@ -67,8 +64,6 @@ class Oracle:
     def _get_generation(self, number: int) -> _Generation:
         if number not in self._generations:
             sync, layout, options = self._config.sync, self.workload.layout, self.workload.options
-            age = sync.get_pipeline_depth() if sync.extrapolation else 0
-            has_int4 = self._config.transport.inter_site_row_encoding == "int4"
             batches = BatchOracle(
                 self._config, self.workload, self.worker_sites, self.counts, self._report_violation
             )
@@ -77,14 +72,10 @@ class Oracle:
                 CounterOracle(self.workload, sync, batches, self.counts, self._report_violation),
                 {
                     DENSE_SEGMENT: ValueHistory(
-                        layout,
-                        DENSE_SEGMENT,
-                        options.weight_row_count,
-                        age,
-                        has_deltas=self._tolerance > EXACT_TOLERANCE,
+                        layout, DENSE_SEGMENT, options.weight_row_count, not self._is_exact
                     ),
                     EMBEDDING_SEGMENT: ValueHistory(
-                        layout, EMBEDDING_SEGMENT, options.embedding_row_count, 0, has_int4
+                        layout, EMBEDDING_SEGMENT, options.embedding_row_count, False
                     ),
                 },
             )
@@ -128,11 +119,9 @@ class Oracle:
                 self.checkpoints.check_moved_state(number, version, plane.states[shard])
             if (previous_version := generation.versions.get(shard)) == version:
                 if plane.get_published_version(shard) > version:
-                    for history in generation.histories.values():
-                        history.record_version(plane.states[shard], version + 1)
+                    self._record_version(generation, plane.states[shard], version + 1)
                 continue
-            for history in generation.histories.values():
-                history.record_version(plane.states[shard], version)
+            self._record_version(generation, plane.states[shard], version)
             generation.versions[shard], state = version, plane.states[shard]
             if previous_version is None:
                 self.checkpoints.check_restored_state(number, version, state)
@@ -142,6 +131,14 @@ class Oracle:
                 )
             self.checkpoints.record_state(number, version, state)
             generation.counters.observe_state(state, generation.closed_steps.get(shard))
+
+    def _record_version(self, generation: _Generation, state: ShardState, version: int) -> None:
+        for segment, history in generation.histories.items():
+            if rows := history.record_version(state, version):
+                self._report_violation(
+                    f"the private stage of step {version - 1} changed rows {rows} of segment "
+                    f"{segment}, which its first stage had changed or the next step had read"
+                )
 
     def record_read(self, worker: Peer, start: StepStart) -> None:
         self._get_generation(start.generation).batches.record_read(worker, start.step)
@@ -159,30 +156,23 @@ class Oracle:
         segment: int,
         rows: Ids,
         values: Values,
-        last_gradient: Values | None = None,
     ) -> None:
-        """With extrapolation, a worker may move dense rows against its `last_gradient`."""
         history = self._get_generation(start.generation).histories[segment]
-        minimum_version = start.step - self._config.sync.staleness_bound
-        if history.has_evicted(minimum_version):
+        if history.has_evicted(start.step):
             return
         self.counts["pulled_rows"] += len(rows)
-        max_offsets = None
-        if last_gradient is not None and self._config.sync.extrapolation:
-            max_offsets = -MAX_LOOKAHEAD * last_gradient[rows]
-        if stale_rows := history.find_unmatched_rows(
-            rows, values, minimum_version, self._tolerance, max_offsets
-        ):
+        tolerance = EXACT_TOLERANCE if segment == DENSE_SEGMENT else self._row_tolerance
+        if stale_rows := history.find_stale_rows(rows, values, start.step, tolerance):
             self._report_violation(
                 f"{worker.name} computed step {start.step} of generation {start.generation} with "
                 f"rows {stale_rows} of segment {segment}, whose values match no version from "
-                f"{minimum_version} on"
+                f"{start.step} on"
             )
 
     def check_final_rows(self, worker: Peer, rows: Ids, values: Values) -> None:
         self.counts["final_rows"] += len(rows)
         history = self._generations[max(self._generations)].histories[EMBEDDING_SEGMENT]
-        if history.find_unmatched_rows(rows, values, self.workload.final_step, self._tolerance):
+        if history.find_stale_rows(rows, values, self.workload.final_step, self._row_tolerance):
             self._report_violation(f"{worker.name} read stale rows after the last step")
 
     def check_restored_states(self, worker: Peer, start: StepStart) -> None:
@@ -214,7 +204,7 @@ class Oracle:
         for node in self._finished_workers.values() if has_all_workers else ():
             # A worker that restarts after the end of its data is not admitted again.
             is_member = node.control.assignment and node.control.assignment.generation == number
-            if is_member and history.find_unmatched_rows(
+            if is_member and history.find_stale_rows(
                 rows, node.dense[rows], saved_step, EXACT_TOLERANCE
             ):
                 self._report_violation(f"{node.control.identity} lacks the final parameters")

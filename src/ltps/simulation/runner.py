@@ -102,13 +102,11 @@ class Simulation:
             self._report_violation(f"a node raised {error!r}\n{traceback.format_exc()}")
         verification = self._verifier.finish()
         log_violations = verification.violations
-        expected_findings = {"uncompensated_runs": 'sync.compensation = "none"'}
         if not self.scenario.meets_network_assumptions():
             # The logs of a short run cannot distinguish 12% loss from 10%.
-            expected_findings["unattributed_miss_runs"] = "step_deadline_ms ="
-        for counter_name, text in expected_findings.items():
-            self.oracle.counts[counter_name] = any(text in item for item in log_violations)
-            log_violations = [item for item in log_violations if text not in item]
+            misses = [item for item in log_violations if "step_deadline_ms =" in item]
+            self.oracle.counts["unattributed_miss_runs"] = bool(misses)
+            log_violations = [item for item in log_violations if item not in misses]
         return SimulationResult(
             self.outcome,
             self._violations + log_violations,

@@ -8,7 +8,7 @@ import numpy as np
 from ltps.exchange.assignment import WorkerState
 from ltps.link.interfaces import Peer
 from ltps.simulation.oracle import Oracle
-from ltps.simulation.workload import EMBEDDING_SEGMENT, EMBEDDINGS
+from ltps.simulation.workload import EMBEDDING_SEGMENT, EMBEDDINGS, ROW_COUNTERS
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
 from ltps.worker.node import StepStart, WorkerNode
 
@@ -29,7 +29,7 @@ class TrainingScript:
         self._config = node.context.config
         self._rng = np.random.default_rng(list(node.context.network.peer_id))
         self._next_step = 0
-        self._last_gradient: Values | None = None
+        self._prefetched_step = -1
         node.await_identity(self._declare_model)
 
     def _declare_model(self, identity: Peer) -> None:
@@ -60,25 +60,31 @@ class TrainingScript:
             node.finish(self._capture_state(), self._begin_step, on_finished)
             return
         if start.is_restore:
-            self._last_gradient = None
+            self._prefetched_step = -1
             self._oracle.check_restored_states(self._identity, start)
         self._oracle.record_read(self._identity, start)
         rows = np.arange(workload.options.weight_row_count)
-        self._oracle.check_pull(
-            self._identity, start, DENSE_SEGMENT, rows, start.dense[rows], self._last_gradient
-        )
+        self._oracle.check_pull(self._identity, start, DENSE_SEGMENT, rows, start.dense[rows])
         if start.needs_state:
             node.submit_state(self._capture_state())
         self._partition = node.get_partition(start.step)
         ids = workload.select_lookup_ids(self._partition, start.step)
         node.pull_rows(EMBEDDINGS, ids, functools.partial(self._compute_step, start, ids))
-        prefetch_step = start.step + self._config.sync.prefetch_depth
-        if start.step < prefetch_step < (self._config.job.step_count or self._stop_step):
-            prefetch_ids = workload.select_lookup_ids(
-                node.get_partition(prefetch_step), prefetch_step
-            )
-            # Now and then one row is left to be pulled on demand.
-            node.prefetch_rows(prefetch_step, EMBEDDINGS, prefetch_ids[prefetch_step % 4 == 0 :])
+        stop_step = min(self._config.job.step_count or self._stop_step, self._stop_step)
+        stop_step = min(stop_step, start.step + 1 + self._config.sync.prefetch_depth)
+        for step in range(max(start.step, self._prefetched_step) + 1, stop_step):
+            self._prefetch_rows(step)
+
+    def _prefetch_rows(self, step: int) -> None:
+        """Now and then one row is left to be pulled on demand.
+
+        The counters that are read get private marks, and the others travel as critical rows.
+        """
+        node, workload, self._prefetched_step = self._node, self._workload, step
+        ids = workload.select_lookup_ids(node.get_partition(step), step)
+        node.prefetch_rows(step, EMBEDDINGS, ids[step % 4 == 0 :])
+        cells = workload.list_cells(self._identity.index, step)[1::2]
+        node.prefetch_rows(step, ROW_COUNTERS, np.array([row for _, row, _ in cells], np.int64))
 
     def _compute_step(self, start: StepStart, ids: Ids, values: Values) -> None:
         assignment = self._node.control.assignment
@@ -100,7 +106,6 @@ class TrainingScript:
             gradient.dense_values[0, 0] = np.nan
         else:
             self._oracle.record_push(self._identity, start, self._partition, cells)
-            self._last_gradient = gradient.dense_values
         self._next_step = start.step + 1
         is_last = self._next_step >= self._stop_step
         is_flush = self._rng.random() < workload.options.flush_probability

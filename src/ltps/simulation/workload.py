@@ -88,7 +88,7 @@ class CountingWorkload:
         options = self.options
         indices = range(options.lookup_count)
         ids = {hash((partition, step, index)) % options.embedding_row_count for index in indices}
-        return np.array(sorted(ids | {0, 1}), np.int64)  # Beside hot rows, others can be cold.
+        return np.array(sorted(ids | {0, 1}), np.int64)  # Rows 0 and 1 are always shared.
 
     def compute_gradient(self, cells: list[Cell], ids: Ids, rng: np.random.Generator) -> Gradient:
         options = self.options

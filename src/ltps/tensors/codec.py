@@ -1,9 +1,17 @@
 """Wire encodings of one block of values.
 
-fp32 and bf16 are little-endian values. An integer encoding is the block's largest magnitude as
-bf16, followed by each value as a multiple of 1/7, 1/31, 1/127 or 1/32767 of it. int4 has the first
-half of the block in the low nibbles, and the rest in the high nibbles. int6 has three quarters of
-the block in the high 6 bits of its bytes, and the rest in their low bits. `ZERO` has no bytes.
+fp32 and bf16 are little-endian values, and `ZERO` has no bytes. The others start with 2 bytes.
+
+E4M3 and E4M1 are floats with a sign, 4 exponent bits and 3 or 1 mantissa bits. A value's *level* is
+its fp32 exponent and leading mantissa bits. The block stores a base level, and each value its level
+minus the base, or 0 for zero. So a value's relative error does not depend on its neighbors, down to
+2^-15 of the largest.
+
+An integer encoding is the block's largest magnitude as bf16, followed by each value as a multiple
+of 1/127, 1/2047 or 1/32767 of it.
+
+E4M1 has three quarters of the block in the high 6 bits of its bytes, and the rest in their low
+bits. int12 has each value's high 8 bits, then the low 4 bits of the block's two halves.
 """
 
 from typing import Any
@@ -12,25 +20,22 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
-from ltps.config.schema import RowEncoding
 from ltps.tensors.layout import MAX_BLOCK_WIDTH, Values
 from ltps.tensors.memory import NO_ALLOCATION
 
-ZERO, INT4, INT8, INT16, BF16, FP32, INT6 = range(7)
-ADAPTIVE = 8
-"""A flag: the encoding gets wider for a block in which most values are far below the largest."""
-ENCODING_CODES: dict[RowEncoding, int] = {"fp32": FP32, "bf16": BF16, "int8": INT8, "int4": INT4}
+ZERO, E4M1, E4M3, INT8, INT12, INT16, BF16, FP32 = range(8)
 MAX_GRADIENT_MAGNITUDE = np.float32(1e18)
 """Optimizers square gradients, so a much larger value would make their state infinite."""
 INLINED: dict[str, Any] = NO_ALLOCATION | {"forceinline": True, "no_cfunc_wrapper": True}
 _FULL_WIDTH: Any = np.int64(MAX_BLOCK_WIDTH)
 """Numba would compile a second version of a function for a built-in integer literal."""
-_DOMINANCE_RATIO = 8
-"""Half of the values of a normal distribution are below a quarter of the largest of 64."""
-_DITHER_AMPLITUDE = 0.9999 / 2**32
-"""Just under half a level, so that a value on a level stays there."""
+_E4M3_SHIFT, _E4M1_SHIFT = 20, 22
+"""The number of fp32 mantissa bits that a level omits."""
+_MAX_E4M3_CODE, _MAX_E4M1_CODE = 127, 31
 _MIN_MAGNITUDE = 1e-33
 """The scale of a smaller block would overflow, so it is encoded as zero."""
+_MAX_MAGNITUDE_BITS = 0x7F000000
+"""Rounding a larger value could overflow, so its block is encoded as fp32."""
 
 Bytes = NDArray[np.uint8]
 
@@ -39,11 +44,13 @@ Bytes = NDArray[np.uint8]
 def get_encoded_size(encoding: int, width: int) -> int:
     if encoding == ZERO:
         return 0
-    if encoding <= INT16:
-        return 2 + ((width << encoding) + 3) // 4
-    if encoding == INT6:
+    if encoding == E4M1:
         return 2 + width // 4 * 3
-    return width * (4 if encoding == FP32 else 2)
+    if encoding <= INT8:
+        return 2 + width
+    if encoding == INT12:
+        return 2 + width + (width + 1) // 2
+    return 4 * width if encoding == FP32 else 2 * width + 2 * (encoding == INT16)
 
 
 # Unsigned indices remove the negative-index check, which prevents vectorization.
@@ -63,104 +70,146 @@ def _get_magnitude_bits(value: np.float32) -> np.uint32:
 
 
 @njit(**INLINED)
-def _is_dominated(block: Values, width: int, limit: np.float32) -> bool:
-    """Return whether most of the nonzero values of `block` have a magnitude below `limit`."""
-    balance = np.int32(0)
+def _find_largest_bits(block: Values, width: int) -> np.uint32:
+    largest_bits = np.uint32(0)
     for column in range(width):
-        magnitude = abs(block[column])
-        balance = np.int32(balance + np.int32(magnitude > 0) - 2 * np.int32(magnitude >= limit))
-    return bool(balance > 0)
+        largest_bits = max(largest_bits, _get_magnitude_bits(block[column]))
+    return largest_bits
 
 
 @njit(**INLINED)
-def _round_level(level: np.float32, phase: int, amplitude: np.float32) -> np.int32:
-    """Round after adding a dither that is uniform for a random `phase` (a Weyl sequence)."""
-    return np.int32(np.rint(level + np.float32(np.int32(phase * 0x9E3779B9)) * amplitude))
+def _round_float(value: np.float32, offset: int, shift: int, base: int, sign_bit: int) -> np.int32:
+    """Return the code of `value`, whose magnitude bits are truncated after adding `offset`."""
+    level = np.int32(np.uint32(_get_magnitude_bits(value) + offset) >> shift)
+    code = max(np.int32(level - base), np.int32(0))
+    return np.int32(code | (sign_bit if value < 0 else 0))
 
 
 @njit(**INLINED)
-def _encode_int4(block: Values, width: int, scale: np.float32, phase: int, levels: Bytes) -> None:
-    amplitude = np.float32(_DITHER_AMPLITUDE if phase else 0)
-    pair_count, byte_count = width // 2, (width + 1) // 2
-    for column in range(pair_count):
-        low = _round_level(block[column] * scale, phase + column, amplitude)
-        other = byte_count + column
-        high = _round_level(block[np.uint64(other)] * scale, phase + other, amplitude)
-        levels[column] = low & 0xF | high << 4
-    if pair_count < byte_count:
-        levels[pair_count] = _round_level(block[pair_count] * scale, phase - 1, amplitude) & 0xF
+def _decode_float(code: int, shift: int, base: int, max_code: int) -> np.float32:
+    level = np.uint32(code & max_code)
+    bits = np.uint32(level + base << shift) | np.uint32((code & max_code + 1 != 0) << 31)
+    return np.uint32(bits if level else 0).view(np.float32)
 
 
 @njit(**INLINED)
-def _encode_int6(block: Values, width: int, scale: np.float32, phase: int, levels: Bytes) -> None:
-    amplitude, quarter = np.float32(_DITHER_AMPLITUDE if phase else 0), width // 4
+def _encode_e4m3(block: Values, width: int, largest_bits: int, phase: int, data: Bytes) -> bool:
+    """Return False if a value is too small for the block's range."""
+    base = max((largest_bits >> _E4M3_SHIFT) + 1 - _MAX_E4M3_CODE, 0)
+    smallest_bits = np.uint32(0xFFFFFFFF)  # Minus 1, so that zeros wrap around.
+    for column in range(width):
+        smallest_bits = min(smallest_bits, np.uint32(_get_magnitude_bits(block[column]) - 1))
+    if base and smallest_bits + 1 >> _E4M3_SHIFT <= base:
+        return False
+    _write_uint16(data, 0, base)
+    codes = data[2:]
+    for column in range(width):
+        # A Weyl sequence: uniform for a random `phase`.
+        offset = np.uint32((phase + column) * 0x9E3779B9) >> 32 - _E4M3_SHIFT
+        codes[column] = _round_float(block[column], offset, _E4M3_SHIFT, base, _MAX_E4M3_CODE + 1)
+    return True
+
+
+@njit(**INLINED)
+def _encode_e4m1(block: Values, width: int, largest_bits: int, data: Bytes) -> None:
+    base = max((largest_bits >> _E4M1_SHIFT) + 1 - _MAX_E4M1_CODE, 0)
+    _write_uint16(data, 0, base)
+    codes, quarter, offset = data[2:], width // 4, 1 << _E4M1_SHIFT - 1
     for column in range(3 * quarter):
-        levels[column] = _round_level(block[column] * scale, phase + column, amplitude) << 2
+        code = _round_float(block[column], offset, _E4M1_SHIFT, base, _MAX_E4M1_CODE + 1)
+        codes[column] = code << 2
     for column in range(quarter):
-        last = 3 * quarter + column
-        level = _round_level(block[np.uint64(last)] * scale, phase + last, amplitude)
-        levels[column] |= level & 3
-        levels[np.uint64(quarter + column)] |= level >> 2 & 3
-        levels[np.uint64(2 * quarter + column)] |= level >> 4 & 3
+        value = block[np.uint64(3 * quarter + column)]
+        code = _round_float(value, offset, _E4M1_SHIFT, base, _MAX_E4M1_CODE + 1)
+        codes[column] |= code & 3
+        codes[np.uint64(quarter + column)] |= code >> 2 & 3
+        codes[np.uint64(2 * quarter + column)] |= code >> 4
 
 
 @njit(**INLINED)
-def _add_int6(levels: Bytes, magnitude: np.float32, block: Values, width: int) -> None:
-    unit, quarter = magnitude / np.float32(31 * 4), width // 4
+def _add_e4m1(data: Bytes, scale: np.float32, block: Values, width: int) -> None:
+    base, codes, quarter = _read_uint16(data, 0), data[2:], width // 4
     for column in range(3 * quarter):
-        block[column] += unit * np.float32(np.int8(levels[column] & 0xFC))
+        code = codes[column] >> 2
+        block[column] += scale * _decode_float(code, _E4M1_SHIFT, base, _MAX_E4M1_CODE)
     for column in range(quarter):
-        middle, high = levels[np.uint64(quarter + column)], levels[np.uint64(2 * quarter + column)]
-        level = np.int8((levels[column] & 3) << 2 | (middle & 3) << 4 | high << 6)
-        block[np.uint64(3 * quarter + column)] += unit * np.float32(level)
+        middle, high = codes[np.uint64(quarter + column)], codes[np.uint64(2 * quarter + column)]
+        code = codes[column] & 3 | (middle & 3) << 2 | (high & 3) << 4
+        value = _decode_float(code, _E4M1_SHIFT, base, _MAX_E4M1_CODE)
+        block[np.uint64(3 * quarter + column)] += scale * value
+
+
+@njit(**INLINED)
+def _get_level_count(encoding: int) -> np.float32:
+    return np.float32(127 if encoding == INT8 else 2047 if encoding == INT12 else 32767)
+
+
+@njit(**INLINED)
+def _encode_integers(
+    block: Values, width: int, encoding: int, largest_bits: int, data: Bytes
+) -> None:
+    magnitude_bits = largest_bits + 0xFFFF >> 16
+    _write_uint16(data, 0, magnitude_bits)
+    scale = _get_level_count(encoding) / np.uint32(magnitude_bits << 16).view(np.float32)
+    levels, half = data[2:], (width + 1) // 2
+    if encoding == INT8:
+        for column in range(width):
+            levels[column] = np.int32(np.rint(block[column] * scale))
+    elif encoding == INT16:
+        for column in range(width):
+            _write_uint16(levels, 2 * column, np.int32(np.rint(block[column] * scale)))
+    else:
+        for column in range(half):
+            level = np.int32(np.rint(block[column] * scale))
+            levels[column], levels[np.uint64(width + column)] = level >> 4, level & 15
+        for column in range(width - half):
+            level = np.int32(np.rint(block[np.uint64(half + column)] * scale))
+            levels[np.uint64(half + column)] = level >> 4
+            levels[np.uint64(width + column)] |= level << 4
+
+
+@njit(**INLINED)
+def _add_integers(data: Bytes, encoding: int, scale: np.float32, block: Values, width: int) -> None:
+    magnitude = np.uint32(_read_uint16(data, 0) << 16).view(np.float32)
+    unit, levels, half = scale * magnitude / _get_level_count(encoding), data[2:], (width + 1) // 2
+    if encoding == INT8:
+        for column in range(width):
+            block[column] += unit * np.float32(np.int8(levels[column]))
+    elif encoding == INT16:
+        for column in range(width):
+            block[column] += unit * np.float32(np.int16(_read_uint16(levels, 2 * column)))
+    else:
+        for column in range(half):
+            level = np.int16(
+                np.int8(levels[column]) * 16 + (levels[np.uint64(width + column)] & 15)
+            )
+            block[column] += unit * np.float32(level)
+        for column in range(width - half):
+            high, low = levels[np.uint64(half + column)], levels[np.uint64(width + column)] >> 4
+            level = np.int16(np.int8(high) * 16 + np.int8(low))
+            block[np.uint64(half + column)] += unit * np.float32(level)
 
 
 @njit(**INLINED)
 def _encode_columns(block: Values, width: int, encoding: int, phase: int, data: Bytes) -> int:
-    if encoding == FP32:
+    largest_bits = np.int64(_find_largest_bits(block, width))
+    if encoding == FP32 or largest_bits > _MAX_MAGNITUDE_BITS:
         for column in range(width):
             bits = np.float32(block[column]).view(np.uint32)
             _write_uint16(data, 4 * column, bits)
             _write_uint16(data, 4 * column + 2, bits >> 16)
         return FP32
-    if encoding == BF16:
+    if np.uint32(largest_bits).view(np.float32) < _MIN_MAGNITUDE:
+        return ZERO
+    if encoding == E4M1:
+        _encode_e4m1(block, width, largest_bits, data)
+    elif INT8 <= encoding <= INT16:
+        _encode_integers(block, width, encoding, largest_bits, data)
+    elif encoding == BF16 or not _encode_e4m3(block, width, largest_bits, phase, data):
         for column in range(width):
             bits = np.float32(block[column]).view(np.uint32)
             _write_uint16(data, 2 * column, np.uint32(bits + 0x7FFF + (bits >> 16 & 1)) >> 16)
         return BF16
-    largest_bits = np.uint32(0)
-    for column in range(width):
-        largest_bits = max(largest_bits, _get_magnitude_bits(block[column]))
-    magnitude = np.uint32(largest_bits).view(np.float32)
-    if magnitude < _MIN_MAGNITUDE:
-        return ZERO
-    limit = np.float32(magnitude / _DOMINANCE_RATIO)
-    if encoding == INT6 and (width % 4 or _is_dominated(block, width, limit)):
-        encoding = INT8 | ADAPTIVE
-    if encoding & ADAPTIVE:
-        encoding -= ADAPTIVE
-        while encoding < INT16 and _is_dominated(block, width, limit):
-            encoding, limit = encoding + 1, np.float32(limit / 3)
-    if encoding in (INT4, INT6) and phase:
-        # The magnitude is rounded stochastically too, so the largest value keeps the top level.
-        _write_uint16(data, 0, (largest_bits + (phase * 0x6A09E667 >> 16 & 0xFFFF)) >> 16)
-    else:
-        rounded_bits = (largest_bits + (0xFFFF if encoding == INT16 else 0x8000)) >> 16
-        _write_uint16(data, 0, rounded_bits)
-        magnitude = np.uint32(rounded_bits << 16).view(np.float32)
-    levels = data[2:]
-    if encoding == INT4:
-        _encode_int4(block, width, np.float32(7) / magnitude, phase, levels)
-    elif encoding == INT6:
-        _encode_int6(block, width, np.float32(31) / magnitude, phase, levels)
-    elif encoding == INT8:
-        scale = np.float32(127) / magnitude
-        for column in range(width):
-            levels[column] = np.int32(np.rint(block[column] * scale))
-    else:
-        scale = np.float32(32767) / magnitude
-        for column in range(width):
-            _write_uint16(levels, 2 * column, np.int32(np.rint(block[column] * scale)))
     return encoding
 
 
@@ -168,8 +217,8 @@ def _encode_columns(block: Values, width: int, encoding: int, phase: int, data: 
 def encode_block(block: Values, encoding: int, phase: int, data: Bytes) -> int:
     """Write `block` to the start of `data`, and return the encoding that was used.
 
-    With a random nonzero `phase`, int4 and int6 round stochastically, which is unbiased. Encoding
-    a decoded int4 or int8 block again does not change it. int6 is always adaptive.
+    E4M3 rounds stochastically, which is unbiased for a random `phase`, and gives way to bf16 if
+    its range is too small. The others round to nearest. E4M1 needs a multiple of 4 values.
     """
     if len(block) == _FULL_WIDTH:  # A constant width unrolls the loops, which halves the time.
         return _encode_columns(block, _FULL_WIDTH, encoding, phase, data)
@@ -177,8 +226,22 @@ def encode_block(block: Values, encoding: int, phase: int, data: Bytes) -> int:
 
 
 @njit(**INLINED)
+def select_integer_encoding(block: Values, max_error: float) -> int:
+    """Return the narrowest one whose root mean square error is within `max_error`, else int16."""
+    magnitude = np.uint32(_find_largest_bits(block, len(block))).view(np.float32)
+    for encoding in INT8, INT12:
+        if magnitude <= max_error * 12**0.5 * _get_level_count(encoding):
+            return encoding
+    return INT16
+
+
+@njit(**INLINED)
 def _add_columns(data: Bytes, encoding: int, scale: np.float32, block: Values, width: int) -> None:
-    if encoding == FP32:
+    if encoding == E4M3:
+        base, codes = _read_uint16(data, 0), data[2:]
+        for column in range(width):
+            block[column] += scale * _decode_float(codes[column], _E4M3_SHIFT, base, _MAX_E4M3_CODE)
+    elif encoding == FP32:
         for column in range(width):
             bits = _read_uint16(data, 4 * column) | _read_uint16(data, 4 * column + 2) << 16
             block[column] += scale * np.uint32(bits).view(np.float32)
@@ -186,30 +249,10 @@ def _add_columns(data: Bytes, encoding: int, scale: np.float32, block: Values, w
         for column in range(width):
             bits = np.uint32(_read_uint16(data, 2 * column) << 16)
             block[column] += scale * np.uint32(bits).view(np.float32)
+    elif encoding == E4M1:
+        _add_e4m1(data, scale, block, width)
     elif encoding != ZERO:
-        magnitude, levels = (
-            scale * np.uint32(_read_uint16(data, 0) << 16).view(np.float32),
-            data[2:],
-        )
-        if encoding == INT16:
-            unit = magnitude / np.float32(32767)
-            for column in range(width):
-                block[column] += unit * np.float32(np.int16(_read_uint16(levels, 2 * column)))
-        elif encoding == INT8:
-            unit = magnitude / np.float32(127)
-            for column in range(width):
-                block[column] += unit * np.float32(np.int8(levels[column]))
-        elif encoding == INT6:
-            _add_int6(levels, magnitude, block, width)
-        else:
-            # A nibble in the high half of an int8 is 16 times its signed value.
-            unit, byte_count = magnitude / np.float32(7 * 16), (width + 1) // 2
-            for column in range(width // 2):
-                pair = levels[column]
-                block[column] += unit * np.float32(np.int8(pair << 4))
-                block[np.uint64(byte_count + column)] += unit * np.float32(np.int8(pair & 0xF0))
-            if width % 2:
-                block[width // 2] += unit * np.float32(np.int8(levels[width // 2] << 4))
+        _add_integers(data, encoding, scale, block, width)
 
 
 @njit(**INLINED)
@@ -226,8 +269,6 @@ def find_finite_rows(values: Values) -> NDArray[np.bool_]:
     """Return which rows have only magnitudes of at most MAX_GRADIENT_MAGNITUDE."""
     is_finite = np.empty(len(values), np.bool_)
     for row in range(len(values)):
-        largest_bits = np.uint32(0)
-        for column in range(values.shape[1]):
-            largest_bits = max(largest_bits, _get_magnitude_bits(values[row, column]))
+        largest_bits = _find_largest_bits(values[row], values.shape[1])
         is_finite[row] = largest_bits <= _get_magnitude_bits(MAX_GRADIENT_MAGNITUDE)
     return is_finite

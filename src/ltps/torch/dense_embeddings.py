@@ -45,7 +45,7 @@ def describe_large_embeddings(model: nn.Module, spec: ModelSpec) -> list[str]:
         if advice := _get_advice(model, parameter, group):
             warnings.append(
                 f"embedding {parameter.name!r} ({parameter.shape[0]:,} x {parameter.shape[1]}) is "
-                f"exchanged whole: {value_count / 2e6:,.1f} MB (int4) to {value_count * 4e-6:,.1f} "
+                f"exchanged whole: {value_count / 1e6:,.1f} MB (E4M3) to {value_count * 4e-6:,.1f} "
                 f"MB (fp32) per worker, step and direction, which is "
                 f"{value_count / total_count:.0%} of the dense traffic. {advice}"
             )

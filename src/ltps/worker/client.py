@@ -1,19 +1,16 @@
 """The blocking interface between a training script's thread and its WorkerNode."""
 
 import contextlib
-import dataclasses
 import functools
 import os
-import threading
 from collections.abc import Callable
 from concurrent.futures import Future
-from typing import Any, NoReturn, Protocol, TypeVar
+from typing import Any, NoReturn, Protocol
 
 import numpy as np
 
 from ltps.config.schema import DataScope
 from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
-from ltps.exchange.lookahead import RowLookahead, create_row_lookaheads
 from ltps.exchange.step_rows import Lookup
 from ltps.exchange.worker_gradient import Gradient
 from ltps.link.interfaces import Peer
@@ -26,8 +23,6 @@ from ltps.worker.node import StepStart, WorkerNode
 from ltps.worker.script_clock import ScriptClock
 
 OUTCOME_POLL_INTERVAL_S = 0.05
-
-T = TypeVar("T")
 
 
 class Scheduler(Protocol):
@@ -45,17 +40,6 @@ class JobEndedError(SystemExit):
 
 class ScriptRestart(BaseException):
     """Unwinds the script, which the launcher then runs again in the same process."""
-
-
-def _cache_result(function: Callable[[], T]) -> Callable[[], T]:
-    """Return a function that calls `function` only once, also from concurrent threads."""
-    lock, cached_function = threading.Lock(), functools.cache(function)
-
-    def get_result() -> T:
-        with lock:
-            return cached_function()
-
-    return get_result
 
 
 class WorkerClient:
@@ -77,7 +61,6 @@ class WorkerClient:
         self._process_id = os.getpid()
         self._repeats_start = False
         self._start: StepStart | None = None
-        self._row_lookaheads: dict[str, RowLookahead] = {}
         self._requested_rows: dict[str, Lookup | None] = {}
         self.config = node.context.config
         self.events = node.context.events
@@ -150,15 +133,13 @@ class WorkerClient:
         return self._node.control.restored_states
 
     def begin_step(self) -> StepStart | None:
-        """Wait until parameters are fresh enough. Return None if no step is left."""
+        """Wait until parameters are current. Return None if no step is left."""
         if self._repeats_start:
             self._repeats_start = False
             return self._start
         self.is_restarting, self._requested_rows = False, {}
         self._start = self._run_operation(lambda set_result, _: self._node.begin_step(set_result))
         self.averaged_norm = self._node.get_averaged_norm()
-        if self._start and self._start.is_restore:
-            self._row_lookaheads = create_row_lookaheads(self._layout.model, self.config.sync)
         return self._start
 
     def is_step_interrupted(self) -> bool:
@@ -177,7 +158,7 @@ class WorkerClient:
 
         def request_rows(now: float) -> None:
             for table, ids in ids_by_table.items():
-                lookups[table] = self._node.prefetch_rows(step, table, ids, is_current=True)
+                lookups[table] = self._node.prefetch_rows(step, table, ids)
 
         self._loop.call_soon(request_rows)
 
@@ -187,17 +168,12 @@ class WorkerClient:
         rows = self._start and self._start.prefetched_rows.get(table)
         # The node's thread is busy sending the previous gradient, so avoid waiting for it.
         values = rows.gather_rows(ids) if rows else None
-        is_prefetched = values is not None
         if values is None and (requested_rows := self._requested_rows.get(table)):
             values = requested_rows.gather_rows(ids)
         if values is None:
             values = self._run_operation(
                 lambda set_result, _: self._node.pull_rows(table, ids, set_result)
             )
-        if is_prefetched and rows and (lookahead := self._row_lookaheads.get(table)):
-            sync = self.config.sync
-            first_step = int(rows.get_versions().max()) - (sync.stale_hot_rows and sync.defer_rows)
-            return lookahead.add_updates(ids, values, first_step)
         return values
 
     def pull_final_rows(self, table: str, ids: Ids) -> Values:
@@ -223,7 +199,6 @@ class WorkerClient:
         encoded = self._node.encode_gradient(
             gradient, lambda batches: self._loop.call_soon(lambda _: self._node.send_slice(batches))
         )
-        encoded = dataclasses.replace(encoded, encode_cold=_cache_result(encoded.encode_cold))
         self._loop.call_soon(
             functools.partial(
                 self._node.push_gradient,
@@ -238,10 +213,7 @@ class WorkerClient:
         )
         # Until the loop has sent the gradient, the script's Python code would delay it.
         self._run_operation(lambda set_result, _: self._loop.call_soon(set_result))
-        encoded.encode_cold()  # The loop would do it only when the next step is ready to start.
-        for table, (ids, values) in gradient.tables.items() if encoded.is_finite else ():
-            if self._start and (lookahead := self._row_lookaheads.get(table)):
-                lookahead.record_gradient(self._start.step, ids, values, hyperparameters)
+        encoded.encode_private()  # The loop would do it only when the next version arrives.
         return encoded.is_finite
 
     def submit_state(self, state: WorkerState) -> None:

@@ -134,14 +134,16 @@ class WorkerNode:
         return has_result
 
     def begin_step(self, on_ready: Callable[[StepStart | None], None]) -> None:
-        """Call `on_ready` once parameters are fresh enough, or with None if no step is left."""
+        """Call `on_ready` once parameters are current, or with None if no step is left."""
+        if self._data_plane:
+            self._data_plane.end_computation()
 
         def try_begin(now: float) -> float | None:
             if (plane := self._data_plane) is None or not self._may_proceed(plane):
                 return math.inf
             plane.skip_closed_steps()
-            if plane.has_steps_left and (start_time := plane.prepare_step(now)) > now:
-                return start_time
+            if plane.has_steps_left and not plane.can_start_step():
+                return math.inf
             step_start = self._start_step(plane) if plane.has_steps_left else None
             if step_start is None and self._caller_generation != plane.context.generation:
                 self._log_final_absence(plane)
@@ -188,11 +190,9 @@ class WorkerNode:
         """Return the partition to read for `step`; a membership change does not alter an answer."""
         return self.control.get_partition(step)
 
-    def prefetch_rows(
-        self, step: int, table: str, ids: Ids, is_current: bool = False
-    ) -> Lookup | None:
+    def prefetch_rows(self, step: int, table: str, ids: Ids) -> Lookup | None:
         plane = self._get_caller_data_plane()
-        return plane.request_rows(step, table, ids, is_current) if plane else None
+        return plane.request_rows(step, table, ids) if plane else None
 
     def pull_rows(self, table: str, ids: Ids, on_ready: Callable[[Values], None]) -> None:
         """Call `on_ready` with the rows, or with zeros if the step's generation has ended."""
@@ -238,7 +238,7 @@ class WorkerNode:
         """Encode `gradient` for `push_gradient`. Safe on the caller's thread."""
         if plane := self._get_caller_data_plane():
             return plane.encode_gradient(gradient, self._caller_step, send_slice)
-        return EncodedGradient([], list, [])
+        return EncodedGradient([], list, [], [])
 
     def send_slice(self, batches: list[ChunkBatch]) -> None:
         if plane := self._get_caller_data_plane():
@@ -337,7 +337,7 @@ class WorkerNode:
 
     def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
         if self._data_plane:
-            self._data_plane.handle_chunks(chunks)
+            self._data_plane.handle_chunks(source, chunks)
 
     def _follow_assignment(self) -> None:
         assignment, identity = self.control.assignment, self.control.identity
@@ -358,7 +358,7 @@ class WorkerNode:
         if self._operation and not self.outcome:
             timer = self._poll_operation(self._operation, now)
         if self._data_plane:
-            self._data_plane.send_pending()
+            timer = min(timer, self._data_plane.send_pending(now))
             self.control.report_first_step(self._data_plane.next_step)
             if self._data_plane.is_established:
                 self.control.end_loading()

@@ -139,6 +139,11 @@ class DeadlineMiss:
             )
         if external_ms + self._sum_reader_waits() >= self._excess_ms:
             return Diagnosis("explained", f"{SLOW_WORKERS}: training waited for readers")
+        computing_ms, node = self._find_computing_worker()
+        if computing_ms + server_ms >= self._excess_ms:
+            return Diagnosis(
+                "explained", f"{SLOW_WORKERS}: {node} was still computing at the staleness bound"
+            )
         if self._has_only_absent_workers():
             return Diagnosis("explained", f"{SLOW_WORKERS}: no worker was left for this step")
         cause = self._find_outage(sites, absent_nodes, external_ms) or self._find_network_fault()
@@ -149,6 +154,20 @@ class DeadlineMiss:
         return Diagnosis(
             "violation", "no loss above 10%, slow path, paused server or slow workers explain it"
         )
+
+    def _find_computing_worker(self) -> tuple[float, str]:
+        """Return the longest script time of a gradient that this step was the last to wait for.
+
+        A worker's interval ends with its push, which follows the previous step's close.
+        """
+        result = (0.0, "")
+        for step in self._step - 1, self._step:
+            origin = self._evidence.steps.get(step - self._settings.staleness_bound)
+            if origin and step in self._window:
+                for delay in origin.delays:
+                    if delay.node in self._window[step].awaited_nodes:
+                        result = max(result, (delay.script_ms, delay.node))
+        return result
 
     def _has_only_absent_workers(self) -> bool:
         evidence, step = self._evidence, self._step
@@ -196,11 +215,15 @@ class DeadlineMiss:
         return sites | absent_sites, set(absent_sites), unknown_nodes - sites.keys()
 
     def _needs_all_workers(self) -> bool:
-        """A generation's first step and a worker's or an epoch's last wait for every worker."""
+        """A generation's first step and a worker's or an epoch's last wait for every worker.
+
+        So does every step at a staleness bound of 0.
+        """
         distance = max(self._max_distance - 1, self._evidence.max_staleness + 1)
         steps = range(self._step - distance, self._step + 1)
         return (
-            self._history.get_first_step(self._generation) in steps
+            not self._settings.staleness_bound
+            or self._history.get_first_step(self._generation) in steps
             or any(self._window[step].is_flush for step in steps if step in self._window)
             or any(
                 participation.has_closed_account and participation.spans[-1][1] in steps

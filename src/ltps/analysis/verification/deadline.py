@@ -73,12 +73,6 @@ class DeadlineCheck(PromiseCheck):
         elif isinstance(event, GradientDiscarded) and event.is_in_account:
             shard = get_account_key(log, event.shard)
             self._logged_discard_counts[log, event.generation, shard] += event.block_count
-            compensation = self.history.get_settings(event.generation).sync.compensation
-            if event.reason == "uncompensated" and compensation == "none":
-                self.add_violation(
-                    f"{log.node}, generation {event.generation}, step {event.origin_step}: "
-                    f'{event.block_count} blocks were lost with sync.compensation = "none"'
-                )
 
     def _close_account(self, log: ProcessLog, event: AccountClosed) -> None:
         del self._logged_discard_counts[log, event.generation, get_account_key(log, event.shard)]

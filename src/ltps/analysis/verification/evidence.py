@@ -9,6 +9,8 @@ from collections import defaultdict, deque
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+import msgspec
+
 from ltps.analysis.records import get_script_ms
 from ltps.analysis.verification.backlog import ScriptTimes
 from ltps.analysis.verification.handovers import HandoverEvidence
@@ -248,9 +250,12 @@ class EvidenceCollector:
         return self.generations[log.version[0]].steps[log.version[1] + 1]
 
     def _add_counters(self, log: ProcessLog, counters: TransportCounters) -> None:
-        previous = self._counters.get(log)
+        zeros = msgspec.structs.replace(
+            counters, rate_limited_s=0, lost_datagrams_by_site={}, acknowledged_datagrams_by_site={}
+        )
+        previous = self._counters.get(log, (-math.inf, zeros))
         self._counters[log] = (log.header.monotonic, counters)
-        if previous is None or log.version is None:
+        if log.version is None:
             return
         generation, last_step = log.version
         if (participation := self.generations[generation].participations.get(log)) is None:

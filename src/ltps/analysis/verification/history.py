@@ -21,7 +21,6 @@ class SyncSettings(msgspec.Struct):
     staleness_bound: int
     loss_limit: float
     step_deadline_ms: float | None = None
-    compensation: str | None = None
 
 
 class ClusterSettings(msgspec.Struct):

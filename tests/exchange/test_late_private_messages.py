@@ -1,10 +1,10 @@
-"""A late sender's cold rows must not make its next critical message larger, and so late again."""
+"""Private rows that miss their stage join the next step, as critical rows."""
 
-from collections import Counter, defaultdict
+from collections import Counter
 
 import pytest
 
-from ltps.exchange.chunks import COLD, FLAGS, KIND, MESSAGE_ID, OLDEST_STEP, ChunkKind, read_field
+from ltps.exchange.chunks import KIND, MESSAGE_ID, ORIGIN_STEP, ChunkKind, read_field
 from ltps.exchange.inbox import Inbox
 from ltps.exchange.outbox import Outbox
 from ltps.link.transport.faults_file import FaultRule
@@ -14,19 +14,18 @@ SETTINGS = {
     "job.step_count": 40,
     "cluster.worker_count": 4,
     "cluster.sites": ["a"],
-    "sync.min_hot_row_count": 0,
     "sync.loss_limit": 1.0,
 }
 
 
 @pytest.mark.parametrize("has_relays", [False, True])
-def test_lost_cold_chunks_join_a_cold_message(monkeypatch, has_relays):
-    add_chunks, residual_counts = Outbox.add_chunks, defaultdict(Counter)
+def test_lost_private_chunks_join_a_critical_message(monkeypatch, has_relays):
+    add_chunks, residual_counts = Outbox.add_chunks, Counter()
 
     def record_residuals(outbox, peer_id, chunks, *arguments, **options):
-        fields = (read_field(chunks, field) for field in (KIND, FLAGS, MESSAGE_ID, OLDEST_STEP))
-        for kind, flags, step, origin_step in zip(*fields, strict=True):
-            residual_counts[outbox, step][kind] += bool(flags & COLD and origin_step < step)
+        fields = (read_field(chunks, field) for field in (KIND, MESSAGE_ID, ORIGIN_STEP))
+        for kind, step, origin_step in zip(*fields, strict=True):
+            residual_counts[kind, origin_step < step] += 1
         add_chunks(outbox, peer_id, chunks, *arguments, **options)
 
     monkeypatch.setattr(Outbox, "add_chunks", record_residuals)
@@ -35,19 +34,17 @@ def test_lost_cold_chunks_join_a_cold_message(monkeypatch, has_relays):
         Scenario(config=create_config(SETTINGS | settings), rules=[FaultRule(drop=0.15)])
     )
     assert result.violations == []
-    two_stage_counts = [
-        item for item in residual_counts.values() if ChunkKind.COLD_GRADIENT in item
-    ]
-    assert sum(item[ChunkKind.COLD_GRADIENT] for item in two_stage_counts) > 5
-    assert sum(item[ChunkKind.GRADIENT] for item in two_stage_counts) == 0
+    assert residual_counts[ChunkKind.PRIVATE_GRADIENT, False] > 100
+    assert residual_counts[ChunkKind.PRIVATE_GRADIENT, True] == 0
+    assert residual_counts[ChunkKind.GRADIENT, True] > 10
 
 
-def test_cold_message_joins_the_open_step_with_its_late_critical_message(monkeypatch):
+def test_private_message_joins_the_open_step_with_its_late_critical_message(monkeypatch):
     seal_message, late_messages = Inbox.seal_message, []
 
     def record_seal(inbox, message, open_step):
         sealed = seal_message(inbox, message, open_step)
-        if message.marker.is_cold and message.step < open_step:
+        if message.marker.is_private and message.step < open_step:
             late_messages.append((message.step, sealed.marker.chunk_count - sealed.accepted_count))
         return sealed
 
@@ -55,7 +52,7 @@ def test_cold_message_joins_the_open_step_with_its_late_critical_message(monkeyp
         is_late = (message.sender.peer.index, message.step) == (
             0,
             20,
-        ) and not message.marker.is_cold
+        ) and not message.marker.is_private
         schedule_end(inbox, message, time + 0.2 * is_late)
 
     schedule_end = Inbox._schedule_end

@@ -1,6 +1,8 @@
-"""Routes that change between the two stages of a step, on the simulated clock."""
+"""Routes that change, and checkpoints that start, between the two stages of a step."""
 
 from collections import defaultdict
+
+import pytest
 
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
@@ -11,13 +13,12 @@ SETTINGS = {
     "job.step_count": 30,
     "cluster.shard_count": 2,
     "cluster.server_count": 3,
-    "sync.stale_hot_rows": True,
     "checkpoint.interval_s": 60,
     "sync.step_deadline_ms": None,
 }
 
 
-def test_shard_waits_for_the_cold_rows_of_workers_that_get_an_aggregator(monkeypatch):
+def test_shard_waits_for_the_private_rows_of_workers_that_get_an_aggregator(monkeypatch):
     """Site c has one server, so its worker uses the shards directly while that restarts."""
     check_increment, ages = CounterOracle._check_increment, defaultdict(set)
 
@@ -28,7 +29,7 @@ def test_shard_waits_for_the_cold_rows_of_workers_that_get_an_aggregator(monkeyp
         check_increment(self, closed, cell, amounts)
 
     monkeypatch.setattr(CounterOracle, "_check_increment", record_age)
-    # With this delay, shards spend most of a step in its cold stage.
+    # With this delay, shards spend most of a step in its private stage.
     rules = [FaultRule(source="worker", delay_ms=50)]
     faults = [Fault("kill", "server:2", duration_s=0.5, delay_s=0.3)]
     workload = WorkloadOptions(compute_s=0.01)
@@ -43,3 +44,17 @@ def test_shard_waits_for_the_cold_rows_of_workers_that_get_an_aggregator(monkeyp
     assert max(steps_by_role["server"]) > last_direct_step
     assert last_direct_step in ages.pop(0)
     assert [step for steps in ages.values() for step in steps if step >= last_direct_step] == []
+
+
+@pytest.mark.parametrize("delay_ms", range(350, 650, 50))
+def test_checkpoint_that_is_announced_between_the_stages_holds_no_part_of_its_step(delay_ms):
+    settings = {"job.step_count": 16, "sync.step_deadline_ms": 600, "checkpoint.interval_s": 1}
+    config = create_config(settings | {"cluster.failure_timeout_s": 3.0})
+    rules = [
+        FaultRule(source="worker", delay_ms=40),
+        FaultRule(source="coordinator", destination="server", delay_ms=delay_ms),
+    ]
+    faults = [Fault("kill", "server:1", 0.5, 0.05, trigger_event="checkpoint_saved")]
+    result = run_scenario(Scenario(0, config, WorkloadOptions(compute_s=0.2), rules, faults))
+    assert result.violations == []
+    assert result.counts["restored_shards"]

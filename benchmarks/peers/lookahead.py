@@ -1,4 +1,4 @@
-"""A worker's estimates of the updates that are still in flight.
+"""A pipelined TCP worker's estimates of the updates that are still in flight.
 
 Shards extrapolate their last update, which predicts Adam's momentum but not its reaction to the
 newest gradient. Without that reaction, directions of high curvature oscillate. In those
@@ -13,9 +13,8 @@ from typing import Any
 import numpy as np
 from numba import njit
 
-from ltps.config.schema import SyncSection
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Layout, Values
-from ltps.tensors.model import Hyperparameters, ModelSpec
+from ltps.tensors.model import Hyperparameters
 
 GAIN = 1.5
 """Between 1 and 2 the cost of pipelining vanishes; see journal/pipelining.md."""
@@ -23,8 +22,6 @@ SQUARE_DECAY = 0.999
 MAX_LEARNING_RATE_MULTIPLE = 2.0
 MIN_ROW_FREQUENCY = 0.75
 """The fraction of a worker's gradients that must contain a table row for it to be corrected."""
-_DYNAMIC_ROW_SLOT_COUNT = 1_048_573
-"""A prime, so that an id's slot depends on all of its bits."""
 MAX_ROW_SLOT_COUNT = 2**18
 """Rows share their statistics modulo this count, so memory does not grow with the table."""
 
@@ -102,7 +99,7 @@ class RowLookahead:
         self._group_index = group_index
         self._staleness_bound = staleness_bound
         self._gradient_count = 0
-        slot_count = min(row_count, MAX_ROW_SLOT_COUNT) or _DYNAMIC_ROW_SLOT_COUNT
+        slot_count = min(row_count, MAX_ROW_SLOT_COUNT)
         self._row_counts = np.zeros(slot_count, np.int32)
         self._averages = np.zeros((len(self._row_counts), 2))
         self._updates: dict[int, tuple[Ids, Values]] = {}
@@ -137,17 +134,3 @@ class RowLookahead:
             _, targets, sources = np.intersect1d(ids, update_ids, True, return_indices=True)
             values[targets] += update[sources]
         return values
-
-
-def create_row_lookaheads(model: ModelSpec, sync: SyncSection) -> dict[str, RowLookahead]:
-    has_stale_rows = sync.get_pipeline_depth() or (sync.stale_hot_rows and sync.staleness_bound)
-    if not (sync.extrapolation and has_stale_rows):
-        return {}
-    return {
-        table.name: RowLookahead(table.shape[0], table.group_index, sync.staleness_bound)
-        for table in model.parameters
-        if table.is_table
-        and table.group_index is not None
-        and model.groups[table.group_index].optimizer in ("adagrad", "rowwise_adagrad")
-        and not model.groups[table.group_index].options.get("initial_accumulator_value")
-    }

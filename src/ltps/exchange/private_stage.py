@@ -1,4 +1,4 @@
-"""The second stage of a step's close: the gradients of its cold rows.
+"""The second stage of a step's close: the gradients of its private rows.
 
 A sender announces them in its critical message, and sends them as a message of their own while the
 next step is computed. One that misses the stage joins the open step, like a late critical message.
@@ -20,12 +20,13 @@ TIMEOUT_FRACTION = 0.5
 
 
 @dataclass
-class ColdStage:
+class PrivateStage:
     marker: EndMarker
     event: StepClosed
     messages: list[SealedMessage]
     """Like `event`, those of the first stage until `seal_messages`."""
     gradient: StepSum
+    start_time: float
     expiry_time: float
     has_changed: bool = True
 
@@ -34,10 +35,10 @@ class ColdStage:
         step, members = self.event.step, defaultdict(list)
         for message in self.messages:
             sender = senders.get(message.peer.peer_id)
-            if sender and message.marker.has_cold_message and message.marker.step == step:
-                if now < self.expiry_time and not sender.cold.get_ended_message(step):
+            if sender and message.marker.has_private_message and message.marker.step == step:
+                if now < self.expiry_time and not sender.private.get_ended_message(step):
                     return None
-                members[sender.peer.site].append(sender.cold)
+                members[sender.peer.site].append(sender.private)
         statuses = []
         for first in self.event.sites:
             if first.site in members:
@@ -51,7 +52,7 @@ class ColdStage:
         return statuses
 
     def seal_messages(self, statuses: list[SiteStatus], inbox: Inbox) -> list[SealedMessage]:
-        """Seal the cold messages, and count each as a part of its sender's critical message."""
+        """Seal the private messages, and count each as a part of its sender's critical message."""
         step, sealed = self.event.step, []
         critical = {item.peer: item for item in self.messages if item.marker.step == step}
         sites = {counts.site: counts for counts in self.event.sites}
@@ -63,8 +64,8 @@ class ColdStage:
             total.missing += counts.missing
             total.absent_senders = sorted({*total.absent_senders, *counts.absent_senders})
             for message in status.messages:
-                sealed.append(cold := inbox.seal_message(message, step))
-                critical[cold.peer].add_counts(cold)
+                sealed.append(private := inbox.seal_message(message, step))
+                critical[private.peer].add_counts(private)
         return sealed
 
     def get_timer(self) -> float:

@@ -1,0 +1,90 @@
+"""A late worker's gradient is waited for at the staleness bound, unless the worker is silent."""
+
+import pytest
+
+from ltps.link.transport.faults_file import FaultRule
+from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
+from ltps.simulation.training_script import TrainingScript
+
+WORKER_COUNT, SLOW_STEP = 16, 8
+SETTINGS = {
+    "job.step_count": 30,
+    "cluster.worker_count": WORKER_COUNT,
+    "cluster.sites": ["a", "b"],
+    "cluster.shard_count": 2,
+    "sync.step_deadline_ms": 200,
+    "sync.loss_limit": 0.3,
+    "transport.error_correction": False,
+}
+WORKLOAD = WorkloadOptions(straggler_probability=1e-9)  # Declares that a step may be late.
+TOPOLOGIES = {
+    "direct": {"sync.aggregation": False},
+    "aggregators": {},
+    "relays": {"transport.host_relay": True},
+}
+
+
+def run_job(settings, rules=(), faults=()):
+    config = create_config(SETTINGS | settings)
+    result = run_scenario(Scenario(0, config, WORKLOAD, rules, faults, hosts_per_site=4))
+    assert result.violations == []
+    return result
+
+
+def delay_method(monkeypatch, name, is_delayed, delay_s):
+    method = getattr(TrainingScript, name)
+
+    def call_after_delay(script, *arguments):
+        if script._identity.index == 3 and is_delayed(script):
+            script._call_later(
+                delay_s,
+                lambda now: method(script, *arguments[:-1], now) if arguments else method(script),
+            )
+        else:
+            method(script, *arguments)
+
+    monkeypatch.setattr(TrainingScript, name, call_after_delay)
+
+
+def list_pushed_steps(result):
+    records = result.get_records("worker_step")
+    return [record["step"] for record in records if record["node"] == "worker:3"]
+
+
+@pytest.mark.parametrize("staleness_bound", [0, 1, 4])
+@pytest.mark.parametrize("drop", [0, 0.1])
+@pytest.mark.parametrize("topology", TOPOLOGIES)
+def test_expensive_batch_is_applied_whole(monkeypatch, topology, drop, staleness_bound):
+    delay_method(monkeypatch, "_push_gradient", lambda script: script._next_step == SLOW_STEP, 2)
+    settings = TOPOLOGIES[topology] | {"sync.staleness_bound": staleness_bound}
+    result = run_job(settings, [FaultRule(drop=drop)])
+    # Lost chunks of the step before wait for the same message, and may expire meanwhile.
+    origin_steps = {record["origin_step"] for record in result.get_records("gradient_discarded")}
+    assert origin_steps <= ({SLOW_STEP - 1} if drop else set())
+    assert drop or result.counts["counted_cells"] == result.counts["pushed_cells"]
+    records = [record for record in result.get_records("step_closed") if record["hop"] == "shard"]
+    slowest = max(records, key=lambda record: record["interval_ms"] or 0)
+    assert slowest["step"] == SLOW_STEP + staleness_bound
+    delays = [item for item in result.get_records("step_delayed") if item["cause"] != "loss"]
+    expected_cause = "computing_workers" if staleness_bound else "absent_senders"
+    assert (expected_cause, ["worker:3"]) in [
+        (item["cause"], item["absent_senders"]) for item in delays
+    ]
+
+
+@pytest.mark.parametrize("topology", TOPOLOGIES)
+def test_batch_that_is_expensive_to_load_is_not_skipped(monkeypatch, topology):
+    """The Trainer loads the batch of `prefetch_depth` steps ahead before it waits for a step."""
+    delay_method(monkeypatch, "_begin_step", lambda script: script._next_step == SLOW_STEP, 2)
+    result = run_job(TOPOLOGIES[topology])
+    assert result.get_records("gradient_discarded") == []
+    assert set(list_pushed_steps(result)) >= set(range(SLOW_STEP + 3))
+    assert result.get_records("steps_skipped")
+
+
+@pytest.mark.parametrize("topology", TOPOLOGIES)
+def test_silent_worker_is_not_waited_for(topology):
+    result = run_job(TOPOLOGIES[topology], faults=[Fault("pause", "worker:3", 0.8, delay_s=0.3)])
+    assert result.verification.exit_code == 0
+    assert max(item["interval_ms"] or 0 for item in result.get_records("step_closed")) < 200
+    assert len(list_pushed_steps(result)) < SETTINGS["job.step_count"] - 4
