@@ -181,7 +181,8 @@ def _register_locator() -> None:
 
     def load_or_compile(cache: Any, *arguments: Any) -> Any:
         result = load_overload(cache, *arguments)
-        if result is None and isinstance(cache._impl.locator, _KernelLocator):
+        is_missing = result is None and isinstance(cache._impl.locator, _KernelLocator)
+        if is_missing and kernel_workers.needs_most_kernels():
             kernel_workers.run_workers()
             return load_overload(cache, *arguments)
         return result

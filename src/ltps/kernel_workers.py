@@ -24,8 +24,13 @@ from ltps.cgroups import read_core_limit
 
 DIRECTORY_VARIABLE = "LTPS_KERNEL_WORKER_DIRECTORY"
 """Set in a worker: its claims, locks and temporary cache."""
-KERNEL_MODULES = ("ltps.link.transport.event_loop", "ltps.launcher.host")
-"""Together they import all kernels but those of `ltps.torch`. The slowest kernels come first."""
+KERNEL_MODULES = (
+    "ltps.link.transport.event_loop",
+    "ltps.launcher.connection",
+    "ltps.launcher.host",
+)
+TORCH_MODULE = "ltps.torch"
+"""Together these import all kernels. The slowest kernels come first."""
 MAX_WORKER_COUNT = 6
 """More would only wait for the slowest kernel, and each takes up to 500 MB."""
 
@@ -35,6 +40,11 @@ def _lock_file(path: Path) -> Iterator[None]:
     with path.open("a") as file:
         fcntl.flock(file, fcntl.LOCK_EX)
         yield
+
+
+def needs_most_kernels() -> bool:
+    """Return whether this process is importing more than a few kernels."""
+    return TORCH_MODULE in sys.modules or any(name in sys.modules for name in KERNEL_MODULES)
 
 
 @functools.cache
@@ -153,7 +163,7 @@ def _run_worker() -> None:
         importlib.import_module(name)
     with contextlib.suppress(FileExistsError, ImportError):  # The first idle worker.
         Path(os.environ[DIRECTORY_VARIABLE], "torch.claim").touch(exist_ok=False)
-        importlib.import_module("ltps.torch")
+        importlib.import_module(TORCH_MODULE)
     os._exit(0)
 
 

@@ -40,7 +40,6 @@ def package(tmp_path: Path) -> Path:
     directory.mkdir()
     for name in "__init__.py", "kernel_cache.py", "kernel_workers.py", "cgroups.py":
         shutil.copy(Path(ltps.__file__).with_name(name), directory)
-    replace_text(directory / "kernel_workers.py", "MAX_WORKER_COUNT = 6", "MAX_WORKER_COUNT = 1")
     for name, source in SOURCES.items():
         (directory / name).write_text(source)
     assert call_kernel(directory) == (1102, "compiled")
