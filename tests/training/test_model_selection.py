@@ -1,11 +1,14 @@
 """Early stopping, metrics averaged over workers, and the best checkpoint."""
 
 import json
+import shutil
+import signal
 
 import pytest
 from safetensors.numpy import load_file
 
-from tests.support.jobs import run_ltps
+from ltps.exchange.assignment import ExitCode
+from tests.support.jobs import run_ltps, wait_until
 from tests.training.settings import EXACT_MODE
 
 # In all scripts, the weight equals the number of steps that all workers contributed to.
@@ -101,3 +104,76 @@ def test_averaging_waits_for_no_worker_that_has_moved_on_or_finished(jobs):
     """
     job = jobs.run_job(jobs.write_job(script, {**EXACT_MODE, "cluster.worker_count": 3}))
     assert read_held_out_metrics(job, "index") == [(0, 1), (2, 0.5), (3, 2), (5, 1.5)]
+
+
+INTERRUPTED_SCRIPT = f"""{HEADER}
+        import os
+        for epoch, error in enumerate([9, 5, 7, 6, 1, 8]):
+            train_steps(3)
+            if not trainer.is_skipping:
+                trainer.average_metrics({{"error": error}})
+            while epoch == int(os.environ["LAST_EPOCH"]):
+                print("waiting", flush=True)
+                time.sleep(1)
+"""
+
+
+@pytest.mark.parametrize("is_whole_cluster", [True, False])
+def test_best_checkpoint_of_a_running_a_killed_and_a_copied_job(jobs, is_whole_cluster):
+    job_file = jobs.write_job(INTERRUPTED_SCRIPT, SELECTION)
+
+    def start_job(output_name, last_epoch):
+        options = {"environment": {"LAST_EPOCH": str(last_epoch)}}
+        if is_whole_cluster:
+            return jobs.start_job(job_file, output_name=output_name, **options)
+        options |= {"worker_count": 2, "server_count": 2, "run_coordinator": True}
+        return jobs.start_node(job_file, output_name, **options)
+
+    def export_weight(directory):
+        run_ltps("export", directory, path := jobs.directory / "export.safetensors")
+        return load_file(path)["weight"].item()
+
+    job = start_job("output", last_epoch=2)
+    best, score_path = job.output_directory / "best", job.output_directory / "best/metrics.json"
+    wait_until(lambda: score_path.exists() and json.loads(score_path.read_text())["step"] == 6)
+    assert export_weight(best) == 6
+    job.kill_host()
+    assert export_weight(best) == 6
+
+    job = start_job("output", last_epoch=3)
+    wait_until(lambda: job.read_output().count("waiting") > 2)
+    job.process.send_signal(signal.SIGTERM)
+    job.wait_for_exit(ExitCode.TERMINATED)
+    assert read_best(job) == ({"step": 6, "metrics": {"error": 5}}, 6)
+
+    # Releases up to 0.2 wrote a symbolic link, which a copy may or may not resolve.
+    best.rename(best.with_name("best-step-6-0123abcd"))
+    best.symlink_to("best-step-6-0123abcd")
+    copy = shutil.copytree(job.output_directory, jobs.directory / "copy", symlinks=is_whole_cluster)
+    assert (export_weight(copy / "best"), export_weight(copy)) == (6, 12)
+    job = start_job("copy", last_epoch=-1)
+    job.wait_for_exit()
+    assert read_best(job) == ({"step": 15, "metrics": {"error": 1}}, 15)
+    assert [path.name for path in copy.glob("best*")] == ["best"]
+
+
+def test_diverged_job_keeps_its_best_checkpoint_for_the_next_job(jobs):
+    script = f"""{HEADER}
+        train_steps(3)
+        trainer.average_metrics({{"error": 1}})
+        for batch in trainer.iterate_batches([ids] * 100):
+            (model(batch).sum() * math.nan).backward()
+            trainer.step()
+    """
+    job = jobs.run_job(jobs.write_job(script, SELECTION), ExitCode.DIVERGED)
+    assert read_best(job) == ({"step": 3, "metrics": {"error": 1}}, 3)
+
+    script = f"""{HEADER}
+        trainer.average_metrics({{"error": model(ids).item()}})
+        train_steps(2)
+        trainer.average_metrics({{"error": model(ids).item()}})
+    """
+    settings = {**SELECTION, "job.initial_checkpoint": job.output_directory / "best"}
+    job = jobs.run_job(jobs.write_job(script, settings), output_name="next")
+    assert read_best(job) == ({"step": 0, "metrics": {"error": 3}}, 3)
+    assert job.load_model()["weight"] == 5
