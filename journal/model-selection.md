@@ -13,9 +13,56 @@ and a worker with a longer partition needs a step to close before it gets there.
 therefore declines once it has pushed that step, finished, or paused for missing readers. The coordinator
 keeps nothing that a successor needs, since workers repeat their offers.
 
+Repeating the offers was not enough. With the coordinator killed during a validation, four workers with
+the values 0, 1, 2 and 97 got different means, for two reasons:
+
+- A new leader knew no workers yet, so the first offer was complete. It now waits until it has adopted
+  the generation and all of its workers have registered.
+- A leader can die after answering only some workers, which then move on and decline. Each worker now
+  repeats its latest result, which lists the ids of the offers that it answers (9 bytes per worker).
+
+Numbering the rounds would be smaller, but a restarted worker does not know the current number. Answering in two
+phases fails too: a waiting worker cannot be told from one that has been released and offers again at the same step.
+
+A worker that is lost during its validation skips it after its restart, so the mean lacks its values. Only a
+rollback of the whole job could repeat it, which one lost worker of 512 does not justify. A warning names it.
+
 ## The best checkpoint
 
-Pinning a checkpoint in the stores would add a second root to retention, repair and recovery. A copy in
-the output directory needs none of that, costs only hard links on one host, and is already a valid
-`job.initial_checkpoint`. Workers wait in `average_metrics` until an improved version is copied: otherwise
-training would move on, and the kept parameters would not be the validated ones.
+The first design copied the checkpoint into the output directory, to keep a second root out of retention and
+repair. Every host with a server downloaded it while all workers waited for 17-32 s, and a host that was down
+at that moment kept an older copy as the best. Now the run's record names it, with its manifest: a new leader
+needs the checksums to repair replicas, and the stores report only their four newest manifests.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| When may the workers continue? | When it is saved: seconds. At once: the shards would pass the validated version. A snapshot before every averaging: it needs a second way to cancel one | When every shard's server has accepted the announcement: one round trip. With simulated disk tasks of 0.2 s, calls take under 0.1 s and checkpoints over 0.5 s |
+| What if the previous checkpoint is still being written? | Replacing it: a job that improves faster than it saves would save nothing | Up to four are pending. A fifth replaces a written one, never the oldest |
+| Who remembers a candidate whose leader dies? | The workers: they hold only their latest result, which need not be the best | The servers repeat their acceptance, and the parts that they have written |
+| What is in `DIR/best` during the job? | A background copy: 4.8 GB over the training links per improvement, and stale while it runs | Only the score. Readers resolve it through the record |
+
+The evaluation script scores checkpoints that are saved already, so its launcher pins the evaluated one. Its
+last run follows the servers' exit; that score goes into `DIR/best`, and reaches the record if the job resumes.
+
+Random faults around the validations, in the simulator, found a deadlock that the directed tests had missed: a
+handover waits for an announced checkpoint of a later step, announcements waited for handovers, and the workers
+waited for the announcement. A better version now cancels the running handovers, which start again afterwards.
+
+## Validation is no stall
+
+A script that validates and one that hangs both push nothing. The signals that were considered:
+
+| Signal | Result |
+|---|---|
+| CPU time | A busy loop would count as alive |
+| Table lookups | Dense models have none, and cached rows need none |
+| Samples of the script's stack | They miss a short forward pass between slow reads |
+| A hook on the model | It is copied, pickled and scripted with the model, and misses calls of submodules |
+| A global hook that another thread installs after a silence | It could change the hooks while `torch.compile` builds its guards |
+| A permanent global hook | Chosen. A module call takes 2.6 instead of 1.0 microseconds, and `torch.compile(fullgraph=True)` still builds one graph |
+
+An endless validation loop looks like a long one, so activity counts for at most 12 stall timeouts in one step.
+
+Workers log their pauses, and the analysis subtracts their overlap from slow steps. Omitting every step near a
+pause would have hidden real misses. Logs arrive in any order, so the summary withholds a slow step for 5 s
+instead of retracting it from histograms and Prometheus counters.
