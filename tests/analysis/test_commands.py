@@ -12,7 +12,7 @@ import pytest
 from rich.console import Console
 
 from ltps.analysis.monitor import JobMonitor
-from ltps.analysis.report import build_report
+from ltps.analysis.report import BestCheckpointReport, build_report
 from ltps.analysis.series import DurationHistogram
 from ltps.analysis.status import read_status
 from ltps.analysis.summary import JobSummary
@@ -78,6 +78,29 @@ def test_report_names_the_best_checkpoint(tmp_path):
     assert best == {"step": 20, "metrics": {"ndcg": 0.5}, "path": str(tmp_path / "best")}
     run_ltps("report", tmp_path)
     assert "step 20 (ndcg 0.5)" in (tmp_path / "report.html").read_text()
+
+
+@pytest.mark.parametrize(
+    ("settings", "best_step", "level", "expected_problem"),
+    [
+        ({"best_threshold": 0.4}, 40, "good", ""),
+        ({"best_threshold": 0.5}, 40, "failed", "the best ndcg is 0.444444, at step 40"),
+        ({"best_mode": "min", "best_threshold": 0.2}, 20, "failed", "the best ndcg is 0.285714"),
+        ({"best_mode": "min", "best_threshold": 0}, 0, "warning", "step 40 misses it"),
+        ({}, 20, "warning", "step 40 had the best ndcg (0.4444), but is not the best checkpoint"),
+        ({"best_metric": "NDCG"}, None, "warning", "never reported: the job logged only ndcg"),
+        ({"best_metric": "NDCG", "best_threshold": 0}, None, "failed", "none has a finite NDCG"),
+    ],
+)
+def test_verdict_on_the_best_checkpoint(settings, best_step, level, expected_problem):
+    summary = summarize_records(SyntheticJob(step_count=40).generate_records())
+    summary.config["checkpoint"] |= {"best_metric": "ndcg", "best_mode": "max"} | settings
+    best = None
+    if best_step is not None:
+        best = BestCheckpointReport(best_step, {"ndcg": best_step / (best_step + 50)}, "best")
+    verdict = build_report(summary, False, best=best).verdict
+    assert verdict.level == level
+    assert expected_problem in " ".join(verdict.problems)
 
 
 def test_status_lists_the_nodes(tmp_path):

@@ -24,7 +24,7 @@ from ltps.analysis.status import (
 from ltps.analysis.summary import JobSummary
 from ltps.analysis.text import format_names
 from ltps.analysis.verification import VerificationExitCode, VerificationResult
-from ltps.checkpoint.score import Score
+from ltps.checkpoint.score import Score, describe_missed_threshold
 from ltps.config.schema import CheckpointSection
 
 MAX_HEALTHY_DISCARDED_FRACTION = 0.01
@@ -88,7 +88,9 @@ def build_verdict(
         if promise.violations
     ]
     if state in ("finished", "stopped", "failed"):
-        problems += _list_selection_problems(summary, best)
+        config = CheckpointSection.model_construct(**summary.config.get("checkpoint", {}))
+        problems += _list_selection_problems(summary, config, best)
+        failures += filter(None, [describe_missed_threshold(best, config)])
     if state == "finished" and (problem := _find_missing_training(summary)):
         problems.insert(0, problem)
     if state == "running" and (wait_reason := summary.describe_wait()):
@@ -176,8 +178,9 @@ def _list_training_problems(summary: JobSummary) -> list[str]:
     return problems
 
 
-def _list_selection_problems(summary: JobSummary, best: Score | None) -> list[str]:
-    config = CheckpointSection.model_construct(**summary.config.get("checkpoint", {}))
+def _list_selection_problems(
+    summary: JobSummary, config: CheckpointSection, best: Score | None
+) -> list[str]:
     if (name := config.best_metric) is None:
         return []
     scores = [Score(*item) for item in sorted(summary.evaluations.items())]
@@ -193,6 +196,13 @@ def _list_selection_problems(summary: JobSummary, best: Score | None) -> list[st
         return [
             f"step {top.step} had the best {name} ({top.metrics[name]:.4g}), but is not the best "
             "checkpoint: training had passed it, or the job ended before it was saved"
+        ]
+    last = next((score for score in reversed(scores) if name in score.metrics), None)
+    is_reached_only_at_start = best and not (best.step or describe_missed_threshold(best, config))
+    if is_reached_only_at_start and last and describe_missed_threshold(last, config):
+        return [
+            f"training took {name} past checkpoint.best_threshold: step {last.step} misses it, "
+            "and the best checkpoint is the model that the job started from"
         ]
     return []
 

@@ -36,6 +36,16 @@ class Score(msgspec.Struct, frozen=True):
         return self.compute_rank(config) > (other.compute_rank(config) if other else -math.inf)
 
 
+def describe_missed_threshold(best: Score | None, config: CheckpointSection) -> str | None:
+    name, threshold = config.best_metric or "", config.best_threshold
+    if threshold is None or (best and best.compute_rank(config) >= threshold * _get_sign(config)):
+        return None
+    result = f"none has a finite {name}"
+    if best and (value := best.metrics.get(name)) is not None:
+        result = f"the best {name} is {value:.6g}, at step {best.step}"
+    return f"no checkpoint reached checkpoint.best_threshold = {threshold:g}: {result}"
+
+
 def read_score(directory: Path) -> Score | None:
     path = directory / SCORE_FILE_NAME
     try:

@@ -132,11 +132,14 @@ class CheckpointSection(Section):
     retention_count: int = Field(default=2, ge=1)
     best_metric: str | None = None
     best_mode: Literal["min", "max"] | None = None
+    best_threshold: float | None = Field(default=None, allow_inf_nan=False)
 
     @model_validator(mode="after")
     def _validate_best_mode(self) -> Self:
         if (self.best_metric is None) != (self.best_mode is None):
             raise ValueError('set best_metric together with best_mode = "min" or "max"')
+        if self.best_threshold is not None and self.best_metric is None:
+            raise ValueError("best_threshold requires best_metric and best_mode")
         return self
 
 
