@@ -51,6 +51,8 @@ class CheckpointScheduler:
         """Set during handovers: the server that gets an announcement takes the snapshot."""
         self.is_due = False
         """Whether a checkpoint is about to be announced."""
+        self.is_version_due = False
+        """Whether workers wait for an announcement, which no handover may therefore delay."""
         self._cluster = cluster
         self._catalog = cluster.catalog
         self._clock = cluster.clock
@@ -61,7 +63,6 @@ class CheckpointScheduler:
         self._missed_steps: set[int] = set()
         self._saved_replicas: dict[CheckpointId, ReplicaSet] = {}
         """Of the newest and the best checkpoint."""
-        self._is_version_due = False
         self._step_samples: deque[tuple[float, int]] = deque(maxlen=_RATE_WINDOW_TICK_COUNT)
         self._highest_step = generation.placement.first_step
         self._lead_tick_count = _MIN_LEAD_TICK_COUNT
@@ -113,12 +114,10 @@ class CheckpointScheduler:
                 pending.announcement, pending.recipients = announcement, set()
                 self._send_announcement(pending)
             return "accepted" if pending.acceptors.issuperset(pending.owners) else "waiting"
-        self._is_version_due = self.is_due = True
-        if (
-            self._generation.servers
-            and not self.is_paused
-            and len(self._pending) < _MAX_PENDING_COUNT
-        ):
+        if len(self._pending) >= _MAX_PENDING_COUNT and not self._drop_written_checkpoint():
+            return "waiting"
+        self.is_version_due = True
+        if self._generation.servers and not self.is_paused:
             self._announce_checkpoint(announcement)
         return "waiting"
 
@@ -139,7 +138,7 @@ class CheckpointScheduler:
     def advance_checkpoint(self, is_urgent: bool, is_stopping: bool, requested_step: int) -> bool:
         """Advance the pending checkpoints, and return whether the last has just been saved."""
         self._sample_step()
-        self.is_due, self._is_version_due = self._is_version_due, False
+        self.is_due, self.is_version_due = self.is_version_due, False
         for pending in list(self._pending.values()):
             if self._is_abandoned(pending):
                 self._drop_pending(pending)
@@ -203,6 +202,14 @@ class CheckpointScheduler:
         del self._pending[pending.checkpoint_id]
         if pending.announcement.score:
             self._missed_steps.add(pending.checkpoint_id.step)
+
+    def _drop_written_checkpoint(self) -> bool:
+        """Drop one that holds no snapshot any more. The oldest stays, so that one is completed."""
+        for _, pending in sorted(self._pending.items())[1:]:
+            if len(pending.replicas.parts) == len(self._part_names) and not pending.manifest:
+                self._drop_pending(pending)
+                return True
+        return False
 
     def _is_abandoned(self, pending: _PendingCheckpoint) -> bool:
         """Return whether a server that has handed its shards over cannot provide their parts."""

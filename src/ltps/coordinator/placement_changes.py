@@ -135,6 +135,11 @@ class PlacementController:
                 )
                 self._send_message(target, messages.StartHandover(handover))
 
+    def postpone_handovers(self, reason: str) -> None:
+        """Cancel the running handovers, which `start_handovers` repeats."""
+        for handover in list(self._handovers):
+            self._cancel_handover(handover, reason)
+
     def _select_eligible(self, servers: list[Peer]) -> tuple[list[Peer], list[Peer]]:
         """Return the `servers` that may own shards, and those that may host aggregators."""
         placement, peer_ids = self._generation.placement, {peer.peer_id for peer in servers}
