@@ -1,5 +1,7 @@
 """`ltps node`: several launchers that share nothing but the network."""
 
+import os
+import re
 import shutil
 import signal
 import sys
@@ -10,6 +12,7 @@ import psutil
 import pytest
 from safetensors.numpy import load_file
 
+import ltps
 from ltps.exchange.assignment import ExitCode
 from ltps.launcher.addresses import LOOPBACK_HOST, find_free_port
 from ltps.logs.event_log import read_events
@@ -247,3 +250,18 @@ def test_remote_traceback_reaches_the_coordinators_output(jobs, phase):
     assert statement in traceback and "in raw_decode" in traceback
     for host in coordinator, workers:
         assert host.read_output().count(traceback) == 1
+
+
+def test_hosts_of_different_versions_refuse_to_form_a_job(jobs, tmp_path):
+    (tmp_path / "sitecustomize.py").write_text("import ltps\nltps.__version__ = '9.9.9'")
+    search_path = os.pathsep.join([str(tmp_path), *sys.path])
+    job_file = jobs.write_job(create_script(), SETTINGS)
+    job = jobs.start_node(job_file, "first", run_coordinator=True)
+    other = jobs.start_node(
+        job_file, "second", server_count=2, environment={"PYTHONPATH": search_path}
+    )
+    other.wait_for_exit(ExitCode.INVALID_INPUT)
+    expected = rf"the version of ltps is '9\.9\.9' on host \S+, but '{ltps.__version__}' on the"
+    assert re.search(expected, other.read_output().splitlines()[-1])
+    wait_until(lambda: re.search(expected, job.read_output()))
+    assert not job.read_events("node_joined")

@@ -162,6 +162,8 @@ def format_incident(incident: Incident) -> str:
 def describe_incident(event: object, node: str) -> str | None:
     """Describe an event that `node` logged, if it is an incident whatever the job's state."""
     match event:
+        case control_events.HostRefused():
+            return f"refused a host: {event.reason}"
         case control_events.NodeLost():
             return f"{event.name} was lost: {event.reason}"
         case control_events.RecoveryBlocked():

@@ -1,9 +1,14 @@
-"""The messages of the control plane. docs/recovery.md describes the exchanges."""
+"""The messages of the control plane. docs/recovery.md describes the exchanges.
+
+Hosts of different versions must understand each other up to the refusal of a registration. The
+heartbeat and registration messages therefore change only by new last fields that have defaults.
+"""
 
 from typing import Any, Literal
 
 import msgspec
 
+from ltps import __version__
 from ltps.checkpoint.format import CheckpointId, Manifest, PartInfo
 from ltps.checkpoint.records import GenerationRecord, Slot
 from ltps.checkpoint.replication import PartLocation
@@ -94,6 +99,7 @@ class LoadReport(msgspec.Struct, array_like=True):
 def get_shared_settings(config: JobConfig) -> dict[str, Any]:
     """Return the settings that must be equal on all hosts."""
     return {
+        "the version of ltps": __version__,
         "job.step_count": config.job.step_count,
         "job.seed": config.job.seed,
         "use of job.initial_state": config.job.initial_state is not None,
@@ -179,6 +185,8 @@ class Register(Message, frozen=True):
 class Registered(Message, frozen=True):
     session_number: int
     identity: Peer
+    version: str = "0.2.0 or older"
+    """Of the coordinator. Those without this field do not compare versions themselves."""
 
 
 class RegistrationRefused(Message, frozen=True):

@@ -3,6 +3,7 @@
 import math
 from collections import deque
 
+from ltps import __version__
 from ltps.control import messages
 from ltps.control.clock import HEARTBEATS_PER_TIMEOUT, ActiveClock
 from ltps.control.load_sampler import LoadSampler
@@ -224,6 +225,9 @@ class SessionNode:
 
     def _handle_session_message(self, message: Message) -> None:
         match message:
+            case messages.Registered() if message.version != __version__:
+                reason = f"this host has ltps {__version__}, but the coordinator {message.version}"
+                self._set_outcome(Outcome(ExitCode.INVALID_INPUT, reason))
             case messages.Registered() if message.session_number == self._session_number:
                 self._complete_registration(message.identity)
             case messages.RegistrationRefused():
@@ -290,5 +294,5 @@ class SessionNode:
             )
         return (
             f"no {subject} answered within {timeout}: check that it is running, and check the "
-            "address, the job secret and the firewall"
+            "address, the job secret, the firewall and `ltps --version`"
         )

@@ -4,6 +4,7 @@ A member that is silent is only *unresponsive*, and may come back. *Eviction* is
 applies to a process that has exited or been replaced, and to a worker that left a generation.
 """
 
+from ltps import __version__
 from ltps.control import messages
 from ltps.control.clock import ActiveClock
 from ltps.control.peer_list import DeltaEncoder
@@ -15,7 +16,7 @@ from ltps.coordinator.leadership import IndexRecord
 from ltps.coordinator.member import Member
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.link.interfaces import Message, NodeContext, Peer, PeerId, Role
-from ltps.logs.control_events import NodeJoined, NodeLost
+from ltps.logs.control_events import HostRefused, NodeJoined, NodeLost
 
 _REMOVAL_TIMEOUT_COUNT = 5
 _LIST_INTERVAL_PER_MEMBER_S = 400e-6
@@ -42,6 +43,7 @@ class Membership:
         """Whether an earlier leader started or ended the job."""
         self._contact_since: float | None = None
         self._first_worker: messages.Register | None = None
+        self._refusal_reasons: set[str] = set()
         self._waiting: dict[PeerId, messages.Register] = {}
         self._by_role: dict[Role, dict[int, Member]] = {"server": {}, "worker": {}, "launcher": {}}
         self._by_slot: dict[messages.Slot, Member] = {}
@@ -79,7 +81,8 @@ class Membership:
         host = f"host {registration.slot.host_id}"
         for key, value in self._settings.items():
             if (actual := registration.settings.get(key)) != value:
-                return f"{key} is {actual!r} on {host}, but {value!r} on the coordinator"
+                actual_text = "unknown" if key not in registration.settings else repr(actual)
+                return f"{key} is {actual_text} on {host}, but {value!r} on the coordinator"
         for name, digest in registration.source_digests.items():
             first = self._first_worker = self._first_worker or registration
             if first.source_digests.get(name, digest) != digest:
@@ -90,6 +93,9 @@ class Membership:
         if reason := self._describe_mismatch(registration):
             refusal = messages.RegistrationRefused(Outcome(ExitCode.INVALID_INPUT, reason))
             self._network.send_message(source, refusal)
+            if reason not in self._refusal_reasons:
+                self._refusal_reasons.add(reason)
+                self._context.events.emit(HostRefused(reason))
             return
         if registration.has_job_started and not self.has_job_started:
             self.has_job_started = self._is_successor = True
@@ -201,7 +207,9 @@ class Membership:
         self.members[source] = self._by_role[slot.role][index] = self._by_slot[slot] = member
         self.indexes.assign_index(slot, index, registration.site)
         self._network.add_peer(peer)
-        self.send_message(member, messages.Registered(registration.session_number, peer))
+        self.send_message(
+            member, messages.Registered(registration.session_number, peer, __version__)
+        )
         self._log_join(member)
         return True
 

@@ -31,6 +31,12 @@ class NodeJoined(Event, tag="node_joined"):
     node_host: str
 
 
+class HostRefused(Event, tag="host_refused"):
+    """Its version, settings or script differ from the job's."""
+
+    reason: str
+
+
 class NodeLost(Event, tag="node_lost"):
     name: str
     reason: str
