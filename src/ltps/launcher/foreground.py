@@ -18,9 +18,9 @@ from pathlib import Path
 
 from safetensors import SafetensorError, safe_open
 
+from ltps.checkpoint.evaluated_checkpoint import Checkpoint
 from ltps.config.loading import ConfigError, build_config, load_config
 from ltps.config.schema import JobConfig, MetadataSection
-from ltps.evaluation import Checkpoint
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.launcher.addresses import LOOPBACK_HOST, find_free_port
 from ltps.launcher.connection import Connection, NullSink

@@ -10,8 +10,8 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
+from ltps.checkpoint.evaluated_checkpoint import describe_stop
 from ltps.config.schema import DataScope, JobConfig
-from ltps.evaluation import describe_stop
 from ltps.exchange.assignment import ExitCode
 from ltps.logs.table_events import ModelNotice
 from ltps.logs.training_events import MetricsLogged
@@ -20,6 +20,7 @@ from ltps.tensors.model import Initializer
 from ltps.torch.batches import GetIds, RowPrefetcher
 from ltps.torch.dense_embeddings import describe_large_embeddings
 from ltps.torch.initial_values import collect_initial_values, update_dense_values
+from ltps.torch.job_client import open_client
 from ltps.torch.local_state import LocalState, UserState
 from ltps.torch.loop_counters import BatchIterator
 from ltps.torch.model_spec import describe_model
@@ -30,14 +31,14 @@ from ltps.torch.script_optimizers import adopt_backward_optimizers
 from ltps.torch.training_loop import TrainingLoop, fail_job
 from ltps.torch.validation import ValidationMonitor
 from ltps.worker.child_processes import read_inherited_job
-from ltps.worker.client import JobEndedError, get_current_client
+from ltps.worker.client import JobEndedError
 
 T = TypeVar("T")
 
 
 def get_job_config() -> JobConfig:
     """Return the running job's configuration, with `--set` options applied."""
-    return job[0] if (job := read_inherited_job()) else get_current_client().config
+    return job[0] if (job := read_inherited_job()) else open_client().config
 
 
 def get_worker_count() -> int:
@@ -49,7 +50,7 @@ def get_worker_index() -> int:
     """Return this worker's index, for scripts that need it before they build a Trainer."""
     if job := read_inherited_job():
         return job[1]
-    return get_current_client().wait_for_identity().index
+    return open_client().wait_for_identity().index
 
 
 class Trainer:
@@ -75,7 +76,7 @@ class Trainer:
         initializers: Mapping[str, Initializer] | None = None,
         get_ids: GetIds | None = None,
     ) -> None:
-        self._client = get_current_client()
+        self._client = open_client()
         self.config = self._client.config
         state = {} if state is None else state
         optimizers = [optimizers] if isinstance(optimizers, Optimizer) else list(optimizers)

@@ -276,11 +276,11 @@ def set_current_client(client: WorkerClient) -> None:
     _current_client = client
 
 
-def get_current_client() -> WorkerClient:
-    """Return this worker's client. Under plain `python`, the first call starts a job."""
-    global _current_client
-    if _current_client is None:
-        from ltps.launcher.foreground import ForegroundJob
+def has_current_client() -> bool:
+    return _current_client is not None
 
-        _current_client = ForegroundJob().client
+
+def get_current_client() -> WorkerClient:
+    if _current_client is None:
+        raise RuntimeError("this process is no ltps worker")
     return _current_client

@@ -1,0 +1,17 @@
+"""Connects a training script to its job."""
+
+from ltps.worker.client import (
+    WorkerClient,
+    get_current_client,
+    has_current_client,
+    set_current_client,
+)
+
+
+def open_client() -> WorkerClient:
+    """Return this worker's client. Under plain `python`, the first call starts a job."""
+    if not has_current_client():
+        from ltps.launcher.foreground import ForegroundJob
+
+        set_current_client(ForegroundJob().client)
+    return get_current_client()
