@@ -1,69 +1,158 @@
-"""A launch with new inputs never delivers an earlier run's model."""
+"""A launch never continues or delivers the wrong run. test_run_tracker.py has all the rules."""
+
+import re
+import shutil
+import signal
 
 import numpy as np
 import pytest
+from safetensors import safe_open
 
-from ltps.config.loading import ConfigError, load_config
-from ltps.exchange.assignment import ExitCode, Outcome
-from ltps.launcher.run_inputs import RunInputs
-from tests.launcher.scripts import EXACT_SETTINGS, create_script
+from ltps.checkpoint.format import CheckpointError
+from ltps.checkpoint.warm_start.checkpoint_source import CheckpointSource
+from ltps.config.loading import ConfigError
+from ltps.exchange.assignment import ExitCode
+from ltps.launcher import restart
+from ltps.launcher.model_export import export_from_directory
+from tests.launcher.scripts import ENDLESS_STEP_COUNT, EXACT_SETTINGS, create_script
+from tests.support.jobs import wait_until
 
-SETTINGS = {**EXACT_SETTINGS, "job.step_count": 5, "job.arguments": ["100"]}
-SCRIPT = create_script("torch.nn.init.constant_(model.weight, int(sys.argv[1]))")
+SETTINGS = {
+    **EXACT_SETTINGS,
+    "cluster.worker_count": 1,
+    "job.step_count": 5,
+    "job.arguments": ["100"],
+}
+SETUP = "torch.nn.init.constant_(model.weight, int(sys.argv[1]))"
+SCRIPT = create_script(SETUP)
 SECOND_NIGHT = {"job.arguments": ["200"]}
 
 
-def test_rerun_of_a_finished_job_fails(jobs):
+def assert_weight(job, expected):
+    np.testing.assert_array_equal(job.load_model()["weight"], expected)
+
+
+def read_export_metadata(job):
+    with safe_open(job.output_directory / "model.safetensors", "np") as file:
+        return file.metadata()
+
+
+def test_retry_after_stop_job_keeps_the_model_that_starts_the_next_job(jobs):
+    script = create_script(SETUP, 'if batch == 2: trainer.stop_job("the AUC fell")')
+    job_file = jobs.write_job(script, SETTINGS | {"job.step_count": 50})
+    first = jobs.run_job(job_file)
+    assert re.search("the job finished at step 3: .*the AUC fell", first.read_output())
+    retry = jobs.run_job(job_file, ExitCode.INVALID_INPUT)
+    assert re.search("earlier launch finished at step 3: .*the AUC fell", retry.read_output())
+    assert_weight(retry, 103)
+    assert retry.get_report()["state"] == "finished"
+
+    overrides = {"job.initial_checkpoint": first.output_directory, "job.step_count": 1}
+    second = jobs.run_job(job_file, overrides=overrides, output_name="second")
+    assert "unfinished" not in second.read_output()
+    parent_id = read_export_metadata(first)["run_id"]
+    shutil.rmtree(first.output_directory)
+    overrides["job.step_count"] = 2
+    assert_weight(jobs.run_job(job_file, overrides=overrides, output_name="second"), 105)
+    metadata = read_export_metadata(second)
+    assert (metadata["parent_run_id"], metadata["parent_step"]) == (parent_id, "3")
+    assert metadata["run_id"] != parent_id
+
+    third = jobs.run_job(job_file, ExitCode.INVALID_INPUT, overrides=overrides, output_name="third")
+    assert "no such file" in third.read_output()
+
+
+def test_failed_jobs_start_no_other_job(jobs):
+    job_file = jobs.write_job(create_script("source = []"), SETTINGS)
+    empty = jobs.run_job(job_file, ExitCode.FAILED, output_name="empty")
+    assert "nothing was trained" in empty.read_output()
+    assert not (empty.output_directory / "model.safetensors").exists()
+    assert "nothing was trained" in CheckpointSource(empty.output_directory).defect
+
+    job_file = jobs.write_job(create_script(epilogue="raise ValueError('low AUC')"), SETTINGS)
+    failed = jobs.run_job(job_file, ExitCode.FAILED, output_name="failed")
+    overrides = {"job.initial_checkpoint": failed.output_directory}
+    output = jobs.run_job(job_file, ExitCode.INVALID_INPUT, overrides=overrides).read_output()
+    assert "its job failed with exit code 1" in output
+    assert "low AUC" in output
+
+
+def test_requeued_restart_resumes(jobs):
     job_file = jobs.write_job(SCRIPT, SETTINGS)
     jobs.run_job(job_file)
-    job = jobs.run_job(job_file, ExitCode.INVALID_INPUT, overrides=SECOND_NIGHT)
-    assert "nothing was trained, although job.arguments changed since step 5" in job.read_output()
-    job = jobs.run_job(job_file, ExitCode.INVALID_INPUT)
-    assert "an earlier launch has delivered this model" in job.read_output()
+    for step_count, first_steps in ((2, [0]), (4, [0, 2])):
+        overrides = SECOND_NIGHT | {"job.step_count": step_count}
+        environment = {"ENVIRONMENT": "BATCH", "SLURM_JOB_ID": "7"}
+        job = jobs.start_job(job_file, "--restart", overrides=overrides, environment=environment)
+        job.wait_for_exit()
+        assert_weight(job, 200 + step_count)
+        assert [item["first_step"] for item in job.read_events("generation_started")] == first_steps
+    job.verify_logs()
 
 
-@pytest.mark.parametrize(
-    ("first_exit_code", "override", "digest", "expected"),
-    [
-        (ExitCode.FINISHED, "job.step_count=5", "old", "failed"),
-        (ExitCode.TERMINATED, "job.step_count=5", "old", "accepted"),
-        (ExitCode.FINISHED, "job.seed=1", "old", "failed"),
-        (ExitCode.FINISHED, "job.step_count=5", "new", "failed"),
-        (ExitCode.FAILED, "job.step_count=5", "new", "accepted"),
-        (ExitCode.STOP_TIME, 'job.arguments=["200"]', "old", "refused"),
-        (ExitCode.TERMINATED, "job.initial_state=model.safetensors", "old", "refused"),
-    ],
-)
-def test_launch_that_trains_nothing(jobs, tmp_path, first_exit_code, override, digest, expected):
-    job_file = jobs.write_job(SCRIPT, SETTINGS)
-    first = RunInputs(tmp_path, load_config(job_file), {"job.script": "old"}, None, False)
-    first.check_outcome(Outcome(first_exit_code, ""), has_trained=True)
-
-    def launch_again(is_resume_forced):
-        config = load_config(job_file, [override], required_paths=())
-        try:
-            inputs = RunInputs(tmp_path, config, {"job.script": digest}, 5, is_resume_forced)
-        except ConfigError:
-            return "refused"
-        outcome = inputs.check_outcome(Outcome(ExitCode.FINISHED, ""), has_trained=False)
-        return "failed" if outcome.exit_code else "accepted"
-
-    repeated = "failed" if expected == "accepted" else expected
-    assert list(map(launch_again, [False, False, True])) == [expected, repeated, "accepted"]
+def test_restart_that_has_not_reached_the_stores_is_not_forgotten(tmp_path):
+    (tmp_path / "model.safetensors").touch()
+    (tmp_path / "notes.txt").touch()
+    restart.prepare_output_directory(tmp_path, "first", is_forced=False)
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["notes.txt", "restart-id"]
+    with pytest.raises(ConfigError, match="pass --restart again, or --resume"):
+        restart.prepare_output_directory(tmp_path, None, is_forced=False)
 
 
-def test_steps_of_a_killed_launcher_are_delivered_by_the_next(jobs, tmp_path):
-    config, finished = load_config(jobs.write_job(SCRIPT, SETTINGS)), Outcome(ExitCode.FINISHED, "")
-    RunInputs(tmp_path, config, {}, None, False).check_outcome(finished, has_trained=True)
-    RunInputs(tmp_path, config, {}, 5, False)  # Saves step 8 and is killed.
-    assert RunInputs(tmp_path, config, {}, 8, False).check_outcome(finished, False) == finished
+def test_hosts_follow_the_replicated_run(jobs, tmp_path):
+    job_file = jobs.write_job(SCRIPT, SETTINGS | {"cluster.server_count": 2})
+
+    def start_hosts(names, *arguments, overrides):
+        options = {"server_count": 1, "overrides": overrides}
+        others = [jobs.start_node(job_file, name, **options) for name in names]
+        options |= {"worker_count": 1, "run_coordinator": True}
+        return jobs.start_node(job_file, "a", *arguments, **options), *others
+
+    def run_hosts(names, *arguments, overrides, expected_exit_code=0):
+        hosts = start_hosts(names, *arguments, overrides=overrides)
+        for host in hosts:
+            host.wait_for_exit(expected_exit_code)
+        return hosts[0]
+
+    three_servers = {"cluster.server_count": 3}
+    assert_weight(run_hosts("bc", overrides=three_servers), 105)
+    old_run_id = CheckpointSource(tmp_path / "a").fingerprint
+
+    shutil.rmtree(tmp_path / "a")
+    job = run_hosts("bc", overrides=SECOND_NIGHT | three_servers, expected_exit_code=2)
+    assert "job.arguments changed since step 5" in job.read_output()
+    assert not list(job.output_directory.glob("collected-checkpoint*"))
+
+    # Host c is down during the restart.
+    job = run_hosts("b", "--restart", overrides=SECOND_NIGHT | {"job.step_count": 2})
+    assert_weight(job, 202)
+    assert read_export_metadata(job)["run_id"] != old_run_id
+
+    endless = {"job.step_count": ENDLESS_STEP_COUNT, "checkpoint.interval_s": 0.5}
+    hosts = start_hosts("bc", overrides=SECOND_NIGHT | three_servers | endless)
+    wait_until((tmp_path / "a" / "outdated-checkpoint").exists)
+    wait_until(lambda: not list(tmp_path.glob("c/hosts/*/*/checkpoints/generation-1-step-5")))
+    hosts[0].process.send_signal(signal.SIGTERM)
+    for host in hosts:
+        host.wait_for_exit(ExitCode.TERMINATED)
+    assert [item["first_step"] for item in hosts[0].read_events("generation_started")] == [0, 2]
+    assert len(hosts[0].read_events("process_started", node="coordinator:0")) == 2
+    hosts[0].verify_logs()
+
+    # Other hosts may have continued the job, for all that one host's directory shows.
+    assert "unfinished job" in CheckpointSource(tmp_path / "a").defect
+    assert CheckpointSource(tmp_path / "b").defect
+    assert CheckpointSource(tmp_path).defect is None
+    assert export_from_directory(tmp_path / "a", tmp_path / "model") > 2
+    with pytest.raises(CheckpointError, match="found only 1 of 3 stores"):
+        export_from_directory(tmp_path / "b", tmp_path / "model")
 
 
 def test_runs_share_a_data_directory(jobs, tmp_path):
     job_file = jobs.write_job(SCRIPT, SETTINGS)
 
     def run_hosts(output_name, cluster_output_name, overrides, expected_exit_code=0):
-        options = {"worker_count": 2, "server_count": 2, "overrides": overrides}
+        options = {"worker_count": 1, "server_count": 2, "overrides": overrides}
         cluster = jobs.start_node(
             job_file, cluster_output_name, "--data-directory", tmp_path / "data", **options
         )
@@ -72,13 +161,12 @@ def test_runs_share_a_data_directory(jobs, tmp_path):
         cluster.wait_for_exit(None)
         return job
 
-    np.testing.assert_array_equal(run_hosts("first", "first", {}).load_model()["weight"], 105)
-    job = run_hosts("second", "second", SECOND_NIGHT)
-    np.testing.assert_array_equal(job.load_model()["weight"], 205)
+    assert_weight(run_hosts("first", "first", {}), 105)
+    assert_weight(run_hosts("second", "second", SECOND_NIGHT), 205)
     job = run_hosts("first", "first", {"job.step_count": 8})
     assert job.read_events("generation_started")[-1]["first_step"] == 5
-    np.testing.assert_array_equal(job.load_model()["weight"], 108)
+    assert_weight(job, 108)
 
-    job = run_hosts("third", "second", {"job.arguments": ["300"]}, ExitCode.INVALID_INPUT)
-    assert "the servers' stores hold another run" in job.read_output()
+    job = run_hosts("third", "second", SECOND_NIGHT, ExitCode.INVALID_INPUT)
+    assert "no trace" in job.read_output()
     assert not (job.output_directory / "model.safetensors").exists()

@@ -33,12 +33,12 @@ def test_resume_with_other_worker_and_shard_counts(jobs):
     jobs.run_job(job_file)
     # Another seed changes the script's initial values, which the checkpoint must override.
     overrides = {"job.step_count": 11, "job.seed": 1}
-    refused = jobs.start_job(job_file, overrides={**overrides, "job.arguments": ["5"]})
+    refused = jobs.start_job(job_file, "--resume", overrides={**overrides, "job.arguments": ["5"]})
     assert refused.wait_for_exit(None) != 0
     assert "tower.0.weight" in refused.read_output()
 
     overrides |= {"cluster.worker_count": 3, "cluster.shard_count": 3}
-    job = jobs.run_job(job_file, overrides=overrides)
+    job = jobs.run_job(job_file, overrides=overrides, environment={"LTPS_RESUME": "1"})
     assert job.read_events("generation_started")[-1]["first_step"] == 5
     torch.manual_seed(0)
     expected = regression.Regression()

@@ -12,6 +12,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from ltps.checkpoint.discovery import find_stores, is_best_reference, select_run
 from ltps.checkpoint.file_system import Buffer, LocalFileSystem
 from ltps.checkpoint.format import (
     WORKERS_PART,
@@ -24,8 +25,8 @@ from ltps.checkpoint.format import (
 from ltps.checkpoint.mapped_checkpoint import MappedCheckpoint
 from ltps.checkpoint.parts import decode_buffers, decode_workers_part
 from ltps.checkpoint.records import GenerationRecord
-from ltps.checkpoint.score import BEST_DIRECTORY_NAME, SCORE_FILE_NAME, read_score
-from ltps.checkpoint.store import CHECKPOINTS_DIRECTORY, GRANT_FILE, StoreReader
+from ltps.checkpoint.score import read_score
+from ltps.checkpoint.store import StoreReader
 from ltps.checkpoint.tensor_stream import LazyTensor
 from ltps.exchange.assignment import WorkerState
 from ltps.tensors.layout import Layout, Values
@@ -33,11 +34,6 @@ from ltps.tensors.model import ParameterSpec, SeededInitializer, get_sibling_nam
 from ltps.tensors.safetensors_header import create_entry, encode_header, read_header
 from ltps.tensors.shard_state import PARAMETERS, get_parameter_rows
 
-BEST_DIRECTORY_PREFIX = "best-step-"
-"""Of temporary copies of the best checkpoint, and of those of releases up to 0.2."""
-OUTDATED_STORE_NAME = "outdated-checkpoint"
-"""Of a collected checkpoint after its run has saved a newer one."""
-_OMITTED_PREFIXES = (BEST_DIRECTORY_PREFIX, OUTDATED_STORE_NAME)
 _THREAD_COUNT = 4
 _WINDOW_SIZE = 16 << 20
 _VALUE_SIZE = 4
@@ -79,7 +75,17 @@ class SavedCheckpoint:
 
     def has_quorum(self) -> bool:
         """A saved manifest is on a majority of the stores, so half of them cannot all lack it."""
-        return bool(self.record and self.record.intersects_every_quorum(self._read_store_ids()))
+        records = [record for record in self._read_records() if record.voter_sets]
+        record = max(records, key=GenerationRecord.get_order, default=None)
+        return bool(record and record.intersects_every_quorum(self._read_store_ids()))
+
+    def list_copy_records(self) -> list[GenerationRecord]:
+        return [record for record in self._read_records() if not record.voter_sets]
+
+    def _read_records(self) -> list[GenerationRecord]:
+        history_id = self.record.history_id if self.record else None
+        records = (store.read_record() for store in self.stores)
+        return [record for record in records if record and record.history_id == history_id]
 
     def _read_store_ids(self) -> set[str]:
         return {store_id for store in self.stores if (store_id := store.read_store_id())}
@@ -111,38 +117,6 @@ class SavedCheckpoint:
 
     def read_worker_states(self) -> dict[int, WorkerState]:
         return decode_workers_part(self.find_part(WORKERS_PART).read_bytes())
-
-
-def find_stores(directories: Iterable[Path]) -> list[StoreReader]:
-    """Return the stores in and below `directories`."""
-    store_directories = set()
-    for directory in directories:
-        for parent, children, _ in os.walk(directory):
-            children[:] = [
-                name
-                for name in children
-                if not (
-                    name.startswith(_OMITTED_PREFIXES) or _is_best_directory(Path(parent, name))
-                )
-            ]
-            if CHECKPOINTS_DIRECTORY in children and (
-                Path(parent, GRANT_FILE).exists()
-                or any(Path(parent, CHECKPOINTS_DIRECTORY).glob("generation-*-step-*"))
-            ):
-                store_directories.add(Path(parent).resolve())
-                children.remove(CHECKPOINTS_DIRECTORY)
-    return [StoreReader(LocalFileSystem(), path) for path in sorted(store_directories)]
-
-
-def _is_best_directory(path: Path) -> bool:
-    return path.name == BEST_DIRECTORY_NAME and (path / SCORE_FILE_NAME).exists()
-
-
-def is_best_reference(directory: Path) -> bool:
-    """Return whether `directory` only names the best checkpoint in the stores of its parent."""
-    return _is_best_directory(directory.resolve()) and not any(
-        store.list_manifests() for store in find_stores([directory])
-    )
 
 
 def find_checkpoint_at_step(directories: Sequence[Path], step: int) -> SavedCheckpoint:
@@ -194,25 +168,6 @@ def find_newest_local_checkpoint(directories: Iterable[Path]) -> SavedCheckpoint
             f"every manifest of the checkpoint at {newest_id} is corrupt or missing"
         )
     return SavedCheckpoint(manifest, stores, record)
-
-
-def select_run(stores: list[StoreReader]) -> tuple[list[StoreReader], GenerationRecord | None]:
-    """Omit the stores of discarded runs. Return the others, and their run's newest record."""
-    records = [record for store in stores if (record := store.read_record())]
-    discarded_ids = {key for record in records for key in record.run.discarded_history_ids}
-    history_directories: dict[str, Path] = {}
-    selected = []
-    for store in stores:
-        history_ids = {manifest.history_id for manifest in store.list_manifests()}
-        if discarded_ids.isdisjoint(history_ids):
-            selected.append(store)
-            history_directories |= dict.fromkeys(history_ids, store.directory)
-    if len(history_directories) > 1:
-        first, second, *_ = history_directories.values()
-        raise CheckpointError(f"{first} and {second} hold checkpoints of different training runs")
-    records = [record for record in records if record.history_id not in discarded_ids]
-    records = [record for record in records if record.history_id in history_directories] or records
-    return selected, max(records, key=GenerationRecord.get_order, default=None)
 
 
 def export_checkpoint(checkpoint: SavedCheckpoint, output_path: Path) -> None:

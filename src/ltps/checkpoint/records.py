@@ -52,6 +52,8 @@ class RunRecord(msgspec.Struct, frozen=True):
 
     inputs: dict[str, Any] = {}
     """The settings and script digests with which the run was last launched."""
+    output_directory: str = ""
+    step_count: int | None = None
     parent: ParentRun | None = None
     restart_id: str | None = None
     """Of the `--restart` that began the run."""

@@ -14,6 +14,7 @@ from ltps.cli.options import (
     Job,
     Overrides,
     PortRange,
+    Restart,
     load_faults,
 )
 from ltps.config.loading import PATH_KEYS, ConfigError, load_config
@@ -43,9 +44,12 @@ def run_job(
     faults_path: FaultsPath = None,
     port_range: PortRange = None,
     is_resume_forced: ForcedResume = False,
+    should_restart: Restart = False,
 ) -> None:
     """Run a whole cluster on this machine. Running the same command again resumes the job."""
-    config = load_config(job, overrides or ())
+    # A resumed job does not read its warm start.
+    required_paths = [key for key in PATH_KEYS if not key.startswith("initial_")]
+    config = load_config(job, overrides or (), required_paths)
     faults = load_faults(faults_path, config)
     host = addresses.LOOPBACK_HOST
     ports = addresses.parse_port_range(port_range) if port_range else addresses.STABLE_PORTS
@@ -65,6 +69,7 @@ def run_job(
         coordinator_address,
         faults=faults,
         is_resume_forced=is_resume_forced,
+        should_restart=should_restart,
     )
     raise typer.Exit(launch_host(record, options))
 
@@ -124,6 +129,7 @@ def run_node(
     faults_path: FaultsPath = None,
     port_range: PortRange = None,
     is_resume_forced: ForcedResume = False,
+    should_restart: Restart = False,
 ) -> None:
     """Run and supervise this host's part of a cluster. Hosts may start in any order."""
     path_readers = {
@@ -174,6 +180,7 @@ def run_node(
         data_directory,
         faults,
         is_resume_forced,
+        should_restart,
     )
     raise typer.Exit(launch_host(record, options))
 

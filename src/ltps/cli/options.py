@@ -38,6 +38,14 @@ ForcedResume = Annotated[
         help="Resume even if the job has finished or its inputs have changed.",
     ),
 ]
+Restart = Annotated[
+    bool,
+    typer.Option(
+        "--restart",
+        envvar="LTPS_RESTART",
+        help="Discard the output directory's earlier run on every host, and start at step 0.",
+    ),
+]
 SECRET_FILE_OPTION = typer.Option(
     metavar="FILE", envvar="LTPS_SECRET_FILE", help="The job secret, identical on all hosts."
 )

@@ -8,28 +8,28 @@ from ltps.coordinator.membership import Membership
 from ltps.coordinator.placement import Connectivity
 from ltps.coordinator.replicas import REPLICA_COUNT
 from ltps.coordinator.rollbacks import RollbackHistory
+from ltps.coordinator.run_request import RunRequest
+from ltps.coordinator.run_tracker import RunTracker
 from ltps.link.interfaces import NodeContext
 from ltps.tensors.model import ModelSpec
 
 
 class Cluster:
     def __init__(
-        self,
-        context: NodeContext,
-        leadership: Leadership,
-        clock: ActiveClock,
-        logged_saved_step: int | None,
+        self, context: NodeContext, leadership: Leadership, clock: ActiveClock, request: RunRequest
     ) -> None:
         self.config = context.config
         self.events = context.events
         self.peer_id = context.network.peer_id
         self.clock = clock
-        self.logged_saved_step = logged_saved_step
+        self.logged_saved_step = request.logged_saved_step
         self.membership = Membership(context, clock, leadership.metadata.indexes)
         retention_count = context.config.checkpoint.retention_count
         self.catalog = Catalog(
             self.membership, leadership, clock, retention_count, self.peer_id.hex()
         )
+        has_own_metadata = not context.config.metadata.etcd_endpoints
+        self.run = RunTracker(request, self.membership, self.catalog, has_own_metadata)
         self.connectivity = Connectivity(self.membership, clock)
         self.rollbacks = RollbackHistory(context.config, clock)
         self.servers: list[Member] = []

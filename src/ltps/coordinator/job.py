@@ -30,7 +30,7 @@ from ltps.coordinator.shutdown import Shutdown
 from ltps.coordinator.slow_servers import SlowServerDetector
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.link.interfaces import Message, PeerId
-from ltps.logs.control_events import JobEnded, JobStarted, RecoveryBlocked, StoreFailed
+from ltps.logs.control_events import JobStarted, RecoveryBlocked, StoreFailed
 from ltps.tensors.model import describe_model_difference
 
 _STOP_TIMEOUT_COUNT = 10
@@ -79,7 +79,8 @@ class JobController:
 
     @property
     def saved_step(self) -> int | None:
-        saved = self._catalog.saved
+        """Workers release their initial values once it is set, so a restart must precede that."""
+        saved = None if self._catalog.is_restart_pending else self._catalog.saved
         return saved.checkpoint_id.step if saved else None
 
     @property
@@ -175,7 +176,9 @@ class JobController:
             case messages.StopRequested():
                 self.request_stop(message.outcome, message.should_save)
             case messages.EndAcknowledged():
-                self._shutdown.acknowledged.add(member.peer.peer_id)
+                self._shutdown.handle_acknowledgment(member, message)
+            case messages.RestartExpected():
+                self.cluster.run.restarting_hosts.add(member.slot.host_id)
             case _ if isinstance(message, BestMessage):
                 self._best.handle_message(member, message)
                 if self._checkpoints and isinstance(message, SnapshotAccepted):
@@ -232,12 +235,15 @@ class JobController:
                 PartLocation(key, part, info, sort_replicas(replicas.get(part, {}), member))
                 for part, info in saved.parts.items()
             ]
+        record = self._catalog.record
+        record = record and msgspec.structs.replace(record, run=self._catalog.run)
         self._membership.send_message(
-            member, messages.CheckpointLocated(request.number, saved, locations)
+            member, messages.CheckpointLocated(request.number, saved, locations, record)
         )
 
     def _advance_job(self) -> None:
         self.cluster.update_state()
+        self.cluster.run.follow_job(self._scripts.finish_request, self.step)
         if self._generation is None and self._attempt is None:
             self._adopt_generation()
         failure = self._generation.find_failure() if self._generation else None
@@ -364,8 +370,7 @@ class JobController:
         elif self._checkpoints and self._checkpoints.has_saved_final_step():
             if self._stop and self._stop[0].exit_code == ExitCode.FAILED:
                 self._end_job(self._stop[0])
-            suffix = f": {request.reason}" if (request := self._scripts.finish_request) else ""
-            self._end_job(Outcome(ExitCode.FINISHED, f"finished at step {saved_step}{suffix}"))
+            self._end_job(self.cluster.run.create_finished_outcome(saved_step))
         elif self._stop:
             self._check_stop(*self._stop, saved_step)
         else:
@@ -440,4 +445,4 @@ class JobController:
         if self.job_outcome is None:
             self.job_outcome = outcome
             self._log_start()
-            self.cluster.events.emit(JobEnded(outcome.exit_code, outcome.reason, self.saved_step))
+            self.cluster.events.emit(self.cluster.run.create_end_event(outcome))

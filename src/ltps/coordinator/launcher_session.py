@@ -6,6 +6,7 @@ from concurrent.futures import Future
 from dataclasses import dataclass, field
 
 from ltps.checkpoint.format import Manifest
+from ltps.checkpoint.records import GenerationRecord
 from ltps.checkpoint.replication import (
     STORAGE_ERRORS,
     Download,
@@ -52,6 +53,8 @@ class CoordinatorClient(SessionNode):
         self.blocked_processes: list[PeerId] = []
         """Set by the owner: the processes that are running, although their event loops are not."""
         self.best_change: BestChanged | None = None
+        self.located_record: GenerationRecord | None = None
+        """The run's record at the start of the latest download."""
         self._warm_start = WarmStartProvider(context.config)
         self._exchange = PartExchange(
             context.network, context.executor, self._warm_start.read_range
@@ -110,9 +113,9 @@ class CoordinatorClient(SessionNode):
         if len(self._downloads) == 1:
             self._locate_checkpoint()
 
-    def release(self) -> None:
+    def release(self, has_exported: bool = False) -> None:
         """Let the servers and the coordinator exit once the job has ended."""
-        self._send_persistent(messages.EndAcknowledged())
+        self._send_persistent(messages.EndAcknowledged(has_exported))
 
     def _handle_leader_message(self, message: Message) -> None:
         match message:
@@ -133,6 +136,7 @@ class CoordinatorClient(SessionNode):
             case messages.CheckpointLocated() if message.number == self._request_number:
                 if self._persistent_messages.pop(messages.LocateCheckpoint, None) is None:
                     return
+                self.located_record = message.record
                 if message.manifest is None:
                     self._finish_download(None, None)
                 else:

@@ -8,6 +8,7 @@ from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.job import JobController
 from ltps.coordinator.leadership import Leadership
 from ltps.coordinator.metadata import MetadataStore
+from ltps.coordinator.run_request import RunRequest
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.link.interfaces import ChunkBatch, Message, NodeContext, Peer, PeerId
 
@@ -16,13 +17,13 @@ _UPDATE_INTERVAL_PER_MEMBER_S = 25e-6
 """An update takes time linear in the member count, so larger clusters batch more messages."""
 _MAX_EVICTION_REASON_LENGTH = 100
 _MAX_METADATA_ERROR_LENGTH = 200
+_UNCHECKED_RESUME = RunRequest(is_resume_forced=True)
 
 
 class Coordinator:
     def __init__(
-        self, context: NodeContext, metadata: MetadataStore, logged_saved_step: int | None = None
+        self, context: NodeContext, metadata: MetadataStore, request: RunRequest = _UNCHECKED_RESUME
     ) -> None:
-        """With a `logged_saved_step`, the job never starts from initial values."""
         self.outcome: Outcome | None = None
         """Set when this process should exit."""
         self.job: JobController | None = None
@@ -37,7 +38,7 @@ class Coordinator:
             context.site,
         )
         self._context = context
-        self._logged_saved_step = logged_saved_step
+        self._request = request
         self._clock = ActiveClock(context.config.cluster)
         self._leadership = Leadership(context, metadata)
         self._last_update = -math.inf
@@ -103,7 +104,7 @@ class Coordinator:
             self.job = None
         elif self.job is None or self.job.term != leadership.term:
             self._clock.advance(now)
-            cluster = Cluster(self._context, leadership, self._clock, self._logged_saved_step)
+            cluster = Cluster(self._context, leadership, self._clock, self._request)
             self.job = JobController(cluster, leadership)
         if self.job and leadership.holds_lease(now):
             self._metadata_error_since = None

@@ -115,7 +115,7 @@ class RecoveryAttempt:
         ):
             names = (f"worker:{i}" for i in range(settings.worker_count) if i not in ready)
             raise RecoveryBlockedError(f"waiting for {format_names(names)} to declare the model")
-        self._catalog.check_quorum(self._servers)
+        cluster.run.accept_launch(self._servers)
         if len(get_active_stores(usable)) < REPLICA_COUNT:
             raise RecoveryBlockedError(f"checkpoints need {REPLICA_COUNT} stores, but 1 is running")
         return cluster.model
@@ -152,8 +152,8 @@ class RecoveryAttempt:
             return
         reason = (
             f"the logs in the output directory show that step {step} was saved, but no store "
-            "has a checkpoint: restore the data directories, or use a new --output-directory "
-            "to start at step 0"
+            "has a checkpoint: restore the data directories, or pass --restart to start at "
+            "step 0"
         )
         if len(self._servers) < self._cluster.config.cluster.get_server_count():
             raise RecoveryBlockedError(reason, ExitCode.CHECKPOINT_LOST)

@@ -17,10 +17,15 @@ _COMMIT_TIMEOUT_COUNT = 5
 class Shutdown:
     def __init__(self, cluster: Cluster) -> None:
         self.acknowledged: set[PeerId] = set()
+        self._is_exported = False
         self._cluster = cluster
         self._sent: dict[Member, bool] = {}
         """`may_exit` of the last message to each member."""
         self._uncommitted_time: float | None = None
+
+    def handle_acknowledgment(self, member: Member, message: messages.EndAcknowledged) -> None:
+        self.acknowledged.add(member.peer.peer_id)
+        self._is_exported |= message.has_exported
 
     def announce_outcome(self, outcome: Outcome) -> bool:
         """Announce `outcome`, and return whether the coordinator may exit."""
@@ -62,6 +67,7 @@ class Shutdown:
         servers, clock = membership.get_members("server"), self._cluster.clock
         with contextlib.suppress(JobError):
             catalog.merge_reports(servers)
+            self._cluster.run.record_ending(outcome, self._is_exported)
             if catalog.has_base and catalog.has_majority(servers):
                 catalog.update_voters(servers, [])
                 catalog.replicate_state(servers)

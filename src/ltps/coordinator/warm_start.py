@@ -36,6 +36,8 @@ class WarmStartSelection:
             if not self.provider.is_responsive:
                 raise RecoveryBlockedError(f"{_describe_host(self.provider)} failed")
             offer = self._offers[self.provider]
+            if offer and offer.is_ready:
+                self._cluster.catalog.update_run(parent=offer.parent)
             return bool(offer and offer.is_ready)
         if offers := self._collect_offers():
             self.provider = self._select_provider(offers)
@@ -81,9 +83,9 @@ class WarmStartSelection:
                 f"{second}; remove the outdated copy, since one host's copy suffices",
             )
 
-        def rank_offer(member: Member) -> tuple[CheckpointId, bool, bool]:
+        def rank_offer(member: Member) -> tuple[CheckpointId, bool, bool, bool]:
             offer = offers[member]
-            return offer.version, offer.error is None, offer.has_path
+            return offer.version, offer.has_failed, offer.error is None, offer.has_path
 
         # If the newest checkpoint is incomplete everywhere, an older one does not replace it.
         provider = max(offers, key=rank_offer)

@@ -9,12 +9,8 @@ import shutil
 from collections.abc import Callable
 from pathlib import Path
 
-from ltps.checkpoint.export import (
-    BEST_DIRECTORY_PREFIX,
-    export_checkpoint,
-    find_checkpoint_at_step,
-    find_stores,
-)
+from ltps.checkpoint.discovery import BEST_DIRECTORY_PREFIX, find_stores
+from ltps.checkpoint.export import export_checkpoint, find_checkpoint_at_step
 from ltps.checkpoint.format import CheckpointError
 from ltps.checkpoint.score import BEST_DIRECTORY_NAME, Score, read_score, write_score
 from ltps.control.best_messages import BestChanged

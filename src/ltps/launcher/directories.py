@@ -98,17 +98,29 @@ def _read_owner(host_directory: Path) -> bytes:
     return path.read_bytes() if path.exists() else b""
 
 
-def _select_run_directories(paths: list[Path], output_directory: Path) -> list[Path]:
+def _has_run_record(host_directory: Path) -> bool:
+    stores = _list_stores(host_directory)
+    records = (StoreReader(LocalFileSystem(), store).read_record() for store in stores)
+    return any(record and record.run.inputs for record in records)
+
+
+def _select_run_directories(
+    paths: list[Path], output_directory: Path, may_adopt_legacy: bool
+) -> list[Path]:
     """Omit the host directories that belong to the run of another output directory."""
     owner = bytes(output_directory.resolve())
     stores = [store for path in paths if _read_owner(path) == owner for store in _list_stores(path)]
     # The hosts of one run may have different output directories.
     history_ids = _read_history_ids([*stores, output_directory / COLLECTED_STORE_NAME])
-    return [
-        path
-        for path in paths
-        if _read_owner(path) in (owner, b"") or history_ids & _read_history_ids(_list_stores(path))
-    ]
+
+    def belongs_to_run(path: Path) -> bool:
+        if _read_owner(path) == owner or history_ids & _read_history_ids(_list_stores(path)):
+            return True
+        # A directory without an owner was copied here, or is that of any run of release 0.1.
+        is_adoptable = _has_run_record(path) or (may_adopt_legacy and not history_ids)
+        return is_adoptable and not _read_owner(path)
+
+    return list(filter(belongs_to_run, paths))
 
 
 @dataclass(frozen=True)
@@ -151,14 +163,16 @@ def claim_host_directory(
     site: str,
     has_servers: bool,
     adoption_delay_s: float,
+    may_adopt_legacy: bool,
 ) -> HostDirectory:
     """Lock an existing host directory, preferably one of `site`, or else create one."""
     root = data_directory / "hosts"
     prefix = quote(site, safe="")
     paths = sorted(root.glob("*/"), key=lambda path: (path.name.rpartition("-")[0] != prefix, path))
     paths = [path for path in paths if bool(_list_stores(path)) == has_servers]
-    is_separate = data_directory.resolve() != output_directory.resolve()
-    run_paths = _select_run_directories(paths, output_directory) if is_separate else paths
+    run_paths = paths
+    if is_separate := data_directory.resolve() != output_directory.resolve():
+        run_paths = _select_run_directories(paths, output_directory, may_adopt_legacy)
     foreign_paths = [path for path in paths if path not in run_paths and not is_job_running(path)]
     paths = run_paths
     own_path = next((path for path in paths if acquire_lock(path) is not None), None)

@@ -107,7 +107,7 @@ class ProcessMain:
             metadata = _open_metadata(self._launch.connection, self._spec)
         except MetadataAccessError as error:
             return Outcome(ExitCode.INVALID_INPUT, str(error))
-        node = Coordinator(process.context, metadata, self._launch.logged_saved_step)
+        node = Coordinator(process.context, metadata, self._launch.request)
         print_once = functools.cache(print_error)
 
         def get_outcome() -> Outcome | None:

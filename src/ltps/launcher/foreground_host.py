@@ -1,5 +1,6 @@
 """The launcher subprocess of a ForegroundJob, which passes its arguments on stdin."""
 
+import os
 import pickle
 import sys
 
@@ -13,7 +14,14 @@ def main() -> None:
     from ltps.launcher.startup import HostOptions, exit_on_errors, launch_host
 
     record = pickle.loads(record_data)
-    options = HostOptions(output_directory, 0, 1, record.coordinator_addresses[0])
+    options = HostOptions(
+        output_directory,
+        worker_count=0,
+        server_count=1,
+        coordinator_address=record.coordinator_addresses[0],
+        is_resume_forced=os.environ.get("LTPS_RESUME") == "1",
+        should_restart=os.environ.get("LTPS_RESTART") == "1",
+    )
     with exit_on_errors():
         sys.exit(launch_host(record, options))
 

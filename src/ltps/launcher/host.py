@@ -15,6 +15,7 @@ from ltps.config.schema import parse_stop_time
 from ltps.control.session import EXPORTING_EXIT_CODES
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.launcher.best_checkpoint import BestDirectory
+from ltps.launcher.collected_checkpoint import CollectedCheckpoint, record_late_failure
 from ltps.launcher.connection import run_in_background
 from ltps.launcher.directories import MODEL_FILE_NAME
 from ltps.launcher.entry_points import ProcessMain
@@ -55,7 +56,8 @@ class HostLauncher:
         """This host leaves the running job once a later step is saved."""
         self._evaluated_step: int | None = None
         self._script_failure: Outcome | None = None
-        self._has_ended = False
+        self._has_ended = self._has_exported = False
+        self._collected = CollectedCheckpoint(launch.output_directory)
         self._tracebacks = TracebackPrinter()
 
     def run(self) -> Outcome:
@@ -100,7 +102,7 @@ class HostLauncher:
         self._loop = launch.connection.open_loop()
         context = launch.connection.create_context(self._loop, launch.host_directory.host_id)
         self._logs = LogService(launch, self._loop)
-        self._client = LauncherNode(context, launch, self._logs)
+        self._client = LauncherNode(context, launch, self._logs, self._collected)
         self._best = BestDirectory(launch, self._loop, self._client, self._evaluation_directory)
         self._check_loop = stack.enter_context(run_in_background(self._loop, self._client))
         stack.callback(self._logs.close)
@@ -249,25 +251,11 @@ class HostLauncher:
         self._logs.drain_logs()
         self._wait_until(lambda: self._logs.is_drained, LOG_DRAIN_TIMEOUT_S)
         self._stop_processes("evaluation", timeout_s=math.inf)
-        failure = failure or self._reject_foreign_model(outcome) or self._complete_best(outcome)
-        return failure or (outcome if outcome.exit_code else self._script_failure or outcome)
-
-    def _reject_foreign_model(self, outcome: Outcome) -> Outcome | None:
-        """Fail if another host's stores held a finished run that the output directory lacks."""
-        launch = self._launch
-        has_history = launch.logged_saved_step is not None or launch.faults.time_origin is not None
-        if (
-            outcome.exit_code
-            or has_history
-            or not (launch.is_collector and self._client.saved_step)
-        ):
-            return None
-        (launch.output_directory / MODEL_FILE_NAME).unlink(missing_ok=True)
-        return Outcome(
-            ExitCode.INVALID_INPUT,
-            "nothing was trained: the servers' stores hold another run, which finished at step "
-            f"{self._client.saved_step}; use a new --output-directory on every host",
-        )
+        failure = failure or self._complete_best(outcome)
+        failure = failure or (None if outcome.exit_code else self._script_failure)
+        if failure and self._has_exported:
+            record_late_failure(self._launch.store_root, failure)
+        return failure or outcome
 
     def _complete_best(self, outcome: Outcome) -> Outcome | None:
         """Return a failure that replaces `outcome`."""
@@ -306,31 +294,33 @@ class HostLauncher:
         has_model = self._has_coordinator and outcome.exit_code in EXPORTING_EXIT_CODES
         try:
             has_checkpoint = self._client.job_outcome and self._client.saved_step is not None
-            if self._launch.is_collector and (has_model or has_checkpoint):
+            # A refused launch collects nothing, since the stores may hold another run.
+            is_refused = outcome.exit_code == ExitCode.INVALID_INPUT
+            is_collected = is_refused or self._collected.step == self._client.saved_step
+            if self._launch.is_collector and (has_model or (has_checkpoint and not is_collected)):
                 self._download_checkpoint()
                 self._best.download_checkpoint(self._wait_until)
             if has_model:
                 self._export_model()
+                self._has_exported = True
         except (CheckpointError, OSError) as error:
             reason = f"cannot collect the final model: {error}"
             if has_model and not (isinstance(error, NoCheckpointError) and outcome.exit_code):
                 return Outcome(ExitCode.FAILED, reason)
             print_error(f"warning: {reason}")
         finally:
-            self._loop.call_soon(lambda _: self._client.release())
+            self._loop.call_soon(lambda _: self._client.release(self._has_exported))
         return None
 
     def _download_checkpoint(self) -> None:
         """Replace the checkpoint that an earlier launch collected, once the new one is complete."""
-        directory = self._launch.store_root
-        partial_directory = directory.with_suffix(".partial")
+        partial_directory = self._launch.store_root.with_suffix(".partial")
         shutil.rmtree(partial_directory, ignore_errors=True)
         try:
             download = start_download(self._loop, self._client, partial_directory)
             self._wait_until(download.done)
             download.result()
-            shutil.rmtree(directory, ignore_errors=True)
-            partial_directory.rename(directory)
+            self._collected.replace_store(partial_directory, self._client.located_record)
         finally:
             shutil.rmtree(partial_directory, ignore_errors=True)
 

@@ -6,10 +6,12 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import get_args
 
+from ltps.coordinator.run_request import RunRequest
 from ltps.launcher.connection import Connection
 from ltps.launcher.directories import COLLECTED_STORE_NAME, HostDirectory
 from ltps.launcher.fault_state import FaultState
 from ltps.launcher.process_messages import ProcessRole, ProcessSpec, ReportChannel
+from ltps.launcher.restart import EarlierFiles
 from ltps.launcher.sources import SourceSnapshot
 from ltps.link.interfaces import Address
 from ltps.link.transport.host_network import create_listener
@@ -31,8 +33,8 @@ class Launch:
     """True for `ltps run`: all stores and logs are local, and the launcher assigns indices."""
     faults: FaultState
     sources: SourceSnapshot
-    logged_saved_step: int | None = None
-    """The newest saved step in the logs that earlier launches left in `output_directory`."""
+    request: RunRequest
+    earlier_files: EarlierFiles
     reports: ReportChannel = field(default_factory=ReportChannel)
     relay_listeners: dict[str, socket.socket] = field(default_factory=dict)
     """By site: the socket of the relay that the host's workers of that site share."""

@@ -1,10 +1,13 @@
 """The launcher's network endpoint: a coordinator client that also ships and collects logs."""
 
+import functools
 import math
 import threading
 import time
 
+from ltps.control.messages import RestartExpected, RunAnnounced
 from ltps.coordinator.launcher_session import CoordinatorClient
+from ltps.launcher.collected_checkpoint import CollectedCheckpoint
 from ltps.launcher.launch import Launch
 from ltps.launcher.log_service import LogService
 from ltps.launcher.log_shipping import LogAcknowledgment, LogBatch
@@ -16,8 +19,14 @@ RESOLUTION_INTERVAL_S = 1.0
 
 
 class LauncherNode(CoordinatorClient):
-    def __init__(self, context: NodeContext, launch: Launch, logs: LogService) -> None:
-        super().__init__(context, launch.is_collector)
+    def __init__(
+        self, context: NodeContext, launch: Launch, logs: LogService, collected: CollectedCheckpoint
+    ) -> None:
+        super().__init__(context, is_collector=launch.coordinator_address is not None)
+        self._collected = collected
+        self._followed_step: int | None = None
+        if launch.request.restart_id:
+            self._send_persistent(RestartExpected())
         self._launch = launch
         self._logs = logs
         self._notice_time = time.monotonic() + NOTICE_DELAY_S
@@ -40,6 +49,13 @@ class LauncherNode(CoordinatorClient):
         else:
             super().handle_message(source, message, now)
 
+    def _handle_leader_message(self, message: Message) -> None:
+        if isinstance(message, RunAnnounced):
+            follow_run = self._launch.earlier_files.follow_run
+            self._logs.submit_task(functools.partial(follow_run, message.restart_id))
+        else:
+            super()._handle_leader_message(message)
+
     def _resolve_coordinators(self) -> None:
         self._launch.connection.resolve_coordinators()
         self._resolution_time = time.monotonic() + RESOLUTION_INTERVAL_S
@@ -48,6 +64,9 @@ class LauncherNode(CoordinatorClient):
         launch, timer = self._launch, super().poll(now)
         collectors = [] if launch.is_whole_cluster else self.collectors
         self._logs.update_session([peer.peer_id for peer in collectors], bool(self.job_outcome))
+        if (step := self.saved_step) != self._followed_step and step and launch.coordinator_address:
+            self._followed_step = step
+            self._logs.submit_task(functools.partial(self._collected.follow_saved_step, step))
         if launch.is_whole_cluster:
             return timer
         if self.identity is None and now >= self._notice_time:

@@ -54,6 +54,10 @@ class LogService:
         if name and (lines or was_stopped):
             self._tasks.put(lambda: complete_log(directory, lines, self._max_bytes, was_stopped))
 
+    def submit_task(self, task: Callable[[], None]) -> None:
+        """Run other file operations of the launcher, in order with the shipping."""
+        self._tasks.put(task)
+
     def drain_logs(self) -> None:
         """Ship the remaining lines; all of this host's nodes have exited."""
         self._tasks.put(lambda: setattr(self, "_is_draining", True))
@@ -99,7 +103,7 @@ class LogService:
                 shipper = LogShipper(launch.log_directory, launch.faults, send_batch, now)
                 self._shippers[peer_id] = shipper
         for shipper in self._shippers.values():
-            shipper.poll(now, self._is_draining)
+            shipper.poll(now, self._is_draining, launch.earlier_files.withheld_logs)
         self.is_drained = self._is_draining and not (
             any(shipper.is_active(now) for shipper in self._shippers.values())
             or (self._has_job_ended and self._collector.is_active(now))

@@ -8,7 +8,7 @@ either side may restart. The same messages distribute the fault rules and their 
 import contextlib
 import math
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from pathlib import Path
 
 from ltps.launcher.fault_state import FaultState, RuleRevision
@@ -117,11 +117,12 @@ class LogShipper:
                 reader = SegmentReader(get_log_root(self._directory) / name, last_sequence)
             self._readers[name] = reader
 
-    def poll(self, now: float, is_finishing: bool) -> float:
+    def poll(self, now: float, is_finishing: bool, withheld: Collection[str] = ()) -> float:
         """Send the next batch if it is due. `is_finishing` means that no log grows any more."""
         if now < self._timer:
             return self._timer
-        logs = {name: b"" for name in list_logs(self._directory) if name not in self._readers}
+        names = [name for name in list_logs(self._directory) if name not in withheld]
+        logs = {name: b"" for name in names if name not in self._readers}
         has_new_logs = bool(logs)
         size = 0
         for name, reader in self._readers.items():

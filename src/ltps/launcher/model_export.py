@@ -7,12 +7,12 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from pathlib import Path
 
+from ltps.checkpoint.discovery import is_best_reference
 from ltps.checkpoint.export import (
     NoCheckpointError,
     SavedCheckpoint,
     export_checkpoint,
     find_newest_checkpoint,
-    is_best_reference,
 )
 from ltps.checkpoint.file_system import LocalFileSystem
 from ltps.checkpoint.format import CheckpointError, Manifest

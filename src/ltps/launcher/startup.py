@@ -7,20 +7,20 @@ from importlib.util import find_spec
 from pathlib import Path
 from typing import NamedTuple
 
-from ltps.analysis.summary_file import load_summary
+from ltps.checkpoint.discovery import find_stores
 from ltps.checkpoint.format import CheckpointError
 from ltps.config.loading import ConfigError
 from ltps.coordinator.errors import format_names
-from ltps.exchange.assignment import ExitCode
-from ltps.launcher import addresses, directories
+from ltps.coordinator.run_request import RunRequest
+from ltps.exchange.assignment import ExitCode, Outcome
+from ltps.launcher import addresses, directories, restart
 from ltps.launcher.fault_state import FaultState, write_active_faults
 from ltps.launcher.launch_record import LOCAL_SECRET_NAME, LaunchRecord, write_launch_record
 from ltps.launcher.output import print_error, print_if_slow, print_result
-from ltps.launcher.run_inputs import RunInputs
+from ltps.launcher.run_inputs import check_warm_start_exists, complete_run_request
 from ltps.launcher.sources import SourceSnapshot
 from ltps.link.interfaces import Address
 from ltps.link.transport.faults_file import FaultFile
-from ltps.logs.event_log import list_logs
 
 AUXILIARY_PORT_COUNT = 5
 """The launcher, the coordinator, the relay, the evaluation and `ltps export`."""
@@ -34,6 +34,7 @@ class HostOptions(NamedTuple):
     data_directory: Path | None = None
     faults: FaultFile | None = None
     is_resume_forced: bool = False
+    should_restart: bool = False
 
 
 @contextlib.contextmanager
@@ -59,23 +60,26 @@ def launch_host(record: LaunchRecord, options: HostOptions) -> int:
     output_directory = options.output_directory.absolute()
     data_directory = (options.data_directory or output_directory).absolute()
     sources = SourceSnapshot(record.config.job.script)
-    inputs = saved_step = None
+    if options.should_restart and options.is_resume_forced:
+        raise ConfigError("--restart and --resume exclude each other")
+    restart_id = restart.choose_restart_id() if options.should_restart else None
+    request = RunRequest(is_resume_forced=options.is_resume_forced, restart_id=restart_id)
     if coordinator_address:
         directories.lock_output_directory(output_directory)
-        if list_logs(output_directory):
-            saved_step = load_summary(output_directory).saved_step
-        digests = sources.compute_digests()
-        inputs = RunInputs(
-            output_directory, record.config, digests, saved_step, options.is_resume_forced
-        )
+        restart.prepare_output_directory(output_directory, restart_id, options.is_resume_forced)
+        request = complete_run_request(request, output_directory, record.config, sources)
+        if is_whole_cluster and not find_stores([output_directory]):
+            check_warm_start_exists(record.config)
         write_active_faults(output_directory, options.faults)
         write_launch_record(output_directory, record)
+    is_new_run = coordinator_address and request.logged_saved_step is None
     host_directory = directories.claim_host_directory(
         data_directory,
         output_directory,
         record.site,
         has_servers=server_count > 0,
         adoption_delay_s=0 if is_whole_cluster else directories.ADOPTION_DELAY_S,
+        may_adopt_legacy=options.is_resume_forced or not is_new_run,
     )
     if foreign_paths := host_directory.foreign_paths:
         print_error(
@@ -102,18 +106,27 @@ def launch_host(record: LaunchRecord, options: HostOptions) -> int:
         is_whole_cluster,
         FaultState(options.faults),
         sources,
-        logged_saved_step=saved_step,
+        request,
+        restart.EarlierFiles(host_directory.path, coordinator_address and output_directory),
     )
-    outcome = HostLauncher(launch).run()
-    if inputs:
+    try:
+        outcome = HostLauncher(launch).run()
+    except restart.DiscardedRunError as error:
+        print_error(f"{output_directory} holds a run that --restart has discarded; clearing it")
+        restart.relaunch_cleared(output_directory, error.restart_id)
+    if coordinator_address:
         (output_directory / LOCAL_SECRET_NAME).unlink(missing_ok=True)
-        outcome = inputs.check_outcome(outcome, has_trained=launch.faults.time_origin is not None)
+    _print_outcome(outcome, options, output_directory)
+    return int(outcome.exit_code)
+
+
+def _print_outcome(outcome: Outcome, options: HostOptions, output_directory: Path) -> None:
     if outcome.exit_code in (ExitCode.STOP_TIME, ExitCode.TERMINATED):
-        print_error(f"stopped: {outcome.reason}; run the same command to resume")
+        condition = " without --restart" if options.should_restart else ""
+        print_error(f"stopped: {outcome.reason}; run the same command{condition} to resume")
     elif outcome.exit_code:
         print_error(f"error: {outcome.reason}")
-    elif coordinator_address:
-        print_result(f"model: {output_directory / directories.MODEL_FILE_NAME}")
     else:
-        print_result("the job finished")
-    return int(outcome.exit_code)
+        print_result(f"the job {outcome.reason}")
+        if options.coordinator_address:
+            print_result(f"model: {output_directory / directories.MODEL_FILE_NAME}")

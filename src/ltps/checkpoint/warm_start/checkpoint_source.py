@@ -7,10 +7,13 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from ltps.checkpoint.export import find_newest_checkpoint
+from ltps.checkpoint.export import find_newest_local_checkpoint
+from ltps.checkpoint.format import ParentRun
 from ltps.checkpoint.mapped_checkpoint import ColumnReaders, KeyedRows, MappedCheckpoint
 from ltps.checkpoint.parts import decode_buffers
+from ltps.checkpoint.score import SCORE_FILE_NAME
 from ltps.checkpoint.warm_start.plan import WarmStartPlan, check_shape, format_keys
+from ltps.exchange.assignment import ExitCode
 from ltps.tensors.keyed_store import LAST_STEPS, MIN_STEP
 from ltps.tensors.layout import Ids, Layout
 from ltps.tensors.model import ParameterSpec
@@ -25,29 +28,63 @@ from ltps.tensors.state_file import InitialStateError, take_rows
 
 _ADAM_KINDS = {"adam", "adamw"}
 """Their state is interchangeable."""
+_USABLE_EXIT_CODES = (ExitCode.FINISHED, ExitCode.STOP_TIME, ExitCode.TERMINATED)
 
 
 class CheckpointSource:
     def __init__(self, directory: Path) -> None:
-        self._checkpoint = find_newest_checkpoint([directory])
-        self._manifest = manifest = self._checkpoint.manifest
+        self._checkpoint = checkpoint = find_newest_local_checkpoint([directory])
+        self._manifest = manifest = checkpoint.manifest
         self.fingerprint = manifest.history_id
         self.version = manifest.checkpoint_id
-        stored_parts = (
-            store.list_parts().get(self.version, ()) for store in self._checkpoint.stores
-        )
-        self.defect: str | None = None
+        self.parent = ParentRun(manifest.history_id, self.version.step)
+        # A failure after the export is recorded only in the collected copy.
+        records = [checkpoint.record, *checkpoint.list_copy_records()]
+        endings = [record.run.get_ending(self.version) for record in records if record]
+        outcomes = [ending.outcome for ending in endings if ending]
+        failures = [item for item in outcomes if item.exit_code not in _USABLE_EXIT_CODES]
+        self._outcome = next(iter(failures + outcomes), None)
+        self.has_failed = bool(failures)
+        self._is_complete = manifest.is_final or (directory / SCORE_FILE_NAME).exists()
+        if self._outcome or self._is_unfinished():
+            self._is_complete = not self._is_unfinished()
+        self.defect = self._find_defect()
         """Why this host cannot serve the checkpoint, although another one may."""
-        if missing := set(manifest.parts).difference(*stored_parts):
-            self.defect = (
+
+    def _is_unfinished(self) -> bool:
+        """A best checkpoint has no record, and the stores of releases up to 0.2 have no ending."""
+        record, outcome = self._checkpoint.record, self._outcome
+        if record is None or not record.run.inputs:
+            return False
+        return outcome is None or outcome.exit_code == ExitCode.TERMINATED
+
+    def _find_defect(self) -> str | None:
+        checkpoint, outcome = self._checkpoint, self._outcome
+        if outcome and self.has_failed:
+            return (
+                f"its job failed with exit code {outcome.exit_code:d} ({outcome.reason}); finish "
+                "that job, or start from its best checkpoint or from an earlier job"
+            )
+        stored_parts = (store.list_parts().get(self.version, ()) for store in checkpoint.stores)
+        if missing := set(self._manifest.parts).difference(*stored_parts):
+            return (
                 f"the checkpoint at {self.version} lacks the parts {format_keys(missing)}; use the "
                 "output directory of a host that ran a coordinator"
             )
+        if self._is_unfinished() and self.version.step == 0:
+            return "its job has trained nothing"
+        if self._is_unfinished() and not checkpoint.has_quorum():
+            return (
+                f"this copy of an unfinished job ends at {self.version}, and other hosts may have "
+                "continued the job; use the output directory of the host that finished it, or "
+                "copy at least half of its stores into one directory"
+            )
+        return checkpoint.describe_missing_stores()
 
     def create_plan(self, layout: Layout, description: str) -> WarmStartPlan:
         """Verify all parts and match their parameters to those of `layout`, by name."""
         manifest = self._manifest
-        suffix = "" if manifest.is_final else " of an unfinished job"
+        suffix = "" if self._is_complete else " of an unfinished job"
         plan = WarmStartPlan(layout, f"{description} (step {self.version.step}{suffix})", False)
         saved_layout = Layout(manifest.model, manifest.shard_count)
         mapped = MappedCheckpoint(saved_layout, self._checkpoint.find_shard_parts())

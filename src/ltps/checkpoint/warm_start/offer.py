@@ -2,7 +2,7 @@
 
 import msgspec
 
-from ltps.checkpoint.format import CheckpointId
+from ltps.checkpoint.format import CheckpointId, ParentRun
 
 
 class WarmStartOffer(msgspec.Struct, frozen=True):
@@ -18,3 +18,6 @@ class WarmStartOffer(msgspec.Struct, frozen=True):
     """Whether `error` stops the job, whatever the other hosts have."""
     is_ready: bool = False
     """Whether the host has matched the model, and serves the patches."""
+    has_failed: bool = False
+    """Whether this host knows that the source's job failed at `version`."""
+    parent: ParentRun | None = None

@@ -38,7 +38,12 @@ class WarmStartProvider:
             return WarmStartOffer(error=f"{description}: {error}", is_fatal=is_fatal)
         defect = source.defect and f"{description}: {source.defect}"
         return WarmStartOffer(
-            True, source.fingerprint, source.version, defect, is_ready=bool(model)
+            fingerprint=source.fingerprint,
+            version=source.version,
+            error=defect,
+            is_ready=bool(model),
+            has_failed=source.has_failed,
+            parent=source.parent,
         )
 
     def release_source(self) -> None:

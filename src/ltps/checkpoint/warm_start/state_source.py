@@ -8,11 +8,12 @@ from pathlib import Path
 
 import numpy as np
 
-from ltps.checkpoint.format import CheckpointId
+from ltps.checkpoint.format import CheckpointId, ParentRun
 from ltps.checkpoint.mapped_checkpoint import ColumnReaders, KeyedRows
 from ltps.checkpoint.warm_start.plan import WarmStartPlan, check_shape, format_keys
 from ltps.tensors.layout import Ids, Layout
 from ltps.tensors.model import ParameterSpec, get_sibling_name
+from ltps.tensors.safetensors_header import read_header
 from ltps.tensors.shard_state import PARAMETERS, get_parameter_rows
 from ltps.tensors.state_file import (
     FLOAT_DTYPES,
@@ -25,13 +26,24 @@ _MAX_BUFFER_BYTES = 64 << 20
 """Twice a worker's limit, because the file's dtypes may be wider than the model's."""
 
 
+def _read_exporting_run(path: Path) -> ParentRun | None:
+    if path.is_dir() or path.suffix == ".json":
+        return None
+    with path.open("rb") as file:
+        metadata = read_header(file.read).metadata
+    run_id, step = metadata.get("run_id"), metadata.get("step", "")
+    return ParentRun(run_id, int(step)) if run_id and step.isdecimal() else None
+
+
 class StateSource:
     version = CheckpointId(0, 0)
     defect: str | None = None
+    has_failed = False
 
     def __init__(self, path: Path) -> None:
         self._tensors = map_state_dict(path)
         self.fingerprint = compute_fingerprint(self._tensors)
+        self.parent = _read_exporting_run(path)
 
     def create_plan(self, layout: Layout, description: str) -> WarmStartPlan:
         plan = WarmStartPlan(layout, description, is_strict=True)

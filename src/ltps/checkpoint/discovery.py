@@ -1,0 +1,68 @@
+"""Finds the stores of a run below a directory. Importing it loads no kernel."""
+
+import os
+from collections.abc import Iterable
+from pathlib import Path
+
+from ltps.checkpoint.file_system import LocalFileSystem
+from ltps.checkpoint.format import CheckpointError
+from ltps.checkpoint.records import GenerationRecord
+from ltps.checkpoint.score import BEST_DIRECTORY_NAME, SCORE_FILE_NAME
+from ltps.checkpoint.store import CHECKPOINTS_DIRECTORY, GRANT_FILE, StoreReader
+
+BEST_DIRECTORY_PREFIX = "best-step-"
+"""Of temporary copies of the best checkpoint, and of those of releases up to 0.2."""
+OUTDATED_STORE_NAME = "outdated-checkpoint"
+"""Of a collected checkpoint after its run has saved a newer one."""
+_OMITTED_PREFIXES = (BEST_DIRECTORY_PREFIX, OUTDATED_STORE_NAME)
+
+
+def find_stores(directories: Iterable[Path]) -> list[StoreReader]:
+    """Return the stores in and below `directories`."""
+    store_directories = set()
+    for directory in directories:
+        for parent, children, _ in os.walk(directory):
+            children[:] = [
+                name
+                for name in children
+                if not (
+                    name.startswith(_OMITTED_PREFIXES) or _is_best_directory(Path(parent, name))
+                )
+            ]
+            if CHECKPOINTS_DIRECTORY in children and (
+                Path(parent, GRANT_FILE).exists()
+                or any(Path(parent, CHECKPOINTS_DIRECTORY).glob("generation-*-step-*"))
+            ):
+                store_directories.add(Path(parent).resolve())
+                children.remove(CHECKPOINTS_DIRECTORY)
+    return [StoreReader(LocalFileSystem(), path) for path in sorted(store_directories)]
+
+
+def _is_best_directory(path: Path) -> bool:
+    return path.name == BEST_DIRECTORY_NAME and (path / SCORE_FILE_NAME).exists()
+
+
+def is_best_reference(directory: Path) -> bool:
+    """Return whether `directory` only names the best checkpoint in the stores of its parent."""
+    return _is_best_directory(directory.resolve()) and not any(
+        store.list_manifests() for store in find_stores([directory])
+    )
+
+
+def select_run(stores: list[StoreReader]) -> tuple[list[StoreReader], GenerationRecord | None]:
+    """Omit the stores of discarded runs. Return the others, and their run's newest record."""
+    records = [record for store in stores if (record := store.read_record())]
+    discarded_ids = {key for record in records for key in record.run.discarded_history_ids}
+    history_directories: dict[str, Path] = {}
+    selected = []
+    for store in stores:
+        history_ids = {manifest.history_id for manifest in store.list_manifests()}
+        if discarded_ids.isdisjoint(history_ids):
+            selected.append(store)
+            history_directories |= dict.fromkeys(history_ids, store.directory)
+    if len(history_directories) > 1:
+        first, second, *_ = history_directories.values()
+        raise CheckpointError(f"{first} and {second} hold checkpoints of different training runs")
+    records = [record for record in records if record.history_id not in discarded_ids]
+    records = [record for record in records if record.history_id in history_directories] or records
+    return selected, max(records, key=GenerationRecord.get_order, default=None)

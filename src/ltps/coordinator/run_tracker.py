@@ -1,0 +1,204 @@
+"""Decides whether a launch continues, discards or refuses the run that the stores hold.
+
+The decision uses the replicated RunRecord, so it does not depend on any one host's directory.
+journal/run-identity.md has the alternatives.
+"""
+
+from typing import Any
+
+import msgspec
+
+from ltps.checkpoint.format import CheckpointId
+from ltps.checkpoint.records import RunEnding, RunRecord, StopRequest
+from ltps.control import messages
+from ltps.control.script_messages import FinishRequested
+from ltps.control.session import EXPORTING_EXIT_CODES
+from ltps.coordinator.catalog import Catalog
+from ltps.coordinator.errors import JobError, format_names
+from ltps.coordinator.member import Member
+from ltps.coordinator.membership import Membership
+from ltps.coordinator.run_request import DATA_KEYS, RunRequest
+from ltps.exchange.assignment import ExitCode, Outcome
+from ltps.logs.control_events import JobEnded
+
+_INTERRUPTED_EXIT_CODES = (ExitCode.TERMINATED, ExitCode.STALLED)
+_NO_DATA = "no worker had a batch"
+_CHOICES = (
+    "pass --resume to continue that run, pass --restart to discard it, or use a new "
+    "--output-directory on every host"
+)
+
+
+class RunTracker:
+    def __init__(
+        self, request: RunRequest, membership: Membership, catalog: Catalog, has_own_metadata: bool
+    ) -> None:
+        """`has_own_metadata` is set if the metadata store is part of the output directory."""
+        self.restarting_hosts: set[str] = set()
+        """Those whose launchers have `--restart`."""
+        self._request = request
+        self._membership = membership
+        self._catalog = catalog
+        self._is_known = request.logged_saved_step is not None or (
+            has_own_metadata and catalog.saved is not None
+        )
+        """Whether the output directory has a trace of a saved checkpoint."""
+        self._is_accepted = False
+        self._earlier_ending: RunEnding | None = None
+        """That of the checkpoint which this launch found, unless it has `--resume`."""
+        self._announced: set[Member] = set()
+        catalog.is_restart_pending = request.restart_id is not None
+
+    def accept_launch(self, servers: list[Member]) -> None:
+        """Check the quorum and prepare a grant. Raises JobError if this launch must not train."""
+        if self._membership.has_job_started or self._catalog.has_committed:
+            self._catalog.check_quorum(servers)
+            return
+        catalog, inputs = self._catalog, self._collect_inputs()
+        self._apply_restart(servers)
+        catalog.check_quorum(servers)
+        if (manifest := catalog.manifest) is None:
+            catalog.update_run(inputs=inputs, parent=None, stop_request=None, ending=None)
+        else:
+            run = self._read_earlier_run(manifest.checkpoint_id)
+            changed_keys = _list_changed_keys(run.inputs, inputs)
+            if not self._request.is_resume_forced:
+                self._earlier_ending = run.get_ending(manifest.checkpoint_id)
+                self._check_earlier_run(run, manifest.checkpoint_id.step, changed_keys)
+            stop = run.stop_request
+            if self._request.is_resume_forced or (stop and stop.step > manifest.checkpoint_id.step):
+                stop = None
+            inputs = inputs | run.inputs | {key: inputs[key] for key in changed_keys}
+            catalog.update_run(inputs=inputs, stop_request=stop, ending=run.ending)
+            if stop:  # Only the export is missing.
+                self._is_accepted = True
+                outcome = self.create_finished_outcome(manifest.checkpoint_id.step)
+                raise JobError(outcome.exit_code, outcome.reason)
+        request = self._request
+        catalog.update_run(output_directory=request.output_directory, step_count=request.step_count)
+        self._is_accepted = True
+
+    def follow_job(self, request: FinishRequested | None, step: int | None) -> None:
+        """Record a call of `stop_job`, and tell the launchers which run is training."""
+        catalog = self._catalog
+        if self._membership.has_job_started and catalog.record and not self._is_accepted:
+            self._join_running_job()
+        if request and self._is_accepted and catalog.run.stop_request is None:
+            # An evaluation script's request has no step.
+            catalog.update_run(stop_request=StopRequest(request.step or step or 0, request.reason))
+        if self._is_accepted and catalog.has_committed:
+            for member in self._membership.get_members("launcher"):
+                if member not in self._announced:
+                    self._announced.add(member)
+                    announcement = messages.RunAnnounced(catalog.run.restart_id)
+                    self._membership.send_message(member, announcement)
+
+    def create_finished_outcome(self, step: int) -> Outcome:
+        """It is a failure if the checkpoint at `step` is untrained or was delivered before."""
+        ending, stop = self._earlier_ending, self._catalog.run.stop_request
+        if step == 0:
+            return Outcome(
+                ExitCode.FAILED, f"nothing was trained: {stop.reason if stop else _NO_DATA}"
+            )
+        if ending and _is_delivered(ending) and ending.checkpoint_id.step == step:
+            reason = f"nothing was trained: an earlier launch {ending.outcome.reason}; {_CHOICES}"
+            return Outcome(ExitCode.INVALID_INPUT, reason)
+        suffix = f": {stop.reason}" if stop else ""
+        return Outcome(ExitCode.FINISHED, f"finished at step {step}{suffix}")
+
+    def create_end_event(self, outcome: Outcome) -> JobEnded:
+        """The logs describe the run, which a refused launch has not changed."""
+        saved, ending = self._catalog.saved, self._earlier_ending
+        if not (self._is_known or self._is_accepted or self._membership.has_job_started):
+            saved = None
+        elif ending and outcome.exit_code in (ExitCode.FINISHED, ExitCode.INVALID_INPUT):
+            saved = self._catalog.manifest
+            is_unchanged = saved and saved.checkpoint_id == ending.checkpoint_id
+            if is_unchanged and outcome.exit_code and ending.is_exported:
+                outcome = ending.outcome
+        saved_step = saved.checkpoint_id.step if saved else None
+        return JobEnded(outcome.exit_code, outcome.reason, saved_step)
+
+    def record_ending(self, outcome: Outcome, is_exported: bool) -> None:
+        manifest = self._catalog.manifest
+        if manifest is None or not (self._is_accepted or self._membership.has_job_started):
+            return
+        previous = self._catalog.run.get_ending(manifest.checkpoint_id)
+        if previous and previous.outcome.exit_code in EXPORTING_EXIT_CODES:
+            # A launch that has saved nothing does not undo an earlier one's result.
+            outcome = outcome if outcome.exit_code == ExitCode.FINISHED else previous.outcome
+            is_exported |= previous.is_exported
+        self._catalog.update_run(ending=RunEnding(outcome, manifest.checkpoint_id, is_exported))
+
+    def _apply_restart(self, servers: list[Member]) -> None:
+        catalog, restart_id = self._catalog, self._request.restart_id
+        if restart_id is None and self.restarting_hosts:
+            raise JobError(
+                ExitCode.INVALID_INPUT,
+                f"--restart is set on host {format_names(sorted(self.restarting_hosts))}, but not "
+                "on the coordinator's: pass it there too, or on no host",
+            )
+        if restart_id is not None and catalog.run.restart_id != restart_id:
+            catalog.discard_runs(servers, restart_id)
+        catalog.is_restart_pending = False
+        catalog.merge_reports(servers)
+
+    def _join_running_job(self) -> None:
+        """A coordinator's host may rejoin with the command line that restarted the run."""
+        self._catalog.is_restart_pending = False
+        run = self._catalog.run
+        if self._request.restart_id not in (None, run.restart_id) and (
+            run.restart_id is None or _list_changed_keys(run.inputs, self._request.inputs)
+        ):
+            raise JobError(
+                ExitCode.INVALID_INPUT,
+                "--restart found the earlier job still running on other hosts, and has stopped "
+                "it: start all hosts again",
+            )
+        self._is_accepted = True
+
+    def _collect_inputs(self) -> dict[str, Any]:
+        """The coordinator's host need not have the script."""
+        inputs = dict(self._request.inputs)
+        for member in self._membership.get_members("worker"):
+            inputs |= member.registration.source_digests
+        return inputs
+
+    def _read_earlier_run(self, checkpoint_id: CheckpointId) -> RunRecord:
+        record, run = self._catalog.record, self._request.local_run
+        if record and record.run.inputs:
+            return record.run
+        ending = run.ending
+        if ending and ending.checkpoint_id.step == checkpoint_id.step:  # Logs name only the step.
+            ending = msgspec.structs.replace(ending, checkpoint_id=checkpoint_id)
+        return msgspec.structs.replace(run, ending=ending)
+
+    def _check_earlier_run(self, run: RunRecord, step: int, changed_keys: list[str]) -> None:
+        ending = self._earlier_ending
+        exit_code = ending.outcome.exit_code if ending else None
+        if exit_code == ExitCode.FAILED:  # The script may be corrected after an exception.
+            changed_keys = [key for key in changed_keys if key in DATA_KEYS]
+        # A crash or a preemption may have cost the output directory. A result cannot have.
+        was_interrupted = run.inputs and exit_code in (None, *_INTERRUPTED_EXIT_CODES)
+        request = self._request
+        is_moved_extension = (
+            run.step_count == step < (request.step_count or 0)
+            and run.output_directory != request.output_directory
+        )
+        if changed_keys:
+            problem = f"{format_names(changed_keys)} changed since step {step} was saved"
+        elif not (self._is_known or was_interrupted or is_moved_extension):
+            problem = f"the servers' stores hold step {step} of a run that the output directory of "
+            problem += "the coordinator has no trace of"
+        else:
+            return
+        raise JobError(ExitCode.INVALID_INPUT, f"{problem}; {_CHOICES}")
+
+
+def _is_delivered(ending: RunEnding) -> bool:
+    return ending.is_exported and ending.outcome.exit_code == ExitCode.FINISHED
+
+
+def _list_changed_keys(recorded: dict[str, Any], inputs: dict[str, Any]) -> list[str]:
+    """A resume may omit the warm start, which it does not read."""
+    return [key for key, value in inputs.items() if value not in (None, recorded.get(key, value))]

@@ -1,0 +1,63 @@
+"""The last checkpoint in a coordinator's output directory, and the run's record beside it."""
+
+import contextlib
+import shutil
+import threading
+from pathlib import Path
+
+import msgspec
+
+from ltps.checkpoint.discovery import OUTDATED_STORE_NAME
+from ltps.checkpoint.export import find_newest_local_checkpoint
+from ltps.checkpoint.file_system import LocalFileSystem
+from ltps.checkpoint.format import CheckpointError
+from ltps.checkpoint.records import GenerationRecord, RunEnding
+from ltps.checkpoint.store import CheckpointStore, StoreReader
+from ltps.exchange.assignment import Outcome
+from ltps.launcher.directories import COLLECTED_STORE_NAME
+
+
+class CollectedCheckpoint:
+    """A copy that passes for the newest checkpoint, and is therefore renamed once it is not."""
+
+    def __init__(self, output_directory: Path) -> None:
+        self._path = output_directory / COLLECTED_STORE_NAME
+        self._outdated_path = output_directory / OUTDATED_STORE_NAME
+        checkpoint_ids = StoreReader(LocalFileSystem(), self._path).list_checkpoints()
+        self.step = checkpoint_ids[-1].step if checkpoint_ids else None
+        self._lock = threading.Lock()
+
+    def follow_saved_step(self, saved_step: int) -> None:
+        with self._lock, contextlib.suppress(OSError):
+            if self.step is not None and saved_step > self.step:
+                shutil.rmtree(self._outdated_path, ignore_errors=True)
+                self._path.rename(self._outdated_path)
+                self.step = None
+
+    def replace_store(self, directory: Path, record: GenerationRecord | None) -> None:
+        """Move the downloaded store in `directory` into place."""
+        if record:
+            data = msgspec.json.encode(msgspec.structs.replace(record, voter_sets=[]))
+            CheckpointStore(LocalFileSystem(), directory).grant_generation(record.generation, data)
+        with self._lock:
+            self.step = None
+            shutil.rmtree(self._path, ignore_errors=True)
+            directory.rename(self._path)
+        shutil.rmtree(self._outdated_path, ignore_errors=True)
+
+
+def record_late_failure(store_root: Path, outcome: Outcome) -> None:
+    """Record a failure that followed the job's end, such as the last evaluation's.
+
+    `store_root` holds the collected checkpoint or all stores, and no server may be running.
+    """
+    with contextlib.suppress(CheckpointError, OSError):  # A warm start cannot read it either.
+        checkpoint = find_newest_local_checkpoint([store_root])
+        if record := checkpoint.record:
+            ending = RunEnding(outcome, checkpoint.manifest.checkpoint_id)
+            run = msgspec.structs.replace(record.run, ending=ending)
+            record = msgspec.structs.replace(record, revision=record.revision + 1, run=run)
+            for reader in checkpoint.stores:
+                store = CheckpointStore(LocalFileSystem(), reader.directory)
+                if store.granted_generation == record.generation:
+                    store.grant_generation(record.generation, msgspec.json.encode(record))

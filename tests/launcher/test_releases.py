@@ -1,0 +1,85 @@
+"""Output directories that `ltps node` of each release wrote. Never regenerate them.
+
+Both jobs finished at step 3 of `releases/train.py`. The second has a dynamic table (format 2).
+"""
+
+import shutil
+from pathlib import Path
+
+import numpy as np
+import pytest
+import torch
+from safetensors.numpy import load_file
+
+from ltps.exchange.assignment import ExitCode
+from ltps.launcher.model_export import export_from_directory
+from tests.launcher.releases import train
+from tests.launcher.scripts import EXACT_SETTINGS
+
+RELEASES = Path(__file__).with_name("releases")
+TABLE_KINDS = {"0.1": "fixed", "0.2": "dynamic"}
+SETTINGS = {**EXACT_SETTINGS, "cluster.worker_count": 1, "job.step_count": 3}
+
+
+def write_job(jobs, release):
+    shutil.copytree(RELEASES / release, jobs.directory / "old")
+    return jobs.write_job(
+        RELEASES / "train.py", SETTINGS | {"job.arguments": [TABLE_KINDS[release]]}
+    )
+
+
+def assert_equals_pytorch(actual, release, batches):
+    model, optimizers = train.create_model(TABLE_KINDS[release])
+    for ids in batches:
+        train.compute_loss(model, torch.tensor(ids)).backward()
+        for optimizer in optimizers:
+            optimizer.step()
+            optimizer.zero_grad()
+    assert actual.keys() == model.state_dict().keys()
+    for name, expected in model.state_dict().items():
+        np.testing.assert_allclose(actual[name], expected, rtol=1e-5, atol=1e-6, err_msg=name)
+
+
+@pytest.mark.parametrize("release", TABLE_KINDS)
+@pytest.mark.parametrize("subdirectory", ["", "hosts", "collected-checkpoint"])
+def test_export_equals_that_of_the_release(tmp_path, release, subdirectory):
+    assert export_from_directory(RELEASES / release / subdirectory, tmp_path / "model") == 3
+    expected = load_file(RELEASES / release / "model.safetensors")
+    np.testing.assert_equal(load_file(tmp_path / "model"), expected)
+
+
+@pytest.mark.parametrize("release", TABLE_KINDS)
+def test_run_starts_another_job_and_resumes(jobs, release):
+    job_file = write_job(jobs, release)
+    job = jobs.run_job(job_file, overrides={"job.initial_checkpoint": jobs.directory / "old"})
+    assert "unfinished" not in job.read_output()
+    assert_equals_pytorch(job.load_model(), release, 2 * train.IDS[:3])
+
+    def run_old(expected_exit_code, overrides):
+        options = {"worker_count": 1, "server_count": 2, "run_coordinator": True}
+        job = jobs.start_node(job_file, "old", overrides=overrides, **options)
+        job.wait_for_exit(expected_exit_code)
+        return job
+
+    job = run_old(ExitCode.INVALID_INPUT, {"job.step_count": 6, "job.seed": 1})
+    assert "job.seed changed since step 3" in job.read_output()
+    job = run_old(0, {"job.step_count": 6})
+    assert job.read_events("generation_started")[-1]["first_step"] == 3
+    assert_equals_pytorch(job.load_model(), release, train.IDS)
+
+
+def test_new_run_leaves_the_stores_of_release_0_1_in_its_data_directory(jobs):
+    job_file, data_directory = write_job(jobs, "0.1"), jobs.directory / "data"
+    shutil.copytree(RELEASES / "0.1" / "hosts", data_directory / "hosts")
+    job = jobs.start_node(
+        job_file,
+        "new",
+        *("--data-directory", data_directory),
+        worker_count=1,
+        server_count=2,
+        run_coordinator=True,
+        overrides={"job.step_count": 4},
+    )
+    job.wait_for_exit()
+    assert [event["first_step"] for event in job.read_events("generation_started")] == [0]
+    assert len(list(data_directory.glob("hosts/*/server-*/checkpoints/*-step-3"))) >= 2
