@@ -3,26 +3,81 @@
 A second night exported the first night's model with exit code 0, in two ways: with the same output
 directory, and with a new one but the same `--data-directory`.
 
-| Option for changed inputs in the same output directory | Result |
-|---|---|
-| Start again at step 0 | Rejected: raising an epoch count or changing a batch size through `job.arguments` would discard a night |
-| Always refuse | Rejected for the same resumes, and for a corrected script |
-| Fail if nothing is left to train; refuse at once if the change would be ignored (another initial state) or the model was delivered at `job.stop_time` | Chosen |
+## Where the facts are
 
-Changed data files cannot be detected. Comparing the modification times of paths
-in the arguments was considered, but scripts also name their output paths there. Failing every launch
-that trains nothing would fail a scheduler's restart between the last checkpoint and the export. So each
-saved step yields exit code 0 once: a further launch that trains nothing fails.
+The first fix kept the inputs and the outcome in `inputs.json` on the coordinator's host. It failed as
+soon as that directory and the stores disagreed. After the directory was deleted, a rerun with corrected
+arguments continued the bad weights from the other hosts, with exit code 0 and no warning. A second check,
+"nothing was trained and there are no logs", caught only runs that had finished.
 
-| Option for a shared data directory | Result |
+| Option | Result |
 |---|---|
-| A run id that the coordinator distributes | Not built: it is lost with the coordinator's disk, which must cost nothing, and servers would wait for it before opening their stores |
+| More checks on the coordinator's host | Rejected: each covers one way to lose or copy that directory |
+| In the manifest | Rejected for the outcome and the best checkpoint, which change without a new checkpoint. The parent is there, so that every copy names it |
+| A separate replicated register | Not built: it needs its own ordering, commit rule and recovery |
+| `RunRecord` inside the generation record | Chosen. A change is a new revision, as a change of the voters is, so it reuses the replication, the metadata copy and the ordering |
+
+An ending names its checkpoint, so no launch has to clear it, and a refused launch writes nothing.
+The coordinator announces an outcome without waiting for its commit. If that write is lost, the run
+looks interrupted, and the next launch only exports. `stop_job` is recorded when it is called, with its
+step: recording it at the end would let a crash after the last checkpoint train on. The manifest's
+`is_final` cannot stand in for it, because a checkpoint for a validation may already exist at that step.
+That is why finished jobs were called unfinished.
+
+A failure after the job's end, such as the last evaluation's, is known only after the servers have exited.
+The launcher writes it into the stores that a warm start reads.
+
+## What a launch may change
+
+| Option for changed inputs | Result |
+|---|---|
+| Start again at step 0 | Rejected: raising an epoch count through `job.arguments` would discard a night |
+| Resume with a warning | The first release's choice. Nobody reads a scheduler's output, and the run is then a mixture of two |
+| Refuse, and name `--resume` and `--restart` | Chosen. The exception is a script that is corrected after it raised an exception |
+
+Changed data files cannot be detected. Comparing the modification times of paths in the arguments was
+considered, but scripts also name their output paths there. Two rules cover most cases. Each checkpoint
+yields exit code 0 once. And a run that ended by itself is refused if the coordinator's output directory
+has no trace of it, since someone has deleted that directory. An interrupted run is resumed even then,
+because a crash or a preemption may cost that disk.
+
+## `--restart`
+
+| Option | Result |
+|---|---|
+| Each launcher deletes its own stores | Rejected: two hosts that rejoin a running job with the same command line would delete both replicas, and a host that was down keeps the old run |
+| A new generation whose base is the initial values | Rejected: it needs a quorum of the old run, which is missing after exit code 6, and cannot resolve stores of two runs |
+| A counter of restarts, of which the highest wins | Rejected: one host with a wrong directory could erase a good run |
+| A new run that lists the discarded runs' ids | Chosen. A store erases itself when it learns that its run is listed, however late |
+
+A scheduler that requeues the command line would discard the run at every preemption. Resuming whenever
+the interrupted run itself began with `--restart` was rejected: after Ctrl-C and corrected data, the
+second `--restart` would silently do nothing. So a restart has an id, which is random unless a Slurm
+batch job or `LTPS_RESTART_ID` supplies it, and each id discards once.
+
+The logs must go too, or `ltps verify` sees a resume below a saved step. A host therefore ships the logs
+of earlier launches only after the coordinator has announced the run. The coordinator's launcher clears
+its directory before it starts, because the monitor reads it at once. A standby that learns of a restart
+later executes itself again.
+
+## Outdated copies
+
+One store that left a job early looks complete: it has no trace of later checkpoints. The record's voters
+show how many stores exist, so an export or a warm start needs half of them, or a copy that a launcher
+collected. A collected copy is renamed as soon as its host sees a newer checkpoint. Deleting it was
+rejected, since it is the last resort after the loss of all data directories.
+
+## Shared data directories
+
+| Option | Result |
+|---|---|
+| A run id that the coordinator distributes | Not built: servers would wait for it before opening their stores |
 | The output directory's path inside each host directory | Breaks copying host directories to other machines |
 | That path beside them, in `owners/` | Chosen. Directories with the same history id count as one run |
 
-A host whose own output directory never changes still offers the old stores. The coordinator's launcher
-fails if it then trains nothing and has no logs of the restored step. If the old run was unfinished, it
-is resumed. etcd records each coordinator's output directory, and drops the state when one changes.
+Release 0.1 wrote no owner. A coordinator's host with a new output directory leaves such stores alone.
+Another host cannot tell, and offers them; the coordinator then refuses a run that it has no trace of.
+etcd records each coordinator's output directory, and drops the state when one changes.
 
 ## Signals and loader processes
 
