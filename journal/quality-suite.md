@@ -59,6 +59,41 @@ The first version of the second stage stalled all six runs of `large_eta` and `l
 the event loop in one poll, so the prefetch asked for a version that needed the worker's own cold message, which waited for those rows.
 The simulator had missed it, because its script always computes between the two (`tests/exchange/test_late_prefetch.py`).
 
+## Workloads for the faults that it missed
+
+The second release passed all 46 cases, and then harmed other ordinary models with the verdict `good`. The suite had no gradient with a
+*minority* of small values, no clipping, no ids that change over time, and no relay. These are that release's excesses on the added workloads, with relays and 10% loss
+(seed 0, or the mean of three seeds where marked):
+
+| Cause | Tuning workloads | Held-out workloads |
+|---|---|---|
+| Small values among large ones | `mixed_units:adam` +10%, `extreme_units:adam` +15%, `mixed_units_mlp` +9% (RMSprop) and +12% (Adagrad), `mixed_units_eta:sparse_adam` +37% | `assays:rmsprop` +125% |
+| The rounding error of a clipped outlier is carried forward | `outlier_linear:sgd` +11% | `meters:momentum` +262% |
+| New ids count as cold | `news` +57% (SGD) and +4.9% (SparseAdam, mean), `short_news:sparse_adam` +7.1% | `listings` +6.3% (SGD, mean) and +2.9% (Adagrad, mean) |
+| Cold rows are one step old | `routes:rowwise_adagrad` +7.5% | `short_baskets:sparse_adam` -1.1%: not detected |
+| 8-bit rows | `warm_factorization:adagrad` +4.4% (mean) | `warm_positions:sparse_adam` +12% |
+
+The first versions of four workloads passed on that release, and were made harder: `mixed_units_eta` (features at 0.03 instead of 0.001, +0.3%),
+`listings` (a quarter of the new ids, +1.1%), `warm_positions` (positions of 1 instead of 10, +0.2%), and a 100-step `routes` (-0.7%), which `short_news` replaced.
+
+With 96 workers, that release passes both large SparseAdam cases: `short_news` -1.4% and `short_baskets` +0.2%. The 100-step `routes` was even 4.2% *better* than PyTorch.
+A likely reason is that rows got two updates per step, which helps a table that is far from converged. So these cases cover the code path, but are not proven to detect a fault.
+
+**The negative control is a planted fault.** It used to be two unsafe settings, which have been deleted. The test's own script now rounds rows and gradients to 4 bits.
+
+## Late workers
+
+A fixed sleep makes a worker late by a number of steps that depends on the machine's load. The worker therefore sleeps until another one has begun the next step, which it
+reads from a memory-mapped file. That also measures the condition without the product's logs: 99% of the sleeps made a gradient late in two runs of 100 steps. A step of 48 workers costs about 0.8 CPU seconds.
+
+The second release adds a late gradient to the next step without an estimate, and calls these runs `good` (seed 0, no packet loss):
+
+| Workload | `late-random` | `late-biased` |
+|---|---|---|
+| `mlp:momentum` | +4.4% | |
+| `mixed_units_mlp:adagrad` | | +5.4% |
+| `routes:rowwise_adagrad` | +0.6% | +0.7% |
+
 ## Wrong guesses
 
 - Adagrad's first steps are its largest, so the harm seemed to be an early effect. Keeping all rows current at first gained nothing.
