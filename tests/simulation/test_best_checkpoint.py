@@ -72,3 +72,24 @@ def test_best_checkpoint_outlasts_all_stores_that_first_held_it(monkeypatch):
     simulation = ValidatedSimulation(monkeypatch, {5: 1}, settings, faults=faults)
     check_best(simulation, 5)
     assert len(simulation.faults.injected_faults) == 3
+
+
+@pytest.mark.parametrize("delay_s", [0.01, 0.1, 0.3])
+def test_better_versions_are_saved_while_a_server_is_drained(monkeypatch, delay_s):
+    """A handover that waits for a later step's checkpoint must not hold up the workers."""
+    scores = {step: step for step in range(5, 25, 2)}
+    faults = [Fault("drain", "server:1", delay_s=delay_s, trigger_event="checkpoint_started")]
+    settings = SETTINGS | {"job.step_count": 80, "checkpoint.interval_s": 0.2}
+    simulation = ValidatedSimulation(monkeypatch, scores, settings, faults=faults)
+    result = simulation.run()
+    assert result.violations == []
+    assert result.get_records("server_drained")
+    assert 23 in [record["step"] for record in result.get_records("checkpoint_saved")]
+
+
+def test_workers_continue_while_no_checkpoint_gets_its_second_replica(monkeypatch):
+    faults = [Fault("full_disk", "server:0,server:1", duration_s=3)]
+    scores = {step: step for step in range(5, 13)}
+    simulation = ValidatedSimulation(monkeypatch, scores, SETTINGS, faults=faults)
+    check_best(simulation, 12)
+    assert max(map(max, simulation.wait_times.values())) < 0.1

@@ -261,6 +261,8 @@ class JobController:
             self._drains.cancel_drains()
         if not failure:
             placement.update_placement(is_ending)
+        if checkpoints.is_version_due:
+            placement.postpone_handovers("the best checkpoint is being saved")
         checkpoints.is_paused = placement.has_handovers
         self._run_generation(generation, checkpoints)
         if not (failure or is_ending) and generation.is_assignment_applied():
