@@ -11,6 +11,7 @@ import traceback
 from concurrent.futures import Future, wait
 from pathlib import Path
 
+from ltps.checkpoint.evaluated_checkpoint import Checkpoint, set_current_checkpoint
 from ltps.checkpoint.file_system import LocalFileSystem
 from ltps.checkpoint.format import CheckpointError
 from ltps.checkpoint.score import Score, write_score
@@ -18,7 +19,6 @@ from ltps.checkpoint.store import CheckpointStore
 from ltps.coordinator.metadata import MetadataAccessError, MetadataError, MetadataStore
 from ltps.coordinator.metadata_sqlite import SqliteMetadataStore
 from ltps.coordinator.node import Coordinator
-from ltps.evaluation import Checkpoint, set_current_checkpoint
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.exchange.relay import RelayNode
 from ltps.launcher import runtime

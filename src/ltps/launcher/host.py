@@ -7,6 +7,7 @@ import shutil
 import signal
 import time
 from collections.abc import Callable
+from functools import partial
 from importlib.util import find_spec
 
 from ltps.checkpoint.export import NoCheckpointError
@@ -28,6 +29,7 @@ from ltps.launcher.output import TracebackPrinter, print_error, print_in_backgro
 from ltps.launcher.process_messages import ProcessRole, ProcessSpec
 from ltps.launcher.signals import record_stop_signals
 from ltps.launcher.supervisor import Process, Supervisor
+from ltps.launcher.task_queue import TaskQueue
 from ltps.logs.event_log import sync_logs
 
 POLL_INTERVAL_S = 0.02
@@ -55,6 +57,9 @@ class HostLauncher:
         self._departure_step: int | None = None
         """This host leaves the running job once a later step is saved."""
         self._evaluated_step: int | None = None
+        self._file_tasks = TaskQueue()
+        self._pending_evaluation: ProcessSpec | None = None
+        """It starts when `_file_tasks` has prepared its directory."""
         self._script_failure: Outcome | None = None
         self._has_ended = self._has_exported = False
         self._collected = CollectedCheckpoint(launch.output_directory)
@@ -159,7 +164,9 @@ class HostLauncher:
         if self._signals.count(signal.SIGINT) > 1:
             raise KeyboardInterrupt
         self._check_loop()
-        self._best.follow_record()
+        if self._file_tasks.is_idle():
+            self._start_pending_evaluation()
+            self._file_tasks.submit_task(self._best.follow_record)
         for process in self._supervisor.wait_for_exits(POLL_INTERVAL_S):
             self._logs.recover_lines(process.spec, process.was_stopped)
             self._handle_exit(process)
@@ -169,7 +176,7 @@ class HostLauncher:
         spec, role, reason = process.spec, process.spec.role, process.describe_exit()
         outcome = process.outcome or Outcome(ExitCode.FAILED, f"{spec.name} {reason}")
         if role == "evaluation":
-            self._best.end_evaluation(self._has_ended)
+            self._file_tasks.submit_task(partial(self._best.end_evaluation, self._has_ended))
             if stop_reason := process.job_stop_reason:
                 self._loop.call_soon(lambda _: self._client.request_finish(stop_reason))
             if outcome.exit_code and spec.exported_step is not None:
@@ -227,15 +234,25 @@ class HostLauncher:
             self._start_evaluation(exported_step=None)
 
     def _start_evaluation(self, exported_step: int | None) -> None:
-        if self._config.job.evaluation_script and not self._supervisor.has_processes("evaluation"):
-            self._evaluated_step = self._client.saved_step
-            self._best.begin_evaluation(self._evaluated_step or 0)
+        is_evaluating = self._pending_evaluation or self._supervisor.has_processes("evaluation")
+        if self._config.job.evaluation_script and not is_evaluating:
+            self._evaluated_step = step = self._client.saved_step
+            self._file_tasks.submit_task(partial(self._best.begin_evaluation, step or 0))
             site, directory = self._launch.connection.site, str(self._evaluation_directory)
-            spec = ProcessSpec("evaluation", 0, site, directory, exported_step=exported_step)
-            self._supervisor.start_process(spec)
+            self._pending_evaluation = ProcessSpec(
+                "evaluation", 0, site, directory, exported_step=exported_step
+            )
+            self._start_pending_evaluation()
+
+    def _start_pending_evaluation(self) -> None:
+        if self._pending_evaluation and self._file_tasks.is_idle():
+            self._supervisor.start_process(self._pending_evaluation)
+            self._pending_evaluation = None
 
     def _finish_job(self, outcome: Outcome) -> Outcome:
         self._has_ended = True
+        self._file_tasks.stop_thread()
+        self._start_pending_evaluation()  # It is stopped below, like one that was running.
         self._supervisor.cancel_starts("worker", "relay", "evaluation")
         self._stop_processes("evaluation", timeout_s=0)
         shutil.rmtree(self._evaluation_directory, ignore_errors=True)

@@ -1,0 +1,31 @@
+"""Runs the supervisor's file operations on a thread, so that a stalled disk delays no restart."""
+
+from collections import deque
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+
+
+class TaskQueue:
+    """Tasks run in submission order. Their exceptions are raised in the submitting thread."""
+
+    def __init__(self) -> None:
+        self._pool: ThreadPoolExecutor | None = ThreadPoolExecutor(1, "ltps-files")
+        self._futures: deque[Future[None]] = deque()
+
+    def submit_task(self, function: Callable[[], None]) -> None:
+        if self._pool:
+            self._futures.append(self._pool.submit(function))
+        else:
+            function()
+
+    def is_idle(self) -> bool:
+        while self._futures and self._futures[0].done():
+            self._futures.popleft().result()
+        return not self._futures
+
+    def stop_thread(self) -> None:
+        """Wait for the submitted tasks. Later ones run in the submitting thread."""
+        if self._pool:
+            self._pool.shutdown()
+        self._pool = None
+        self.is_idle()
