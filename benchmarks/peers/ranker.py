@@ -24,6 +24,7 @@ from ltps.workloads import train
 from ltps.workloads.data import Batch, RouteDataset
 from ltps.workloads.model import TABLE_NAME, TABLE_WIDTH, build_ranker, compute_loss
 from ltps.workloads.options import parse_options
+from ltps.workloads.padding import add_padding
 
 
 @njit("void(f4[:, ::1], i8[::1], f4[:, ::1])", cache=True, nogil=True)
@@ -88,7 +89,7 @@ class ShardedRanker:
         self.options = parse_options(config.job.arguments)
         self._dataset = RouteDataset(config, self.options)
         self.model = build_ranker(self.options, config.job.seed)
-        self._padding = train.ComputePadding(self.model, self.options.compute_ms)
+        add_padding(self.model, self.options.compute_ms)
         self.table_optimizer, self.tower_optimizer = train.build_optimizers(
             self.model, self.options
         )
@@ -133,7 +134,7 @@ class ShardedRanker:
         """Run the forward and backward pass, which also sets the gradients of `tower`."""
         tower.zero_grad()
         routes = embedding_bag(batch.positions, rows, mode="sum").requires_grad_()
-        self._padding.run_backward(compute_loss(tower(routes, batch.batch), batch.batch.relevance))
+        compute_loss(tower(routes, batch.batch), batch.batch.relevance).backward()
         gradients = np.zeros(rows.shape, np.float32)
         for positions in batch.positions.T.contiguous().numpy():
             add_rows(gradients, positions, routes.grad.contiguous().numpy())

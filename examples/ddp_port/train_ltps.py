@@ -15,5 +15,4 @@ with ltps.torch.Trainer(model, [table_optimizer, head_optimizer], [scheduler]) a
     loader = build_loader(trainer.worker_index, trainer.worker_count)
     for users, items, ratings in trainer.iterate_batches(loader, epoch_count=EPOCH_COUNT):
         loss = torch.nn.functional.mse_loss(model(users, items), ratings)
-        loss.backward()
-        trainer.step(loss)
+        trainer.minimize_loss(loss)

@@ -17,5 +17,4 @@ with ltps.torch.Trainer(
 ) as trainer:
     for trips in trainer.iterate_batches(functools.partial(load_trips, night)):
         loss = torch.nn.functional.mse_loss(model(trips), trips.delays)
-        loss.backward()
-        trainer.step(loss)
+        trainer.minimize_loss(loss)

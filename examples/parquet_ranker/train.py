@@ -23,6 +23,4 @@ with Trainer(
     dataset = QueryDataset(paths[trainer.worker_index :: trainer.worker_count], batch_size=128)
     for queries in trainer.iterate_batches(DataLoader(dataset, batch_size=None), epoch_count=2):
         loss = torch.nn.functional.cross_entropy(model(queries), queries.choices)
-        loss.backward()
-        trainer.clip_gradient_norm(1.0)
-        trainer.step(loss)
+        trainer.minimize_loss(loss, max_norm=1.0)

@@ -30,9 +30,7 @@ with ltps.torch.Trainer(model, [table_optimizer, dense_optimizer], scheduler) as
     for epoch in range(EPOCH_COUNT):
         for history, candidates in trainer.iterate_batches(loader):
             loss = compute_loss(model, history, candidates)
-            loss.backward()
-            trainer.clip_gradient_norm(1.0)
-            trainer.step(loss)
+            trainer.minimize_loss(loss, max_norm=1.0)
         if not trainer.is_skipping:  # A resumed job skips the epochs that it has completed.
             hit_rate = compute_hit_rate(model, validation_data)
             trainer.log_metrics({"validation_hit_rate": hit_rate})

@@ -196,6 +196,13 @@ class Trainer:
             self._client.restrict_data_scope("worker")
         return BatchIterator(functools.partial(self._loop.generate_batches, source, epoch_count))
 
+    def minimize_loss(self, loss: Tensor, max_norm: float | None = None) -> None:
+        """Run `loss.backward()`, `clip_gradient_norm(max_norm)` unless it is None, and `step`."""
+        loss.backward()
+        if max_norm is not None:
+            self.clip_gradient_norm(max_norm)
+        self.step(loss)
+
     def step(self, loss: SupportsFloat | None = None) -> None:
         """Push and clear the gradients, then wait for the parameters of the next step.
 

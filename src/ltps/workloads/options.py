@@ -17,7 +17,7 @@ class RankerOptions:
     table_learning_rate: float
     tower_learning_rate: float
     compute_ms: float = 0
-    """Sleep until the computation of each step has taken this long."""
+    """Sleep that is added to each step, and stands for more computation."""
     prefetch: bool = True
     """Pass `get_ids` to the Trainer. Without it, lookups pull their rows on demand."""
     dynamic_table: bool = False
@@ -27,7 +27,7 @@ class RankerOptions:
 PRESETS = {
     "demo": RankerOptions(20_000, 16, 6, (64, 32), 0.05, 0.005),
     "reference": RankerOptions(1_000_000, 128, 20, (640, 512, 176), 0.02, 0.002),
-    "full": RankerOptions(18_750_000, 40, 48, (896, 768, 256), 0.02, 0.0015, compute_ms=350),
+    "full": RankerOptions(18_750_000, 40, 48, (896, 768, 256), 0.02, 0.0015, compute_ms=320),
 }
 
 
