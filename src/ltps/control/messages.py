@@ -132,6 +132,8 @@ class Heartbeat(Message, frozen=True):
     is_idle: bool = False
     """Whether a server has no work, and has delivered everything that it accepted."""
     load: LoadReport | None = None
+    probed_server_count: int = 0
+    """The number of servers whose paths `chunk_size` accounts for."""
 
 
 class HeartbeatReply(Message, frozen=True):

@@ -1,13 +1,7 @@
 """Finds the MTU of the paths to the servers before a generation fixes its chunk size."""
 
-from ltps.control.messages import Heartbeat
 from ltps.control.peer_list import PeerList
 from ltps.link.interfaces import NodeContext, Role
-
-
-class PathHeartbeat(Heartbeat, frozen=True):
-    probed_server_count: int = 0
-    """The number of servers whose paths `chunk_size` accounts for."""
 
 
 def probe_server_paths(context: NodeContext, role: Role, servers: PeerList) -> int:

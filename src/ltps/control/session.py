@@ -7,7 +7,7 @@ from ltps import __version__
 from ltps.control import messages
 from ltps.control.clock import HEARTBEATS_PER_TIMEOUT, ActiveClock
 from ltps.control.load_sampler import LoadSampler
-from ltps.control.path_probing import PathHeartbeat, probe_server_paths
+from ltps.control.path_probing import probe_server_paths
 from ltps.control.peer_list import AssignmentDecoder, PeerList, apply_delta
 from ltps.control.probing import get_probe_count
 from ltps.control.reachability import ReachabilityMonitor
@@ -177,7 +177,7 @@ class SessionNode:
         self._idle_tick_count = self._clock.get_idle_tick_count(self._slot.role)
         self._sequence += 1
         self._reported_server_count = self._count_probed_servers()
-        heartbeat = PathHeartbeat(
+        heartbeat = messages.Heartbeat(
             sequence=self._sequence,
             term=self._reply.term,
             leader_time=self._reply.leader_time,

@@ -6,7 +6,6 @@ from dataclasses import dataclass, field
 
 from ltps.checkpoint.format import CheckpointId
 from ltps.control import messages
-from ltps.control.path_probing import PathHeartbeat
 from ltps.control.peer_list import PeerList
 from ltps.link.interfaces import Peer
 
@@ -57,7 +56,7 @@ class Member:
 
     def count_probed_servers(self) -> int:
         heartbeat = self.heartbeat
-        return heartbeat.probed_server_count if isinstance(heartbeat, PathHeartbeat) else 0
+        return heartbeat.probed_server_count if heartbeat else 0
 
     def get_steps(self, generation: int) -> tuple[int, int] | None:
         if self.heartbeat and self.heartbeat.generation == generation:
