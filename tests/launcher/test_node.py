@@ -1,7 +1,6 @@
 """`ltps node`: several launchers that share nothing but the network."""
 
 import os
-import re
 import shutil
 import signal
 import sys
@@ -261,7 +260,7 @@ def test_hosts_of_different_versions_refuse_to_form_a_job(jobs, tmp_path):
         job_file, "second", server_count=2, environment={"PYTHONPATH": search_path}
     )
     other.wait_for_exit(ExitCode.INVALID_INPUT)
-    expected = rf"the version of ltps is '9\.9\.9' on host \S+, but '{ltps.__version__}' on the"
-    assert re.search(expected, other.read_output().splitlines()[-1])
-    wait_until(lambda: re.search(expected, job.read_output()))
+    expected = f"this host has ltps 9.9.9, but the coordinator has {ltps.__version__}"
+    assert expected in other.read_output().splitlines()[-1]
+    wait_until(lambda: "the version of ltps is '9.9.9' on host" in job.read_output())
     assert not job.read_events("node_joined")

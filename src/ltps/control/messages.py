@@ -1,7 +1,7 @@
 """The messages of the control plane. docs/recovery.md describes the exchanges.
 
-Hosts of different versions must understand each other up to the refusal of a registration. The
-heartbeat and registration messages therefore change only by new last fields that have defaults.
+Hosts of different versions must understand each other well enough to say so. `Heartbeat`,
+`HeartbeatReply` and `Register` therefore change only by new last fields that have defaults.
 """
 
 from typing import Any, Literal
@@ -145,6 +145,7 @@ class HeartbeatReply(Message, frozen=True):
     step: int | None
     saved_step: int | None
     is_stopping: bool
+    version: str = "0.2.0 or older"
 
 
 class SessionProbe(Message, frozen=True):
@@ -187,8 +188,6 @@ class Register(Message, frozen=True):
 class Registered(Message, frozen=True):
     session_number: int
     identity: Peer
-    version: str = "0.2.0 or older"
-    """Of the coordinator. Those without this field do not compare versions themselves."""
 
 
 class RegistrationRefused(Message, frozen=True):

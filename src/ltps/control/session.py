@@ -221,13 +221,13 @@ class SessionNode:
         elif is_new_term:
             self._session_number += 1
             self._is_registered = False
-            self._begin_registration()
+            self._begin_registration()  # Also with another version: the coordinator then logs it.
+        if reply.version != __version__:
+            reason = f"this host has ltps {__version__}, but the coordinator has {reply.version}"
+            self._set_outcome(Outcome(ExitCode.INVALID_INPUT, reason))
 
     def _handle_session_message(self, message: Message) -> None:
         match message:
-            case messages.Registered() if message.version != __version__:
-                reason = f"this host has ltps {__version__}, but the coordinator {message.version}"
-                self._set_outcome(Outcome(ExitCode.INVALID_INPUT, reason))
             case messages.Registered() if message.session_number == self._session_number:
                 self._complete_registration(message.identity)
             case messages.RegistrationRefused():

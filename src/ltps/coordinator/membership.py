@@ -4,7 +4,6 @@ A member that is silent is only *unresponsive*, and may come back. *Eviction* is
 applies to a process that has exited or been replaced, and to a worker that left a generation.
 """
 
-from ltps import __version__
 from ltps.control import messages
 from ltps.control.clock import ActiveClock
 from ltps.control.peer_list import DeltaEncoder
@@ -207,9 +206,7 @@ class Membership:
         self.members[source] = self._by_role[slot.role][index] = self._by_slot[slot] = member
         self.indexes.assign_index(slot, index, registration.site)
         self._network.add_peer(peer)
-        self.send_message(
-            member, messages.Registered(registration.session_number, peer, __version__)
-        )
+        self.send_message(member, messages.Registered(registration.session_number, peer))
         self._log_join(member)
         return True
 

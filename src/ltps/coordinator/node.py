@@ -2,6 +2,7 @@
 
 import math
 
+from ltps import __version__
 from ltps.control import messages
 from ltps.control.clock import ActiveClock
 from ltps.coordinator.cluster import Cluster
@@ -90,6 +91,7 @@ class Coordinator:
                 step=job.step,
                 saved_step=job.saved_step,
                 is_stopping=job.is_stopping,
+                version=__version__,
             )
             self._context.network.send_unreliable(source, reply)
 
