@@ -19,7 +19,8 @@ from ltps.torch.batch_digest import Digest
 from ltps.torch.serialization import decode_value, encode_value
 from tests.training.scripted_client import ScriptedClient
 from tests.training.scripts.data_cases import ITEMS, ChunkShuffler, Wrapper
-from tests.training.test_loader_positions import train_samples
+from tests.training.test_loader_positions import open_trainer, train_samples
+from tests.training.test_set_epoch import train_epochs
 
 pytestmark = pytest.mark.usefixtures("frozen_heap")
 UNSEEDED = random.SystemRandom()
@@ -58,6 +59,11 @@ def build_daily_files():
     return DataLoader(Stream(lambda: np.array(ITEMS) + 100 * next(days)), 4)
 
 
+def build_continued_stream():
+    items = itertools.count()
+    return DataLoader(Stream(lambda: itertools.islice(items, 24)), 4)
+
+
 def delay_first_process(index):
     time.sleep(0.01 * (get_worker_info().id == 0))
     return index
@@ -73,7 +79,9 @@ def delay_first_process(index):
         {8: "rollback"},
     ],
 )
-@pytest.mark.parametrize("build_loader", [build_shuffled_list, build_daily_files])
+@pytest.mark.parametrize(
+    "build_loader", [build_shuffled_list, build_daily_files, build_continued_stream]
+)
 def test_state_that_no_checkpoint_holds_is_rebuilt(build_loader, faults):
     def build_seeded_loader():
         random.seed(0)
@@ -82,6 +90,30 @@ def test_state_that_no_checkpoint_holds_is_rebuilt(build_loader, faults):
     loader = build_seeded_loader()
     expected = torch.cat([*loader, *loader, *loader]).tolist()
     assert train_samples(ScriptedClient(faults), build_seeded_loader, epoch_count=3) == expected
+    assert train_epochs(faults, build_seeded_loader) == expected
+
+
+@pytest.mark.parametrize("finished_count", [1, 2])
+@pytest.mark.parametrize(
+    "build_loader", [build_shuffled_list, build_daily_files, build_continued_stream]
+)
+def test_state_is_rebuilt_between_two_epochs(build_loader, finished_count):
+    def run_script():
+        random.seed(0)
+        loader = build_loader()
+        with open_trainer() as trainer:
+            for _ in range(epoch_count):
+                for batch in trainer.iterate_batches(loader):
+                    samples.extend([] if trainer.is_skipping else batch.tolist())
+                    trainer.step()
+
+    samples, epoch_count, client = [], finished_count, ScriptedClient({})
+    client.run_script(run_script)
+    state, epoch_count = client.saved_state, 3
+    ScriptedClient({}, saved_state=state).run_script(run_script)
+    random.seed(0)
+    loader = build_loader()
+    assert samples == torch.cat([*loader, *loader, *loader]).tolist()
 
 
 @pytest.mark.parametrize("wrap", [lambda loader: loader, Wrapper])

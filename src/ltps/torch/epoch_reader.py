@@ -51,9 +51,9 @@ class EpochReader:
         self._script_generators: set[str] | None = None
         """Those that the script draws from between reads; None until it has had the chance."""
 
-    def replay_pass(self) -> list[Any]:
+    def replay_pass(self, is_continued: bool = False) -> list[Any]:
         """Move to the cursor, and return up to one of the batches before it."""
-        self._iterator, batches = self._adapter.replay_pass(self._cursor)
+        self._iterator, batches = self._adapter.replay_pass(self._cursor, is_continued)
         if self.batch_index:
             self._digest = self._adapter.digest
             self._first_batch_crcs = self._cursor.first_batch_crcs or self._adapter.first_batch_crcs

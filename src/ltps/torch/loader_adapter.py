@@ -22,6 +22,7 @@ from torch.utils.data import (
     get_worker_info,
 )
 
+from ltps.config.loading import ConfigError
 from ltps.torch.batch_digest import Digest, compute_field_crcs
 from ltps.torch.loader_components import LoaderComponents, find_generators, list_components
 from ltps.torch.loader_epochs import prepare_components, prepare_nested_loaders
@@ -63,7 +64,7 @@ class Cursor:
         return sample_count + (self.batch_index - resized_count) * batch_size
 
 
-class ReplayMismatchError(ValueError):
+class ReplayMismatchError(ConfigError):
     def __init__(self, epoch: int) -> None:
         super().__init__(
             f"cannot continue epoch {epoch}: the loader now yields other batches than those that "
@@ -265,18 +266,22 @@ class LoaderAdapter:
         self.digest = self._clone._logged_sampler.digests.popleft()
         return True
 
-    def replay_pass(self, cursor: Cursor) -> tuple[Iterator[Any] | None, list[Any]]:
+    def replay_pass(
+        self, cursor: Cursor, is_continued: bool
+    ) -> tuple[Iterator[Any] | None, list[Any]]:
         """Continue a pass at `cursor`, or raise ReplayMismatchError.
 
         Returns the iterator, or None if `open_pass` can create it, and up to one replayed batch.
+        `is_continued` means that the caller has replayed the earlier passes.
         """
-        self._stop_processes()
+        if not is_continued:
+            self.stop_processes()
         has_limit = self.is_map_style and self.process_count
         try:
             deadline = time.monotonic() + MAX_RELOAD_DURATION_S if has_limit else None
-            iterator, batches = self._reload_passes(cursor, deadline)
+            iterator, batches = self._reload_passes(cursor, deadline, is_continued)
         except _ReloadLimitError:
-            self._stop_processes()
+            self.stop_processes()
             iterator, batches = self.reload_pass(cursor, skips_indices=True)
             self.earlier_passes = None if self._is_persistent else ()
         if cursor.batch_index and not self.is_stateful:
@@ -303,18 +308,20 @@ class LoaderAdapter:
             generators.reseed_generators(states, 0)
             return compute_field_crcs(next(iter(loader)))
 
-    def _stop_processes(self) -> None:
+    def stop_processes(self) -> None:
         if self._clone is not None:
             self._clone._iterator = None
 
     def _reload_passes(
-        self, cursor: Cursor, deadline: float | None
+        self, cursor: Cursor, deadline: float | None, is_continued: bool
     ) -> tuple[Iterator[Any] | None, list[Any]]:
         if deadline and (
             self.earlier_passes is None or cursor.batch_index > MAX_RELOAD_BATCH_COUNT
         ):
             raise _ReloadLimitError
-        for earlier in (self.earlier_passes or ()) if self._is_persistent else ():
+        for earlier in (
+            (self.earlier_passes or ()) if self._is_persistent and not is_continued else ()
+        ):
             self.reload_pass(earlier, deadline)
         if cursor.batch_index:
             return self.reload_pass(cursor, deadline)

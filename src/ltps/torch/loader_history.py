@@ -35,6 +35,16 @@ def append_pass(
     return history if len(history) <= _MAX_PASS_COUNT and entry_count <= max_entry_count else None
 
 
-def is_repeating_pass(history: History, first_batch_crcs: tuple[int, ...]) -> bool:
-    """Return whether a pass starts like exactly one earlier pass, as with a reset counter."""
-    return sum(item.first_batch_crcs == first_batch_crcs for item in history or ()) == 1
+def select_passes(history: History, position_cursor: Cursor, is_full: bool) -> tuple[Cursor, ...]:
+    """Return the passes to replay before that of `position_cursor`.
+
+    No digest covers a pass that has not started. Its predecessor shows whether the order depends
+    on earlier passes, by its first batch. A predecessor that has none itself is replayed whole.
+    """
+    if not history or is_full:
+        return history or ()
+    if position_cursor.batch_index or position_cursor.first_batch_crcs:
+        return ()
+    if history[0].epoch == history[-1].epoch:
+        return history
+    return (dataclasses.replace(history[-1], batch_index=1),)

@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 import torch
 
+from ltps.config.loading import ConfigError
 from ltps.torch.batch_digest import Digest
 from ltps.torch.loader_adapter import Cursor, LoaderAdapter
 from ltps.torch.loader_components import find_generators, list_components
@@ -154,8 +155,8 @@ def _name_generator_states(position: Position, adapter: LoaderAdapter) -> Cursor
     return dataclasses.replace(cursor, start_states=states, random_log=random_log)
 
 
-def _describe_change(name: str, saved: int | None, current: int, cursor: Cursor) -> ValueError:
-    return ValueError(
+def _describe_change(name: str, saved: int | None, current: int, cursor: Cursor) -> ConfigError:
+    return ConfigError(
         f"the checkpoint is in the middle of epoch {cursor.epoch}, which this loader cannot "
         f"continue with {name}={current}; finish that epoch with {name}={saved}"
     )

@@ -9,7 +9,7 @@ from ltps.torch.batches import Batch, DataEnd
 from ltps.torch.epoch_reader import EpochReader
 from ltps.torch.loader_adapter import Cursor, LoaderAdapter, ReplayMismatchError
 from ltps.torch.loader_epochs import record_script_epochs
-from ltps.torch.loader_history import History, append_pass, is_repeating_pass, needs_full_replay
+from ltps.torch.loader_history import History, append_pass, needs_full_replay, select_passes
 from ltps.torch.loader_position import Position, convert_position
 from ltps.torch.loop_counters import LoopCounters
 from ltps.torch.random_state import select_changed
@@ -213,7 +213,7 @@ class LoaderSource:
         """Yield any one batch of the open loop, if it has one, without consuming it."""
         adapter, is_pending = self._adapter, self.pending_position is not None
         self._end_pass()
-        if is_pending and self._is_full_replay:
+        if is_pending and (self._is_full_replay or self.resolve_position() is None):
             self._replay_position()
         cursor, samples = adapter.capture_cursor(self._first_epoch), self._samples
         if not samples:
@@ -248,22 +248,34 @@ class LoaderSource:
     def _replay_position(self) -> EpochReader | None:
         """Replay the open loop up to the pending position. Return None if that follows it."""
         position, adapter = self.resolve_position(), self._adapter
-        self._saved_history = self.pending_position.history if self.pending_position else None
+        assert self.pending_position
+        history, end = self.pending_position.history, self.pending_position.cursor
+        if history and self.pending_position.partition[0] != self._partition[0]:
+            # Another worker's random numbers could select the same samples as it does.
+            history = tuple(Cursor(item.epoch, item.batch_index) for item in history)
+        self._saved_history = history
         is_loop_open, self._is_loop_open = self._is_loop_open, False  # Or an error replays again.
-        for cursor in (self._saved_history or ()) if self._is_full_replay else ():
-            if self._first_epoch <= cursor.epoch < self._stop_epoch:
+        for cursor in (passes := select_passes(history, end, self._is_full_replay)):
+            if self._first_epoch <= cursor.epoch < self._stop_epoch and adapter.may_hide_state:
+                if self._history and cursor.epoch <= self._history[-1].epoch:
+                    adapter.stop_processes()  # As the restore did that repeated this epoch.
                 self._samples = adapter.reload_pass(cursor)[1] or self._samples
                 self._record_pass(cursor, cursor.batch_index)
+                self._has_lost_state = cursor.first_batch_crcs != adapter.first_batch_crcs
+                self._rebuild_lost_state()
         if position:
             adapter.earlier_passes = position.earlier_passes
+            is_continued = adapter.may_hide_state and bool(passes) and passes == history
             reader = EpochReader(adapter, position.cursor, self._partition[0], self._may_read_ahead)
             try:
-                self._samples = reader.replay_pass() or self._samples
+                self._samples = reader.replay_pass(is_continued) or self._samples
             except ReplayMismatchError:
                 self._has_lost_state = True
                 if is_loop_open:  # Otherwise the pass has ended, and a finalizer cannot raise.
                     self._rebuild_lost_state()
                     raise
+            for cursor in () if is_continued else adapter.earlier_passes or ():
+                self._record_pass(cursor, cursor.batch_index)
             self._replayed_reader = reader
         self._is_loop_open = is_loop_open
         return self._replayed_reader
@@ -273,10 +285,7 @@ class LoaderSource:
         cursor, adapter, self._unverified_cursor = self._unverified_cursor, self._adapter, None
         if not (cursor and self._reader and self._reader.epoch == cursor.epoch):
             return
-        if cursor.first_batch_crcs:
-            self._has_lost_state = cursor.first_batch_crcs != adapter.first_batch_crcs
-        else:
-            self._has_lost_state = is_repeating_pass(self._saved_history, adapter.first_batch_crcs)
+        self._has_lost_state = cursor.first_batch_crcs not in ((), adapter.first_batch_crcs)
         self._rebuild_lost_state()
         if self.owed_batch_count:  # Otherwise no batch of this pass was trained.
             adapter.verify_first_batch(cursor)
