@@ -16,6 +16,7 @@ from ltps.checkpoint.file_system import LocalFileSystem
 from ltps.checkpoint.format import CheckpointError
 from ltps.checkpoint.score import Score, write_score
 from ltps.checkpoint.store import CheckpointStore
+from ltps.config.loading import ConfigError
 from ltps.coordinator.metadata import MetadataAccessError, MetadataError, MetadataStore
 from ltps.coordinator.metadata_sqlite import SqliteMetadataStore
 from ltps.coordinator.node import Coordinator
@@ -42,17 +43,17 @@ from ltps.launcher.scripts import (
     run_script,
     set_rank_variables,
 )
-from ltps.launcher.signals import has_ignored_sigterm
 from ltps.launcher.sources import SourceSnapshot
 from ltps.logs.training_events import ScriptFailed
 from ltps.server.node import ServerNode
+from ltps.worker.child_processes import StopSignalMonitor
 from ltps.worker.client import JobEndedError, ScriptRestart, WorkerClient, set_current_client
 from ltps.worker.node import WorkerNode
 
 SCRIPT_EXIT_TIMEOUT_S = 3.0
 """How long a script may keep running after an eviction or an unfinished job's end."""
 PREEMPTION_TIMEOUT_S = 30.0
-"""How long an exception after SIGTERM remains unreported while the job does not end."""
+"""How long an exception after a stop signal waits for the end of the job."""
 EVALUATION_NICENESS = 10
 
 
@@ -159,14 +160,20 @@ class ProcessMain:
                 os._exit(self._report_outcome(outcome))
 
         threading.Thread(target=run_loop, name="event-loop", daemon=True).start()
+        signals = StopSignalMonitor()
         error = self._run_training_script(client)
         if node.control.is_retaining_shards:
             client.release_shards()
-        # A scheduler's SIGTERM also ends the script's subprocesses; the launcher stops the job.
-        is_preempted = isinstance(error, Exception) and has_ignored_sigterm()
+        # A scheduler's signal also ends the script's subprocesses; the launcher stops the job.
+        is_preempted = isinstance(error, Exception) and signals.is_end_suspect()
         if is_preempted and not node.outcome and wait([node_outcome], PREEMPTION_TIMEOUT_S).done:
             error = None
         if isinstance(error, JobEndedError) or (error is None and node.outcome):
+            outcome = node_outcome.result()
+        elif is_preempted and node.control.job_outcome is None:
+            outcome = Outcome(ExitCode.EVICTED, "the script failed after a stop signal")
+        elif isinstance(error, ConfigError):  # No restart helps, and the checkpoint must remain.
+            client.fail(ExitCode.INVALID_INPUT, f"{client.wait_for_identity().name}: {error}")
             outcome = node_outcome.result()
         elif client.is_restarting:  # The script cannot run twice in one process.
             outcome = Outcome(ExitCode.EVICTED, "a rollback requires a restart of the script")

@@ -5,7 +5,7 @@ import signal
 import time
 from collections.abc import Callable
 
-from ltps.worker.child_processes import StopSignalMonitor, record_stop_signal
+from ltps.worker.child_processes import record_stop_signal
 
 STOP_SIGNALS = (
     signal.SIGTERM,
@@ -51,9 +51,6 @@ def configure_forked_process() -> None:
 
     _set_handlers(handle_signal)
     os.register_at_fork(after_in_child=lambda: _set_handlers(signal.SIG_DFL))
-
-
-has_ignored_sigterm = StopSignalMonitor().is_end_suspect
 
 
 def _set_handlers(handler: Callable[[int, object], None] | signal.Handlers) -> None:
