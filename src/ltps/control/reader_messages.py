@@ -27,3 +27,9 @@ class ReaderStatus(Message, frozen=True):
     """Whether the worker lacks the generation, or has rejoined it and not pushed yet."""
     first_step: int | None = None
     """A rejoining worker's first step, once its next hops have decided it."""
+
+
+class WorkerRequested(Message, frozen=True):
+    """Asks a launcher for one more worker, which can take the index of one whose host has left."""
+
+    partition: int

@@ -5,11 +5,11 @@ from collections import Counter
 from ltps.control import messages
 from ltps.control.peer_list import DeltaEncoder, PeerList
 from ltps.coordinator.cluster import Cluster
-from ltps.coordinator.errors import JobError, format_names
+from ltps.coordinator.errors import format_names
 from ltps.coordinator.hung_scripts import HungScriptDetector
 from ltps.coordinator.member import Member
 from ltps.coordinator.readers import ReaderTracker
-from ltps.exchange.assignment import ExitCode
+from ltps.coordinator.unread_partitions import UnreadPartitionMonitor
 from ltps.link.interfaces import Peer, PeerId
 from ltps.logs.control_events import NodeLost
 
@@ -41,7 +41,7 @@ class RunningGeneration:
         self._finish_steps: dict[int, int] = {}
         self.readers = ReaderTracker(cluster, placement, self._finish_steps)
         self._hung_scripts = HungScriptDetector(cluster.config, cluster.clock, self.number)
-        self._unread_since: dict[int, float] = {}
+        self._unread_partitions = UnreadPartitionMonitor(cluster)
         self._membership.has_job_started = True
 
     @property
@@ -356,17 +356,9 @@ class RunningGeneration:
             self._evict_peer(member.peer, reason)
 
     def _check_partitions(self) -> None:
-        now, limit_s = self._cluster.clock.now, self._cluster.config.data.max_partition_absence_s
         unread = self.readers.find_unread_partitions(peer.index for peer in self.workers.values())
-        self._unread_since = {index: self._unread_since.get(index, now) for index in unread}
-        expired = [index for index, since in self._unread_since.items() if now - since > limit_s]
-        if expired and self.get_final_step() is None:
-            names = format_names(f"partition {index} (worker:{index})" for index in expired)
-            raise JobError(
-                ExitCode.STALLED,
-                f"no worker has read {names} for data.max_partition_absence_s={limit_s:g}",
-                should_save=True,
-            )
+        has_finished = bool(unread) and self.get_final_step() is not None
+        self._unread_partitions.check_partitions(unread, has_finished)
 
 
 def _count_sites_and_servers(servers: list[Member]) -> tuple[int, int]:

@@ -20,6 +20,7 @@ from ltps.checkpoint.warm_start.provider import WarmStartProvider
 from ltps.control import messages
 from ltps.control.best_messages import BestChanged, CheckpointScored, CheckpointsPinned
 from ltps.control.placement_messages import DrainEnded, DrainRequested
+from ltps.control.reader_messages import WorkerRequested
 from ltps.control.script_messages import FinishRequested
 from ltps.control.session import SessionNode
 from ltps.control.warm_start_messages import InspectWarmStart, WarmStartInspected
@@ -50,6 +51,8 @@ class CoordinatorClient(SessionNode):
     def __init__(self, context: NodeContext, is_collector: bool = False) -> None:
         super().__init__(context, "launcher", is_collector)
         self.drain_result: DrainEnded | None = None
+        self.worker_requests: deque[WorkerRequested] = deque()
+        """The owner removes each one, and starts a worker for it."""
         self.blocked_processes: list[PeerId] = []
         """Set by the owner: the processes that are running, although their event loops are not."""
         self.best_change: BestChanged | None = None
@@ -130,6 +133,8 @@ class CoordinatorClient(SessionNode):
                 )
             case BestChanged():
                 self.best_change = message
+            case WorkerRequested():
+                self.worker_requests.append(message)
             case DrainEnded():
                 self._persistent_messages.pop(DrainRequested, None)
                 self.drain_result = message

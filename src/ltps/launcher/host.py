@@ -63,6 +63,7 @@ class HostLauncher:
         self._script_failure: Outcome | None = None
         self._has_ended = self._has_exported = False
         self._collected = CollectedCheckpoint(launch.output_directory)
+        self._unused_worker_indexes = iter(range(launch.worker_count, launch.max_worker_count))
         self._tracebacks = TracebackPrinter()
 
     def run(self) -> Outcome:
@@ -124,11 +125,21 @@ class HostLauncher:
                 self._request_stop(
                     Outcome(ExitCode.TERMINATED, f"received {self._signals[0].name}")
                 )
+            elif self._client.worker_requests:
+                self._start_additional_worker(self._client.worker_requests.popleft().partition)
             elif time.time() >= self._stop_time:
                 reason = f"reached job.stop_time = {self._config.job.stop_time}"
                 self._request_stop(Outcome(ExitCode.STOP_TIME, reason))
             elif self._has_coordinator:
                 self._evaluate_new_checkpoint()
+
+    def _start_additional_worker(self, partition: int) -> None:
+        if (index := next(self._unused_worker_indexes, None)) is None:
+            return
+        print_error(f"warning: starting one more worker, since partition {partition} is unread")
+        site = self._launch.connection.site
+        directory = str(self._launch.host_directory.path / f"worker-{index}")
+        self._supervisor.start_process(ProcessSpec("worker", index, site, directory))
 
     def _request_stop(self, outcome: Outcome) -> None:
         """Save, then end the job if this host runs a coordinator, or else leave the job."""

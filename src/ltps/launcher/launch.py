@@ -45,10 +45,15 @@ class Launch:
         indices = filter(self._can_use_relay, range(self.worker_count))
         sites = Counter(self._place_process(index, self.worker_count)[0] for index in indices)
         self.relay_listeners.update((site, create_listener()) for site in sites if sites[site] > 1)
-        counts = {"worker": self.worker_count, "server": self.server_count, "relay": len(sites)}
+        counts = {"worker": self.max_worker_count, "server": self.server_count, "relay": len(sites)}
         for role in get_args(ProcessRole):
             for index in range(counts.get(role, 1)):
                 self._line_buffers[role, index] = LineBuffer()
+
+    @property
+    def max_worker_count(self) -> int:
+        """Includes the workers that replace those of hosts that have left."""
+        return self.worker_count * (1 if self.is_whole_cluster else 2)
 
     def get_line_buffer(self, spec: ProcessSpec) -> LineBuffer:
         return self._line_buffers[spec.role, spec.local_index]

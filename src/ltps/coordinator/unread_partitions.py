@@ -1,0 +1,56 @@
+"""Limits how long a partition stays unread: first by starting a worker, then by ending the job."""
+
+from collections import Counter
+
+from ltps.control.reader_messages import WorkerRequested
+from ltps.coordinator.cluster import Cluster
+from ltps.coordinator.errors import JobError, format_names
+from ltps.exchange.assignment import ExitCode
+
+_REQUEST_TIME_FRACTION = 1 / 3
+"""Of the time until the job ends. A host that returns within it keeps its workers' indexes."""
+
+
+class UnreadPartitionMonitor:
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self._start_times: dict[int, float] = {}
+        self._request_times: dict[int, float] = {}
+
+    def check_partitions(self, unread: list[int], has_job_finished: bool) -> None:
+        config, now = self._cluster.config, self._cluster.clock.now
+        self._start_times = {index: self._start_times.get(index, now) for index in unread}
+        self._request_times = {index: self._request_times.get(index, now) for index in unread}
+        if has_job_finished:
+            return
+        limit_s = config.data.max_partition_absence_s
+        if expired := [index for index, time in self._start_times.items() if now - time > limit_s]:
+            names = format_names(f"partition {index} (worker:{index})" for index in expired)
+            raise JobError(
+                ExitCode.STALLED,
+                f"no worker has read {names} for data.max_partition_absence_s={limit_s:g}",
+                should_save=True,
+            )
+        delay_s = _REQUEST_TIME_FRACTION * min(limit_s, config.cluster.stall_timeout_s)
+        due = {index for index, time in self._request_times.items() if now - time > delay_s}
+        # A DataLoader binds a partition to a worker index, but only the configuration to a host.
+        if due and config.data.scope != "worker":
+            self._request_times.update(dict.fromkeys(due, now))
+            self._request_workers(due)
+
+    def _request_workers(self, partitions: set[int]) -> None:
+        """For each partition without a process, ask the site's host with the fewest workers."""
+        membership = self._cluster.membership
+        launchers = {member.slot.host_id: member for member in membership.get_members("launcher")}
+        workers = [
+            item for item in membership.get_members("worker") if item.slot.host_id in launchers
+        ]
+        counts = Counter(member.slot.host_id for member in workers)
+        partitions = partitions.difference(member.peer.index for member in workers)
+        for record in membership.indexes.get_persistent_records():
+            if record.slot.role == "worker" and record.index in partitions:
+                hosts = [item.slot.host_id for item in workers if item.peer.site == record.site]
+                if hosts := [host_id for host_id in hosts if host_id != record.slot.host_id]:
+                    host_id = min(hosts, key=counts.__getitem__)
+                    counts[host_id] += 1
+                    membership.send_message(launchers[host_id], WorkerRequested(record.index))
