@@ -11,9 +11,9 @@ import pytest
 from ltps.coordinator import replicas
 from ltps.coordinator.catalog import Catalog
 from ltps.coordinator.recovery import RecoveryAttempt
+from ltps.exchange import close_rule, inbox
 from ltps.exchange import gradient_receiver as receiver
 from ltps.exchange import gradient_sender as sender
-from ltps.exchange import inbox
 from ltps.exchange.chunk_collector import ChunkCollector
 from ltps.exchange.chunks import ORIGIN_STEP
 from ltps.exchange.worker_exchange import WorkerExchange
@@ -160,7 +160,7 @@ def restore_without_loading(monkeypatch):
 
 
 def ignore_the_loss_limit(monkeypatch):
-    monkeypatch.setattr(receiver, "enforce_loss_limit", lambda *arguments: None)
+    monkeypatch.setattr(close_rule, "enforce_loss_limit", lambda *arguments: None)
 
 
 class PlantedBug(NamedTuple):

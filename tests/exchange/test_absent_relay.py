@@ -29,7 +29,7 @@ def test_absent_relay_counts_by_its_workers(chunk_counts):
         service.handle_request(relay.peer_id, Subscribe(0, relay, 5, None, 5, worker_ids), 0)
     for relay, count in zip(relays, chunk_counts, strict=False):
         service.handle_request(relay.peer_id, EndMarker(0, 5, worker_count=8, chunk_count=count), 0)
-    service.receiver._timer.expiry_time = 0
+    service.receiver.rule.timer.expiry_time = 0
     is_within_limit = 1 / len(relays) <= context.config.sync.loss_limit
     assert service.receiver.poll(0) is None  # The announced chunks have not arrived either.
     assert [event.cause for event in events] == ["loss" if is_within_limit else "absent_senders"]

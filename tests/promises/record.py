@@ -37,7 +37,7 @@ def get_window_step_count(worker_count: int) -> int:
 
 def get_gradient(generation):
     """Return a value that every encoding represents exactly."""
-    return (-1.0) ** generation * (1 + generation % 16 / 32)
+    return (-1.0) ** generation * (1 + generation // 2 % 4 / 8)
 
 
 def get_learning_rate(step):

@@ -69,7 +69,11 @@ def test_no_step_exceeds_the_loss_limit_before_an_exited_worker_is_removed():
 
 
 def test_relay_closes_the_steps_that_all_of_its_workers_skip():
-    settings = SETTINGS | {"cluster.worker_count": 4, "sync.loss_limit": 1}
+    settings = SETTINGS | {
+        "cluster.worker_count": 4,
+        "sync.loss_limit": 1,
+        "sync.staleness_bound": 1,
+    }
     faults = [Fault("pause", "worker:0,worker:1", 0.8, 0.5)]
     scenario = Scenario(config=create_config(settings), faults=faults, hosts_per_site=2)
     records = run_to_end(Simulation(scenario)).get_records("steps_skipped")

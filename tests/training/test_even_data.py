@@ -13,20 +13,21 @@ from tests.training.scripts.data_cases import Case
 from tests.training.settings import EXACT_MODE
 
 PAUSE_SCRIPT = """
-    import sys, time, torch, ltps
+    import os, signal, sys, time, torch, ltps
 
     model = torch.nn.Embedding.from_pretrained(torch.zeros(3 * 80, 1), freeze=False, sparse=True)
     model.mean = torch.nn.Parameter(torch.ones(1))  # Fits the mean worker index.
     optimizers = [torch.optim.SGD([model.weight], lr=3), torch.optim.Adam([model.mean], lr=0.05)]
     with ltps.torch.Trainer(model, optimizers) as trainer:
-        index, marker = trainer.worker_index, trainer.config.job.script.with_name("advanced")
+        index, marker = trainer.worker_index, trainer.config.job.script.with_name("paused")
         for rows in torch.arange(80 * index, 80 * index + 80).split(40):
             for row in trainer.iterate_batches(rows):
                 ((model.mean - index).square() - model(row)).sum().backward()
-                if trainer.step_index >= 37:
-                    marker.touch()
-                while sys.argv[1] == "in_epoch" and row == 22 and not marker.exists():
-                    time.sleep(0.01)
+                if sys.argv[1] == "in_epoch" and row == 22:
+                    marker.write_text(str(os.getpid()))
+                    os.kill(os.getpid(), signal.SIGSTOP)
+                elif sys.argv[1] == "in_epoch" and row == 80 + 37:
+                    os.kill(int(marker.read_text()), signal.SIGCONT)
                 time.sleep(0.02 * (index > 0))
                 trainer.step()
             time.sleep(2 * (sys.argv[1] == "between_epochs" and index == 0))
@@ -41,7 +42,7 @@ def run_job_with_pause(jobs, pause):
     return job
 
 
-def test_lagging_worker_skips_its_backlog_and_logs_it(jobs):
+def test_paused_worker_skips_its_backlog_and_logs_it(jobs):
     job = run_job_with_pause(jobs, "in_epoch")
     model = job.load_model()
     skipped_steps = [

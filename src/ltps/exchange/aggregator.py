@@ -175,7 +175,7 @@ class Aggregator:
             parts.append(upstream.encoder.encode_sum(private_rows))
         if self._shard == ALL_SHARDS:
             marker = msgspec.structs.replace(
-                marker, absent_workers=closed.absent_senders, missing_fraction=0.0
+                marker, absent_workers=closed.absent_senders, omitted_count=0, missing_fraction=0.0
             )
             self._markers[marker.step] = marker
             self._markers.pop(marker.step - context.config.sync.staleness_bound - 1, None)

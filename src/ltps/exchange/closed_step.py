@@ -21,6 +21,7 @@ class ClosedStep:
     """The senders' end markers, combined into the one that an aggregator forwards."""
     gradient: StepSum
     absent_senders: list[str]
+    estimate_ratio: float = 0.0
 
 
 def select_hyperparameters(messages: list[SealedMessage], step: int) -> bytes:
@@ -57,6 +58,7 @@ def combine_markers(
         delivered_worker_count += site_worker_count * (1 - upstream_fraction) * (1 - hop_fraction)
     # The messages of the step itself come last.
     norm_limits = [message.marker.norm_limit for message in messages if message.marker.norm_limit]
+    omitted = [marker for marker in markers if marker.omitted_count]
     return EndMarker(
         0,
         step,
@@ -67,6 +69,10 @@ def combine_markers(
         has_private_message=any(marker.has_private_message for marker in markers),
         norm_limit=norm_limits[-1] if norm_limits else None,
         worker_count=worker_count,
+        omitted_count=sum(item.absent_count for item in statuses)
+        + sum(item.omitted_count for item in omitted),
+        silent_count=sum(item.silent_count for item in statuses)
+        + sum(item.silent_count for item in omitted),
         missing_fraction=1 - delivered_worker_count / worker_count if worker_count else 0.0,
         discarded_fraction=statistics.fmean([item.discarded_fraction for item in markers] or [0]),
     )

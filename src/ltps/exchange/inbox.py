@@ -49,6 +49,12 @@ class Sender:
     messages: dict[int, "IncomingMessage"] = field(default_factory=dict)
     computing_times: dict[int, float] = field(default_factory=dict)
     """By step: until when it, or one of its workers, counts as computing that step's gradient."""
+    silence_time: float = -math.inf
+    """When it counts as silent, if it is behind, unless a message or a report arrives first."""
+
+    def is_behind(self, open_step: int) -> bool:
+        """Return whether it has yet to deliver the step before `open_step`."""
+        return self.last_ended_step < open_step - 1 and self.first_step != open_step
 
     def get_worker_count(self) -> int:
         return self.last_marked.marker.worker_count if self.last_marked else self.worker_count

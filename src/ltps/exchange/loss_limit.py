@@ -18,8 +18,15 @@ class SiteStatus:
     counts: SiteCounts
     messages: list[IncomingMessage]
     absent_senders: list[Sender]
-    absent_worker_fraction: float
-    """With few chunks per message, `counts.absent` is rounded down to far less than this."""
+    worker_count: int
+    absent_count: int
+    """Of workers. With few chunks per message, `counts.absent` is rounded down much further."""
+    silent_count: int
+    """The absent workers that are behind, and have not been heard from."""
+
+    @property
+    def late_count(self) -> int:
+        return self.absent_count - self.silent_count
 
 
 def _estimate_size(sender: Sender, announced: int, worker_count: int) -> int:
@@ -32,7 +39,7 @@ def _estimate_size(sender: Sender, announced: int, worker_count: int) -> int:
     return max(own_count, announced * sender.get_worker_count() // max(1, worker_count))
 
 
-def measure_site(site: str, senders: list[Sender], step: int) -> SiteStatus:
+def measure_site(site: str, senders: list[Sender], step: int, now: float) -> SiteStatus:
     """Count the chunks of `senders`. One without an ended message counts by its usual size."""
     messages, absent_senders = [], []
     for sender in senders:
@@ -47,12 +54,18 @@ def measure_site(site: str, senders: list[Sender], step: int) -> SiteStatus:
     absent_names = [sender.peer.name for sender in absent_senders]
     absent_worker_count = sum(sender.get_worker_count() for sender in absent_senders)
     worker_count += absent_worker_count
+    silent_count = sum(
+        sender.get_worker_count()
+        for sender in absent_senders
+        if sender.is_behind(step) and now >= sender.silence_time
+    )
     for message in messages:
         if names := message.marker.absent_workers:
             present_count = max(1, message.marker.worker_count - len(names))
             absent += len(names) * max(1, message.marker.chunk_count // present_count)
             absent_names += names
             absent_worker_count += len(names)
+            silent_count += min(message.marker.silent_count, len(names))
     counts = SiteCounts(
         site,
         expected=announced + absent,
@@ -61,7 +74,9 @@ def measure_site(site: str, senders: list[Sender], step: int) -> SiteStatus:
         missing=absent + sum(message.missing_count for message in messages),
         absent_senders=absent_names,
     )
-    return SiteStatus(counts, messages, absent_senders, absent_worker_count / max(1, worker_count))
+    return SiteStatus(
+        counts, messages, absent_senders, worker_count, absent_worker_count, silent_count
+    )
 
 
 def has_enough_relayed_workers(status: SiteStatus, sync: SyncSection) -> bool:
@@ -83,9 +98,8 @@ def enforce_loss_limit(
 ) -> DelayCause | None:
     """Return why the step cannot close, after requesting the retransmissions that can help."""
     allowed_count = math.floor(sync.loss_limit * status.counts.expected)
-    lacks_workers = status.absent_worker_fraction > compute_absence_limit(
-        sync.loss_limit, assignment
-    )
+    absence_limit = compute_absence_limit(sync.loss_limit, assignment)
+    lacks_workers = status.absent_count / max(1, status.worker_count) > absence_limit
     if lacks_workers or status.counts.absent > allowed_count or not status.messages:
         return "absent_senders"
     # A retired aggregator's last message has only residuals, so it cannot stand for its site.

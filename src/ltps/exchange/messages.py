@@ -77,6 +77,10 @@ class EndMarker(ShardMessage, frozen=True, tag=7):
     worker_count: int = 1
     absent_workers: list[str] = []
     """Those of a relay's `worker_count` workers whose gradients the message lacks."""
+    omitted_count: int = 0
+    """The same as a number, of an aggregator, which cannot add them to this message later."""
+    silent_count: int = 0
+    """Of those absent or omitted workers, the ones whose gradients are not expected any more."""
     missing_fraction: float = 0.0
     """What an aggregator missed of its workers' messages."""
     discarded_fraction: float = 0.0

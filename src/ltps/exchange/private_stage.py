@@ -42,7 +42,7 @@ class PrivateStage:
         statuses = []
         for first in self.event.sites:
             if first.site in members:
-                statuses.append(measure_site(first.site, members[first.site], step))
+                statuses.append(measure_site(first.site, members[first.site], step, now))
                 counts = statuses[-1].counts
                 # The senders that missed the first stage miss the same share of this one.
                 absent = counts.expected * first.absent // max(first.expected - first.absent, 1)

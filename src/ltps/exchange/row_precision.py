@@ -7,7 +7,7 @@ with the smallest updates: neither a few new rows nor a dominant column can rais
 
 import numpy as np
 
-from ltps.exchange.shard_update import SegmentRows
+from ltps.exchange.sparse_rows import SegmentRows
 from ltps.exchange.stripes import Stripes
 from ltps.tensors.layout import DENSE_SEGMENT, Values
 from ltps.tensors.shard_state import ShardState

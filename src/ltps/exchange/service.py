@@ -47,7 +47,7 @@ class Service:
             if source in self.clients.subscribers:
                 self._owner.handle_row_request(source, request, now)
         elif isinstance(request, Computing):
-            self.receiver.record_computation(sender, request.step, now)
+            self.receiver.rule.record_computation(sender, request.step, now)
         else:
             self.clients.update_client(sender, request)
             if isinstance(request, Join):

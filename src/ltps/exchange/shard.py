@@ -15,13 +15,16 @@ from ltps.exchange.closed_step import ClosedStep
 from ltps.exchange.context import DataContext
 from ltps.exchange.dense_copy import DenseCopy
 from ltps.exchange.gradient_norms import ClippingHistory, GradientNorms, compute_norm
+from ltps.exchange.late_estimate import NO_ROWS, add_estimate
 from ltps.exchange.messages import PartialNorm, RowRequest
 from ltps.exchange.service import Service
 from ltps.exchange.shard_rows import ShardRows
-from ltps.exchange.shard_update import SegmentRows, Update, apply_update, average_rows
+from ltps.exchange.shard_update import Update, apply_update, average_rows
+from ltps.exchange.sparse_rows import SegmentRows, decode_rows, encode_rows
+from ltps.exchange.step_sum import StepSum
 from ltps.exchange.update_log import UpdateLog
 from ltps.link.interfaces import Peer, PeerId
-from ltps.tensors.layout import DENSE_SEGMENT
+from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH
 from ltps.tensors.model import Hyperparameters
 from ltps.tensors.shard_state import ShardState
 
@@ -39,6 +42,7 @@ class FrozenShard(msgspec.Struct):
     aggregators: list[Peer]
     history: RejoinHistory
     clipping: ClippingHistory
+    correction: tuple[bytes, bytes]
 
 
 class Shard:
@@ -60,14 +64,17 @@ class Shard:
         self._dense.versions[shard] = self.version
         self._dense.values[:] = state.parameters[DENSE_SEGMENT]
         self._clipping = frozen.clipping if frozen else ClippingHistory()
+        self._correction = NO_ROWS
+        """The negated estimate of the previous step."""
         if frozen:
+            self._correction = decode_rows(frozen.correction, DENSE_WIDTH)
             self._hyperparameters = frozen.hyperparameters
             self._dense.values.flat[:] = np.frombuffer(frozen.published_dense, np.float32)
             self.service.clients.history.by_index = frozen.history.by_index
             self.service.clients.set_clients(frozen.aggregators, ())
         self._rows = ShardRows(context, state, self.version)
         self._withheld_rows: SegmentRows = {}
-        self._unapplied: tuple[ClosedStep, SegmentRows] | None = None
+        self._unapplied: tuple[StepSum, Update, SegmentRows] | None = None
         """A closed step, until its norm is known."""
         self._snapshot_request: tuple[int, SnapshotCallback] | None = None
         self._on_frozen: Callable[[bytes], None] | None = None
@@ -85,7 +92,7 @@ class Shard:
         self._rows.add_request(client_id, request)
 
     def request_snapshot(self, step: int, on_reached: SnapshotCallback) -> None:
-        self._snapshot_request = (step, on_reached)
+        self._snapshot_request, self.service.receiver.exact_version = (step, on_reached), step
         self._serve_snapshot_request()
 
     def _serve_snapshot_request(self) -> None:
@@ -108,13 +115,14 @@ class Shard:
                 clients.list_aggregators(),
                 clients.history,
                 self._clipping,
+                encode_rows(self._correction),
             )
             on_frozen(msgspec.msgpack.encode(frozen))
 
     def poll(self, now: float) -> float:
         """Apply one step or serve some rows. Return `now` if more work may be pending."""
         receiver, timer = self.service.receiver, math.inf
-        if self._on_frozen and not self._unapplied and receiver.is_overdue(now):
+        if self._on_frozen and not self._unapplied and receiver.rule.timer.is_overdue(now):
             self._serve_freeze_request()
         if not (self._is_frozen or self._unapplied):
             if closed := receiver.poll(now):
@@ -133,14 +141,18 @@ class Shard:
         marker = closed.marker
         if marker.hyperparameters:
             self._hyperparameters = msgspec.msgpack.decode(marker.hyperparameters)
-        self._unapplied = closed, (rows := average_rows(self._context, self._shard, closed))
+        rows = average_rows(self._context, self._shard, closed)
+        update = Update(marker, self._hyperparameters, added_rows=self._withheld_rows)
+        if not marker.is_private:
+            update.correction, update.estimate_ratio = self._correction, closed.estimate_ratio
+            self._correction = add_estimate(rows, update.correction, update.estimate_ratio)
+        self._unapplied = closed.gradient, update, rows
         if marker.norm_limit:
             norm = compute_norm([values for _, values in rows.values()], marker.norm_limit[1])
             self._norms.report_norm(PartialNorm(self._shard, marker.step, norm))
 
-    def _apply_step(self, closed: ClosedStep, rows: SegmentRows) -> bool:
-        marker = closed.marker
-        update = Update(marker, self._hyperparameters, added_rows=self._withheld_rows)
+    def _apply_step(self, gradient: StepSum, update: Update, rows: SegmentRows) -> bool:
+        marker = update.marker
         if marker.norm_limit:
             max_norm, norm_type = marker.norm_limit
             if (norm := self._norms.get_norm(self._shard, marker.step, norm_type)) is None:
@@ -153,7 +165,7 @@ class Shard:
         if marker.has_private_message:
             update.withheld_masks = self._rows.find_private_rows(rows)
         if self.update_log:
-            self.update_log.add_update(closed.gradient, update)
+            self.update_log.add_update(gradient, update)
         self._unapplied, self._withheld_rows = None, apply_update(self._state, rows, update)
         if not marker.is_private:
             self._publish_version(update)
@@ -171,4 +183,6 @@ class Shard:
         chunks = self._dense.set_version(self._shard, version, values, update.marker.is_flush)
         self.service.publisher.publish_chunks(version, chunks)
         bound = self._context.config.sync.staleness_bound
-        self.service.receiver.set_scales(self._clipping.record_step(update.clipping_scale, bound))
+        scales = self._clipping.record_step(update.clipping_scale, bound)
+        self.service.receiver.set_scales(scales)
+        self._correction = self._correction[0], self._correction[1] * scales[1]

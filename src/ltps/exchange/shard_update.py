@@ -7,15 +7,13 @@ import numpy as np
 from ltps.exchange.closed_step import ClosedStep
 from ltps.exchange.context import DataContext
 from ltps.exchange.discards import log_discarded_blocks
+from ltps.exchange.late_estimate import NO_ROWS
 from ltps.exchange.messages import EndMarker
 from ltps.exchange.row_plan import Mask
+from ltps.exchange.sparse_rows import SegmentRows, SparseRows, add_rows
 from ltps.tensors.codec import find_finite_rows
-from ltps.tensors.id_index import IdIndex
-from ltps.tensors.layout import Ids, Values
 from ltps.tensors.model import Hyperparameters
 from ltps.tensors.shard_state import ShardState
-
-SegmentRows = dict[int, tuple[Ids, Values]]
 
 
 @dataclass(slots=True)
@@ -24,6 +22,9 @@ class Update:
 
     marker: EndMarker
     hyperparameters: Hyperparameters
+    correction: SparseRows = NO_ROWS
+    estimate_ratio: float = 0.0
+    """With `correction`, the arguments of `add_estimate`, which precedes `apply_update`."""
     clipping_scale: float = 1.0
     added_rows: SegmentRows = field(default_factory=dict)
     """What the step's first stage has withheld."""
@@ -50,22 +51,13 @@ def average_rows(
     return rows
 
 
-def _add_rows(first: tuple[Ids, Values], second: tuple[Ids, Values]) -> tuple[Ids, Values]:
-    index = IdIndex(len(first[0]) + len(second[0]))
-    index.insert_keys(first[0])
-    positions = index.insert_keys(second[0])
-    values = np.pad(first[1], ((0, index.count - len(first[0])), (0, 0)))
-    values[positions] += second[1]
-    return index.ids.copy(), values
-
-
 def apply_update(state: ShardState, rows: SegmentRows, update: Update) -> SegmentRows:
     """Apply `rows`, which then holds what was applied. Return the withheld rows."""
     marker, withheld = update.marker, {}
     for _, gradient in rows.values() if update.clipping_scale < 1 else ():
         gradient *= np.float32(update.clipping_scale)
     for segment, added in update.added_rows.items():
-        rows[segment] = _add_rows(rows[segment], added) if segment in rows else added
+        rows[segment] = add_rows(rows[segment], added) if segment in rows else added
     for segment, mask in update.withheld_masks.items():
         if mask.any():
             ids, gradient = rows[segment]

@@ -17,24 +17,31 @@ REPORTS_PER_TIMEOUT = 4
 """A relay or aggregator passes on at least every second report, so two can be late."""
 
 
+def get_min_timeout(config: JobConfig) -> float:
+    """Return a lower bound on the step timeout of every hop."""
+    deadline_ms = config.sync.step_deadline_ms
+    return DEADLINE_FRACTION * deadline_ms / 1000 if deadline_ms else MIN_AUTOMATIC_TIMEOUT_S
+
+
 def get_report_interval(config: JobConfig) -> float:
     """Return the time between a late worker's reports that it is still computing."""
-    deadline_ms = config.sync.step_deadline_ms
-    timeout_s = DEADLINE_FRACTION * deadline_ms / 1000 if deadline_ms else MIN_AUTOMATIC_TIMEOUT_S
-    return timeout_s / REPORTS_PER_TIMEOUT
+    return get_min_timeout(config) / REPORTS_PER_TIMEOUT
 
 
 class StepTimer:
     def __init__(self, config: JobConfig, has_moved: bool = False) -> None:
         """`has_moved`: the hop takes over from another one, so its senders are in step already."""
         deadline_ms = config.sync.step_deadline_ms
-        self.timeout_s = DEADLINE_FRACTION * deadline_ms / 1000 if deadline_ms else math.inf
+        self.timeout_s = get_min_timeout(config) if deadline_ms else math.inf
         self.expiry_time = math.inf
         self._first_step_timeout_s = max(self.timeout_s, config.cluster.failure_timeout_s)
         if has_moved:  # The first message follows the computation, which has used the other half.
             self._first_step_timeout_s = self.timeout_s / 2
         self._close_time: float | None = None
         self._deadline_s = (deadline_ms or 0) / 1000
+        self.step_s = math.inf
+        """The shorter of the last two intervals between closes."""
+        self._last_interval_s = math.inf
         self._intervals_s: deque[float] = deque(maxlen=WARM_UP_STEP_COUNT)
 
     def record_message(self, now: float) -> None:
@@ -55,10 +62,10 @@ class StepTimer:
         """Return whether the open step is the first, or has lasted for two timeouts."""
         return self._close_time is None or now > self._close_time + 2 * self.silence_timeout_s
 
-    def record_close(self, now: float, has_all_senders: bool) -> float | None:
+    def record_close(self, now: float, is_undisturbed: bool) -> float | None:
         """Restart the timer. Return the milliseconds since the previous close, if there is one."""
         interval_s = None if self._close_time is None else now - self._close_time
-        if interval_s is not None and self._deadline_s and has_all_senders:
+        if interval_s is not None and self._deadline_s and is_undisturbed:
             self._intervals_s.append(interval_s)
             fraction = (min(self._intervals_s) / self._deadline_s + 1) / 2
             fraction = min(max(fraction, DEADLINE_FRACTION), MAX_DEADLINE_FRACTION)
@@ -68,6 +75,8 @@ class StepTimer:
             if len(self._intervals_s) == WARM_UP_STEP_COUNT:
                 median_s = statistics.median(self._intervals_s)
                 self.timeout_s = max(WARM_UP_MEDIAN_FACTOR * median_s, MIN_AUTOMATIC_TIMEOUT_S)
+        if interval_s is not None:
+            self.step_s, self._last_interval_s = min(interval_s, self._last_interval_s), interval_s
         self._close_time = now
         self.expiry_time = now + self.timeout_s
         return None if interval_s is None else round(interval_s * 1000, 3)

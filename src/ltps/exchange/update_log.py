@@ -12,10 +12,13 @@ import numpy as np
 
 from ltps.exchange.closed_step import ClosedStep
 from ltps.exchange.context import DataContext
+from ltps.exchange.late_estimate import add_estimate
 from ltps.exchange.messages import EndMarker
 from ltps.exchange.shard_update import Update, apply_update, average_rows
+from ltps.exchange.sparse_rows import decode_rows, encode_rows
 from ltps.exchange.step_sum import StepSum
 from ltps.link.interfaces import ChunkBatch
+from ltps.tensors.layout import DENSE_WIDTH
 from ltps.tensors.model import Hyperparameters
 from ltps.tensors.shard_state import ShardState
 
@@ -26,6 +29,8 @@ _RECORD_SIZE = struct.Struct("<Q")
 class _UpdateHeader(msgspec.Struct, array_like=True):
     marker: EndMarker
     hyperparameters: Hyperparameters
+    correction: tuple[bytes, bytes]
+    estimate_ratio: float
     clipping_scale: float
     added_rows: dict[int, tuple[bytes, bytes]]
     withheld_masks: dict[int, bytes]
@@ -34,17 +39,19 @@ class _UpdateHeader(msgspec.Struct, array_like=True):
     """In the order of summation."""
 
     def decode_update(self, context: DataContext) -> Update:
-        added_rows = {
-            segment: (
-                np.frombuffer(ids, np.int64).copy(),
-                np.frombuffer(values, np.float32)
-                .reshape(-1, context.stripes.row_widths[segment])
-                .copy(),
-            )
-            for segment, (ids, values) in self.added_rows.items()
-        }
+        widths = context.stripes.row_widths
+        added_rows = {key: decode_rows(item, widths[key]) for key, item in self.added_rows.items()}
+        correction = decode_rows(self.correction, DENSE_WIDTH)
         masks = {key: np.frombuffer(mask, np.bool_) for key, mask in self.withheld_masks.items()}
-        return Update(self.marker, self.hyperparameters, self.clipping_scale, added_rows, masks)
+        return Update(
+            self.marker,
+            self.hyperparameters,
+            correction,
+            self.estimate_ratio,
+            self.clipping_scale,
+            added_rows,
+            masks,
+        )
 
 
 class UpdateLog:
@@ -63,11 +70,10 @@ class UpdateLog:
         fields = _UpdateHeader(
             update.marker,
             update.hyperparameters,
+            encode_rows(update.correction),
+            update.estimate_ratio,
             float(update.clipping_scale),
-            {
-                key: (ids.tobytes(), rows.tobytes())
-                for key, (ids, rows) in update.added_rows.items()
-            },
+            {key: encode_rows(rows) for key, rows in update.added_rows.items()},
             {key: mask.tobytes() for key, mask in update.withheld_masks.items() if mask.any()},
             gradient.scales.tolist(),
             [(len(batch), batch.payloads.shape[1]) for batch in batches],
@@ -109,4 +115,6 @@ def replay_updates(
             total.add_batch(batch)
         closed = ClosedStep(header.marker, total, [])
         rows = average_rows(context, state.shard, closed, logs_discards=False)
-        apply_update(state, rows, header.decode_update(context))
+        update = header.decode_update(context)
+        add_estimate(rows, update.correction, update.estimate_ratio)
+        apply_update(state, rows, update)

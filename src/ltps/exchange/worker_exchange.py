@@ -18,6 +18,7 @@ from ltps.exchange.gradient_encoder import EncodedGradient, SliceCallback
 from ltps.exchange.messages import EndMarker, Reply
 from ltps.exchange.row_plan import Mask
 from ltps.exchange.step_rows import Lookup, StepRows
+from ltps.exchange.step_timer import get_min_timeout
 from ltps.exchange.upstream import Upstream
 from ltps.exchange.worker_gradient import Gradient
 from ltps.link.interfaces import ChunkBatch, Message, PeerId
@@ -45,6 +46,8 @@ class WorkerExchange:
         """Whether the script runs: from `start_step`, past the push, until `end_computation`."""
         self._was_late = True
         """At the last push."""
+        self._punctual_time = -math.inf
+        """Of the last push that was not late."""
         self._loaded_stop_step = 0
         """The steps below this one are not skipped, since loading their batches caused the lag."""
         self._unsent_private: tuple[int, EncodedGradient] | None = None
@@ -147,13 +150,12 @@ class WorkerExchange:
             and not self.has_backlog
         )
 
-    def skip_closed_steps(self) -> None:
-        """Move a lagging worker to the lowest open step."""
+    def skip_closed_steps(self, now: float) -> None:
+        """Move a lagging worker to the lowest open step, unless it may soon catch up."""
         open_step = self.get_oldest_version()
-        if (
-            self.step < self._loaded_stop_step
-            and open_step <= self.step + self._sync.staleness_bound
-        ):
+        is_recent = now - self._punctual_time < get_min_timeout(self.context.config)
+        is_kept = is_recent or self.step < self._loaded_stop_step
+        if is_kept and open_step <= self.step + self._sync.staleness_bound:
             return
         if self._upstream.next_step is not None and self.has_steps_left and open_step > self.step:
             self.context.events.emit(
@@ -215,6 +217,8 @@ class WorkerExchange:
         context, upstream, step = self.context, self._upstream, self.step
         self._rows.send_requests(step)
         self._was_late = self._is_late() or not self.is_established
+        if not self._was_late:
+            self._punctual_time = now
         is_last = is_last or step + 1 >= self._stop_step
         if block_count := gradient.non_finite_block_count:
             upstream.account.computed += block_count

@@ -41,6 +41,8 @@ class SiteCounts(msgspec.Struct):
     missing: int
     """`absent` plus the announced chunks that were not accepted, after retransmission."""
     absent_senders: list[str]
+    omitted_worker_fraction: float = 0.0
+    """The late workers that were not waited for until the step timer: spent lateness budget."""
 
 
 class StepClosed(Event, tag="step_closed"):
@@ -77,6 +79,8 @@ class StepClosed(Event, tag="step_closed"):
     last_message_ms: float | None = None
     """How long before the close the first, median and last message of the step ended."""
     last_sender: str | None = None
+    estimate_ratio: float = 0.0
+    """A shard added this multiple of its dense sum, and subtracts it in the next step."""
     private_stage_ms: float | None = None
     """How long after the close the private stage ended, if the step had one."""
 

@@ -42,6 +42,8 @@ class CounterOracle:
         self._counts = counts
         self._report_violation = report_violation
         self._values: dict[tuple[int, int], np.ndarray] = {}
+        self._estimates: dict[int, np.ndarray] = {}
+        """By shard: what its last step added for late workers, in increments."""
         self._pending: dict[tuple[int, int], dict[Cell, _Increment]] = {}
         """Pushed increments that are neither applied nor finally discarded, by shard and step."""
 
@@ -91,6 +93,11 @@ class CounterOracle:
             if closed is None:
                 continue
             amounts = (values - previous) * closed.divisor
+            if segment == DENSE_SEGMENT:  # An estimate that is not subtracted remains in `amounts`.
+                corrected = amounts / (1 + closed.estimate_ratio)
+                amounts = corrected + self._estimates.get(state.shard, 0)
+                self._estimates[state.shard] = corrected * closed.estimate_ratio
+                self._counts["estimates"] += bool(closed.estimate_ratio)
             local_rows, columns = np.nonzero(~(np.abs(amounts) < INCREMENT_TOLERANCE))
             rows = self._layout.get_global_rows(state.shard, local_rows)
             first_row = self._first_dense_row if segment == DENSE_SEGMENT else 0

@@ -47,7 +47,7 @@ def generate_scenario(seed: int, has_relays: bool = False) -> Scenario:
     if has_relays:
         settings["transport.host_relay"] = True
         site_count = len(settings["cluster.sites"])
-        settings["cluster.worker_count"] = rng.choice([2 * site_count, 2 * site_count + 1, 9])
+        settings["cluster.worker_count"] = rng.choice([2 * site_count, 2 * site_count + 1, 9, 17])
     worker_count = settings["cluster.worker_count"]
     step_count = rng.randint(15, 40) if worker_count < 8 else rng.randint(10, 20)
     stop_steps = None
@@ -154,7 +154,7 @@ def _draw_settings(rng: random.Random) -> dict[str, Any]:
     return {
         "job.seed": job_seed,
         "data.scope": rng.choice(["global", "global", "site", "worker"]),
-        "cluster.worker_count": rng.choice([1, 2, 2, 3, 3, 4, 6, 9]),
+        "cluster.worker_count": rng.choice([1, 2, 2, 3, 3, 4, 6, 9, 17]),
         "cluster.shard_count": rng.choice([1, 2, 2, 3, 3, 3, 4, 5]),
         "cluster.server_count": rng.choice([1, 2, 3, 6]) if rng.random() < 0.25 else None,
         "cluster.sites": ["a", "b", "c"][: rng.choice([1, 2, 3, 3])],

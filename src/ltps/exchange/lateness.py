@@ -1,0 +1,38 @@
+"""How much of a site's gradient a hop may leave for the next step, instead of waiting for it."""
+
+import math
+
+from ltps.config.schema import SyncSection
+
+BUDGET_FRACTION = 0.06
+"""Of a site's workers, in the mean step. journal/quorum-close.md has the model quality."""
+WINDOW_STEP_COUNT = 16
+"""The most steps whose unused budget accumulates."""
+GRACE_FRACTION = 0.02
+"""Of a step: how long a hop with a full budget waits for the other senders of a quorum."""
+MIN_GRACE_S = 0.002
+MIN_STALENESS_BOUND = 3
+"""A late message can hold a residual, and be late again at the next hop, without expiring."""
+
+
+class LatenessBudget:
+    """A token bucket. The emptier it is, the longer the grace: it is spent on the longest waits."""
+
+    def __init__(self, sync: SyncSection) -> None:
+        has_slack = sync.staleness_bound >= MIN_STALENESS_BOUND
+        self._refill = min(BUDGET_FRACTION, sync.loss_limit) if has_slack else 0.0
+        self._balance = 0.0
+
+    def covers(self, late_fraction: float) -> bool:
+        return late_fraction < self._balance
+
+    def compute_grace(self, late_fraction: float, step_s: float) -> float:
+        """Return the seconds between the quorum and a close without `late_fraction`."""
+        if not self.covers(late_fraction):
+            return math.inf
+        scarcity = WINDOW_STEP_COUNT * self._refill / (self._balance - late_fraction)
+        return max(GRACE_FRACTION * step_s, MIN_GRACE_S) * scarcity
+
+    def record_step(self, late_fraction: float) -> None:
+        balance = max(self._balance - late_fraction, 0) + self._refill
+        self._balance = min(balance, WINDOW_STEP_COUNT * self._refill)
