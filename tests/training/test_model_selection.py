@@ -7,6 +7,7 @@ import signal
 import pytest
 from safetensors.numpy import load_file
 
+from ltps.checkpoint.warm_start.checkpoint_source import CheckpointSource
 from ltps.exchange.assignment import ExitCode
 from tests.support.jobs import run_ltps, wait_until
 from tests.training.settings import EXACT_MODE
@@ -177,3 +178,19 @@ def test_diverged_job_keeps_its_best_checkpoint_for_the_next_job(jobs):
     job = jobs.run_job(jobs.write_job(script, settings), output_name="next")
     assert read_best(job) == ({"step": 0, "metrics": {"error": 3}}, 3)
     assert job.load_model()["weight"] == 5
+
+
+def test_job_below_the_threshold_fails_and_starts_no_other_job(jobs):
+    script = f"""{HEADER}
+        train_steps(3, epoch_count=1)
+        trainer.average_metrics({{"error": 0.75}})
+    """
+    job_file = jobs.write_job(script, {**SELECTION, "checkpoint.best_threshold": 0.5})
+    job = jobs.run_job(job_file, ExitCode.FAILED)
+    reason = "no checkpoint reached checkpoint.best_threshold = 0.5: the best error is 0.75"
+    assert reason in job.read_output()
+    assert read_best(job) == ({"step": 3, "metrics": {"error": 0.75}}, 3)
+    result = run_ltps("report", job.output_directory, "--check", expected_exit_code=1)
+    assert result.stdout.startswith("failed: ") and reason in result.stdout
+    for directory in (job.output_directory, job.output_directory / "best"):
+        assert reason in CheckpointSource(directory).defect

@@ -9,12 +9,24 @@ import shutil
 from collections.abc import Callable
 from pathlib import Path
 
+import msgspec
+
 from ltps.checkpoint.discovery import BEST_DIRECTORY_PREFIX, find_stores
 from ltps.checkpoint.export import export_checkpoint, find_checkpoint_at_step
+from ltps.checkpoint.file_system import LocalFileSystem
 from ltps.checkpoint.format import CheckpointError
-from ltps.checkpoint.score import BEST_DIRECTORY_NAME, Score, read_score, write_score
+from ltps.checkpoint.records import GenerationRecord, RunEnding, RunRecord
+from ltps.checkpoint.score import (
+    BEST_DIRECTORY_NAME,
+    Score,
+    describe_missed_threshold,
+    read_score,
+    write_score,
+)
+from ltps.checkpoint.store import CheckpointStore
 from ltps.control.best_messages import BestChanged
 from ltps.coordinator.launcher_session import CoordinatorClient
+from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.launcher.directories import MODEL_FILE_NAME
 from ltps.launcher.launch import Launch
 from ltps.launcher.model_export import link_checkpoint, start_download
@@ -90,6 +102,9 @@ class BestDirectory:
     def complete_directory(self) -> None:
         """Add the checkpoint and its model, once no evaluation can change the score."""
         self.follow_record()
+        if self._is_copy_of_another_run():  # Another host's `--restart` has discarded that run.
+            self.score = None
+            self._remove_copy()
         if (score := self.score) is None:
             return
         if read_score(self._path) != score or not self._read_history_id():
@@ -102,10 +117,34 @@ class BestDirectory:
             export_checkpoint(find_checkpoint_at_step([self._path], score.step), model_path)
         shutil.rmtree(self._download_path, ignore_errors=True)
 
+    def check_threshold(self) -> Outcome | None:
+        """Return the job's failure, and record it so that the best checkpoint starts no job."""
+        reason = describe_missed_threshold(self.score, self._config)
+        failure = Outcome(ExitCode.FAILED, reason) if reason else None
+        if self.score:
+            manifest = find_checkpoint_at_step([self._path], self.score.step).manifest
+            key = manifest.checkpoint_id
+            record = GenerationRecord(
+                history_id=manifest.history_id,
+                generation=key.generation,
+                voter_sets=[],
+                base_generation=0,
+                base=None,
+                run=RunRecord(ending=RunEnding(failure, key) if failure else None),
+            )
+            store = CheckpointStore(LocalFileSystem(), self._path)
+            store.grant_generation(key.generation, msgspec.json.encode(record) if failure else b"")
+        return failure
+
+    def _is_copy_of_another_run(self) -> bool:
+        if self.score is None or (history_id := self._read_history_id()) is None:
+            return False
+        run_ids = _read_history_ids(self._launch.store_root)
+        return bool(run_ids) and history_id not in run_ids
+
     def _read_history_id(self) -> str | None:
         """Return None unless the directory holds a checkpoint."""
-        manifests = (item for store in find_stores([self._path]) for item in store.list_manifests())
-        return next((manifest.history_id for manifest in manifests), None)
+        return min(_read_history_ids(self._path), default=None)
 
     def _replace_score(self, score: Score) -> None:
         self.score = score
@@ -130,3 +169,8 @@ class BestDirectory:
 
     def _pin_checkpoints(self, first_step: int, stop_step: int | None) -> None:
         self._loop.call_soon(lambda _: self._client.pin_checkpoints(first_step, stop_step))
+
+
+def _read_history_ids(directory: Path) -> set[str]:
+    stores = find_stores([directory])
+    return {manifest.history_id for store in stores for manifest in store.list_manifests()}

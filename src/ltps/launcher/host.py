@@ -291,6 +291,8 @@ class HostLauncher:
         has_model = self._has_coordinator and outcome.exit_code in EXPORTING_EXIT_CODES
         try:
             self._best.complete_directory()
+            if has_model and (failure := self._best.check_threshold()):
+                return self._script_failure or failure
         except (CheckpointError, OSError) as error:
             reason = f"cannot collect the best checkpoint: {error}"
             if has_model:
