@@ -22,7 +22,15 @@ def run_case(directory, workload, condition, seeds, settings=()) -> CaseSummary:
 # The MLP is chaotic: rounding alone moves the result of one seed by up to 1%.
 @pytest.mark.parametrize(
     ("workload", "seed_count"),
-    [("mlp:rmsprop", 3), ("warm_eta:adagrad", 1), ("clicks:sgd", 1)],
+    [
+        ("mlp:rmsprop", 3),
+        ("warm_eta:adagrad", 1),
+        ("clicks:sgd", 1),
+        ("mixed_units:adam", 1),
+        ("outlier_linear:sgd", 1),
+        ("short_news:sparse_adam", 1),
+        ("warm_factorization:adagrad", 1),
+    ],
 )
 def test_defaults_match_pytorch_with_packet_loss(tmp_path, workload, seed_count):
     case = run_case(tmp_path, workload, "loss-10", SEEDS[:seed_count])
