@@ -1,15 +1,18 @@
 """A worker that restarts too late to compute another step, on the simulated clock."""
 
 from ltps.analysis.status import count_batches
+from ltps.coordinator.readers import ReaderTracker
 from ltps.simulation import Fault, Scenario, create_config, run_scenario
 from tests.analysis.synthetic_job import summarize_records
 
 STEP_COUNT = 8
 
 
-def test_report_counts_the_batches_of_a_worker_that_rejoins_after_the_last_step():
-    config = create_config({"job.step_count": STEP_COUNT, "sync.staleness_bound": STEP_COUNT})
-    result = run_scenario(Scenario(config=config, faults=[Fault("kill", "worker:1", delay_s=0.1)]))
+def test_report_counts_the_batches_of_a_worker_that_rejoins_after_the_last_step(monkeypatch):
+    monkeypatch.setattr(ReaderTracker, "list_open_fence_steps", lambda self: {1: STEP_COUNT})
+    settings = {"job.step_count": STEP_COUNT, "sync.loss_limit": 0.6, "data.scope": "worker"}
+    faults = [Fault("kill", "worker:1", delay_s=0.1)]
+    result = run_scenario(Scenario(config=create_config(settings), faults=faults))
     assert not result.violations
     steps = [item["step"] for item in result.get_records("worker_step") if item["partition"] == 1]
     assert max(steps) < STEP_COUNT - 2

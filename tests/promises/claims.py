@@ -15,18 +15,6 @@ CLAIMS_FILE_NAME = "claims.msgpack.zlib"
 REPORT_KEYS = "verdict", "partition_batches", "site_batches", "deadline_miss_count"
 
 
-class UnclosedAccount(msgspec.Struct):
-    """The last logged account of a killed sender, which lost what it had pending."""
-
-    generation: int
-    site: str
-    shard: int | None
-    """Of an aggregator."""
-    worker_index: int | None
-    oldest_pending_step: int
-    step: int
-
-
 class Claims(msgspec.Struct):
     report: dict[str, Any]
     config: dict[str, Any] = {}
@@ -47,7 +35,6 @@ class Claims(msgspec.Struct):
     """The generation, site, shard and step at which a lost aggregator was replaced."""
     abandoned_counts: dict[tuple[int, str, int, int], int] = {}
     """The part of `discarded_counts` that had been sent to a lost server."""
-    unclosed_accounts: list[UnclosedAccount] = []
 
 
 def _find_direct_sites(event: dict[str, Any]) -> set[str]:
@@ -61,7 +48,6 @@ def collect_claims(output_directory: Path) -> Claims:
     report = json.loads(run_ltps("report", output_directory, "--json").stdout)
     claims = Claims({key: report[key] for key in REPORT_KEYS})
     missing_counts, discarded_counts, control_events = Counter(), Counter(), []
-    accounts = {}
     for event in read_events(output_directory):
         generation, site, shard = event.get("generation"), event["site"], event.get("shard")
         if event["node"].startswith("coordinator"):
@@ -82,24 +68,11 @@ def collect_claims(output_directory: Path) -> Claims:
                 claims.direct_sites[generation, shard, step] = _find_direct_sites(event)
                 if event["hyperparameter_checksum"] is None:
                     claims.empty_steps.append((generation, shard, step))
-        elif event["event"] == "account_closed":
-            accounts.pop((event["incarnation"], generation, shard), None)
-        elif "account" in event:
-            role, index = event["node"].split(":")
-            accounts[event["incarnation"], generation, shard] = UnclosedAccount(
-                generation,
-                site,
-                shard if role == "server" else None,
-                int(index) if role == "worker" else None,
-                event["account"]["oldest_pending_step"],
-                event["step"],
-            )
         elif event["event"] == "aggregator_lost":
             claims.aggregator_losses.append(
                 (generation, event["source_site"], shard, event["step"])
             )
     claims.missing_counts, claims.discarded_counts = dict(missing_counts), dict(discarded_counts)
-    claims.unclosed_accounts = list(accounts.values())
     control_events.sort(key=lambda event: event["time"])
     for event in control_events:
         if event["event"] == "job_started":

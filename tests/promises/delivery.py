@@ -51,22 +51,8 @@ class DeliveryChecker:
             for *key, lost_step in self.claims.aggregator_losses
         )
 
-    def _count_unexplained_rows(self, link: Link, step: int, applied: dict[int, np.ndarray]) -> int:
-        """Count the rows that were never applied, and that no killed process can have held."""
-        if self._is_near_aggregator_loss(link, step, self.sync.staleness_bound):
-            return 0
-        holders = {
-            account.worker_index
-            for account in self.claims.unclosed_accounts
-            if (account.generation, account.site) == (link.generation, link.site)
-            and account.shard in (None, link.shard)
-            and account.oldest_pending_step <= step <= account.step
-        }
-        masks = [steps == NEVER for index, steps in applied.items() if not {index, None} & holders]
-        return int(np.any(masks, axis=0).sum())
-
-    def _iterate_messages(self) -> Iterator[tuple[Link, int, list[int], np.ndarray]]:
-        """Yield each link and origin step, with its healthy workers and their applied steps.
+    def _iterate_messages(self) -> Iterator[tuple[Link, int, np.ndarray]]:
+        """Yield each link and origin step, with its healthy workers' applied steps by row.
 
         A worker is healthy unless it joins or is lost within the staleness bound of the step.
         """
@@ -93,7 +79,7 @@ class DeliveryChecker:
                 applied = history.applied_steps[index]
                 applied[~history.is_sent[index]] = SKIPPED
                 for link in links if healthy else ():
-                    yield link, step, healthy, applied[:, self.shards[step] == link.shard]
+                    yield link, step, applied[:, self.shards[step] == link.shard]
 
     def _is_retained(self, link: Link, step: int) -> bool:
         """Return whether the newest checkpoint has the link's `step`, or the job ended earlier."""
@@ -103,13 +89,14 @@ class DeliveryChecker:
     def check_links(self) -> Iterator[str]:
         if self.claims.max_missing_fraction > self.sync.loss_limit:
             yield f"over the loss limit: a hop logged {self.claims.max_missing_fraction} as missing"
-        for link, step, workers, applied in self._iterate_messages():
+        for link, step, applied in self._iterate_messages():
             key = link.generation, link.site, link.shard
             if (applied <= step).all() or self._is_near_aggregator_loss(link, step, max_age=0):
                 continue
             description = f"site={link.site!r} shard={link.shard} {step=} generation={key[0]}"
-            applied_by_worker = dict(zip(workers, applied, strict=True))
-            unapplied_row_count = self._count_unexplained_rows(link, step, applied_by_worker)
+            unapplied_row_count = int((applied == NEVER).any(axis=0).sum())
+            if self._is_near_aggregator_loss(link, step, self.sync.staleness_bound):
+                unapplied_row_count = 0
             logged_count = sum(
                 self.claims.discarded_counts.get((*key[:2], shard, step), 0)
                 for shard in (link.shard, None)
@@ -171,7 +158,7 @@ class DeliveryChecker:
     def measure_unapplied_fraction(self) -> float:
         """Return the fraction of gradient elements never applied, on the worst site and shard."""
         unapplied_counts, total_counts = Counter(), Counter()
-        for link, _, _, applied in self._iterate_messages():
+        for link, _, applied in self._iterate_messages():
             unapplied_counts[link.site, link.shard] += np.count_nonzero(applied >= NEVER)
             total_counts[link.site, link.shard] += applied.size
         return max(unapplied_counts[key] / count for key, count in total_counts.items())

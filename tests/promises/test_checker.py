@@ -9,7 +9,6 @@ import numpy as np
 import pytest
 
 from tests.promises import record
-from tests.promises.claims import UnclosedAccount
 from tests.promises.cluster import WORKER_COUNT, TracedCluster
 from tests.promises.history import NEVER
 from tests.promises.test_promises import LOSSY_NETWORK, ROW_SETTINGS
@@ -133,31 +132,31 @@ def test_checker_allows_each_hop_its_limit_and_only_logged_loss(lossy_checker):
     assert list_kinds(checker.delivery.check_links()) == {"over the loss limit"}
 
 
-def test_checker_allows_a_killed_process_to_lose_only_what_it_can_have_held(lossy_checker):
+def plant_unlogged_discard(lossy_checker):
+    """Return a checker in which a row of worker 2 and step 55 was never applied."""
     checker = copy.deepcopy(lossy_checker)
     assert checker.find_violations() == []
     history, claims = checker.history, checker.claims
-    assert not claims.unclosed_accounts
     generation = history.checkpoints[-1].generation
     history.applied_steps[:] = history.slot_versions[:, 1, None, None]
     row = np.flatnonzero(checker.shards[55] == 0)[0]
     history.applied_steps[history.slots[generation, 55], 2, row] = NEVER
     claims.discarded_counts, claims.missing_counts = {}, {}
-    for site, shard, worker_index, oldest_pending_step, step, is_allowed in [
-        ("b", 0, None, 55, 59, True),
-        ("b", None, None, 55, 59, True),
-        ("b", None, 2, 55, 59, True),
-        ("b", 0, None, 56, 59, False),
-        ("b", 0, None, 50, 54, False),
-        ("b", 1, None, 55, 59, False),
-        ("b", None, 3, 55, 59, False),
-        ("c", None, None, 55, 59, False),
-    ]:
-        account = UnclosedAccount(generation, site, shard, worker_index, oldest_pending_step, step)
-        claims.unclosed_accounts = [account]
-        kinds = list_kinds(checker.delivery.check_links())
-        assert ("unlogged discard" not in kinds) == is_allowed, account
-    claims.unclosed_accounts = []
+    return checker
+
+
+def test_checker_allows_a_killed_worker_to_lose_only_its_last_steps(lossy_checker):
+    checker = plant_unlogged_discard(lossy_checker)
+    checker.claims.has_failures = True
+    [run] = [run for run in checker.history.runs.values() if run[0].worker_index == 2]
+    for last_step, is_allowed in (60, False), (59, True):
+        del run[last_step + 1 :]
+        assert ("unlogged discard" not in list_kinds(checker.delivery.check_links())) == is_allowed
+
+
+def test_checker_allows_a_killed_aggregator_to_lose_only_its_last_steps(lossy_checker):
+    checker = plant_unlogged_discard(lossy_checker)
+    claims, generation = checker.claims, checker.history.checkpoints[-1].generation
     for lost_step, expected in [
         (56, set()),
         (57, {"unlogged loss"}),

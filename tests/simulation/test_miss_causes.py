@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from ltps.analysis.verification.verifier import verify_records
+from ltps.coordinator.readers import ReaderTracker
 from ltps.exchange.assignment import ExitCode
 from ltps.logs.exchange_events import MessageGroup
 from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
@@ -59,13 +60,12 @@ def test_last_step_waits_for_a_paused_worker_until_its_eviction():
     assert_unexplained_miss(11, records)
 
 
-def test_step_has_no_worker_while_the_only_unfinished_one_restarts():
+def test_step_has_no_worker_while_the_only_unfinished_one_restarts(monkeypatch):
+    # As if a relay had left step 12 in doubt.
+    monkeypatch.setattr(ReaderTracker, "list_open_fence_steps", lambda self: {0: 13})
     faults = [Fault("kill", "worker:0", 2)]
-    settings = {"job.step_count": None, "transport.host_relay": True}
-    result = run_job(settings, faults, stop_steps=(8, 12, 12, 12, 12, 12))
-    assert_cause(result, "worker:0 (1 of 1")
-    records = [item for item in result.records if item["event"] != "step_delayed"]
-    assert "no worker was left" in verify_records(records).promises[2].notes[1]
+    result = run_job({"job.step_count": None}, faults, stop_steps=(8, 12, 12, 12, 12, 12))
+    assert_cause(result, "no worker was left")
 
 
 @pytest.mark.parametrize(("staleness_bound", "slow_workers"), [(1, [5]), (4, [2, 3, 4, 5])])
@@ -147,3 +147,12 @@ def test_late_private_message_that_two_receivers_accepted_is_a_violation():
             record["messages"] = [*record["messages"], msgspec.to_builtins(group)]
             record["summed_chunk_count"] += 1
     assert "both accepted the message of worker:0" in verify_records(result.records).violations[0]
+
+
+def test_slower_script_explains_a_miss_after_a_step_that_closed_by_its_timer():
+    result = run_job(compute_s=0.1)
+    record = result.get_records("worker_step")[-20]
+    record.update(interval_ms=310.0, wait_ms=145.0)  # The timer can be 85% of the deadline.
+    assert not verify_records(result.records).violations
+    record.update(wait_ms=190.0)
+    assert_unexplained_miss(record["step"], result.records)

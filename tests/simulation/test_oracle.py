@@ -8,13 +8,16 @@ import msgspec
 import pytest
 
 from ltps.coordinator.catalog import Catalog
+from ltps.exchange import discards
 from ltps.exchange import gradient_sender as sender
+from ltps.exchange.shard import Shard
 from ltps.exchange.shard_rows import ShardRows
 from ltps.exchange.step_rows import Lookup
 from ltps.exchange.worker_exchange import WorkerExchange
 from ltps.link.transport.faults_file import FaultRule
 from ltps.server import restore
 from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
+from ltps.simulation.counter_oracle import CounterOracle
 from ltps.simulation.disk import OpenFile, ProcessKilled, SimulatedDisk
 from ltps.simulation.metadata import SimulatedMetadataStore
 
@@ -149,3 +152,36 @@ def test_power_loss_during_an_atomic_replacement_leaves_either_version():
             disk.lose_unsynced_writes(random.Random(seed))
             contents.add((write_count, disk.read_range(Path("/file"), 0, 10)))
     assert contents == {*((count, b"old") for count in range(5)), (4, b"new"), (5, b"new")}
+
+
+def test_discarded_rows_that_an_event_only_counts_explain_no_further_row(monkeypatch):
+    monkeypatch.setattr(discards, "MAX_LOGGED_ROW_COUNT", 1)
+    result = run_scenario(SCENARIO)
+    assert any(item["omitted_row_counts"] for item in result.get_records("gradient_discarded"))
+    assert not result.oracle_violations
+    record_discard = CounterOracle.record_discard
+
+    def record_smaller_counts(self, discard):
+        counts = {name: count - 1 for name, count in discard.omitted_row_counts.items()}
+        record_discard(self, msgspec.structs.replace(discard, omitted_row_counts=counts))
+
+    monkeypatch.setattr(CounterOracle, "record_discard", record_smaller_counts)
+    assert_violation("nor logged as discarded")
+
+
+def test_checkpoint_between_the_stages_of_a_step_is_found_in_the_logs(monkeypatch):
+    def serve_request_early(self, *arguments):
+        if self.published_version > self.version:
+            serve_request(self)
+        return poll(self, *arguments)
+
+    def serve_request_between_stages(self):
+        if self.version == scenario.config.job.step_count:
+            serve_request(self)
+
+    poll, serve_request = Shard.poll, Shard._serve_snapshot_request
+    monkeypatch.setattr(Shard, "poll", serve_request_early)
+    monkeypatch.setattr(Shard, "_serve_snapshot_request", serve_request_between_stages)
+    scenario = Scenario(workload=WorkloadOptions(embedding_row_count=1000))
+    violations = run_scenario(scenario).verification.violations
+    assert any("promise 4" in item and "holds updates of step" in item for item in violations)

@@ -57,8 +57,8 @@ def test_coordinator_pauses_after_ending_a_substitution(delay_s):
     simulation = create_simulation([Fault("kill", "worker:0", 0.5)], {"data.scope": "global"})
     simulation.run_until_version(6)
     control = simulation.cluster.select_slots("worker:1")[0].process.node.control
-    assert control._partitions.substitutions
-    assert simulation.scheduler.run_until(lambda: not control._partitions.substitutions, 5)
+    assert control.reader_orders.substitutions
+    assert simulation.scheduler.run_until(lambda: not control.reader_orders.substitutions, 5)
     pause = Fault("pause", "coordinator", 0.8)
     simulation.scheduler.call_later(delay_s, simulation.faults.inject_fault, pause)
     assert count_batches(run_to_end(simulation), 0) >= 50
@@ -111,13 +111,13 @@ def test_nobody_trains_before_the_last_required_worker_has_its_first_step():
         lambda: (
             slot.process
             and slot.process.is_alive
-            and slot.process.node.control._partitions.generation
+            and slot.process.node.control.reader_orders.generation
         ),
         5,
     )
     simulation.faults.inject_fault(Fault("pause", "worker:2", 0.5))
     result = run_to_end(simulation)
-    assert [count_batches(result, partition) for partition in range(3)] == [18] * 3
+    assert [count_batches(result, partition) for partition in range(3)] == [20] * 3
 
 
 @pytest.mark.parametrize("has_relay", [False, True])

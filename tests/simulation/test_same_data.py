@@ -81,7 +81,7 @@ def test_overweighted_batch_is_found(monkeypatch):
 
 def test_training_without_a_site_is_found(monkeypatch):
     monkeypatch.setattr(WorkerControl, "must_wait_for_readers", lambda *_: False)
-    assert_violation(SITE_OUTAGE, "no batch of partitions [2] had a reader")
+    assert_violation(SITE_OUTAGE, "partitions [2] had no reader")
 
 
 @pytest.mark.parametrize("stop_step", [0, 3])
@@ -89,8 +89,8 @@ def test_finished_worker_that_restarts_before_a_rollback_was_not_missed(stop_ste
     scenario = Scenario(
         workload=WorkloadOptions(stop_steps=(40, 40, stop_step)),
         faults=[
-            Fault("pause", "server:0", 2, delay_s=1.5),
-            Fault("kill", "worker:2", 0.01),
+            Fault("kill", "worker:2", 0.01, delay_s=1.5),
+            Fault("pause", "server:0", 2, trigger_event="readers_changed"),
         ],
     )
     result = run_scenario(scenario)

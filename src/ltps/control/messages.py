@@ -266,11 +266,21 @@ class AssignmentChanged(Message, frozen=True):
     """None if the receiver has it."""
     is_initial: bool
     workers: PeerDelta
+    unread_count: int | None = None
+    """For servers. None keeps the previous value, which an earlier leader may have sent."""
+    fence_steps: dict[int, int] | None = None
+    """Adds to the earlier ones; see `Assignment`."""
+    min_version: int = 0
+    """Shards reach it with empty steps, since an admission needs it and no worker is left."""
 
 
 class AssignmentApplied(Message, frozen=True):
     generation: int
     number: int
+    highest_version: int
+    """Of the server's shards."""
+    fence_steps: dict[int, int]
+    """Those of this server's hops; see `Assignment`."""
 
 
 class WorkerStatesRequest(Message, frozen=True):

@@ -14,15 +14,17 @@ class PartitionsAssigned(Message, frozen=True):
     None keeps the previous leader's decision, until enough workers have reported to the new one.
     """
     stop_step: int | None = None
-    """The latest first step of the rejoining workers, if their first pushes end the wait."""
+    """The first step that needs a rejoining worker, if such workers' pushes end the wait."""
+    may_rejoin: bool = False
+    """Whether rejoining workers may start `stop_step`: all that it needs have been admitted."""
 
 
 class ReaderStatus(Message, frozen=True):
     generation: int
     number: int
     """Of the latest PartitionsAssigned."""
-    substitution_stop_step: int
-    """Follows the last step for which the worker has chosen another worker's partition."""
+    substitution_stop_steps: dict[int, int]
+    """By partition of another worker: follows the last recent step for which it was chosen."""
     is_loading: bool
     """Whether the worker lacks the generation, or has rejoined it and not pushed yet."""
     first_step: int | None = None

@@ -1,7 +1,5 @@
 """A running generation: its workers, and the failures that end it."""
 
-from collections import Counter
-
 from ltps.control import messages
 from ltps.control.peer_list import DeltaEncoder, PeerList
 from ltps.coordinator.cluster import Cluster
@@ -37,7 +35,8 @@ class RunningGeneration:
         self._initial_workers: set[PeerId] = set()
         self._change_number = 0
         self._has_unannounced_evictions = False
-        self._applied_numbers: dict[Member, int] = {}
+        self._acknowledgments: dict[Member, messages.AssignmentApplied] = {}
+        self._sent_numbers: dict[Member, int] = {}
         self._finish_steps: dict[int, int] = {}
         self.readers = ReaderTracker(cluster, placement, self._finish_steps)
         self._hung_scripts = HungScriptDetector(cluster.config, cluster.clock, self.number)
@@ -50,7 +49,7 @@ class RunningGeneration:
 
     def send_first_assignment(self, servers: list[Member], workers: list[Member]) -> None:
         self.is_adopted, self.is_placement_known = False, True
-        self.readers.start_generation(member.peer.index for member in workers)
+        self.readers.start_generation([member.peer.index for member in workers])
         self.servers = list(dict.fromkeys(servers))
         self._workers = DeltaEncoder({member.peer.peer_id: member.peer for member in workers})
         self._initial_workers = set(self.workers)
@@ -100,8 +99,13 @@ class RunningGeneration:
         return lost
 
     def is_assignment_applied(self) -> bool:
-        numbers = (self._applied_numbers.get(member) for member in self.servers)
-        return bool(self.servers) and all(number == self._change_number for number in numbers)
+        return bool(self._list_acknowledgments())
+
+    def _list_acknowledgments(self) -> list[messages.AssignmentApplied]:
+        """Return those of the current assignment, once all servers have sent one."""
+        received = filter(None, map(self._acknowledgments.get, self.servers))
+        current = [item for item in received if item.number == self._change_number]
+        return current if len(current) == len(self.servers) else []
 
     def get_server_members(self) -> list[Member]:
         members = self._membership.members
@@ -112,7 +116,7 @@ class RunningGeneration:
 
     def handle_acknowledgment(self, member: Member, applied: messages.AssignmentApplied) -> None:
         if applied.generation == self.number:
-            self._applied_numbers[member] = applied.number
+            self._acknowledgments[member] = applied
 
     def has_step_reports(self) -> bool:
         servers = self.shard_servers
@@ -166,7 +170,12 @@ class RunningGeneration:
             if member.finish and member.finish.generation == self.number:
                 self._finish_steps[member.peer.index] = member.finish.step
         encoder = self._workers or self._adopt_workers()
-        workers = {key: peer for key, peer in encoder.peers.items() if self._retain_worker(peer)}
+        indexes = {member.peer.index for member in self._membership.get_members("worker")}
+        workers = {
+            key: peer for key, peer in encoder.peers.items() if self._retain_worker(peer, indexes)
+        }
+        has_evictions = len(workers) < len(encoder.peers)
+        self.readers.set_acknowledgments([] if has_evictions else self._list_acknowledgments())
         if self.get_final_step() is None:
             self._admit_workers(workers)
         if workers != encoder.peers:
@@ -174,16 +183,16 @@ class RunningGeneration:
             encoder = DeltaEncoder(workers)
             self._change_number += 1
         self._workers = encoder
-        is_applied = self.is_assignment_applied()
+        previous = self.readers.unread_count, self.readers.min_version
         self.readers.update_readers(
             {peer.index: self._membership.members.get(key) for key, peer in workers.items()},
-            self.shard_servers if is_applied else [],
-            self.get_step_range() if self.has_step_reports() or not self.is_adopted else None,
+            self.get_step_range()[0] if self.has_step_reports() or not self.is_adopted else None,
         )
+        self._change_number += previous != (self.readers.unread_count, self.readers.min_version)
         if not self._has_unannounced_evictions or self.readers.may_announce_evictions():
             self._has_unannounced_evictions = False
             self._send_changes(self.servers, encoder)
-        if is_applied:
+        if self.is_assignment_applied():
             self._send_changes(self.get_worker_members() + self.get_server_members(), encoder)
         self._evict_hung_workers()
         self._check_partitions()
@@ -291,7 +300,7 @@ class RunningGeneration:
                 self._initial_workers.update(status.initial_workers)
         return DeltaEncoder(workers)
 
-    def _retain_worker(self, peer: Peer) -> bool:
+    def _retain_worker(self, peer: Peer, registered_indexes: set[int]) -> bool:
         member, connectivity = (
             self._membership.members.get(peer.peer_id),
             self._cluster.connectivity,
@@ -300,6 +309,8 @@ class RunningGeneration:
             member or not self._membership.is_incomplete()
         ):
             self._evict_peer(peer, _NO_CONTACT)
+        elif member is None and peer.index in registered_indexes:
+            self._evict_peer(peer, "the process was restarted")
         elif (
             member
             and connectivity.is_settled
@@ -328,15 +339,16 @@ class RunningGeneration:
             ):
                 workers[member.peer.peer_id] = member.peer
                 self._finish_steps.pop(member.peer.index, None)
-        counts = Counter(peer.index for peer in workers.values())
-        for peer in list(workers.values()):
-            if counts[peer.index] > 1 and peer.peer_id not in self._membership.members:
-                self._evict_peer(workers.pop(peer.peer_id), "the process was restarted")
 
     def _send_changes(self, members: list[Member], workers: DeltaEncoder) -> None:
+        fence_steps = self.readers.list_open_fence_steps()
         for member in members:
             has_placement, peer = member.known_placement is self.placement, member.peer
-            if member.known_workers is workers.peers and has_placement:
+            if peer.role == "server":
+                if self._sent_numbers.get(member) == self._change_number:
+                    continue
+                self._sent_numbers[member] = self._change_number
+            elif member.known_workers is workers.peers and has_placement:
                 continue
             is_initial_server = peer.role == "server" and peer not in self._joining_servers
             change = messages.AssignmentChanged(
@@ -344,6 +356,9 @@ class RunningGeneration:
                 placement=None if has_placement else self.placement,
                 is_initial=is_initial_server or peer.peer_id in self._initial_workers,
                 workers=workers.get_delta(member.known_workers),
+                unread_count=self.readers.unread_count if peer.role == "server" else None,
+                fence_steps=fence_steps,
+                min_version=self.readers.min_version,
             )
             member.known_workers, member.known_placement = workers.peers, self.placement
             member.generation = self.number

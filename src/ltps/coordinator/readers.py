@@ -5,13 +5,14 @@ Invariants:
   trained, and before the first one of that worker's next incarnation.
 - The coordinator may fail between any two messages. Hops wait for a lost worker until they learn of
   its eviction, so that is withheld until every reader has acknowledged the wait that replaces it.
+- Hops count every partition without a reader against the loss limit. They learn of one together
+  with the eviction, or before its substitution ends.
 """
 
-import math
 from collections import defaultdict
 from collections.abc import Collection, Iterable
 
-from ltps.control.messages import Placement
+from ltps.control.messages import AssignmentApplied, Placement
 from ltps.control.reader_messages import PartitionsAssigned, ReaderStatus
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.errors import format_names
@@ -32,28 +33,59 @@ class ReaderTracker:
         self._readers: dict[int, Member | None] = {}
         self._absent: set[int] = set()
         self._returning: set[int] = set()
+        """The substituted partitions whose worker has asked to rejoin since the last update."""
+        self._counted: set[int] = set()
+        """The returning partitions that `unread_count` includes."""
+        self._released: set[int] = set()
+        """Those of `_counted` that the servers know of, so that their substitution has ended."""
+        self.unread_count: int | None = None
+        """For the servers; None until a new leader knows it."""
+        self.min_version = 0
+        """For the servers; see `AssignmentChanged`."""
         self._rejoined: set[int] = set()
         """The partitions whose worker this leader has admitted to the running generation."""
         self._is_adopted = True
         self._wait_number = 0
         """Of the first PartitionsAssigned with the current `is_waiting`."""
+        self._substitution_number = 0
+        """Of the last PartitionsAssigned that ended a substitution."""
         self._substituted = set(range(len(self._sites)))
         """Partitions that another worker may have chosen. A new leader must assume all."""
-        self._orphaned: set[int] = set()
-        """Those of `_substituted` that an evicted worker may have chosen."""
         self._has_updated = False
         self._first_substitution_steps: dict[int, int] = {}
-        """By absent partition: the first `_fence_step` after its own worker's eviction."""
-        self._fence_time: float | None = None
-        self._fence_step: int | None = None
-        """Follows the last step that any evicted worker may have trained; None until known."""
+        """By absent partition: its fence step as of its own worker's eviction."""
+        self._acknowledgments: list[AssignmentApplied] = []
+        self._highest_version = 0
+        self._fence_steps: dict[int, int] = {}
 
-    def start_generation(self, workers: Iterable[int]) -> None:
+    def start_generation(self, workers: Collection[int]) -> None:
         """Nobody has read the partitions that lack one of the first `workers`."""
         self._is_adopted = False
         self._substituted.clear()
         self._absent = set(range(len(self._sites))).difference(workers)
-        self._fence_step = self._logged.step
+        self._first_substitution_steps = dict.fromkeys(self._absent, self._logged.step)
+        self.unread_count = len(self.find_unread_partitions(workers))
+
+    def set_acknowledgments(self, acknowledgments: list[AssignmentApplied]) -> None:
+        """Pass those of all servers, or none if any server lacks the current assignment."""
+        for item in acknowledgments if acknowledgments != self._acknowledgments else ():
+            self._highest_version = max(self._highest_version, item.highest_version)
+            for index, step in item.fence_steps.items():
+                self._fence_steps[index] = max(self._fence_steps.get(index, 0), step)
+        self._acknowledgments = acknowledgments
+
+    def _get_fence_step(self, index: int) -> int:
+        """Return the step after the last one that evicted workers of `index` can have trained."""
+        return max(self._highest_version, self._fence_steps.get(index, 0))
+
+    def list_open_fence_steps(self) -> dict[int, int]:
+        """Return those that can matter: a hop refuses steps beyond the staleness bound."""
+        oldest_step = self._highest_version - self._cluster.config.sync.staleness_bound
+        return {
+            index: step
+            for index, step in self._fence_steps.items()
+            if step > oldest_step and index not in self._finished
+        }
 
     def handle_status(self, member: Member, status: ReaderStatus) -> None:
         if status.generation == self._assigned.generation:
@@ -67,64 +99,80 @@ class ReaderTracker:
 
     def _end_substitution(self, partition: int, lowest_step: int) -> bool:
         if partition not in self._substituted or self._cluster.membership.data_scope == "worker":
-            return True
+            return bool(self._acknowledgments)  # They contain its fence step.
         self._returning.add(partition)
-        if not self._has_updated or partition in self._assigned.substitutions:
-            return False
-        scope = self._get_scope(partition)
-        is_fenced = partition not in self._orphaned or lowest_step >= (self._fence_step or math.inf)
-        return all(
-            is_fenced and self._has_released_partitions(member, lowest_step)
-            for index, member in self._readers.items()
-            if index != partition and self._get_scope(index) == scope
-        )
+        admission_step = self._find_admission_step(partition) if self._has_updated else None
+        return admission_step is not None and lowest_step >= admission_step
 
-    def update_readers(
-        self,
-        workers: dict[int, Member | None],
-        servers: list[Member],
-        steps: tuple[int, int] | None,
-    ) -> None:
+    def _find_admission_step(self, partition: int) -> int | None:
+        """Return the step after the last one in which another worker can have read `partition`."""
+        if not self._acknowledgments or partition in self._assigned.substitutions:
+            return None
+        scope = self._get_scope(partition)
+        indexes = {index for index in range(len(self._sites)) if self._get_scope(index) == scope}
+        steps = [self._get_fence_step(index) for index in indexes]
+        for index in indexes.intersection(self._readers) - {partition}:
+            status = self._statuses.get(member) if (member := self._readers[index]) else None
+            if status is None or status.number < self._substitution_number:
+                return None
+            steps.append(status.substitution_stop_steps.get(partition, 0))
+        return max(steps)
+
+    def update_readers(self, workers: dict[int, Member | None], lowest_step: int | None) -> None:
         """Tell the admitted `workers`, by index, what to read.
 
-        `servers` is empty until all have fenced the evicted workers. `steps` is the range of the
-        shard versions, or None until a new leader knows them.
+        `lowest_step` is the lowest shard version, or None until a new leader knows it.
         """
         self._readers = {key: item for key, item in workers.items() if key not in self._finished}
-        absent = set(range(len(self._sites))).difference(workers, self._finished)
-        if absent - self._absent:
-            self._fence_time = self._fence_step = None
-            self._orphaned = set(self._substituted)
-        self._absent, self._has_updated = absent, True
-        if steps:
-            self._update_fence(servers, steps[1])
-        substitutions = self._select_substitutions()
+        self._absent = absent = set(range(len(self._sites))).difference(workers, self._finished)
+        returning, self._returning, self._has_updated = self._returning & absent, set(), True
+        is_known = bool(self._acknowledgments) and self.unread_count is not None
+        self._released = returning & (self._counted if is_known else self._released)
+        substitutions = self._select_substitutions(returning)
         self._substituted = self._substituted.difference(workers).union(substitutions)
-        returning, self._returning = self._returning & absent, set()
 
         # Nobody substitutes for a rejoining worker, and no hop waits for it before its first push.
-        first_steps, admitted = self._find_rejoining_workers(returning), {*workers, *self._finished}
+        admitted = {*workers, *self._finished}
+        first_steps = self._find_rejoining_workers(returning - substitutions.keys())
+        if first_steps and not self._readers:
+            self.min_version = max(
+                self.min_version, min(step or 0 for step in first_steps.values())
+            )
         unread = self._list_unread_without(admitted, first_steps)
-        if steps:
-            self._log_change(steps[0], unread, self._exceeds_limit(unread))
+        if lowest_step is not None:
+            self._log_change(lowest_step, unread, self._exceeds_limit(unread))
         # Many short steps could pass before a substitution begins.
         unassigned = absent - returning - substitutions.keys()
         undecided = {index for index, step in first_steps.items() if step is None}
         unknown = {key for key, item in self._readers.items() if item not in self._statuses}
+        unknown = unknown if self._is_adopted else set()
 
-        def exceeds_limit_without(indexes: Collection[int]) -> bool:
-            return self._exceeds_limit(self._list_unread_without(admitted, {*unassigned, *indexes}))
+        def list_unread_without(indexes: Collection[int]) -> list[int]:
+            return self._list_unread_without(admitted, {*unassigned, *indexes})
 
-        is_waiting: bool | None = exceeds_limit_without(first_steps)
-        stop_step = None
-        if is_waiting and not exceeds_limit_without(undecided):
-            stop_step = max(step for step in first_steps.values() if step is not None)
-        elif not is_waiting and self._is_adopted and unknown:
-            is_waiting = None if exceeds_limit_without({*first_steps, *unknown}) else False
-        self._send_assignment(workers.values(), substitutions, is_waiting, stop_step)
+        is_waiting: bool | None = self._exceeds_limit(list_unread_without(first_steps))
+        stop_step, may_rejoin = None, False
+        if is_waiting and not self._exceeds_limit(list_unread_without(undecided | unknown)):
+            # Training proceeds to the first step that needs the push of a rejoining worker.
+            decided = {index: step for index, step in first_steps.items() if step is not None}
+            for stop_step in sorted(set(decided.values())):
+                due = {index for index, step in decided.items() if step <= stop_step}
+                if self._exceeds_limit(list_unread_without(due | undecided | unknown)):
+                    break
+            missing = due & returning | undecided | unknown
+            may_rejoin = not self._exceeds_limit(list_unread_without(missing))
+        elif not is_waiting and unknown:
+            is_possible = self._exceeds_limit(list_unread_without({*first_steps, *unknown}))
+            is_waiting = None if is_possible else False
+        if self.unread_count is not None or unknown.issubset(first_steps):
+            self.unread_count = len(list_unread_without({*first_steps, *returning}))
+            self._counted = returning
+        self._send_assignment(workers.values(), substitutions, is_waiting, stop_step, may_rejoin)
 
     def may_announce_evictions(self) -> bool:
         """Return whether training needs no wait, or every reader has acknowledged it."""
+        if self.unread_count is None:
+            return False
         if not self._assigned.is_waiting:
             return self._assigned.is_waiting is not None
         statuses = (member and self._statuses.get(member) for member in self._readers.values())
@@ -136,16 +184,14 @@ class ReaderTracker:
         The `returning` workers need it for their admission.
         """
         first_steps: dict[int, int | None] = {}
-        admission_step = self._fence_step or 0
         for index, member in self._readers.items():
             if (status := self._statuses.get(member) if member else None) is None:
                 if index in self._rejoined:
                     first_steps[index] = None
                 continue
-            admission_step = max(admission_step, status.substitution_stop_step)
             if status.is_loading and (self._is_adopted or index in self._rejoined):
                 first_steps[index] = status.first_step
-        return first_steps | dict.fromkeys(returning, admission_step)
+        return first_steps | {index: self._find_admission_step(index) for index in returning}
 
     def _list_unread_without(self, admitted: set[int], indexes: Collection[int]) -> list[int]:
         """Return `indexes`, and the partitions that no other worker of `admitted` can read."""
@@ -175,33 +221,19 @@ class ReaderTracker:
             partition if scope == "worker" else self._sites[partition] if scope == "site" else None
         )
 
-    def _has_released_partitions(self, member: Member | None, lowest_step: int) -> bool:
-        status = self._statuses.get(member) if member else None
-        return (
-            status is not None
-            and status.number == self._assigned.number
-            and lowest_step >= status.substitution_stop_step
-        )
-
-    def _update_fence(self, servers: list[Member], highest_step: int) -> None:
-        if not servers or self._fence_step is not None:
-            return
-        if self._fence_time is None:
-            self._fence_time = self._cluster.clock.now
-        if all(member.report_time > self._fence_time for member in servers):
-            self._fence_step = highest_step + self._cluster.config.sync.staleness_bound + 1
-
-    def _select_substitutions(self) -> dict[int, int]:
+    def _select_substitutions(self, returning: set[int]) -> dict[int, int]:
         scopes = {self._get_scope(index) for index in self._readers} if self._absent else set()
+        steps = self._first_substitution_steps
         self._first_substitution_steps = {
-            partition: step
-            for partition in sorted(self._absent)
-            if (step := self._first_substitution_steps.get(partition, self._fence_step)) is not None
+            index: steps.get(index, self._get_fence_step(index))
+            for index in sorted(self._absent)
+            if index in steps or self._acknowledgments
         }
+        ended = self._released | (returning - self._assigned.substitutions.keys())
         return {
             partition: step
             for partition, step in self._first_substitution_steps.items()
-            if partition not in self._returning and self._get_scope(partition) in scopes
+            if partition not in ended and self._get_scope(partition) in scopes
         }
 
     def _exceeds_limit(self, unread: list[int]) -> bool:
@@ -217,14 +249,14 @@ class ReaderTracker:
         return dict(groups)
 
     def _log_change(self, step: int, unread: list[int], is_waiting: bool) -> None:
-        logged = self._logged
+        logged, scope = self._logged, self._cluster.membership.data_scope
         view = (
             self._group_by_site({*self._absent, *unread}),
             self._group_by_site(unread),
             is_waiting,
         )
         if view != (logged.absent, logged.unread, logged.is_waiting):
-            self._logged = ReadersChanged(logged.generation, step, *view)
+            self._logged = ReadersChanged(logged.generation, step, *view, scope)
             self._cluster.events.emit(self._logged)
 
     def _send_assignment(
@@ -233,10 +265,13 @@ class ReaderTracker:
         substitutions: dict[int, int],
         is_waiting: bool | None,
         stop_step: int | None,
+        may_rejoin: bool,
     ) -> None:
-        previous, fields = self._assigned, (substitutions, is_waiting, stop_step)
-        if fields != (previous.substitutions, previous.is_waiting, previous.stop_step):
+        previous, fields = self._assigned, (substitutions, is_waiting, stop_step, may_rejoin)
+        if PartitionsAssigned(previous.generation, previous.number, *fields) != previous:
             self._assigned = PartitionsAssigned(previous.generation, previous.number + 1, *fields)
+        if previous.substitutions.keys() - substitutions.keys():
+            self._substitution_number = self._assigned.number
         if is_waiting != previous.is_waiting:
             self._wait_number = self._assigned.number
         for member in members:

@@ -19,6 +19,7 @@ from ltps.exchange.messages import (
     Reply,
     Request,
     RowRequest,
+    StepsRequested,
     Subscribe,
     Unsubscribed,
 )
@@ -54,6 +55,8 @@ class Aggregator:
         self._unforwarded_count = 0
         self._has_due_dense = False
         self._dense_version = -1
+        self._empty_stop_step = math.inf if shard == ALL_SHARDS else 0
+        """The steps below it get a message even if no worker is left."""
         self._unsent_private: tuple[int, Callable[[], BlockTable]] | None = None
         """A step and its private sum, until the next version has passed the link."""
         self._private_time = math.inf
@@ -70,9 +73,9 @@ class Aggregator:
         self.service = service
         if is_relay:
             service.receiver.forward_late_message = self._forward_late_message
-            service.clients.history.default = step, self.upstream.first_absent_step
+            service.clients.history.default = self.upstream.first_absent_step
         service.clients.set_clients(*self._clients)
-        service.receiver.allow_empty_steps(self._dense_version + 1)
+        self._allow_empty_steps(0)
         for request in self._early_subscriptions:
             service.handle_request(request.client.peer_id, request, now)
         self._early_subscriptions = []
@@ -91,8 +94,17 @@ class Aggregator:
             self._early_subscriptions.append(request)
 
     def handle_reply(self, source: PeerId, reply: Reply, now: float) -> None:
-        self.upstream.handle_reply(source, reply)
-        self._start_service(now)
+        if isinstance(reply, StepsRequested):
+            self._allow_empty_steps(reply.stop_step)
+        else:
+            self.upstream.handle_reply(source, reply)
+            self._start_service(now)
+
+    def _allow_empty_steps(self, stop_step: int) -> None:
+        self._empty_stop_step = max(self._empty_stop_step, stop_step, self._dense_version)
+        if self.service:
+            limit = min(self._dense_version + 1, self._empty_stop_step)
+            self.service.receiver.allow_empty_steps(int(limit))
 
     def handle_chunks(
         self, source: PeerId, key: MessageKey, chunks: ChunkBatch, now: float
@@ -121,8 +133,7 @@ class Aggregator:
         self._has_due_dense, self._dense_version = False, self.upstream.dense.get_oldest_version()
         if self.service:
             self.service.publisher.publish_chunks(self._dense_version, concatenate_chunks(batches))
-            # Without clients, the next hop's open step gets an empty message.
-            self.service.receiver.allow_empty_steps(self._dense_version + 1)
+            self._allow_empty_steps(0)
 
     def _has_backlog(self) -> bool:
         """A relay then withholds the new version, so that its workers wait as direct ones do."""
@@ -178,6 +189,8 @@ class Aggregator:
                 marker, absent_workers=closed.absent_senders, omitted_count=0, missing_fraction=0.0
             )
             self._markers[marker.step] = marker
+            if self.service and not marker.worker_count:
+                self.service.clients.empty_step = marker.step
             self._markers.pop(marker.step - context.config.sync.staleness_bound - 1, None)
         upstream.send_message(marker, *parts)
         context.log_carried_blocks()

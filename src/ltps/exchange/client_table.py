@@ -1,4 +1,8 @@
-"""The clients of one hop: which it expects in which steps, as workers and routes change."""
+"""The clients of one hop: which it expects in which steps, as workers and routes change.
+
+A worker starts a step only once every shard has that version, so no message is for a step above any
+hop's open step. A hop drops what it has not sealed of an evicted worker (journal/rejoin-fence.md).
+"""
 
 import math
 from collections.abc import Container
@@ -6,6 +10,7 @@ from collections.abc import Container
 import msgspec
 
 from ltps.exchange.context import DataContext
+from ltps.exchange.dense_copy import DenseCopy
 from ltps.exchange.dense_publisher import DensePublisher
 from ltps.exchange.gradient_receiver import GradientReceiver
 from ltps.exchange.inbox import Sender
@@ -15,6 +20,7 @@ from ltps.exchange.messages import (
     Join,
     Leave,
     LeaveRequest,
+    StepsRequested,
     Subscribe,
     Subscribed,
     Unsubscribed,
@@ -25,10 +31,10 @@ from ltps.logs.exchange_events import AggregatorLost
 
 
 class RejoinHistory(msgspec.Struct):
-    """The `first_step` and `first_absent_step` of `Subscribed` for a worker's next incarnation."""
+    """The `first_absent_step` of `Subscribed` for a worker's next incarnation."""
 
-    default: tuple[int, int]
-    by_index: dict[int, tuple[int, int]] = {}
+    default: int
+    by_index: dict[int, int] = {}
 
 
 class ClientTable:
@@ -38,14 +44,17 @@ class ClientTable:
         shard: int,
         receiver: GradientReceiver,
         publisher: DensePublisher,
+        dense: DenseCopy,
     ) -> None:
         self._context = context
         self._shard = shard
         self._receiver = receiver
         self._publisher = publisher
-        self.history = RejoinHistory((context.first_step, context.first_step))
-        if (step := receiver.open_step) > context.first_step:  # Any worker may have come before.
-            self.history.default = step + context.config.sync.staleness_bound + 1, step
+        self._dense = dense
+        self.empty_step: int | None = None
+        """Set by a relay: the last step that it has forwarded without any worker."""
+        self._requested_stop_step = 0
+        self.history = RejoinHistory(receiver.open_step)
         self.subscribers: set[PeerId] = set()
         self._routed: dict[PeerId, Peer] = {}
         self._deferred_clients: list[Peer] | None = None
@@ -65,10 +74,15 @@ class ClientTable:
             for worker in context.assignment.workers:
                 if worker.peer_id in previous and worker.peer_id not in self._routed:
                     self._routed[worker.peer_id], self._deferred_clients = worker, peers
-        for peer_id in previous.keys() - self._routed.keys():
-            if relay := self._relays.pop(peer_id, None):
-                self._record_departure(previous[peer_id].index, relay)
+        departures = [
+            (previous[peer_id], self._relays.pop(peer_id, None) or senders.get(peer_id))
+            for peer_id in sorted(previous.keys() - self._routed.keys())
+            if previous[peer_id].role == "worker"
+        ]
         used_relays = set(self._relays.values())
+        for worker, sender in departures:
+            if sender:
+                self._record_departure(worker, sender, sender in used_relays)
         for peer_id, sender in list(senders.items()):
             if peer_id in self._routed or sender in used_relays:
                 continue
@@ -109,18 +123,21 @@ class ClientTable:
         self.subscribers.discard(peer_id)
         self._departing.discard(peer_id)
         self._publisher.remove_subscriber(peer_id)
-        if sender.peer.role == "worker":
-            self._record_departure(sender.peer.index, sender)
 
-    def _record_departure(self, index: int, sender: Sender) -> None:
-        if not sender.is_established:  # Another hop fences any step that it has pushed.
+    def _record_departure(self, worker: Peer, sender: Sender, is_retained: bool) -> None:
+        """`is_retained`: `sender` is a relay that still serves other workers."""
+        if not sender.is_established:  # This hop has accepted none of its messages.
             return
-        # No version above open_step exists, so the worker cannot have computed rejoin_step.
-        open_step, history = self._receiver.open_step, self.history
-        rejoin_step = open_step + self._context.config.sync.staleness_bound + 1
-        absent_step = history.by_index.get(index, history.default)[1]
-        absent_step = max(absent_step, min(sender.last_ended_step + 1, open_step))
-        history.by_index[index] = rejoin_step, absent_step
+        context, open_step, history = self._context, self._receiver.open_step, self.history
+        absent_step = history.by_index.get(worker.index, history.default)
+        history.by_index[worker.index] = max(
+            absent_step, min(sender.last_ended_step + 1, open_step)
+        )
+        if context.identity.role == "relay" or worker not in context.assignment.workers:
+            # A relay can still deliver any step that the worker may have begun.
+            relayed_step = self._dense.get_oldest_version() + 1 if is_retained else 0
+            previous_step = context.fence_steps.get(worker.index, 0)
+            context.fence_steps[worker.index] = max(previous_step, open_step, relayed_step)
 
     def remove_departed_clients(self) -> None:
         if self._deferred_clients is not None:
@@ -131,6 +148,18 @@ class ClientTable:
                 if senders[peer_id].last_ended_step + 1 >= senders[peer_id].stop_step:
                     self._remove_sender(peer_id)
             self._add_routed_senders(())
+
+    def request_steps(self, stop_step: int) -> None:
+        """Record that the steps below `stop_step` are to close."""
+        if stop_step > self._requested_stop_step:
+            self._requested_stop_step = stop_step
+            for sender in self._receiver.senders.values():
+                self._send_step_request(sender.peer)
+
+    def _send_step_request(self, peer: Peer) -> None:
+        if peer.role == "server" and peer.peer_id in self.subscribers:
+            request = StepsRequested(self._shard, self._requested_stop_step)
+            self._context.outbox.add_message(peer.peer_id, request)
 
     def list_aggregators(self) -> list[Peer]:
         return [item.peer for item in self._receiver.senders.values() if item.peer.role == "server"]
@@ -152,8 +181,15 @@ class ClientTable:
             return
         self._replace_workers(sender, request.relayed_workers)
         history, is_aggregator = self.history, peer.role == "server"
-        steps = [history.by_index.get(item.index, history.default) for item in workers or [peer]]
-        first_step = max(receiver.open_step, 0 if is_aggregator else max(steps)[0])
+        indexes = [item.index for item in workers or [peer]]
+        first_step = receiver.open_step
+        if context.identity.role == "relay":
+            first_step = self._find_relayed_first_step(peer.index)
+        elif not is_aggregator:
+            first_step = max(
+                first_step, *(context.assignment.fence_steps.get(i, 0) for i in indexes)
+            )
+        absent_step = max(history.by_index.get(index, history.default) for index in indexes)
         sender.is_joining = request.next_step is None and not is_aggregator
         if request.next_step is not None:
             sender.first_step, sender.is_established = request.next_step, True
@@ -164,12 +200,22 @@ class ClientTable:
         else:
             sender.first_step, sender.is_established = math.inf, False
         self.subscribers.add(peer.peer_id)
-        reply = Subscribed(self._shard, first_step, max(step for _, step in steps))
+        reply = Subscribed(self._shard, first_step, absent_step)
         context.outbox.add_message(peer.peer_id, reply)
         self._publisher.add_subscriber(peer, request.dense_version)
+        self._send_step_request(peer)
         if request.stop_step is not None:
             self.update_client(sender, Leave(self._shard, request.stop_step))
         receiver.select_expected_senders()
+
+    def _find_relayed_first_step(self, index: int) -> int:
+        """A relay can add a worker to the newest step, if it forwarded that without any."""
+        step = self._receiver.open_step
+        if self.empty_step == self._dense.get_oldest_version() == step - 1:
+            step -= 1
+        # Its own record is exact, whereas servers must assume that it holds a further step.
+        fence_steps = self._context.assignment.fence_steps | self._context.fence_steps
+        return max(step, fence_steps.get(index, 0))
 
     def _hold_subscription(self, request: Subscribe) -> None:
         """Hold the request of a worker that learned of its membership before this hop did."""

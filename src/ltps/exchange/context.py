@@ -13,6 +13,7 @@ from ltps.exchange.messages import AnyMessage, Bundle, RelayAssignment, RowReply
 from ltps.exchange.outbox import Outbox
 from ltps.exchange.stripes import Stripes
 from ltps.link.interfaces import ChunkBatch, Message, NodeContext, Peer, PeerId, Priority
+from ltps.logs.exchange_events import PlacementAwaited
 from ltps.tensors.layout import Layout
 
 _DECODER = msgspec.msgpack.Decoder(RowRequest | RowReply)
@@ -52,6 +53,9 @@ class DataContext:
 
     def set_assignment(self, assignment: Assignment) -> None:
         previous, self.assignment = self.assignment, assignment
+        for epoch in sorted({bundle.epoch for _, bundle in self._held_bundles}):
+            if epoch <= assignment.epoch:
+                self.events.emit(PlacementAwaited(self.generation, epoch))
         # Receivers need not hold bundles for a server that has only joined.
         if (assignment.shard_servers, assignment.routes) != (
             previous.shard_servers,

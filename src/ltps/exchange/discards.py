@@ -20,16 +20,25 @@ def log_discarded_blocks(
     reason: DiscardReason,
     is_in_account: bool,
 ) -> None:
-    (stripes, ids), rows = keys, {}
+    (stripes, ids), rows, counts = keys, {}, {}
     for segment, indices in context.stripes.group_blocks(stripes):
         if segment != DENSE_SEGMENT:
-            row_ids = np.unique(ids[indices])
+            name, row_ids = context.layout.segments[segment].name, np.unique(ids[indices])
             if len(row_ids) <= MAX_LOGGED_ROW_COUNT:
-                rows[context.layout.segments[segment].name] = row_ids.tolist()
+                rows[name] = row_ids.tolist()
+            else:
+                counts[name] = len(row_ids)
     logged_shard = None if shard == ALL_SHARDS else shard
     context.events.emit(
         GradientDiscarded(
-            context.generation, logged_shard, origin_step, reason, len(ids), rows, is_in_account
+            context.generation,
+            logged_shard,
+            origin_step,
+            reason,
+            len(ids),
+            rows,
+            is_in_account,
+            counts,
         )
     )
 

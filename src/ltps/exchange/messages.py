@@ -156,8 +156,25 @@ class RowReply(ShardMessage, frozen=True, tag=16):
     data: memoryview
 
 
+class StepsRequested(ShardMessage, frozen=True, tag=17):
+    """A shard needs the steps below `stop_step` from an aggregator that has no workers.
+
+    Closing them any sooner would keep a rejoining worker out of a step that nobody has begun.
+    """
+
+    stop_step: int
+
+
 Request = Subscribe | Join | Establish | Leave | WorkersRelayed | EndMarker | Computing | RowRequest
-Reply = Subscribed | Established | Unsubscribed | RetransmitRequest | Receipt | RowReply
+Reply = (
+    Subscribed
+    | Established
+    | Unsubscribed
+    | RetransmitRequest
+    | Receipt
+    | RowReply
+    | StepsRequested
+)
 AnyMessage = Request | Reply | LeaveRequest | PartialNorm | WorkerRemoved
 
 

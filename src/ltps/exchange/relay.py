@@ -6,6 +6,8 @@ as long as one of the workers that it names is a member. It exits with the last 
 
 import math
 
+import msgspec
+
 from ltps.exchange.aggregator import Aggregator
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.exchange.chunks import ALL_SHARDS, ChunkKind
@@ -104,6 +106,9 @@ class RelayNode:
                 self._workers[worker.peer_id] = worker
         aggregator = self._aggregator = self._aggregator or self._start_generation(source, message)
         if len(self._workers) > worker_count:
+            self._context.assignment = msgspec.structs.replace(
+                self._context.assignment, fence_steps=assignment.fence_steps
+            )
             aggregator.upstream.announce_workers(list(self._workers))
             if self._held_requests:
                 aggregator.upstream.establish_connections()

@@ -33,7 +33,7 @@ class Service:
         self._owner = owner
         self.receiver = GradientReceiver(context, shard, hop, first_step)
         self.publisher = DensePublisher(context, dense)
-        self.clients = ClientTable(context, shard, self.receiver, self.publisher)
+        self.clients = ClientTable(context, shard, self.receiver, self.publisher, dense)
 
     def handle_request(self, source: PeerId, request: Request, now: float) -> None:
         if isinstance(request, Subscribe):
@@ -43,6 +43,8 @@ class Service:
         elif isinstance(request, EndMarker):
             if source in self.clients.subscribers:
                 self.receiver.handle_marker(sender, request, now)
+                if request.worker_count and not request.is_private:
+                    self.clients.request_steps(max(request.step, self.receiver.open_step) + 1)
         elif isinstance(request, RowRequest):
             if source in self.clients.subscribers:
                 self._owner.handle_row_request(source, request, now)

@@ -24,6 +24,7 @@ from ltps.exchange.sparse_rows import SegmentRows, decode_rows, encode_rows
 from ltps.exchange.step_sum import StepSum
 from ltps.exchange.update_log import UpdateLog
 from ltps.link.interfaces import Peer, PeerId
+from ltps.logs.exchange_events import ShardCaptured
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH
 from ltps.tensors.model import Hyperparameters
 from ltps.tensors.shard_state import ShardState
@@ -87,6 +88,7 @@ class Shard:
 
     def handle_join(self, first_step: int) -> None:
         self.service.receiver.allow_empty_steps(first_step)
+        self.service.clients.request_steps(first_step)
 
     def handle_row_request(self, client_id: PeerId, request: RowRequest, now: float) -> None:
         self._rows.add_request(client_id, request)
@@ -98,6 +100,11 @@ class Shard:
     def _serve_snapshot_request(self) -> None:
         if self._snapshot_request and self._snapshot_request[0] == self.version:
             on_reached, self._snapshot_request = self._snapshot_request[1], None
+            self._context.events.emit(
+                ShardCaptured(
+                    self._context.generation, self._shard, self.version, self.published_version
+                )
+            )
             on_reached(self._shard, self._state)
 
     def request_freeze(self, on_frozen: Callable[[bytes], None] | None) -> None:

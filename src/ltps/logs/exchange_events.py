@@ -188,6 +188,8 @@ class GradientDiscarded(Event, tag="gradient_discarded"):
     """Row ids by table, for each table with at most 128 discarded rows."""
     is_in_account: bool = True
     """False if a receiver discarded chunks after it had accepted them."""
+    omitted_row_counts: dict[str, int] = msgspec.field(default_factory=dict)
+    """Of the tables with more discarded rows than `rows` lists."""
 
 
 class MessageAbandoned(Event, tag="message_abandoned"):
@@ -217,6 +219,23 @@ class GradientCarried(Event, tag="gradient_carried"):
     generation: int
     step: int
     block_count: int
+
+
+class PlacementAwaited(Event, tag="placement_awaited"):
+    """A process got the placement of `epoch`, for which it had held its peers' messages."""
+
+    generation: int
+    epoch: int
+
+
+class ShardCaptured(Event, tag="shard_captured"):
+    """A shard copied its state for the checkpoint at `step`."""
+
+    generation: int
+    shard: int
+    step: int
+    published_version: int
+    """Follows the last step of which the copy holds any update."""
 
 
 class StepsSkipped(Event, tag="steps_skipped"):

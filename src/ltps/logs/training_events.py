@@ -61,3 +61,13 @@ class ReadersChanged(Event, tag="readers_changed"):
     """By site: those of `absent` that no live worker can read under `data.scope`."""
     is_waiting: bool
     """Whether training waits: `unread` exceeds `sync.loss_limit`, or includes a whole site."""
+    scope: str | None = None
+    """`data.scope`, unless the script's data source restricts it to "worker"."""
+
+
+class ReaderWaitInherited(Event, tag="reader_wait_inherited"):
+    """A new leader has decided on a wait for readers that an earlier one had ordered."""
+
+    generation: int
+    duration_ms: float
+    """From the order to the decision."""

@@ -220,7 +220,14 @@ class ServerNode(SessionNode):
         else:
             return
         self._update_probed_servers()
-        self._send_to_leader(messages.AssignmentApplied(assignment.generation, change.number))
+        if plane := self.data_plane:
+            plane.advance_to(change.min_version)
+            version = max(map(plane.get_published_version, plane.states), default=0)
+            self._send_to_leader(
+                messages.AssignmentApplied(
+                    assignment.generation, change.number, version, plane.fence_steps
+                )
+            )
 
     def _start_data_plane(self, assignment: Assignment, restore: ShardRestore) -> None:
         if self.identity is None:

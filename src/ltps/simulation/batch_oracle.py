@@ -1,8 +1,8 @@
 """Checks that one generation trains each batch once, with equal weight, and lacks no partition."""
 
 import math
-from collections import Counter
-from collections.abc import Callable
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from ltps.config.schema import JobConfig
@@ -40,24 +40,25 @@ class BatchOracle:
         self._reported_kinds: set[str] = set()
         self._trained: dict[int, dict[int, Batch]] = {}
         """By step and partition."""
-        self._read_steps: dict[object, int] = {}
-        """The newest step that a worker began, by reader group."""
+        self._read_partitions: dict[int, set[int]] = defaultdict(set)
+        """By step: those of the workers that began it, and those for which they took turns."""
+        self._due_workers: dict[int, set[Peer]] = defaultdict(set)
+        """By step: the processes that pushed the previous one, or joined for this one."""
         self._shard_steps: dict[int, int] = {}
-        self._first_step = math.inf
         sync = config.sync
         min_fraction = 1 - sync.loss_limit
         self._max_weight = (1 + WEIGHT_TOLERANCE) / min_fraction if min_fraction else math.inf
-        # A restarted worker is fenced from the staleness_bound + 1 steps after its predecessor's.
-        self._max_unread_step_count = 2 * (sync.staleness_bound + 2)
 
     def _get_reader_group(self, index: int) -> object:
         """Return a key that a partition shares with exactly the workers that can read it."""
         site = self._worker_sites.get(index, index)
         return {"global": None, "site": site, "worker": index}[self._workload.data_scope]
 
-    def record_read(self, worker: Peer, step: int) -> None:
-        group = self._get_reader_group(worker.index)
-        self._read_steps[group] = max(self._read_steps.get(group, step), step)
+    def record_read(self, step: int, partitions: Iterable[int]) -> None:
+        self._read_partitions[step].update(partitions)
+
+    def record_due_worker(self, worker: Peer, step: int) -> None:
+        self._due_workers[step].add(worker)
 
     def check_increment(self, batch: Batch, change: float) -> None:
         """Check an applied part of `batch`, whose gradient of -1 changed a value by `change`."""
@@ -74,25 +75,34 @@ class BatchOracle:
                 "weight", f"{name} has weight {weight:.3g}, expected at most {self._max_weight:.3g}"
             )
 
-    def check_closed_step(self, shard: int, step: int) -> None:
+    def check_closed_step(self, shard: int, step: int, members: list[Peer]) -> None:
+        """`members` are the workers that the shard's server has not evicted."""
         cluster, sync = self._config.cluster, self._config.sync
-        self._first_step = min(self._first_step, step)
+        self._check_readers(shard, step, members)
         self._shard_steps[shard] = step
         if len(self._shard_steps) == cluster.shard_count:
-            self._trained.pop(min(self._shard_steps.values()) - sync.staleness_bound - 1, None)
-        stop_steps = self._workload.options.stop_steps
-        unread_partitions = [
+            for by_step in self._trained, self._read_partitions, self._due_workers:
+                by_step.pop(min(self._shard_steps.values()) - sync.staleness_bound - 1, None)
+
+    def _check_readers(self, shard: int, step: int, members: list[Peer]) -> None:
+        if step not in self._read_partitions:
+            return
+        count, stop_steps = self._config.cluster.worker_count, self._workload.options.stop_steps
+        due = self._due_workers[step]
+        read = self._read_partitions[step] | {worker.index for worker in due}
+        # A lost worker may have begun the step with any partition that it can read.
+        groups = {self._get_reader_group(worker.index) for worker in due.difference(members)}
+        unread = [
             partition
-            for partition in range(cluster.worker_count)
-            if not (stop_steps and stop_steps[partition] <= step)
-            and step - self._read_steps.get(self._get_reader_group(partition), self._first_step - 1)
-            > self._max_unread_step_count
+            for partition in range(count)
+            if partition not in read
+            and self._get_reader_group(partition) not in groups
+            and not (stop_steps and stop_steps[partition] <= step)
         ]
-        if len(unread_partitions) > sync.loss_limit * cluster.worker_count:
+        if len(unread) > self._config.sync.loss_limit * count:
             self._report_once(
                 "unread",
-                f"shard {shard} applied step {step} although no batch of partitions "
-                f"{unread_partitions} had a reader for over {self._max_unread_step_count} steps",
+                f"shard {shard} applied step {step} although partitions {unread} had no reader",
             )
 
     def _report_once(self, kind: str, description: str) -> None:

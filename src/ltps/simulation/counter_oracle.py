@@ -7,7 +7,6 @@ from dataclasses import dataclass
 import numpy as np
 
 from ltps.config.schema import SyncSection
-from ltps.exchange.discards import MAX_LOGGED_ROW_COUNT
 from ltps.link.interfaces import PeerId
 from ltps.logs.exchange_events import AggregatorLost, GradientDiscarded, StepClosed
 from ltps.simulation.batch_oracle import Batch, BatchOracle
@@ -46,6 +45,8 @@ class CounterOracle:
         """By shard: what its last step added for late workers, in increments."""
         self._pending: dict[tuple[int, int], dict[Cell, _Increment]] = {}
         """Pushed increments that are neither applied nor finally discarded, by shard and step."""
+        self._omitted_counts: Counter[tuple[int, int]] = Counter()
+        """The discarded rows that their events only count, by shard and step."""
 
     def record_push(self, batch: Batch, cells: list[Cell]) -> None:
         shards, _ = self._layout.locate_rows(np.array([row for _, row, _ in cells]))
@@ -70,9 +71,9 @@ class CounterOracle:
         self, discard: GradientDiscarded, shard: int, rows: list[int]
     ) -> None:
         increments = self._pending.get((shard, discard.origin_step), {})
-        if not discard.rows and discard.block_count > MAX_LOGGED_ROW_COUNT:
-            for increment in increments.values():
-                increment.is_explained = True
+        self._omitted_counts[shard, discard.origin_step] += discard.omitted_row_counts.get(
+            ROW_COUNTERS, 0
+        )
         for row in rows:
             cell = (ROW_COUNTER_SEGMENT, row, 0)
             if discard.reason == "expired":
@@ -141,11 +142,14 @@ class CounterOracle:
                 for lost in self.lost_aggregators
                 if lost.shard == shard and abs(lost.step - step) <= self._bound + 1
             }
-            for cell, increment in increments.items():
-                worker = increment.batch.worker
-                is_explained = increment.is_explained or worker.site in lost_sites
-                if not is_explained and worker.peer_id in finished_workers:
-                    self._report_violation(
-                        f"cell {cell} of {worker.name}, step {step}, was neither applied "
-                        f"by shard {shard} nor logged as discarded"
-                    )
+            unexplained = [
+                (cell, worker.name)
+                for cell, item in increments.items()
+                if (worker := item.batch.worker).peer_id in finished_workers
+                and not (item.is_explained or worker.site in lost_sites)
+            ]
+            for cell, name in unexplained[self._omitted_counts[shard, step] :]:
+                self._report_violation(
+                    f"cell {cell} of {name}, step {step}, was neither applied "
+                    f"by shard {shard} nor logged as discarded"
+                )

@@ -39,6 +39,8 @@ class _Generation:
     frozen_versions: dict[tuple[int, PeerId], int] = field(default_factory=dict)
     """By shard and previous owner, which may still hold it, but never change it."""
     moved_shards: set[int] = field(default_factory=set)
+    members: dict[PeerId, list[Peer]] = field(default_factory=dict)
+    """The workers of each server's assignment."""
 
 
 class Oracle:
@@ -88,7 +90,8 @@ class Oracle:
                 self.observe_shards(process)
                 generation = self._get_generation(event.generation)
                 generation.closed_steps[event.shard] = event
-                generation.batches.check_closed_step(event.shard, event.step)
+                members = generation.members[process.peer_id]
+                generation.batches.check_closed_step(event.shard, event.step, members)
             case ShardActivated(shard=shard):
                 generation = self._get_generation(event.generation)
                 generation.frozen_versions[shard, generation.servers[shard]] = event.step
@@ -109,6 +112,16 @@ class Oracle:
             return
         number = plane.assignment.generation
         generation = self._get_generation(number)
+        if (workers := generation.members.get(process.peer_id)) is not plane.assignment.workers:
+            generation.members[process.peer_id] = plane.assignment.workers
+            for worker in plane.assignment.workers:
+                if worker.peer_id in plane.assignment.initial_workers:
+                    generation.batches.record_due_worker(worker, plane.assignment.first_step)
+            # A server cannot tell whether a relay holds the open step of an evicted worker.
+            relayed = set(workers or ()) if self._config.transport.host_relay else set()
+            for worker in relayed.difference(plane.assignment.workers):
+                for version in plane.get_steps().values():
+                    generation.batches.record_due_worker(worker, version)
         for shard, version in plane.get_steps().items():
             if generation.servers.setdefault(shard, process.peer_id) != process.peer_id:
                 if generation.frozen_versions.get((shard, process.peer_id)) != version:
@@ -140,8 +153,24 @@ class Oracle:
                     f"{segment}, which its first stage had changed or the next step had read"
                 )
 
-    def record_read(self, worker: Peer, start: StepStart) -> None:
-        self._get_generation(start.generation).batches.record_read(worker, start.step)
+    def observe_process(self, process: SimulatedProcess) -> None:
+        """Call this after every poll."""
+        if not isinstance(node := process.node, WorkerNode):
+            self.observe_shards(process)
+        elif (
+            (control := node.control).first_step is not None
+            and control.assignment
+            and control.identity
+        ):
+            self.record_due_worker(
+                control.identity, control.assignment.generation, control.first_step
+            )
+
+    def record_due_worker(self, worker: Peer, generation: int, step: int) -> None:
+        self._get_generation(generation).batches.record_due_worker(worker, step)
+
+    def record_read(self, generation: int, step: int, partitions: list[int]) -> None:
+        self._get_generation(generation).batches.record_read(step, partitions)
 
     def record_push(
         self, worker: Peer, start: StepStart, partition: int, cells: list[Cell]

@@ -22,6 +22,7 @@ from ltps.link.endpoint import Endpoint
 from ltps.link.interfaces import ChunkBatch, Message, Peer, PeerId
 from ltps.link.transport.host_network import Channel, HostNetwork
 from ltps.logs.base import Event
+from ltps.logs.control_events import ProcessStarted
 from ltps.logs.event_log import LogClosed
 from ltps.logs.link_events import ProcessStalled
 from ltps.server.node import ServerNode
@@ -127,6 +128,8 @@ class SimulatedProcess:
 
     def set_node_name(self, name: str) -> None:
         self.name = name
+        if name.startswith("worker"):  # A worker that never pushes has no other event.
+            self.emit(ProcessStarted(0, self._socket.owner.address[0], ""))
         if identity := self.endpoint.identity:
             self._socket.owner = msgspec.structs.replace(self._socket.owner, index=identity.index)
 

@@ -84,7 +84,7 @@ class Simulation:
             scenario.receive_capacity,
             scenario.task_duration_s,
             self._observe_event,
-            self.oracle.observe_shards,
+            self.oracle.observe_process,
         )
         self.cluster = Cluster(scenario, environment, self.oracle)
         self.faults = FaultSchedule(scenario, environment, self.cluster, self._record_fault_change)

@@ -1,6 +1,7 @@
 """Drives a `WorkerNode` as the Trainer does, and shows the oracle what it pushes and pulls."""
 
 import functools
+from collections import defaultdict
 from collections.abc import Callable
 
 import numpy as np
@@ -30,6 +31,8 @@ class TrainingScript:
         self._rng = np.random.default_rng(list(node.context.network.peer_id))
         self._next_step = 0
         self._prefetched_step = -1
+        self._substituted: dict[int, list[int]] = defaultdict(list)
+        """By step: the partitions for which this worker took turns when it chose or began it."""
         node.await_identity(self._declare_model)
 
     def _declare_model(self, identity: Peer) -> None:
@@ -61,13 +64,15 @@ class TrainingScript:
             return
         if start.is_restore:
             self._prefetched_step = -1
+            self._substituted.clear()
             self._oracle.check_restored_states(self._identity, start)
-        self._oracle.record_read(self._identity, start)
         rows = np.arange(workload.options.weight_row_count)
         self._oracle.check_pull(self._identity, start, DENSE_SEGMENT, rows, start.dense[rows])
         if start.needs_state:
             node.submit_state(self._capture_state())
-        self._partition = node.get_partition(start.step)
+        self._partition = self._choose_partition(start.step)
+        partitions = [self._identity.index, *self._substituted.pop(start.step)]
+        self._oracle.record_read(start.generation, start.step, partitions)
         ids = workload.select_lookup_ids(self._partition, start.step)
         node.pull_rows(EMBEDDINGS, ids, functools.partial(self._compute_step, start, ids))
         stop_step = min(self._config.job.step_count or self._stop_step, self._stop_step)
@@ -81,10 +86,18 @@ class TrainingScript:
         The counters that are read get private marks, and the others travel as critical rows.
         """
         node, workload, self._prefetched_step = self._node, self._workload, step
-        ids = workload.select_lookup_ids(node.get_partition(step), step)
+        ids = workload.select_lookup_ids(self._choose_partition(step), step)
         node.prefetch_rows(step, EMBEDDINGS, ids[step % 4 == 0 :])
         cells = workload.list_cells(self._identity.index, step)[1::2]
         node.prefetch_rows(step, ROW_COUNTERS, np.array([row for _, row, _ in cells], np.int64))
+
+    def _choose_partition(self, step: int) -> int:
+        substitutions = self._node.control.reader_orders.substitutions
+        self._substituted[step] += [key for key, first in substitutions.items() if first <= step]
+        partition = self._node.get_partition(step)
+        for earlier_step in range(self._next_step, step):  # A later turn makes it their reader too.
+            self._substituted[earlier_step].append(partition)
+        return partition
 
     def _compute_step(self, start: StepStart, ids: Ids, values: Values) -> None:
         assignment = self._node.control.assignment
@@ -107,6 +120,7 @@ class TrainingScript:
         else:
             self._oracle.record_push(self._identity, start, self._partition, cells)
         self._next_step = start.step + 1
+        self._oracle.record_due_worker(self._identity, start.generation, self._next_step)
         is_last = self._next_step >= self._stop_step
         is_flush = self._rng.random() < workload.options.flush_probability
         encoded = self._node.encode_gradient(gradient)

@@ -13,6 +13,7 @@ from ltps.control import messages
 from ltps.control.reader_messages import PartitionsAssigned, ReaderStatus
 from ltps.exchange.assignment import Assignment, ExitCode, Outcome, WorkerState
 from ltps.link.interfaces import Message, NodeContext, Peer, PeerId, Priority
+from ltps.logs.training_events import ReaderWaitInherited
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import ModelSpec
 from ltps.worker.initial_value_source import InitialValueSource
@@ -46,8 +47,12 @@ class WorkerControl(ScriptSession):
         self.offers = StateOffers()
         self._rotation: PartitionRotation | None = None
         self._data_scope: DataScope = "worker"
-        self._partitions = PartitionsAssigned(0, 0, {}, False)
+        self.reader_orders = PartitionsAssigned(0, 0, {}, False)
+        self._wait_start: tuple[int, float] | None = None
+        """The term and the time of the order to wait for readers."""
         self._is_loading = False
+        self.first_step: int | None = None
+        """Of a rejoining worker."""
         self._announcement_time = 0.0
         self._is_immediate = False
         self._sent_states: deque[tuple[WorkerState, bool]] = deque(maxlen=3)
@@ -80,8 +85,9 @@ class WorkerControl(ScriptSession):
         self._create_rotation()
 
     def must_wait_for_readers(self, step: int) -> bool:
-        partitions = self._partitions
-        if partitions.stop_step is not None and (self._is_loading or step < partitions.stop_step):
+        partitions = self.reader_orders
+        is_rejoining = partitions.may_rejoin and self._is_loading and self.step is None
+        if partitions.stop_step is not None and (is_rejoining or step < partitions.stop_step):
             return False
         return partitions.is_waiting is not False and partitions.generation == self._generation
 
@@ -100,8 +106,8 @@ class WorkerControl(ScriptSession):
 
     def report_first_step(self, step: int | None) -> None:
         """Let the other workers train up to the `step` at which this one rejoins."""
-        if self._is_loading and self._first_step is None and step is not None:
-            self._first_step = step
+        if self._is_loading and self.first_step is None and step is not None:
+            self.first_step = step
             self._report_reader_status()
 
     def end_loading(self) -> None:
@@ -168,13 +174,13 @@ class WorkerControl(ScriptSession):
             self._report_reader_status()
 
     def _report_reader_status(self) -> None:
-        partitions = self._partitions
+        partitions = self.reader_orders
         generation, number = partitions.generation, partitions.number
         if self._rotation and generation == self._generation:
-            stop_step = self._rotation.set_substitutions(partitions.substitutions)
-            status = ReaderStatus(generation, number, stop_step, self._is_loading, self._first_step)
+            stop_steps = self._rotation.set_substitutions(partitions.substitutions)
+            status = ReaderStatus(generation, number, stop_steps, self._is_loading, self.first_step)
         else:  # The coordinator may withhold the assignment until it has this acknowledgment.
-            status = ReaderStatus(generation, number, 0, is_loading=True)
+            status = ReaderStatus(generation, number, {}, is_loading=True)
         self._send_to_leader(status)
 
     def _is_script_waiting(self) -> bool:
@@ -216,16 +222,28 @@ class WorkerControl(ScriptSession):
                 self.checkpoint_step = message.checkpoint_id.step
                 self._announcement_time, self._is_immediate = self._clock.now, message.is_immediate
             case PartitionsAssigned():
-                previous, self._partitions = self._partitions, message
-                if message.is_waiting is None and message.generation == previous.generation:
-                    self._partitions = msgspec.structs.replace(
-                        message, is_waiting=previous.is_waiting, stop_step=previous.stop_step
-                    )
-                self._report_reader_status()
+                self._handle_reader_orders(message)
             case messages.EndJob():
                 self._defer_outcome(message.outcome)
             case _:
                 super()._handle_leader_message(message)
+
+    def _handle_reader_orders(self, orders: PartitionsAssigned) -> None:
+        previous, term, now = self.reader_orders, self._reply.term, self._clock.now
+        if orders.generation != previous.generation:
+            self._wait_start = None
+        elif orders.is_waiting is None:
+            orders = msgspec.structs.replace(
+                previous, number=orders.number, substitutions=orders.substitutions
+            )
+            term = self._wait_start[0] if self._wait_start else term
+        if self._wait_start and self._wait_start[0] != term:
+            duration_ms, self._wait_start = round((now - self._wait_start[1]) * 1000, 3), None
+            self._context.events.emit(ReaderWaitInherited(orders.generation, duration_ms))
+        is_waiting = orders.is_waiting is not False
+        self._wait_start = (self._wait_start or (term, now)) if is_waiting else None
+        self.reader_orders = orders
+        self._report_reader_status()
 
     def _handle_peer_message(self, source: PeerId, message: Message) -> None:
         if not isinstance(message, messages.WorkerStatesReply):
@@ -237,7 +255,7 @@ class WorkerControl(ScriptSession):
             self._generation = message.generation
             self._sent_states.clear()
             self._has_finished = self._is_immediate = False
-            self._is_loading, self._first_step = not self.is_initial_worker, None
+            self._is_loading, self.first_step = not self.is_initial_worker, None
             self._create_rotation()
 
     def _change_assignment(self, assignment: Assignment) -> None:

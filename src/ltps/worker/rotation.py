@@ -35,25 +35,29 @@ class PartitionRotation:
         self._lock = threading.Lock()
         self._substitutions: dict[int, int] = {}
         self._choices: dict[int, int] = {}
-        self._substitution_stop_step = 0
+        self._stop_steps: dict[int, int] = {}
 
-    def set_substitutions(self, substitutions: dict[int, int]) -> int:
-        """Apply `PartitionsAssigned.substitutions`, and return `substitution_stop_step`."""
+    def set_substitutions(self, substitutions: dict[int, int]) -> dict[int, int]:
+        """Apply `PartitionsAssigned.substitutions`, and return `substitution_stop_steps`."""
         with self._lock:
             self._substitutions = substitutions
-            return self._substitution_stop_step
+            return dict(self._stop_steps)
 
     def get_partition(self, step: int) -> int:
         """Return the partition to read for `step`. Later substitutions do not alter an answer."""
         with self._lock:
             if step not in self._choices:
                 rank = (self._rank + step * self._stride) % len(self._partitions)
-                self._choices[step] = self._worker_index
-                if step >= self._substitutions.get(self._partitions[rank], math.inf):
-                    self._choices[step] = self._partitions[rank]
-                    self._substitution_stop_step = max(self._substitution_stop_step, step + 1)
+                partition, self._choices[step] = self._partitions[rank], self._worker_index
+                if step >= self._substitutions.get(partition, math.inf):
+                    self._choices[step] = partition
+                    self._stop_steps[partition] = max(self._stop_steps.get(partition, 0), step + 1)
             return self._choices[step]
 
     def discard_choices(self, stop_step: int) -> None:
+        """Forget the steps below `stop_step`, which every shard has closed."""
         with self._lock:
+            self._stop_steps = {
+                key: step for key, step in self._stop_steps.items() if step > stop_step
+            }
             self._choices = {key: item for key, item in self._choices.items() if key >= stop_step}

@@ -179,11 +179,10 @@ class DeadlineMiss:
         return is_empty and not is_pushed and evidence.first_absence_step <= step
 
     def _sum_reader_waits(self) -> float:
-        """In milliseconds. A wait whose coordinator was lost has no logged end."""
-        for step, _ in self._evidence.reader_waits.values():
-            if 0 <= self._step - step <= 2 * self._max_distance:
-                return math.inf
-        return sum(evidence.reader_wait_ms for evidence in self._window.values())
+        """In milliseconds. Leaders time the waits that they end, and workers the others."""
+        window = self._window.values()
+        inherited_ms = max((evidence.inherited_wait_ms for evidence in window), default=0.0)
+        return inherited_ms + sum(evidence.reader_wait_ms for evidence in window)
 
     def _find_participants(self) -> tuple[dict[str, str], set[str], set[str]]:
         """Return the site of each node that the step waited for, the absent ones among them,
@@ -289,7 +288,7 @@ class DeadlineMiss:
             external_ms + unavailable_ms >= self._excess_ms
             or any(node.startswith("coordinator") for node in unreachable_nodes)
         ):
-            return "lost coordinator: it was unavailable during a shard's handover"
+            return "lost coordinator: it was unavailable during a placement change"
         delay_ms, workers = self._find_late_workers(
             sites, absent_nodes | unreachable_nodes, self._external_ms
         )

@@ -39,6 +39,8 @@ class _Receiver:
     """By sender role and site."""
     spans: dict[str, list[list[int]]] = field(default_factory=lambda: defaultdict(list))
     """By role: [first step, last step, senders], for the steps before `accepted_senders`."""
+    shard_steps: range = range(0)
+    """From the first to the last step in which it was the shard."""
 
     def archive_steps(self, stop_step: float) -> None:
         for step, role in sorted(key for key in self.accepted_senders if key[0] < stop_step):
@@ -131,6 +133,9 @@ class AtMostOnceCheck(PromiseCheck):
         if event.hop == "relay":  # It adds a late message to the step that it has just forwarded.
             bound = max(bound, 1)
         receiver = self._receivers[event.generation][log, event.shard]
+        if event.hop == "shard":
+            first_step = receiver.shard_steps.start if receiver.shard_steps else event.step - bound
+            receiver.shard_steps = range(first_step, event.step + 1)
         groups = [group for group in event.messages if group.accepted_chunk_count]
         for group in groups:
             if problem := self._add_group(receiver, group, event.step):
@@ -185,8 +190,23 @@ class AtMostOnceCheck(PromiseCheck):
                 "generation was interrupted"
             )
 
+    def _is_passed_on(self, generation: int, log: ProcessLog, shard: int, step: int) -> bool:
+        """A relay or an aggregator that is lost or fenced takes what it has accepted with it."""
+        is_shard = step in self._receivers[generation][log, shard].shard_steps
+        return is_shard or self.history.forwarding[generation].is_forwarded(log.node, step)
+
+    def is_delivered(self, generation: int, worker: int, step: int) -> bool:
+        """Return whether a hop accepted and passed on a message. Needs `check_across_logs`."""
+        return any(
+            first <= step <= last and mask >> worker & 1
+            for (log, shard), receiver in self._receivers[generation].items()
+            if receiver.all_senders["worker"] >> worker & 1
+            and self._is_passed_on(generation, log, shard, step)
+            for first, last, mask in receiver.spans["worker"]
+        )
+
     def _check_routes(self, generation: int) -> None:
-        """Receivers deduplicate independently, so only one may accept each message."""
+        """Receivers deduplicate independently, so only one may accept and pass on a message."""
         receivers = self._receivers[generation]
         for receiver in receivers.values():
             receiver.archive_steps(float("inf"))
@@ -199,6 +219,8 @@ class AtMostOnceCheck(PromiseCheck):
                 f"the message of {sender} for step {step}"
                 for sender, step in receivers[log, shard].iterate_shared_messages(other)
                 if (*key, sender, step) not in self._abandoned_messages
+                and self._is_passed_on(generation, log, shard, step)
+                and self._is_passed_on(generation, other_log, other_shard, step)
             )
             if message := next(descriptions, None):
                 self.add_violation(

@@ -13,6 +13,7 @@ from ltps.logs.control_events import (
     PartStored,
     ShardRestored,
 )
+from ltps.logs.exchange_events import ShardCaptured
 
 REPLICA_COUNT = 2
 CLOCK_TOLERANCE_S = 0.001
@@ -50,6 +51,7 @@ class CheckpointCheck(PromiseCheck):
         self._starts: list[tuple[GenerationStarted, _Timestamp]] = []
         self._store_nodes: dict[str, str] = {}
         self._restored: list[ShardRestored] = []
+        self._torn_captures: list[ShardCaptured] = []
         self._saved_steps: dict[ProcessLog, int] = {}
 
     def check_event(self, log: ProcessLog, event: Event) -> None:
@@ -66,6 +68,8 @@ class CheckpointCheck(PromiseCheck):
             self._starts.append((event, _Timestamp(log, log.header.time, log.header.monotonic)))
         elif isinstance(event, ShardRestored):
             self._restored.append(event)
+        elif isinstance(event, ShardCaptured) and event.published_version != event.step:
+            self._torn_captures.append(event)
         elif isinstance(event, JobEnded):
             self._check_outcome(event, self._saved_steps.get(log))
 
@@ -81,6 +85,13 @@ class CheckpointCheck(PromiseCheck):
         self._check_replicas()
         self._check_resumed_steps()
         self._check_restored_shards()
+        saved_versions = {(saved.generation, saved.step) for saved, _ in self._saved}
+        for capture in self._torn_captures:
+            if (capture.generation, capture.step) in saved_versions:
+                self.add_violation(
+                    f"generation {capture.generation}, saved step {capture.step}: shard "
+                    f"{capture.shard} holds updates of step {capture.published_version - 1}"
+                )
 
     def _check_replicas(self) -> None:
         server_logs = self.history.list_logs("server")

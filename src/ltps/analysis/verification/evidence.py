@@ -31,12 +31,13 @@ from ltps.logs.control_events import (
 from ltps.logs.exchange_events import (
     AccountClosed,
     MessageGroup,
+    PlacementAwaited,
     StepClosed,
     StepDelayed,
     WorkerStep,
 )
 from ltps.logs.link_events import PeerUnresponsive, ProcessStalled, TransportCounters
-from ltps.logs.training_events import ReadersChanged
+from ltps.logs.training_events import ReadersChanged, ReaderWaitInherited
 
 LINK_WINDOW_DECAY = 0.98
 MAX_RTT_DEADLINE_FRACTION = 0.125
@@ -46,8 +47,8 @@ MAX_RATE_LIMITED_FRACTION = 0.8
 MAX_RATE_LIMITED_DEADLINE_FRACTION = 0.5
 """Of the deadline, in a mean step."""
 MAX_SCRIPT_DEADLINE_FRACTION = 0.9
-MAX_SCRIPT_INCREASE_FRACTION = 0.25
-"""Of the deadline: what a step that closes by its timer leaves for a slower script."""
+MAX_SCRIPT_INCREASE_FRACTION = 0.15
+"""Of the deadline: what a step that closes by its longest timer leaves for a slower script."""
 
 
 class Delay(NamedTuple):
@@ -77,6 +78,8 @@ class StepEvidence:
     is_flush: bool = False
     reader_wait_ms: float = 0.0
     """Of the waits for readers that ended at this step."""
+    inherited_wait_ms: float = 0.0
+    """The longest that a worker waited before this step on the orders of lost leaders."""
     path_fault: str | None = None
     excess_loss: tuple[float, str] = (0.0, "")
     """The highest log-likelihood ratio of any link, and its description."""
@@ -115,14 +118,10 @@ class GenerationEvidence:
         """The step and the time since which a coordinator has been waiting for readers."""
         self.first_absence_step = math.inf
         """The first step at which a coordinator logged an absent worker."""
-        self._coordinators: set[ProcessLog] = set()
 
     def add_readers(self, log: ProcessLog, event: ReadersChanged) -> None:
         if wait := self.reader_waits.pop(log, None):
             self.steps[event.step].reader_wait_ms += (log.header.monotonic - wait[1]) * 1000
-        if event.is_waiting and self.reader_waits and log not in self._coordinators:
-            self.steps[event.step].reader_wait_ms = math.inf  # It continues a lost leader's wait.
-        self._coordinators.add(log)
         if event.absent:
             self.first_absence_step = min(self.first_absence_step, event.step)
         if event.is_waiting:
@@ -134,6 +133,8 @@ class EvidenceCollector:
         self._history = history
         self.generations: dict[int, GenerationEvidence] = defaultdict(GenerationEvidence)
         self._counters: dict[ProcessLog, tuple[float, TransportCounters]] = {}
+        self._inherited_waits_ms: dict[tuple[ProcessLog, int], float] = defaultdict(float)
+        """By log and generation: those since the worker's last step."""
         self._recent_stalls: dict[ProcessLog, deque[Delay]] = defaultdict(lambda: deque(maxlen=4))
         """Those since the log's last step, in case its next step is its first in a generation."""
 
@@ -160,6 +161,9 @@ class EvidenceCollector:
             first_step = participation.spans[-1][1] + 1
         paused_ms = self._add_step(log, event.generation, event.step).final_pause_ms
         generation.max_staleness = max(generation.max_staleness, event.step - event.dense_version)
+        if wait_ms := self._inherited_waits_ms.pop((log, event.generation), 0.0):
+            evidence = generation.steps[event.step]
+            evidence.inherited_wait_ms = max(evidence.inherited_wait_ms, wait_ms)
         if event.is_flush:
             generation.steps[event.step].is_flush = True
         script_ms = get_script_ms(event)
@@ -218,11 +222,14 @@ class EvidenceCollector:
             self._add_counters(log, event)
         elif isinstance(event, ReadersChanged):
             self.generations[event.generation].add_readers(log, event)
+        elif isinstance(event, ReaderWaitInherited):
+            self._inherited_waits_ms[log, event.generation] += event.duration_ms
         elif isinstance(event, StepDelayed):
             evidence = self.generations[event.generation].steps[event.step]
             evidence.awaited_nodes = evidence.awaited_nodes.union(event.absent_senders)
         elif isinstance(
-            event, HandoverStarted | HandoverCancelled | PlacementChanged | ShardFrozen
+            event,
+            HandoverStarted | HandoverCancelled | PlacementChanged | ShardFrozen | PlacementAwaited,
         ):
             self.generations[event.generation].handovers.add_event(log, event)
         elif isinstance(event, ProcessStalled | JobStarted) and log.node.startswith("coordinator"):

@@ -1,4 +1,4 @@
-"""Evidence that the coordinator was unavailable while a frozen shard waited for it."""
+"""Evidence that the coordinator was unavailable while a placement change waited for it."""
 
 import math
 from dataclasses import dataclass
@@ -12,6 +12,7 @@ from ltps.logs.control_events import (
     PlacementChanged,
     ShardFrozen,
 )
+from ltps.logs.exchange_events import PlacementAwaited
 from ltps.logs.link_events import ProcessStalled
 
 PLACEMENT_DELIVERY_S = 1.0
@@ -21,8 +22,8 @@ PLACEMENT_DELIVERY_S = 1.0
 @dataclass
 class _Handover:
     coordinator: ProcessLog
-    shard: int
-    source: str
+    subject: tuple[int, str] | int
+    """A shard and its server, or the epoch of a placement that has to reach every process."""
     end_time: float = math.inf
     """On the coordinator's monotonic clock."""
     paused_ms: float = 0.0
@@ -37,15 +38,19 @@ class HandoverEvidence:
 
     def __init__(self) -> None:
         self._handovers: list[_Handover] = []
-        self._freezes: list[tuple[int, int, str]] = []
-        """The step, the shard and its server."""
+        self._waits: list[tuple[int, tuple[int, str] | int]] = []
+        """The steps at which a process waited for a subject."""
 
     def add_event(self, log: ProcessLog, event: Event) -> None:
-        if isinstance(event, HandoverStarted):
-            self._handovers.append(_Handover(log, event.shard, event.source))
-        elif isinstance(event, ShardFrozen):
-            self._freezes.append((event.step, event.shard, log.node))
         now = log.header.monotonic
+        if isinstance(event, HandoverStarted):
+            self._handovers.append(_Handover(log, (event.shard, event.source)))
+        elif isinstance(event, PlacementChanged):
+            self._handovers.append(_Handover(log, event.epoch, now + PLACEMENT_DELIVERY_S))
+        elif isinstance(event, ShardFrozen):
+            self._waits.append((event.step, (event.shard, log.node)))
+        elif isinstance(event, PlacementAwaited) and log.version:
+            self._waits.append((log.version[1], event.epoch))
         for handover in (item for item in self._handovers if item.coordinator is log):
             if isinstance(event, ProcessStalled):
                 if now - event.duration_ms / 1000 < handover.end_time:
@@ -53,14 +58,17 @@ class HandoverEvidence:
             elif isinstance(event, JobStarted):  # It lost its leadership, and was elected again.
                 if now < handover.end_time:
                     handover.paused_ms = math.inf
-            elif (isinstance(event, HandoverCancelled) and event.shard == handover.shard) or (
-                isinstance(event, PlacementChanged)
-                and f"server:{event.shard_servers[handover.shard]}" != handover.source
-            ):
+            elif isinstance(handover.subject, tuple) and _is_decided(*handover.subject, event):
                 handover.end_time = min(handover.end_time, now + PLACEMENT_DELIVERY_S)
 
     def find_unavailable_ms(self, steps: range) -> float | None:
-        """Return for how long a shard that froze in `steps` lacked it; None if no shard froze."""
-        frozen = {(shard, node) for step, shard, node in self._freezes if step in steps}
-        times = [h.get_unavailable_ms() for h in self._handovers if (h.shard, h.source) in frozen]
+        """Return for how long the waits of `steps` lacked it; None if no process waited."""
+        subjects = {subject for step, subject in self._waits if step in steps}
+        times = [item.get_unavailable_ms() for item in self._handovers if item.subject in subjects]
         return max(times, default=None)
+
+
+def _is_decided(shard: int, source: str, event: Event) -> bool:
+    if isinstance(event, PlacementChanged):
+        return f"server:{event.shard_servers[shard]}" != source
+    return isinstance(event, HandoverCancelled) and event.shard == shard

@@ -1,11 +1,13 @@
 """What all checks share: which parts of the logs exist, and each generation's settings."""
 
+from collections import defaultdict
 from dataclasses import dataclass, field
 
 import msgspec
 
 from ltps.analysis.records import Header
 from ltps.analysis.text import format_names
+from ltps.analysis.verification.forwarding import Forwarding
 from ltps.logs.base import Event
 from ltps.logs.control_events import (
     GenerationStarted,
@@ -21,6 +23,7 @@ class SyncSettings(msgspec.Struct):
     staleness_bound: int
     loss_limit: float
     step_deadline_ms: float | None = None
+    prefetch_depth: int = 1
 
 
 class ClusterSettings(msgspec.Struct):
@@ -71,6 +74,8 @@ class History:
         self.generations: dict[int, GenerationStarted] = {}
         self.rerouted_generations: set[int] = set()
         """Those in which shards or aggregators moved without a rollback."""
+        self.forwarding: dict[int, Forwarding] = defaultdict(Forwarding)
+        """By generation."""
         self._shard_servers: dict[int, set[int]] = {}
         self._coordinator_settings: dict[ProcessLog, Settings] = {}
         self._generation_settings: dict[int, Settings] = {}
@@ -91,6 +96,8 @@ class History:
         if isinstance(event, WorkerStep | StepClosed):
             log.version = (event.generation, event.step)
             log.generations.add(event.generation)
+            if isinstance(event, StepClosed):
+                self.forwarding[event.generation].add_closed_step(log.node, event)
         elif isinstance(event, ProcessStarted):
             log.host = event.host
         elif isinstance(event, JobEnded):

@@ -1,7 +1,9 @@
 """Promise 7: no batch is trained twice or overweighted, and too few readers stop training."""
 
 import itertools
+import math
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from ltps.analysis.records import parse_node_index
@@ -14,8 +16,6 @@ from ltps.logs.exchange_events import StepClosed, StepsSkipped, WorkerStep
 from ltps.logs.training_events import BatchesSkipped, DataEnded, ReadersChanged
 
 WEIGHT_TOLERANCE = 1.01
-MIN_UNREAD_STEP_COUNT = 8
-"""Beyond the staleness bound. Steps in flight may close after the readers are gone."""
 
 
 @dataclass(slots=True)
@@ -24,18 +24,21 @@ class _Step:
 
     own_readers: int = 0
     """The workers that trained their own partition."""
-    substitutes: tuple[tuple[int, int], ...] = ()
+    substitutes: tuple[tuple[int, ProcessLog], ...] = ()
     """The partition and the worker of each other batch."""
+    starting_workers: int = 0
+    """Those for which this was the first step of a process, or the first that it skipped."""
     accepted_workers: int = 0
-    worker_count: int | None = None
-    """The most that any shard counted; None if no shard logged the step."""
+    """By any hop."""
+    is_trained: bool = False
+    """Whether a shard applied a gradient of this step."""
 
 
 @dataclass
 class _Generation:
     steps: dict[int, _Step] = field(default_factory=lambda: defaultdict(_Step))
-    last_steps: dict[int, int] = field(default_factory=dict)
-    """By worker."""
+    last_steps: dict[ProcessLog, int] = field(default_factory=dict)
+    """Of workers."""
     stop_steps: dict[int, int] = field(default_factory=dict)
     """By worker: the first step for which it had no data."""
     readers: ReadersChanged | None = None
@@ -47,8 +50,10 @@ class SameDataCheck(PromiseCheck):
     number = 7
     title = "Same data"
 
-    def __init__(self, history: History) -> None:
+    def __init__(self, history: History, is_delivered: Callable[[int, int, int], bool]) -> None:
+        """`is_delivered(generation, worker, step)`: whether that message reached a shard."""
         super().__init__(history)
+        self._is_delivered = is_delivered
         self._generations: dict[int, _Generation] = defaultdict(_Generation)
         self._site_masks: Counter[str] = Counter()
         self._next_steps: dict[tuple[ProcessLog, int, int], int] = {}
@@ -73,6 +78,10 @@ class SameDataCheck(PromiseCheck):
 
     def _advance_worker(self, log: ProcessLog, generation: int, step: int, count: int) -> None:
         key = (log, generation, log.missing_event_count)
+        if key not in self._next_steps:
+            self._generations[generation].steps[step].starting_workers |= 1 << parse_node_index(
+                log.node
+            )
         if (expected_step := self._next_steps.get(key, step)) < step:
             self.add_violation(
                 f"{log.node}, generation {generation}: the batches of steps {expected_step}-"
@@ -84,21 +93,22 @@ class SameDataCheck(PromiseCheck):
         self.checked_event_count += 1
         self._advance_worker(log, event.generation, event.step, 1)
         generation, worker = self._generations[event.generation], parse_node_index(log.node)
-        generation.last_steps[worker] = max(event.step, generation.last_steps.get(worker, 0))
+        generation.last_steps[log] = event.step
         self._site_masks[log.header.site] |= 1 << worker
         if event.partition == worker:
             generation.steps[event.step].own_readers |= 1 << worker
         else:
-            generation.steps[event.step].substitutes += ((event.partition, worker),)
+            generation.steps[event.step].substitutes += ((event.partition, log),)
 
     def _add_closed_step(self, log: ProcessLog, event: StepClosed) -> None:
         generation = self._generations[event.generation]
         for group in event.messages:
-            if group.sender_role == "worker" and group.accepted_chunk_count:
+            if group.sender_role == "worker":
                 generation.steps[group.step].accepted_workers |= create_mask(group.senders)
         if event.hop == "shard":
-            step = generation.steps[event.step]
-            step.worker_count = max(step.worker_count or 0, event.worker_count)
+            generation.steps[event.step].is_trained |= bool(
+                event.worker_count and event.summed_chunk_count
+            )
             if event.summed_chunk_count and event.divisor not in generation.divisors:
                 generation.divisors[event.divisor] = describe_step(log, event)
 
@@ -126,58 +136,100 @@ class SameDataCheck(PromiseCheck):
     def _check_repeated_batches(self, number: int, generation: _Generation) -> None:
         for index, step in generation.steps.items():
             readers = defaultdict(set)
-            for partition, worker in step.substitutes:
-                readers[partition].add(worker)
-                if step.own_readers >> partition & 1:
-                    readers[partition].add(partition)
-            for partition, workers in readers.items():
-                names = [f"worker:{w}" for w in workers if step.accepted_workers >> w & 1]
+            for partition, log in step.substitutes:
+                if not self._is_superseded(generation, log, index):
+                    readers[partition].add(parse_node_index(log.node))
+                    if step.own_readers >> partition & 1:
+                        readers[partition].add(partition)
+            for partition, workers in (item for item in readers.items() if len(item[1]) > 1):
+                names = [f"worker:{w}" for w in workers if self._is_delivered(number, w, index)]
                 if len(names) > 1:
                     self.add_violation(
                         f"generation {number}, step {index}: the batch of partition {partition} "
                         f"was trained twice, by {format_names(names)}"
                     )
 
-    def _check_unread_partitions(self, number: int, generation: _Generation) -> None:
-        """Look for consecutive closed steps that lack the same unfinished partitions."""
-        settings = self.history.get_settings(number)
-        count, limit = settings.cluster.worker_count, settings.sync.loss_limit
-        # The evicted workers may reach the limit, and so may the late ones among the rest.
-        min_read_count = (1 - limit) ** 2 * count
-        absent = generation.readers.absent.values() if generation.readers else ()
-        absent_mask = create_mask((index, index) for index in itertools.chain(*absent))
-        window: list[_Step] = []
-        for index, step in sorted(generation.steps.items()):
-            is_short = step.worker_count is not None and step.worker_count < min_read_count
-            window = [*window, step] if is_short and (step.own_readers or step.substitutes) else []
-            if len(window) < settings.sync.staleness_bound + MIN_UNREAD_STEP_COUNT:
-                continue
-            # A finished worker that restarts is absent until it finds the end of its data again.
-            finished_mask = create_mask(
-                (worker, worker) for worker, stop in generation.stop_steps.items() if stop <= index
+    def _is_superseded(self, generation: _Generation, log: ProcessLog, step: int) -> bool:
+        """Return whether a successor took over the step. Promise 1 allows it one of the two."""
+        is_started = generation.steps[step].starting_workers >> parse_node_index(log.node) & 1
+        return (
+            bool(is_started)
+            and generation.last_steps[log] == step
+            and any(
+                other.node == log.node and other is not log and last_step >= step
+                for other, last_step in generation.last_steps.items()
             )
-            unfinished_mask = absent_mask & ~finished_mask | create_mask(
-                (worker, worker) for worker, last in generation.last_steps.items() if last > index
-            )
-            read_mask = self._find_read_partitions(window, settings.data.scope)
-            unread = list_indices(unfinished_mask & ~read_mask)
-            if count - len(unread) < min_read_count:
-                self.add_violation(
-                    f"generation {number}: steps {index - len(window) + 1}-{index} were trained "
-                    f"while {len(unread)} of {count} partitions had no reader "
-                    f"({format_names(map(str, unread))}; loss_limit = {limit:g})"
-                )
-            window = []
+        )
 
-    def _find_read_partitions(self, steps: list[_Step], scope: str) -> int:
-        """A worker that substitutes for another reads all partitions of its scope in rotation."""
-        mask = 0
-        for step in steps:
-            mask |= step.own_readers | step.accepted_workers
-            if step.substitutes and scope == "global":
-                return -1
-            for _, worker in step.substitutes:
-                mask |= next(site for site in self._site_masks.values() if site >> worker & 1)
+    def _check_unread_partitions(self, number: int, generation: _Generation) -> None:
+        """Find trained steps in which over `loss_limit` of the partitions had no reader."""
+        settings, forwarding = self.history.get_settings(number), self.history.forwarding[number]
+        count, limit = settings.cluster.worker_count, settings.sync.loss_limit
+        scope = (generation.readers and generation.readers.scope) or settings.data.scope
+        scopes = {"global": [(1 << count) - 1], "site": list(self._site_masks.values())}
+        missed_counts = dict.fromkeys(scopes.get(scope, ()), 0)
+        # No log shows the step for which a process was admitted if it was lost before its push.
+        lost_counts = Counter(
+            parse_node_index(log.node)
+            for log in self.history.list_logs("worker:")
+            if not log.generations
+        )
+        first_step = self.history.get_first_step(number)  # Every initial worker is its reader.
+        violations: list[tuple[int, list[int]]] = []
+        for index, step in sorted(generation.steps.items()):
+            previous = generation.steps.get(index - 1, _Step())
+            # A worker that is lost after one step was the reader of the next.
+            mask = step.own_readers | step.accepted_workers | step.starting_workers
+            mask |= previous.own_readers | previous.accepted_workers
+            has_logs = forwarding.has_all_logs(index) and forwarding.has_all_logs(index - 1)
+            is_checkable = has_logs and step.is_trained and index > first_step
+            if not is_checkable or count - mask.bit_count() <= limit * count:
+                missed_counts = dict.fromkeys(missed_counts, 0)
+                continue
+            mask |= self._find_substituted(step, mask, missed_counts, settings.sync.prefetch_depth)
+            unread = list_indices(self._find_unfinished(generation, index) & ~mask)
+            admitted = [partition for partition in unread if lost_counts[partition] > 0]
+            if len(unread) - len(admitted) > limit * count:
+                violations.append((index, unread))
+            elif len(unread) > limit * count:
+                lost_counts.subtract(admitted)
+        if violations:
+            index, unread = violations[0]
+            self.add_violation(
+                f"generation {number}: {len(violations)} steps from step {index} on were trained "
+                f"while {len(unread)} of {count} partitions had no reader "
+                f"({format_names(map(str, unread))}; loss_limit = {limit:g})"
+            )
+
+    def _find_unfinished(self, generation: _Generation, step: int) -> int:
+        """A finished worker that restarts is absent until it finds the end of its data again."""
+        absent = generation.readers.absent.values() if generation.readers else ()
+        workers = {
+            index
+            for index in itertools.chain(*absent)
+            if generation.stop_steps.get(index, math.inf) > step
+        }
+        workers.update(
+            parse_node_index(log.node) for log, last in generation.last_steps.items() if last > step
+        )
+        return create_mask((index, index) for index in workers)
+
+    def _find_substituted(
+        self, step: _Step, readers: int, missed_counts: dict[int, int], depth: int
+    ) -> int:
+        """Return the scopes whose workers have not missed a whole rotation of the absent ones.
+
+        `missed_counts` has each scope's consecutive steps without a substitute. Workers choose
+        their partition `depth` steps ahead.
+        """
+        substitutes = create_mask((parse_node_index(log.node),) * 2 for _, log in step.substitutes)
+        substitutes |= step.accepted_workers & ~step.own_readers  # Also those without a log.
+        workers, mask = readers | substitutes, 0
+        for scope, count in missed_counts.items():
+            is_missed = readers & scope not in (0, scope) and not substitutes & scope
+            missed_counts[scope] = count + 1 if is_missed else 0
+            if workers & scope and missed_counts[scope] <= scope.bit_count() + depth:
+                mask |= scope
         return mask
 
     def _check_weights(self) -> None:

@@ -58,13 +58,14 @@ class Verifier:
 
     def __init__(self) -> None:
         self._history = history = History()
+        at_most_once = AtMostOnceCheck(history)
         self._checks = [
-            AtMostOnceCheck(history),
+            at_most_once,
             VersionCheck(history),
             DeadlineCheck(history),
             CheckpointCheck(history),
             LossLimitCheck(history),
-            SameDataCheck(history),
+            SameDataCheck(history, at_most_once.is_delivered),
         ]
         self._unchecked_counts: Counter[str] = Counter()
 

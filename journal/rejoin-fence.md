@@ -1,0 +1,56 @@
+# One skipped batch per lost worker
+
+Promise 7 had two known exceptions, and 7 of 11 known failing seeds came from them or from the checkers'
+allowances for them. The oracle allowed `2 * (staleness_bound + 2)` unread steps, and `ltps verify`
+`staleness_bound + 8` steps at `(1 - loss_limit)²`. Both now allow none: a partition has a reader if a
+worker began the step or was due to. That rule found each of the gaps below within 240 seeds.
+
+## Evicted and silent workers
+
+Hops applied the loss limit to the workers that they still expected, so evicted and silent workers could each reach it.
+
+| Option | Why not |
+|---|---|
+| A lease from the coordinator | The gap also exists with a live coordinator, until it detects the failure |
+| Count every evicted worker at the hops | A job with substitutes would lose its tolerance of stragglers |
+| Send the count in the workers' end markers | A worker counts twice until its eviction reaches the hop, which can stall a step |
+| **Send the count to the servers with the eviction** | Chosen. A substitution ends only after they have acknowledged the higher count |
+
+## The first step of a successor
+
+Each hop kept a rejoining worker out of `staleness_bound + 1` steps, a new hop did so for every worker, and a
+new leader did so again for substitutes. A hop drops the unsealed messages of an evicted worker, so it knows
+the exact step. Servers now report it in their acknowledgment, and admission waits for those. That costs one
+round trip, and covers retiring aggregators and other sites, which a successor never contacts. Only a relay
+that keeps running leaves a step in doubt.
+
+Failing seeds of 240 with `--restarts`, half of them with `--relays`, under the new rule:
+
+| Change | Seeds |
+|---|---|
+| Exact steps at each hop, and one further step at a new hop | 46 |
+| An aggregator without workers closes a step only on the shard's request. It used to close the newest step at once, and so took it from the worker that returned | 12 |
+| The coordinator distributes the steps, so a new hop adds none; a new leader's unknown workers count as undecided | 3 |
+| The last substituted step is kept per partition | 0 |
+
+Larger sweeps found three more. The others trained up to the *latest* first step of the rejoining workers,
+past a slow one that was needed earlier. A rejoining worker began a second step before its first was
+confirmed. And one began a step before the others that the step needed were admitted.
+
+Closing the steps before a rejoin without any gradient would have covered all of these at once. It was not
+built, since every partition would lose those batches.
+
+Waiting for the fence also made a deadlock possible: with no worker left, nobody closed the step in doubt.
+Shards now close it empty.
+
+## False findings
+
+| Finding | Cause | Change |
+|---|---|---|
+| A message or a batch accepted twice | A lost relay had accepted one copy | A copy counts once a next hop has accepted that relay's step |
+| A miss after a server joined | Receivers held bundles for an epoch that changed nothing for them | Bundles carry the last epoch that changed a route or an owner |
+| A miss at a worker that found the new leader late | No leader timed that wait | The worker logs it. The unlimited allowance for such waits is gone |
+| A miss of 10 ms by a script that was 65 ms slower | The checker assumed that the timer leaves 25% of the deadline; it leaves 15% | The checker uses 15% |
+| Rows that no event listed | The oracle recognized a truncated list only if all tables' lists were missing | The event counts the omitted rows, and explains that many |
+
+The simulator's profile is flat, with no function above 4%, so seeds were not made faster.

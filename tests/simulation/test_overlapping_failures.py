@@ -1,0 +1,178 @@
+"""Promise 7 under failures that overlap, and the checkers' view of the same runs."""
+
+import msgspec
+import pytest
+
+from ltps.analysis.verification.verifier import verify_records
+from ltps.control.peer_list import AssignmentDecoder
+from ltps.coordinator.readers import ReaderTracker
+from ltps.link.transport.faults_file import FaultRule
+from ltps.simulation import Fault, WorkloadOptions
+from tests.simulation.test_reader_waits import count_batches, create_simulation, run_to_end
+
+TOPOLOGIES = {
+    "direct": {},
+    "relay": {"transport.host_relay": True},
+    "aggregators": {"cluster.sites": ["a", "b", "c"], "cluster.shard_count": 3},
+}
+
+
+def create_second_loss(has_relay=False, has_coordinator=False):
+    """Two evicted workers of six are within the loss limit, and so is one of the other four."""
+    faults = [Fault("kill", "worker:0,worker:4", 4, delay_s=0.1)]
+    faults += [] if has_coordinator else [Fault("pause", "coordinator", 1.5, delay_s=0.2)]
+    faults += [Fault("pause", "worker:1", 0.9, delay_s=0.2)]
+    settings = {"cluster.worker_count": 6, "sync.loss_limit": 0.35}
+    return create_simulation(faults, settings | {"transport.host_relay": has_relay})
+
+
+def assert_both_checkers_find_unread_partitions(simulation):
+    result = simulation.run()
+    assert any("had no reader" in item for item in result.oracle_violations)
+    assert any("had no reader" in item for item in result.verification.violations)
+
+
+@pytest.mark.parametrize("has_coordinator", [False, True])
+@pytest.mark.parametrize("has_relay", [False, True])
+def test_evicted_and_silent_workers_share_one_loss_limit(has_relay, has_coordinator):
+    assert count_batches(run_to_end(create_second_loss(has_relay, has_coordinator)), 1) == 60
+
+
+def test_checkers_find_hops_that_ignore_evicted_workers(monkeypatch):
+    apply_change = AssignmentDecoder.apply_change
+
+    def apply_without_count(self, change):
+        return apply_change(self, msgspec.structs.replace(change, unread_count=0))
+
+    monkeypatch.setattr(AssignmentDecoder, "apply_change", apply_without_count)
+    assert_both_checkers_find_unread_partitions(create_second_loss())
+
+
+@pytest.mark.parametrize("topology", TOPOLOGIES)
+@pytest.mark.parametrize("staleness_bound", [0, 8])
+def test_each_loss_skips_at_most_the_batch_in_progress(topology, staleness_bound):
+    faults = [Fault("kill", "worker:0", 0.1, delay_s=0.4)] * 3
+    settings = TOPOLOGIES[topology] | {"sync.staleness_bound": staleness_bound}
+    result = run_to_end(create_simulation(faults, settings))
+    assert count_batches(result, 0) >= 57
+    assert count_batches(result, 1) == count_batches(result, 2) == 60
+
+
+def test_checkers_find_a_second_skipped_batch(monkeypatch):
+    def list_late_steps(self):
+        return {index: step + 2 for index, step in self._fence_steps.items()}
+
+    monkeypatch.setattr(ReaderTracker, "list_open_fence_steps", list_late_steps)
+    assert_both_checkers_find_unread_partitions(create_simulation([Fault("kill", "worker:0")]))
+
+
+@pytest.mark.parametrize("scope", ["worker", "site"])
+@pytest.mark.parametrize(
+    "fault",
+    [Fault("kill", "coordinator", 0.05, 0.7), Fault("kill", "server:1", 0.05, 0.7)],
+    ids=["leaders", "aggregators"],
+)
+def test_other_failures_during_a_wait_skip_no_batch(scope, fault):
+    faults = [Fault("kill", "worker:2", 3, delay_s=0.1), fault, fault, fault]
+    settings = {"cluster.sites": ["a", "b"], "cluster.server_count": 2, "data.scope": scope}
+    result = run_to_end(create_simulation(faults, settings | {"sync.staleness_bound": 4}))
+    assert len(result.get_records("generation_started")) == 1
+    assert count_batches(result, 2) == 59
+
+
+def test_drain_during_a_wait_skips_no_batch():
+    faults = [Fault("kill", "worker:2", 2, delay_s=0.1), Fault("drain", "server:0", delay_s=0.2)]
+    settings = {"cluster.sites": ["a", "b"], "cluster.shard_count": 2}
+    result = run_to_end(create_simulation(faults, settings))
+    assert result.get_records("shard_activated")
+    assert count_batches(result, 2) == 59
+
+
+@pytest.mark.parametrize("scope", ["site", "global"])
+def test_workers_that_return_one_after_another_leave_no_partition_unread(scope):
+    faults = [Fault("kill", f"worker:{index}", 0.5 - 0.04 * index, 0.05) for index in range(5)]
+    settings = {"cluster.worker_count": 6, "data.scope": scope, "sync.prefetch_depth": 4}
+    run_to_end(create_simulation(faults, settings | {"sync.staleness_bound": 4}))
+
+
+def test_message_that_only_a_lost_relay_accepted_is_not_accepted_twice():
+    settings = {"transport.host_relay": True, "job.step_count": 12}
+    simulation = create_simulation([], settings)
+    simulation.run_until_version(5)
+    simulation.scheduler.run_until(lambda: False, 0.01)
+    simulation.network.faults.set_rules([FaultRule(source="relay", drop=1)])
+    simulation.scheduler.run_until(lambda: False, 0.05)
+    simulation.faults.inject_fault(Fault("kill", "relay,worker"))
+    simulation.network.faults.set_rules([])
+    result = run_to_end(simulation)
+    closed = [item for item in result.get_records("step_closed") if item["step"] == 5]
+    [lost, _] = [item for item in closed if item["hop"] == "relay" and item["messages"]]
+    # It is a violation once the shard accepts the step from both relays.
+    for record in result.records:
+        if record["incarnation"] == lost["incarnation"]:
+            record["node"] = "relay:7"
+    assert not verify_records(result.records).violations
+    [applied] = [item for item in closed if item["hop"] == "shard"]
+    applied["messages"][0]["senders"].append([7, 7])
+    assert any("both accepted" in item for item in verify_records(result.records).violations)
+
+
+def test_server_that_joins_as_the_coordinator_fails_delays_no_step():
+    faults = [Fault("kill", "server:1", 0.2)]
+    simulation = create_simulation(
+        faults, {"cluster.server_count": 2}, rules=[FaultRule(source="worker", drop=0.1)]
+    )
+    [slot] = simulation.cluster.select_slots("server:0")
+    simulation.run_until_version(1)
+    assert simulation.scheduler.run_until(
+        lambda: slot.process.node.data_plane.assignment.epoch == 2, 5
+    )
+    simulation.faults.inject_fault(Fault("kill", "coordinator", 1))
+    result = run_to_end(simulation)
+    assert max(record["interval_ms"] or 0 for record in result.get_records("worker_step")) < 300
+
+
+def test_wait_that_a_new_leader_continues_explains_only_its_own_duration():
+    faults = [Fault("kill", "worker:0", 2, 0.2), Fault("kill", "coordinator", 0.5, 0.3)]
+    result = run_to_end(create_simulation(faults, workload=WorkloadOptions(compute_s=0.02)))
+    # The lost worker's log would explain any delay of the steps next to its end.
+    records = [item for item in result.records if item["node"] != "worker:0"]
+    assert not verify_records(records).violations
+    slowest = max(
+        (item for item in records if item["event"] == "worker_step"),
+        key=lambda item: item["interval_ms"] or 0,
+    )
+    slowest["interval_ms"] += 1000
+    slowest["wait_ms"] += 1000
+    assert any("promise 3" in item for item in verify_records(records).violations)
+
+
+def test_workers_rejoin_although_none_is_left_to_close_the_step_that_a_relay_held():
+    settings = {"transport.host_relay": True, "data.scope": "global"}
+    simulation = create_simulation([], settings | {"job.step_count": 20})
+    simulation.run_until_version(5)
+    for target in "worker:0", "worker:1", "worker:2", "coordinator":
+        simulation.faults.inject_fault(Fault("kill", target, 0.3))
+        simulation.scheduler.run_until(lambda: False, 0.025)
+    assert count_batches(run_to_end(simulation), 0) >= 18
+
+
+def test_relay_of_finished_workers_keeps_no_step_from_a_rejoining_one():
+    workload = WorkloadOptions(compute_s=0.03, stop_steps=(30, 2, 2, 30, 30, 30))
+    settings = {"transport.host_relay": True, "cluster.worker_count": 6}
+    faults = [Fault("kill", "worker:0", 1, delay_s=0.3)]
+    simulation = create_simulation(faults, settings, workload=workload, hosts_per_site=2)
+    assert count_batches(run_to_end(simulation), 0) == 29
+
+
+def test_placement_that_a_lost_coordinator_told_only_the_servers_explains_a_miss():
+    settings = {"cluster.sites": ["a", "b"], "cluster.server_count": 2}
+    simulation = create_simulation([Fault("drain", "server:1", delay_s=0.2)], settings)
+    simulation.run_until_version(1)
+    server = simulation.cluster.select_slots("server:1")[0].process.node
+    assert simulation.scheduler.run_until(lambda: server.data_plane.assignment.epoch, 5)
+    simulation.faults.inject_fault(Fault("kill", "coordinator", 1))
+    result = run_to_end(simulation)
+    assert "lost coordinator" in result.verification.promises[2].notes[0]
+    records = [item for item in result.records if item["event"] != "placement_awaited"]
+    assert verify_records(records).violations
