@@ -151,6 +151,22 @@ def test_unseeded_augmentation_of_a_map_style_dataset_is_accepted(faults):
     assert len(samples) == len(ITEMS) - 8 * ("kill" in faults.values())
 
 
+@pytest.mark.parametrize("fault", ["preemption", "rollback"])
+def test_function_that_reads_an_iterator_is_refused_at_a_restore(fault):
+    def train_function(build_function):
+        client = ScriptedClient({3: fault})
+        client.get_partition = lambda step: 0
+        return train_samples(client, build_function, stop_step=5, epoch_count=None)
+
+    def build_function():
+        batches = iter(torch.arange(99).split(2))
+        return lambda partition, step: next(batches)
+
+    assert len(train_function(lambda: lambda partition, step: torch.rand(2))) == 10
+    with pytest.raises(ValueError, match="load_batch returns different batches"):
+        train_function(build_function)
+
+
 @pytest.mark.parametrize("build_dataset", [lambda: ITEMS, lambda: ChunkShuffler("random", 10)])
 def test_position_of_format_2_continues(build_dataset):
     client = ScriptedClient({})
@@ -184,6 +200,7 @@ class Record:
         lambda items: [(f"user {item}", None, 2**70) for item in items],
         lambda items: [[item] * item for item in items],
         lambda items: Record(np.array(list(map(str, items)))),
+        lambda items: range(*items),
         lambda items: np.array(items, "datetime64[s]"),
         lambda items: pyarrow.record_batch({"ids": items, "lists": [[1], [2, 3]]}),
     ],

@@ -2,6 +2,7 @@
 
 import io
 import pickle
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import torch
@@ -55,8 +56,20 @@ def define_dataset():
     return DailyFiles
 
 
+def wrap_in_thread(loader):
+    def read_batches():
+        with ThreadPoolExecutor(1) as pool:
+            return pool.submit(list, loader).result()
+
+    wrapper = Wrapper(loader)
+    wrapper.iterate = lambda: iter(read_batches())
+    return wrapper
+
+
 @pytest.mark.parametrize("faults", FAULTS)
-@pytest.mark.parametrize("wrap", [Wrapper, lambda loader: tqdm.tqdm(loader, file=io.StringIO())])
+@pytest.mark.parametrize(
+    "wrap", [Wrapper, wrap_in_thread, lambda loader: tqdm.tqdm(loader, file=io.StringIO())]
+)
 def test_wrapped_loader_has_the_order_of_each_epoch(wrap, faults):
     expected = list_plain_samples(range(3))
     assert train_epochs(faults, build_distributed_loader, lambda item, _: wrap(item)) == expected

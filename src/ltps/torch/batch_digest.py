@@ -110,6 +110,8 @@ def _convert_tensor(tensor: torch.Tensor) -> np.ndarray:
 def _list_children(value: Any) -> list[Any]:
     if isinstance(value, list | tuple | deque):
         return list(value)
+    if isinstance(value, range | slice):
+        return [value.start, value.stop, value.step]
     if isinstance(value, np.ndarray):
         return value.ravel()[:_MAX_ROW_LENGTH].tolist()
     if hasattr(type(value), "__array__"):  # A table or column of Apache Arrow, pandas or Polars.

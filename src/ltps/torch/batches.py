@@ -8,9 +8,12 @@ from typing import Any, Protocol
 
 from torch import Tensor
 
+from ltps.config.loading import ConfigError
 from ltps.tensors.layout import Ids
 from ltps.tensors.model import get_plain_name
 from ltps.torch.batch_copy import UncopyableBatchError, copy_batch
+from ltps.torch.batch_digest import compute_field_crcs
+from ltps.torch.random_state import GeneratorSet
 from ltps.torch.remote_table import RemoteTable
 from ltps.worker.child_processes import StopSignalMonitor
 from ltps.worker.client import WorkerClient
@@ -102,6 +105,20 @@ class FunctionSource:
     def discard_batches(self) -> None:
         self._batches.clear()
         self._is_batch_taken = False
+
+    def verify_function(self, step: int) -> None:
+        """Refuse a function with a position of its own, which a restore cannot move to `step`."""
+        generators, crcs = GeneratorSet(), []
+        for _ in range(2):
+            states = generators.get_states()
+            with generators.substitute_states(states), contextlib.suppress(StopIteration):
+                batch = self._call_function(self._worker_index, max(step - 1, 0))
+                crcs.append(set(compute_field_crcs(batch)))
+        if len(crcs) == 2 and any(crcs) and crcs[0].isdisjoint(crcs[1]):
+            raise ConfigError(
+                f"cannot continue at step {step}: load_batch returns different batches for equal "
+                "arguments. Derive each batch from partition_index and step, or pass an iterable"
+            )
 
     def _get_batch(self, step: int) -> Batch | None:
         if self._step_count is not None and step >= self._step_count:

@@ -21,8 +21,8 @@ from ltps.torch.loader_components import list_components
 _RECORD_NAME = "_ltps_set_epoch_calls"
 _trainer_epoch = contextvars.ContextVar[int | None]("trainer_epoch", default=None)
 """Set during the Trainer's calls, which a component may delegate to others."""
-_open_pass = contextvars.ContextVar[tuple[int, list[Any]] | None]("open_pass", default=None)
-"""Set while the Trainer reads: the epoch, and the components that are prepared for it."""
+_open_passes: list[tuple[int, list[Any]]] = []
+"""While the Trainer reads: the epoch and its prepared components, also for a wrapper's thread."""
 
 
 @dataclasses.dataclass
@@ -69,11 +69,11 @@ def prepare_components(components: list[Any], epoch: int) -> None:
 def prepare_nested_loaders(components: list[Any], epoch: int) -> Iterator[None]:
     """Prepare each DataLoader that starts in this block, however a wrapper refers to it."""
     _wrap_data_loader()
-    token = _open_pass.set((epoch, components))
+    _open_passes.append((epoch, components))
     try:
         yield
     finally:
-        _open_pass.reset(token)
+        _open_passes.pop()
 
 
 @functools.cache
@@ -82,9 +82,8 @@ def _wrap_data_loader() -> None:
 
     @functools.wraps(method)
     def create_iterator(loader: DataLoader[Any]) -> Any:
-        if open_pass := _open_pass.get():
-            epoch, prepared_ids = open_pass[0], set(map(id, open_pass[1]))
-            nested = list_components(loader).values()
+        for epoch, prepared in _open_passes[-1:]:
+            prepared_ids, nested = set(map(id, prepared)), list_components(loader).values()
             components = [item for item in nested if id(item) not in prepared_ids]
             record_script_epochs(components, epoch)
             prepare_components(components, epoch)

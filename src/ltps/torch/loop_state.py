@@ -105,6 +105,7 @@ class LoopState:
         random_states = values["random_states"] if is_own else {}
         if isinstance(self.source, FunctionSource):
             self.source.discard_batches()
+            self.source.verify_function(state.step)
             self._generators.set_states(random_states)
         elif self.source and values["position"]:
             position = parse_position(
