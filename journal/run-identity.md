@@ -17,6 +17,12 @@ arguments continued the bad weights from the other hosts, with exit code 0 and n
 | A separate replicated register | Not built: it needs its own ordering, commit rule and recovery |
 | `RunRecord` inside the generation record | Chosen. A change is a new revision, as a change of the voters is, so it reuses the replication, the metadata copy and the ordering |
 
+Reusing the revisions was not safe as it stood. `python -m tests.recovery.quorum_model checkpoint_count=0
+run_change_count=2 leader_count=2` lost a committed change: two leaders wrote the same revision, and the
+one on a minority won the tie. Letting a new leader's first revision change nothing was not enough, since
+the change that it inherits can be outranked in the same way. As in Raft, a leader now relies on a record,
+and prunes by it, only once a revision of its own is committed. That search passes with 681,320 states.
+
 An ending names its checkpoint, so no launch has to clear it, and a refused launch writes nothing.
 The coordinator announces an outcome without waiting for its commit. If that write is lost, the run
 looks interrupted, and the next launch only exports. `stop_job` is recorded when it is called, with its
@@ -40,6 +46,10 @@ considered, but scripts also name their output paths there. Two rules cover most
 yields exit code 0 once. And a run that ended by itself is refused if the coordinator's output directory
 has no trace of it, since someone has deleted that directory. An interrupted run is resumed even then,
 because a crash or a preemption may cost that disk.
+
+A job without data saves no checkpoint. With one at step 0, a retry found the data exhausted and failed
+again after the data had arrived. `job.stop_time` takes effect only once the launch is accepted; a time
+in the past would otherwise export whatever run the stores hold.
 
 ## `--restart`
 

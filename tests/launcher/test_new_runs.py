@@ -13,8 +13,10 @@ from ltps.checkpoint.warm_start.checkpoint_source import CheckpointSource
 from ltps.config.loading import ConfigError
 from ltps.exchange.assignment import ExitCode
 from ltps.launcher import restart
+from ltps.launcher.addresses import LOOPBACK_HOST, find_free_port
 from ltps.launcher.model_export import export_from_directory
 from tests.launcher.scripts import ENDLESS_STEP_COUNT, EXACT_SETTINGS, create_script
+from tests.support.etcd import EtcdCluster
 from tests.support.jobs import wait_until
 
 SETTINGS = {
@@ -43,7 +45,7 @@ def test_retry_after_stop_job_keeps_the_model_that_starts_the_next_job(jobs):
     first = jobs.run_job(job_file)
     assert re.search("the job finished at step 3: .*the AUC fell", first.read_output())
     retry = jobs.run_job(job_file, ExitCode.INVALID_INPUT)
-    assert re.search("earlier launch finished at step 3: .*the AUC fell", retry.read_output())
+    assert re.search(r"this model \(finished at step 3: .*the AUC fell", retry.read_output())
     assert_weight(retry, 103)
     assert retry.get_report()["state"] == "finished"
 
@@ -63,11 +65,15 @@ def test_retry_after_stop_job_keeps_the_model_that_starts_the_next_job(jobs):
 
 
 def test_failed_jobs_start_no_other_job(jobs):
-    job_file = jobs.write_job(create_script("source = []"), SETTINGS)
+    job_file = jobs.write_job(
+        create_script("source = [0] * int(os.environ.get('ITEM_COUNT', 0))"), SETTINGS
+    )
     empty = jobs.run_job(job_file, ExitCode.FAILED, output_name="empty")
     assert "nothing was trained" in empty.read_output()
     assert not (empty.output_directory / "model.safetensors").exists()
-    assert "nothing was trained" in CheckpointSource(empty.output_directory).defect
+    with pytest.raises(CheckpointError, match="no saved checkpoint"):
+        CheckpointSource(empty.output_directory)
+    assert_weight(jobs.run_job(job_file, output_name="empty", environment={"ITEM_COUNT": "3"}), 3)
 
     job_file = jobs.write_job(create_script(epilogue="raise ValueError('low AUC')"), SETTINGS)
     failed = jobs.run_job(job_file, ExitCode.FAILED, output_name="failed")
@@ -119,7 +125,8 @@ def test_hosts_follow_the_replicated_run(jobs, tmp_path):
     old_run_id = CheckpointSource(tmp_path / "a").fingerprint
 
     shutil.rmtree(tmp_path / "a")
-    job = run_hosts("bc", overrides=SECOND_NIGHT | three_servers, expected_exit_code=2)
+    overrides = SECOND_NIGHT | three_servers | {"job.stop_time": "2020-01-01T00:00"}
+    job = run_hosts("bc", overrides=overrides, expected_exit_code=2)
     assert "job.arguments changed since step 5" in job.read_output()
     assert not list(job.output_directory.glob("collected-checkpoint*"))
 
@@ -146,6 +153,31 @@ def test_hosts_follow_the_replicated_run(jobs, tmp_path):
     assert export_from_directory(tmp_path / "a", tmp_path / "model") > 2
     with pytest.raises(CheckpointError, match="found only 1 of 3 stores"):
         export_from_directory(tmp_path / "b", tmp_path / "model")
+
+
+def test_standby_that_was_down_during_a_restart_clears_its_directory(jobs, tmp_path):
+    finish_path = tmp_path / "finish"
+    job_file = jobs.write_job(SCRIPT, SETTINGS)
+    shutil.copytree(
+        jobs.run_job(job_file, output_name="leader").output_directory, tmp_path / "standby"
+    )
+    with EtcdCluster(tmp_path / "etcd") as etcd:
+        script = create_script(SETUP, f"if os.path.exists({str(finish_path)!r}): break")
+        settings = {"metadata.etcd_endpoints": etcd.endpoints, "job.step_count": None}
+        job_file = jobs.write_job(script, SETTINGS | SECOND_NIGHT | settings)
+        jobs.coordinator += f",{LOOPBACK_HOST}:{find_free_port()}"
+        options = {"worker_count": 1, "server_count": 2, "run_coordinator": True}
+        leader = jobs.start_node(job_file, "leader", "--restart", **options)
+        wait_until(lambda: "joined the job" in leader.read_output())
+        leader.wait_for_step(1)
+        standby = jobs.start_node(job_file, "standby", run_coordinator=True)
+        wait_until(lambda: standby.read_output().count("joined the job") == 2)
+        finish_path.touch()
+        standby.wait_for_exit()
+        leader.wait_for_exit()
+    assert_weight(standby, leader.load_model()["weight"])
+    assert len(standby.read_events("generation_started")) == 1
+    assert export_from_directory(standby.output_directory, tmp_path / "model") > 1
 
 
 def test_runs_share_a_data_directory(jobs, tmp_path):

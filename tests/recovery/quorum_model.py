@@ -51,6 +51,7 @@ class Bounds(NamedTuple):
     voter_change_count: int = 0
     erasure_count: int = 0
     import_count: int = 0
+    run_change_count: int = 0
 
 
 @dataclasses.dataclass(unsafe_hash=True)
@@ -147,6 +148,8 @@ class State(NamedTuple):
     started_generation: int
     collected: CheckpointId | None
     remaining: Bounds
+    committed_run: int = 0
+    """The newest committed change of the run's record. `step_count` numbers the changes."""
 
 
 @functools.cache
@@ -231,7 +234,9 @@ class Model:
                 yield ("import", index), consume_budget(imported, "import_count")
         # The names sort before and after that of the first leader.
         for name in (
-            ("a", "z")[: 1 + bool(remaining.voter_change_count)] if remaining.leader_count else ()
+            ("a", "z")[: 1 + bool(remaining.voter_change_count or remaining.run_change_count)]
+            if remaining.leader_count
+            else ()
         ):
             elected = self._elect_leader(state, f"{name}{remaining.leader_count}", True)
             yield ("elect", name), consume_budget(elected, "leader_count")
@@ -240,6 +245,10 @@ class Model:
             ("grant", "generation_count"),
             ("checkpoint", "checkpoint_count"),
             ("change_voters", "voter_change_count"),
+            (
+                f"change_run {self._bounds.run_change_count - remaining.run_change_count + 1}",
+                "run_change_count",
+            ),
         ):
             if getattr(remaining, budget) and (action == "grant" or not leader.grant):
                 actions[action] = consume_budget(state, budget)
@@ -290,7 +299,13 @@ class Model:
                 )
             if catalog.generation == state.started_generation:
                 raise InvariantError(f"generation {catalog.generation} is started twice")
+            if (catalog.run.step_count or 0) < state.committed_run:
+                raise InvariantError(f"change {state.committed_run} of the run's record is lost")
             state = state._replace(started_generation=catalog.generation)
+        if catalog.is_run_committed:
+            state = state._replace(
+                committed_run=max(state.committed_run, catalog.run.step_count or 0)
+            )
         if catalog.is_committed and (saved := catalog.saved) and saved.checkpoint_id > state.saved:
             if not has_started and saved.checkpoint_id.generation < state.started_generation:
                 raise InvariantError(f"{saved.checkpoint_id} is saved after a rollback skipped it")
@@ -354,6 +369,9 @@ def continue_generation(
         catalog.update_stores(servers)
     elif action == "change_voters" and leader.running_generation >= 0:
         catalog.update_voters(servers, servers)
+    elif action.startswith("change_run") and catalog.is_committed:
+        catalog.update_run(step_count=int(action.split()[1]))
+        catalog.replicate_state(servers)
     elif action == "replicate":
         catalog.update_voters(servers, [])
         leader.is_flushed = False

@@ -82,6 +82,12 @@ def test_model_finds_a_planted_defect(monkeypatch, bounds, owner, name, replacem
         Model(bounds).explore_states()
 
 
+def test_no_reachable_state_loses_a_committed_change_of_the_run():
+    model = Model(Bounds(checkpoint_count=0, run_change_count=1))
+    assert model.explore_states() > 1000
+    assert model.action_names >= {"change_run 1", "elect", "grant", "restore"}
+
+
 def test_voter_change_needs_a_majority_of_both_sets():
     voter_sets = [create_voters("abc"), create_voters("abd")]
     assert quorum.has_quorum(voter_sets, set("ab"))

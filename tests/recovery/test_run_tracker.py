@@ -245,3 +245,7 @@ def test_restart_on_another_host_alone_is_refused(hosts):
     hosts.tracker.restarting_hosts.add("main-1")
     with pytest.raises(JobError, match="--restart is set on host main-1"):
         hosts.tracker.accept_launch([])
+    hosts.launch()
+    hosts.tracker.restarting_hosts.add("main-2")
+    with pytest.raises(JobError, match="--restart is set on host main-2"):
+        hosts.tracker.follow_job(None, 10)

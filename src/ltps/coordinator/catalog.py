@@ -64,6 +64,7 @@ class Catalog:
         self._inherited_manifest = metadata.manifest
         self._inherited_generation = metadata.reserved_generation
         self._grant: GenerationRecord | None = None
+        self._proposed: GenerationRecord | None = None
         self._grant_time = clock.now
         self._membership = membership
         self._leadership = leadership
@@ -96,7 +97,10 @@ class Catalog:
 
     @property
     def is_run_committed(self) -> bool:
-        return self.is_committed and self.record is not None and self.record.run == self.run
+        record = self.record
+        if record is None or not self._is_own_record(record):
+            return False
+        return self.is_committed and record.run == self.run
 
     @property
     def has_base(self) -> bool:
@@ -279,8 +283,9 @@ class Catalog:
         self.is_committed = is_recorded and (self.is_committed or is_flushed)
         if self.is_committed:
             self._commit_manifest(record, manifest, servers)
-            if self.has_base and record is not self._grant and record.run != self.run:
-                self._propose_record(self._revise_record(record, run=self.run), servers)
+            if self.has_base and record is not self._grant and not self.is_run_committed:
+                run = self.run if self._is_own_record(record) else record.run
+                self._propose_record(self._revise_record(record, run=run), servers)
         self.update_stores(servers)
 
     def update_stores(self, servers: list[Member]) -> None:
@@ -309,6 +314,13 @@ class Catalog:
             errors.append(f"the metadata store: {self._leadership.error}")
         return f" ({format_names(errors)})" if errors else ""
 
+    def _is_own_record(self, record: GenerationRecord) -> bool:
+        """An inherited record is not final: a minority may hold a revision that outranks it.
+
+        A new leader's first revision therefore changes nothing. Its second outranks all of those.
+        """
+        return record is self._proposed
+
     def _revise_record(self, record: GenerationRecord, **changes: Any) -> GenerationRecord:
         return msgspec.structs.replace(
             record, revision=record.revision + 1, proposer=self._proposer, **changes
@@ -316,7 +328,7 @@ class Catalog:
 
     def _propose_record(self, record: GenerationRecord, servers: list[Member]) -> None:
         """Write `record` to all stores. If its generation is new, each store grants it once."""
-        is_grant = record.generation > self.generation
+        is_grant, self._proposed = record.generation > self.generation, record
         self.record, self.generation, self.is_committed = record, record.generation, False
         self.history_id = record.history_id
         for member in servers:
@@ -350,6 +362,8 @@ class Catalog:
     ) -> None:
         self.saved = manifest
         self._manifests = {manifest.checkpoint_id: manifest} if manifest else {}
+        if not self._is_own_record(record):
+            return
         newest, previous = list(self._manifests), self._retention
         limit = max([CheckpointId(record.generation, 0), *newest])
         best_ids = {run.best.manifest.checkpoint_id for run in (record.run, self.run) if run.best}

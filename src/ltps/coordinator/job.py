@@ -369,6 +369,11 @@ class JobController:
         if self._abort:
             if not self._best.is_saving or self._clock.has_elapsed(self._abort[1], 2):
                 self._end_job(self._abort[0])
+        elif self._checkpoints and self._checkpoints.get_final_step() == 0:
+            # A checkpoint would tell a retry that the data has ended.
+            self._end_job(
+                self._stop[0] if self._stop else self.cluster.run.create_finished_outcome(0)
+            )
         elif self._checkpoints and self._checkpoints.has_saved_final_step():
             if self._stop and self._stop[0].exit_code == ExitCode.FAILED:
                 self._end_job(self._stop[0])

@@ -83,6 +83,8 @@ class RunTracker:
         catalog = self._catalog
         if self._membership.has_job_started and catalog.record and not self._is_accepted:
             self._join_running_job()
+        if self._is_accepted and catalog.run.restart_id is None:
+            self._refuse_restarting_hosts()
         if request and self._is_accepted and catalog.run.stop_request is None:
             # An evaluation script's request has no step.
             catalog.update_run(stop_request=StopRequest(request.step or step or 0, request.reason))
@@ -101,7 +103,10 @@ class RunTracker:
                 ExitCode.FAILED, f"nothing was trained: {stop.reason if stop else _NO_DATA}"
             )
         if ending and _is_delivered(ending) and ending.checkpoint_id.step == step:
-            reason = f"nothing was trained: an earlier launch {ending.outcome.reason}; {_CHOICES}"
+            reason = (
+                "nothing was trained, and an earlier launch has delivered this model "
+                f"({ending.outcome.reason}); {_CHOICES}"
+            )
             return Outcome(ExitCode.INVALID_INPUT, reason)
         suffix = f": {stop.reason}" if stop else ""
         return Outcome(ExitCode.FINISHED, f"finished at step {step}{suffix}")
@@ -111,11 +116,12 @@ class RunTracker:
         saved, ending = self._catalog.saved, self._earlier_ending
         if not (self._is_known or self._is_accepted or self._membership.has_job_started):
             saved = None
-        elif ending and outcome.exit_code in (ExitCode.FINISHED, ExitCode.INVALID_INPUT):
+        elif ending and ending.is_exported and outcome.reason.endswith(_CHOICES):
+            return JobEnded(
+                ending.outcome.exit_code, ending.outcome.reason, ending.checkpoint_id.step
+            )
+        elif outcome.exit_code == ExitCode.FINISHED and not self._catalog.has_committed:
             saved = self._catalog.manifest
-            is_unchanged = saved and saved.checkpoint_id == ending.checkpoint_id
-            if is_unchanged and outcome.exit_code and ending.is_exported:
-                outcome = ending.outcome
         saved_step = saved.checkpoint_id.step if saved else None
         return JobEnded(outcome.exit_code, outcome.reason, saved_step)
 
@@ -132,16 +138,20 @@ class RunTracker:
 
     def _apply_restart(self, servers: list[Member]) -> None:
         catalog, restart_id = self._catalog, self._request.restart_id
-        if restart_id is None and self.restarting_hosts:
-            raise JobError(
-                ExitCode.INVALID_INPUT,
-                f"--restart is set on host {format_names(sorted(self.restarting_hosts))}, but not "
-                "on the coordinator's: pass it there too, or on no host",
-            )
-        if restart_id is not None and catalog.run.restart_id != restart_id:
+        if restart_id is None:
+            self._refuse_restarting_hosts()
+        elif catalog.run.restart_id != restart_id:
             catalog.discard_runs(servers, restart_id)
         catalog.is_restart_pending = False
         catalog.merge_reports(servers)
+
+    def _refuse_restarting_hosts(self) -> None:
+        if self.restarting_hosts:
+            raise JobError(
+                ExitCode.INVALID_INPUT,
+                f"--restart is set on host {format_names(sorted(self.restarting_hosts))}, but the "
+                "leading coordinator was started without it: pass it on all hosts, or on none",
+            )
 
     def _join_running_job(self) -> None:
         """A coordinator's host may rejoin with the command line that restarted the run."""

@@ -127,7 +127,7 @@ class HostLauncher:
                 )
             elif self._client.worker_requests:
                 self._start_additional_worker(self._client.worker_requests.popleft().partition)
-            elif time.time() >= self._stop_time:
+            elif time.time() >= self._stop_time and self._client.is_run_accepted:
                 reason = f"reached job.stop_time = {self._config.job.stop_time}"
                 self._request_stop(Outcome(ExitCode.STOP_TIME, reason))
             elif self._has_coordinator:

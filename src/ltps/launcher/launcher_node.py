@@ -23,6 +23,8 @@ class LauncherNode(CoordinatorClient):
         self, context: NodeContext, launch: Launch, logs: LogService, collected: CollectedCheckpoint
     ) -> None:
         super().__init__(context, is_collector=launch.coordinator_address is not None)
+        self.is_run_accepted = False
+        """Until it is set, the stores may hold a run whose model this launch must not export."""
         self._collected = collected
         self._followed_step: int | None = None
         if launch.request.restart_id:
@@ -51,6 +53,7 @@ class LauncherNode(CoordinatorClient):
 
     def _handle_leader_message(self, message: Message) -> None:
         if isinstance(message, RunAnnounced):
+            self.is_run_accepted = True
             follow_run = self._launch.earlier_files.follow_run
             self._logs.submit_task(functools.partial(follow_run, message.restart_id))
         else:

@@ -16,6 +16,7 @@ from ltps.checkpoint.discovery import BEST_DIRECTORY_PREFIX, OUTDATED_STORE_NAME
 from ltps.checkpoint.score import BEST_DIRECTORY_NAME
 from ltps.config.loading import ConfigError
 from ltps.launcher.directories import COLLECTED_STORE_NAME, MODEL_FILE_NAME
+from ltps.launcher.output import print_error
 from ltps.launcher.run_inputs import LEGACY_INPUTS_NAME
 from ltps.logs.event_log import get_log_root, list_logs
 
@@ -96,10 +97,13 @@ def relaunch_cleared(directory: Path, restart_id: str) -> NoReturn:
 class EarlierFiles:
     """What earlier launches left on this host. Create it before any process starts."""
 
-    def __init__(self, host_directory: Path, output_directory: Path | None) -> None:
+    def __init__(
+        self, host_directory: Path, output_directory: Path | None, own_id: str | None
+    ) -> None:
         """`output_directory` is None on a host without a coordinator."""
         self.withheld_logs = frozenset(list_logs(host_directory))
         """They are not shipped until they are known to belong to the running job's run."""
+        self._own_id = own_id
         self._host_directory = host_directory
         self._output_directory = output_directory
         self._has_results = bool(output_directory and list_logs(output_directory))
@@ -119,4 +123,6 @@ class EarlierFiles:
         elif restart_id != recorded_id:
             if self._has_results and recorded_id != _PENDING_ID:
                 raise DiscardedRunError(restart_id)
+            if self._own_id not in (None, restart_id):
+                print_error("--restart: joined the run that an earlier --restart has begun")
             _write_restart_id(directory, restart_id)

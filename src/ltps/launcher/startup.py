@@ -107,7 +107,9 @@ def launch_host(record: LaunchRecord, options: HostOptions) -> int:
         FaultState(options.faults),
         sources,
         request,
-        restart.EarlierFiles(host_directory.path, coordinator_address and output_directory),
+        restart.EarlierFiles(
+            host_directory.path, coordinator_address and output_directory, restart_id
+        ),
     )
     try:
         outcome = HostLauncher(launch).run()

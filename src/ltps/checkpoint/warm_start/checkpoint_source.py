@@ -71,7 +71,7 @@ class CheckpointSource:
                 f"the checkpoint at {self.version} lacks the parts {format_keys(missing)}; use the "
                 "output directory of a host that ran a coordinator"
             )
-        if self._is_unfinished() and self.version.step == 0:
+        if checkpoint.record and self.version.step == 0:
             return "its job has trained nothing"
         if self._is_unfinished() and not checkpoint.has_quorum():
             return (
