@@ -13,6 +13,7 @@ from ltps.tensors.model import ModelSpec
 from tests.promises import record
 from tests.promises.claims import Claims
 from tests.promises.delivery import DeliveryChecker
+from tests.promises.estimates import remove_estimates
 from tests.promises.history import NEVER, History
 from tests.promises.same_data import check_batches
 
@@ -30,6 +31,8 @@ class PromiseChecker:
         rows = np.hstack([windows * count + np.arange(count) for count in counts])
         self.shards = Layout(ModelSpec([], []), cluster["shard_count"]).locate_rows(rows)[0]
         """Indexed by origin step and row."""
+        if claims.estimate_ratios:
+            remove_estimates(self.history, claims, self.shards)
 
     def find_violations(self) -> list[str]:
         history = self.history

@@ -31,6 +31,8 @@ class Claims(msgspec.Struct):
     """Blocks by generation, site, shard and origin step."""
     empty_steps: list[tuple[int, int, int]] = []
     """The generation, shard and step of each step that closed without a worker."""
+    estimate_ratios: dict[tuple[int, int, int], float] = {}
+    """By generation, shard and step."""
     aggregator_losses: list[tuple[int, str, int, int]] = []
     """The generation, site, shard and step at which a lost aggregator was replaced."""
     abandoned_counts: dict[tuple[int, str, int, int], int] = {}
@@ -66,6 +68,8 @@ def collect_claims(output_directory: Path) -> Claims:
                 claims.max_missing_fraction = max(claims.max_missing_fraction, fraction)
             if hop == "shard":
                 claims.direct_sites[generation, shard, step] = _find_direct_sites(event)
+                if event["estimate_ratio"]:
+                    claims.estimate_ratios[generation, shard, step] = event["estimate_ratio"]
                 if event["hyperparameter_checksum"] is None:
                     claims.empty_steps.append((generation, shard, step))
         elif event["event"] == "aggregator_lost":

@@ -74,7 +74,7 @@ class History:
     def _read_checkpoint(self, path: Path) -> Observation:
         """Evaluation scripts get no generation, so derive it from the newest element."""
         load_values = functools.partial(record.read_checkpoint, path, self.worker_count)
-        values = load_values()
+        values = load_values()[..., : record.TABLE_ROW_COUNT]  # Dense rows can hold estimates.
         newest = np.unravel_index(np.flatnonzero(values).max(initial=0), values.shape)
         generation = max(
             sorted(self.first_steps),

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from tests.promises import record
+from tests.promises.checks import PromiseChecker
 from tests.promises.cluster import WORKER_COUNT, TracedCluster
 from tests.promises.history import NEVER
 from tests.promises.test_promises import LOSSY_NETWORK, ROW_SETTINGS
@@ -50,6 +51,19 @@ def test_private_rows_are_prefetched_and_compensated(jobs):
     command = [sys.executable, "-m", "tests.promises", "check", jobs.directory / "record"]
     output = subprocess.check_output(command, cwd=Path(__file__).parents[2], text=True)
     assert output.startswith("600 worker steps") and output.endswith("\n0 violations\n")
+
+
+def test_late_workers_of_a_large_site_get_estimates_that_leave_no_trace(jobs):
+    settings = {**ROW_SETTINGS["private_rows_and_relays"], "job.step_count": 56}
+    settings |= {"cluster.worker_count": 16, "cluster.sites": ["a"], "cluster.shard_count": 2}
+    settings["job.arguments"] = ["--step-time-s=0.1", "--straggle-s=1"]
+    checker = run_lossy_job(jobs, settings, [])
+    assert checker.claims.estimate_ratios
+    assert checker.find_violations() == []
+    claims = checker.claims
+    claims.estimate_ratios = {key: 1.01 * ratio for key, ratio in claims.estimate_ratios.items()}
+    violations = PromiseChecker(jobs.directory / "record", claims).find_violations()
+    assert "not a single update" in list_kinds(violations)
 
 
 def test_values_alone_reveal_a_job_that_exceeds_the_loss_limit(jobs):

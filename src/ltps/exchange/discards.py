@@ -48,7 +48,8 @@ def log_discarded_chunks(
 ) -> None:
     groups, ids = read_keys(chunks.payloads, context.stripes.widths, ORIGIN_FACTOR)
     origin_steps, stripes = np.divmod(groups, ORIGIN_FACTOR)
-    for step in np.unique(origin_steps).tolist():
+    # An accepted message without blocks also has a receipt that no `step_closed` will list.
+    for step in np.unique(origin_steps).tolist() or ([] if is_in_account else [context.first_step]):
         mask = origin_steps == step
         keys = stripes[mask], ids[mask]
         log_discarded_blocks(context, shard, step, keys, reason, is_in_account)

@@ -4,6 +4,7 @@ from collections import Counter
 
 from ltps.analysis.verification.check import FRACTION_TOLERANCE, PromiseCheck, describe_step
 from ltps.analysis.verification.history import History, ProcessLog
+from ltps.analysis.verification.lateness import LatenessAudit
 from ltps.logs.base import Event
 from ltps.logs.exchange_events import (
     AccountClosed,
@@ -22,6 +23,7 @@ class LossLimitCheck(PromiseCheck):
 
     def __init__(self, history: History) -> None:
         super().__init__(history)
+        self._lateness = LatenessAudit(history)
         self._delayed_versions: dict[tuple[ProcessLog, str, int], tuple[int, int]] = {}
         # These are indexed by an aggregator's log, generation and shard.
         self._step_counts: Counter[tuple[ProcessLog, int, int | None]] = Counter()
@@ -33,6 +35,9 @@ class LossLimitCheck(PromiseCheck):
         self._delayed_windows: set[tuple[int, int, str, int]] = set()
 
     def check_event(self, log: ProcessLog, event: Event) -> None:
+        if isinstance(event, StepClosed):
+            for problem in self._lateness.add_closed_step(log, event):
+                self.add_violation(f"{describe_step(log, event)}: {problem}")
         if isinstance(event, StepDelayed):
             self._delayed_versions[log, event.hop, event.shard] = (event.generation, event.step)
             if event.cause == "discards":
@@ -71,6 +76,11 @@ class LossLimitCheck(PromiseCheck):
             self._excess_discards[event.generation, event.shard, log.header.site, window] = fraction
 
     def check_across_logs(self) -> None:
+        self._check_discards()
+        for problem in self._lateness.check_estimates():
+            self.add_violation(problem)
+
+    def _check_discards(self) -> None:
         """What an aggregator discards is in no hop's missing fraction, so it has its own limit."""
         for key, fraction in self._excess_discards.items():
             # Messages that arrive complete leave nothing to wait for.

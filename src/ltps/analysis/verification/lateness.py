@@ -1,0 +1,76 @@
+"""The part of promise 5 on late workers: the lateness budget, and the estimates for them."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from ltps.analysis.verification.check import FRACTION_TOLERANCE
+from ltps.analysis.verification.history import History, ProcessLog
+from ltps.logs.exchange_events import StepClosed
+
+BUDGET_FRACTION = 0.06
+WINDOW_STEP_COUNT = 16
+MIN_STALENESS_BOUND = 3
+
+
+@dataclass(slots=True)
+class _Absences:
+    """Sums over the shards of one step."""
+
+    estimated_count: float = 0.0
+    worker_count: float = 0.0
+    relay_count: int = 0
+
+
+class LatenessAudit:
+    def __init__(self, history: History) -> None:
+        self._history = history
+        self._balances: dict[tuple[ProcessLog, int, str, int, str, int], float] = {}
+        """By log, generation, hop, shard, source site and the log's missing event count."""
+        self._absences: dict[tuple[int, int], _Absences] = defaultdict(_Absences)
+        """By generation and step."""
+        self._relay_size = 0
+
+    def add_closed_step(self, log: ProcessLog, event: StepClosed) -> Iterator[str]:
+        """Yield the step's problems. A relay's late workers count at its next hops."""
+        if event.hop == "relay":
+            self._relay_size = max(self._relay_size, event.worker_count)
+            return
+        self._count_absences(event)
+        sync = self._history.get_settings(event.generation).sync
+        has_budget = sync.staleness_bound >= MIN_STALENESS_BOUND
+        refill = min(BUDGET_FRACTION, sync.loss_limit) if has_budget else 0.0
+        capacity = WINDOW_STEP_COUNT * refill
+        for site in event.sites:
+            key = log, event.generation, event.hop, event.shard, site.site, log.missing_event_count
+            balance = self._balances.get(key, capacity if log.missing_event_count else 0.0)
+            fraction = site.omitted_worker_fraction
+            if fraction > balance + FRACTION_TOLERANCE:
+                yield (
+                    f"did not wait for {fraction:.1%} of the workers of site {site.site}, "
+                    f"although the lateness budget covered only {balance:.1%}"
+                )
+            spent = max(fraction - FRACTION_TOLERANCE, 0)
+            self._balances[key] = min(max(balance - spent, 0) + refill, capacity)
+
+    def _count_absences(self, event: StepClosed) -> None:
+        roles = [name.partition(":")[0] for site in event.sites for name in site.absent_senders]
+        if roles or event.estimate_ratio:
+            absences, ratio = self._absences[event.generation, event.step], event.estimate_ratio
+            absences.estimated_count += event.worker_count * ratio / (1 + ratio)
+            absences.worker_count += math.inf if "server" in roles else roles.count("worker")
+            absences.relay_count += roles.count("relay")
+
+    def check_estimates(self) -> Iterator[str]:
+        """Shards may stand in for no more workers than the hops logged as absent."""
+        for (generation, step), absences in sorted(self._absences.items()):
+            count = absences.worker_count + absences.relay_count * self._relay_size
+            # A server's log can begin or end between the shards of one step.
+            steps, forwarding = range(step - 1, step + 2), self._history.forwarding[generation]
+            has_logs = all(map(forwarding.has_all_logs, steps))
+            if has_logs and absences.estimated_count > count + FRACTION_TOLERANCE:
+                yield (
+                    f"generation {generation}, step {step}: the shards together estimated the "
+                    f"gradients of {absences.estimated_count:.1f} workers, but lacked {count:g}"
+                )

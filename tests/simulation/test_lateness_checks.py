@@ -1,0 +1,46 @@
+"""`ltps verify` finds hops that omit late workers beyond the budget, or estimate too many."""
+
+import pytest
+
+from ltps.exchange import gradient_receiver, lateness
+from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
+
+
+def run_job(has_relay):
+    settings = {"cluster.worker_count": 17, "cluster.sites": ["a"], "cluster.shard_count": 1}
+    config = create_config(settings | {"job.step_count": 24, "transport.host_relay": has_relay})
+    workload = WorkloadOptions(counter_rows_per_step=1, lag_factors={3: 1.5, 9: 1.5})
+    return run_scenario(Scenario(config=config, workload=workload, hosts_per_site=6))
+
+
+@pytest.mark.parametrize("has_relay", [False, True])
+def test_job_that_spends_its_lateness_budget_passes(has_relay):
+    result = run_job(has_relay)
+    assert not result.violations
+    assert has_relay or result.counts["estimates"]
+
+
+def test_doubled_lateness_budget_is_found(monkeypatch):
+    monkeypatch.setattr(lateness, "BUDGET_FRACTION", 2 * lateness.BUDGET_FRACTION)
+    assert "lateness budget covered only" in run_job(False).verification.violations[0]
+
+
+def test_estimate_for_a_worker_that_contributed_is_found(monkeypatch):
+    def estimate_one_more(marker):
+        return (marker.omitted_count + 1) / (marker.worker_count - marker.omitted_count)
+
+    monkeypatch.setattr(gradient_receiver, "compute_estimate_ratio", estimate_one_more)
+    assert "estimated the gradients of" in run_job(False).verification.violations[0]
+
+
+def test_empty_late_message_in_a_step_that_never_closes_is_logged():
+    """Its sender counts the receipt, so the totals of accepted chunks differ."""
+    config = create_config({"sync.loss_limit": 0.6, "cluster.sites": ["a"]})
+    workload = WorkloadOptions(compute_s=0.1, lag_factors={2: 2.5}, non_finite_probability=1)
+    discards = []
+    for delay_s in 0.1, 0.2, 0.3, 0.4:
+        faults = [Fault("terminate", delay_s=delay_s)]
+        result = run_scenario(Scenario(config=config, workload=workload, faults=faults))
+        assert not result.violations
+        discards += result.get_records("gradient_discarded")
+    assert any(not (item["is_in_account"] or item["block_count"]) for item in discards)
