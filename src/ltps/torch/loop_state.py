@@ -45,8 +45,6 @@ class LoopState:
         self._local_state = local_state
         self._reset_step = reset_step
         self._worker_index = client.wait_for_identity().index
-        self._rejoin_gap = client.config.sync.staleness_bound + 1
-        """The steps that a worker's next incarnation cannot take part in."""
         self._generators = GeneratorSet()
         self._initial_state: WorkerState | None = None
         """As of the start of the first loop."""
@@ -78,7 +76,7 @@ class LoopState:
         self.restore_states(start.restored_states, start.first_step)
         first_absent_step = max(start.first_absent_step, self.next_step)
         gap = start.step - start.first_step
-        has_waited = first_absent_step == start.first_step and gap <= self._rejoin_gap
+        has_waited = first_absent_step == start.first_step and gap <= 1
         # A function's batches belong to their steps, so it cannot make up for those of the gap.
         if start.is_rejoining and has_waited and isinstance(self.source, LoaderSource):
             self.next_step += gap  # Training waited for this process, so no batch needs skipping.
