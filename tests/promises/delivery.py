@@ -127,8 +127,9 @@ class DeliveryChecker:
             if self._has_one_row_per_chunk or not self.sync.loss_limit or is_decisive:
                 row_count = counts[1] + claims.abandoned_counts.get((*key, step), 0)
                 allowed_count = counts[0] * link.relay_size + late_counts[:row_count].sum()
-                # An absent sender counts by its previous message, which may have one row less.
-                allowed_count += is_late.all(axis=1).sum() if counts[0] else 0
+                # An absent sender counts by its previous message, or by its share of its relay's,
+                # rounded down. Either may be one chunk less.
+                allowed_count += is_late.all(axis=1).sum() * link.relay_size if counts[0] else 0
                 yield name, int(late_counts.sum()), int(allowed_count)
 
     def _compute_chunk_limit(self, link: Link, step: int, is_second_hop: bool) -> float:
