@@ -3,9 +3,11 @@
 import re
 
 import pytest
+from msgspec import to_builtins
 from selenium.webdriver.common.by import By
 
 from ltps.link.transport.faults_file import FaultRule
+from ltps.logs.exchange_events import GradientDiscarded
 from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
 from tests.analysis.report_page import get_texts, open_report
 from tests.analysis.synthetic_job import SyntheticJob, create_loss_matrix
@@ -116,25 +118,20 @@ def test_first_screen_tells_a_rollbacks_pause_from_its_recomputation(browser, tm
 
 
 @pytest.mark.parametrize(
-    ("settings", "title", "effect"),
+    ("expired_count", "title", "effect"),
     [
-        ({}, "Warning: check the cluster, not the model", "did not bias the model"),
-        (
-            {
-                "sync.staleness_bound": 1,
-                "sync.loss_limit": 0.5,
-                "transport.error_correction": False,
-            },
-            "Warning: check the model",
-            "may have harmed the model",
-        ),
+        (0, "Warning: check the cluster, not the model", "did not bias the model"),
+        (1000, "Warning: check the model", "may have harmed the model"),
     ],
     ids=["unharmed", "harmed"],
 )
-def test_bad_link_has_a_time_and_one_loss_figure(browser, tmp_path, settings, title, effect):
-    settings = settings | {"job.step_count": 80, "sync.step_deadline_ms": None}
+def test_bad_link_has_a_time_and_one_loss_figure(browser, tmp_path, expired_count, title, effect):
     rules = [FaultRule(source="site:a", destination="server:2", drop=0.3)]
-    open_report(browser, tmp_path, simulate_job(settings, rules=rules))
+    records = simulate_job({"job.step_count": 80, "sync.step_deadline_ms": None}, rules=rules)
+    discard = GradientDiscarded(1, 2, 0, "expired", expired_count, {}, is_in_account=False)
+    replaced = ("transport_counters", "server:2")
+    next(r for r in records if (r["event"], r["node"]) == replaced).update(to_builtins(discard))
+    open_report(browser, tmp_path, records)
     text = check_verdict(browser, tmp_path, "warning", title)
     (message,) = [line for line in text.splitlines() if line.startswith(("site:a", "link"))]
     assert re.search(r"from \d\d:\d\d:\d\d \S+ to \d\d:\d\d:\d\d", message)

@@ -90,7 +90,8 @@ def test_page_agrees_with_the_json(job, browser):
     open_report(browser, job.output_directory)
     report, verdict = job.get_report(), browser.find_element(By.ID, "verdict")
     assert verdict.get_attribute("class") == report["verdict"]["level"]
-    assert get_texts(browser, "#verdict li") == report["verdict"]["problems"]
+    assert get_texts(browser, "#problems li") == report["verdict"]["problems"]
+    assert get_texts(browser, "#recoveries li") == report["verdict"]["recoveries"]
     assert report["model_path"] in get_texts(browser, "#run")[0]
     assert "24 worst of 27 links" in browser.find_element(By.TAG_NAME, "body").text
     assert sum(" -> " in label for label in get_texts(browser, ".ytick")) == 24

@@ -91,6 +91,7 @@ def test_discarded_and_applied_shares_add_up_after_a_rollback(monkeypatch):
     result = run_job({"checkpoint.interval_s": 1}, [SERVER_KILL], weight_row_count=600)
     summary = summarize_records(result.records)
     summary.degraded_links["link"] = DegradedLink("site:a", "server:0", 0, 0.3, max_duration_s=60)
+    monkeypatch.setattr(verdict, "MAX_HARMLESS_DISCARDED_FRACTION", -1)
     report = build_report(summary, is_alive=False)
     counts = report.discarded_block_counts
     assert counts["rollback"] and counts["lost_process"] and counts["restore"]
