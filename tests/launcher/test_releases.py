@@ -11,8 +11,13 @@ import pytest
 import torch
 from safetensors.numpy import load_file
 
+from ltps.checkpoint.records import StopRequest
+from ltps.config.loading import load_config
+from ltps.coordinator.run_request import RunRequest
 from ltps.exchange.assignment import ExitCode
 from ltps.launcher.model_export import export_from_directory
+from ltps.launcher.run_inputs import complete_run_request
+from ltps.launcher.sources import SourceSnapshot
 from tests.launcher.releases import train
 from tests.launcher.scripts import EXACT_SETTINGS
 
@@ -66,6 +71,18 @@ def test_run_starts_another_job_and_resumes(jobs, release):
     job = run_old(0, {"job.step_count": 6})
     assert job.read_events("generation_started")[-1]["first_step"] == 3
     assert_equals_pytorch(job.load_model(), release, train.IDS)
+
+
+def test_stop_job_of_release_0_2_is_read_from_its_logs(jobs):
+    config, directory = load_config(write_job(jobs, "0.2")), jobs.directory / "old"
+    (directory / "summary.msgpack").unlink()
+    [path] = directory.glob("logs/coordinator-*/*")
+    path.write_text(path.read_text().replace("finished at step 3", "finished at step 3: low AUC"))
+    sources = SourceSnapshot(config.job.script)
+    request = complete_run_request(RunRequest(), directory, config, sources)
+    assert request.local_run.stop_request == StopRequest(3, "low AUC")
+    assert request.local_run.ending.is_exported
+    assert request.local_run.inputs == request.inputs
 
 
 def test_new_run_leaves_the_stores_of_release_0_1_in_its_data_directory(jobs):

@@ -58,10 +58,10 @@ class Hosts:
         self.catalog.add_manifest(msgspec.structs.replace(manifest, history_id=history_id))
         self._commit_run()
 
-    def end_job(self, exit_code, is_exported=None):
+    def end_job(self, exit_code, is_exported=None, reason="received SIGTERM"):
         step = self.catalog.saved.checkpoint_id.step
         outcome = (
-            Outcome(exit_code, "") if exit_code else self.tracker.create_finished_outcome(step)
+            Outcome(exit_code, reason) if exit_code else self.tracker.create_finished_outcome(step)
         )
         is_exported = outcome.exit_code == 0 if is_exported is None else is_exported
         self.tracker.record_ending(outcome, is_exported)
@@ -143,6 +143,13 @@ def test_ended_run_whose_directory_was_deleted_is_refused(hosts, exit_code):
     with pytest.raises(JobError, match="no trace") as error:
         hosts.launch(hosts=(1, 2))
     assert hosts.tracker.create_end_event(error.value.outcome).saved_step is None
+
+
+def test_run_that_a_user_interrupted_and_deleted_is_refused(hosts):
+    hosts.run_job(ExitCode.TERMINATED, reason="received SIGINT")
+    hosts.metadata = JobMetadata()
+    with pytest.raises(JobError, match="no trace"):
+        hosts.launch()
 
 
 def test_finished_run_may_be_extended_after_a_move_but_not_after_a_deletion(hosts):

@@ -21,7 +21,6 @@ from ltps.coordinator.run_request import DATA_KEYS, RunRequest
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.logs.control_events import JobEnded
 
-_INTERRUPTED_EXIT_CODES = (ExitCode.TERMINATED, ExitCode.STALLED)
 _NO_DATA = "no worker had a batch"
 _CHOICES = (
     "pass --resume to continue that run, pass --restart to discard it, or use a new "
@@ -188,8 +187,7 @@ class RunTracker:
         exit_code = ending.outcome.exit_code if ending else None
         if exit_code == ExitCode.FAILED:  # The script may be corrected after an exception.
             changed_keys = [key for key in changed_keys if key in DATA_KEYS]
-        # A crash or a preemption may have cost the output directory. A result cannot have.
-        was_interrupted = run.inputs and exit_code in (None, *_INTERRUPTED_EXIT_CODES)
+        was_interrupted = run.inputs and _may_lose_directory(ending)
         request = self._request
         is_moved_extension = (
             run.step_count == step < (request.step_count or 0)
@@ -203,6 +201,13 @@ class RunTracker:
         else:
             return
         raise JobError(ExitCode.INVALID_INPUT, f"{problem}; {_CHOICES}")
+
+
+def _may_lose_directory(ending: RunEnding | None) -> bool:
+    """A crash, a stall or a preemption may cost a disk. After other endings, a user deleted it."""
+    if ending and ending.outcome.exit_code == ExitCode.TERMINATED:
+        return "SIGINT" not in ending.outcome.reason
+    return ending is None or ending.outcome.exit_code == ExitCode.STALLED
 
 
 def _is_delivered(ending: RunEnding) -> bool:
