@@ -176,3 +176,17 @@ def test_placement_that_a_lost_coordinator_told_only_the_servers_explains_a_miss
     assert "lost coordinator" in result.verification.promises[2].notes[0]
     records = [item for item in result.records if item["event"] != "placement_awaited"]
     assert verify_records(records).violations
+
+
+def test_last_worker_rejoins_for_the_last_step_through_a_relay_of_finished_workers():
+    workload = WorkloadOptions(compute_s=0.03, stop_steps=(11, 2, 10, 10, 10, 10))
+    settings = {"transport.host_relay": True, "cluster.worker_count": 6, "sync.loss_limit": 0.6}
+    faults = [Fault("kill", "worker:0", 2, delay_s=0.1)]
+    simulation = create_simulation(faults, settings, workload=workload, hosts_per_site=2)
+    result = run_to_end(simulation)
+    [closed] = [
+        item
+        for item in result.get_records("step_closed")
+        if (item["hop"], item["step"]) == ("shard", 10)
+    ]
+    assert closed["hyperparameter_checksum"] is not None

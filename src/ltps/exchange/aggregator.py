@@ -55,7 +55,7 @@ class Aggregator:
         self._unforwarded_count = 0
         self._has_due_dense = False
         self._dense_version = -1
-        self._empty_stop_step = math.inf if shard == ALL_SHARDS else 0
+        self._empty_stop_step = 0
         """The steps below it get a message even if no worker is left."""
         self._unsent_private: tuple[int, Callable[[], BlockTable]] | None = None
         """A step and its private sum, until the next version has passed the link."""
@@ -102,9 +102,20 @@ class Aggregator:
 
     def _allow_empty_steps(self, stop_step: int) -> None:
         self._empty_stop_step = max(self._empty_stop_step, stop_step, self._dense_version)
-        if self.service:
-            limit = min(self._dense_version + 1, self._empty_stop_step)
-            self.service.receiver.allow_empty_steps(int(limit))
+        if service := self.service:
+            receiver = service.receiver
+            receiver.rule.has_changed |= receiver.published_version != self._dense_version
+            receiver.published_version = self._dense_version
+            receiver.allow_empty_steps(min(self._dense_version + 1, self._empty_stop_step))
+            service.clients.request_steps(self._empty_stop_step)
+
+    def _report_idle_step(self, service: Service) -> None:
+        """Shards request every step from aggregators, but relays are too many for that."""
+        step, senders = service.receiver.open_step, service.receiver.senders.values()
+        if self._empty_stop_step <= step <= self._dense_version and not any(
+            sender.first_step <= step < sender.stop_step for sender in senders
+        ):
+            self.upstream.announce_idle_step(step)
 
     def handle_chunks(
         self, source: PeerId, key: MessageKey, chunks: ChunkBatch, now: float
@@ -149,6 +160,8 @@ class Aggregator:
         if self.service is None:
             return math.inf
         self._withdraw_departed_workers(self.service)
+        if self._shard == ALL_SHARDS:
+            self._report_idle_step(self.service)
         if closed := self.service.receiver.poll(now):
             self._forward_step(closed, now)
         if self._retirement_time <= now or (closed and self._retirement_time < math.inf):
@@ -189,8 +202,6 @@ class Aggregator:
                 marker, absent_workers=closed.absent_senders, omitted_count=0, missing_fraction=0.0
             )
             self._markers[marker.step] = marker
-            if self.service and not marker.worker_count:
-                self.service.clients.empty_step = marker.step
             self._markers.pop(marker.step - context.config.sync.staleness_bound - 1, None)
         upstream.send_message(marker, *parts)
         context.log_carried_blocks()

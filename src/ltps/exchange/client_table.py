@@ -17,6 +17,7 @@ from ltps.exchange.inbox import Sender
 from ltps.exchange.messages import (
     Establish,
     Established,
+    Idle,
     Join,
     Leave,
     LeaveRequest,
@@ -51,8 +52,8 @@ class ClientTable:
         self._receiver = receiver
         self._publisher = publisher
         self._dense = dense
-        self.empty_step: int | None = None
-        """Set by a relay: the last step that it has forwarded without any worker."""
+        self._idle_steps: dict[PeerId, int] = {}
+        """By relay: the step for which it awaits a request."""
         self._requested_stop_step = 0
         self.history = RejoinHistory(receiver.open_step)
         self.subscribers: set[PeerId] = set()
@@ -122,6 +123,7 @@ class ClientTable:
         sender.messages.clear()
         self.subscribers.discard(peer_id)
         self._departing.discard(peer_id)
+        self._idle_steps.pop(peer_id, None)
         self._publisher.remove_subscriber(peer_id)
 
     def _record_departure(self, worker: Peer, sender: Sender, is_retained: bool) -> None:
@@ -157,7 +159,9 @@ class ClientTable:
                 self._send_step_request(sender.peer)
 
     def _send_step_request(self, peer: Peer) -> None:
-        if peer.role == "server" and peer.peer_id in self.subscribers:
+        is_idle = self._idle_steps.get(peer.peer_id, math.inf) < self._requested_stop_step
+        if is_idle or (peer.role == "server" and peer.peer_id in self.subscribers):
+            self._idle_steps.pop(peer.peer_id, None)
             request = StepsRequested(self._shard, self._requested_stop_step)
             self._context.outbox.add_message(peer.peer_id, request)
 
@@ -182,13 +186,10 @@ class ClientTable:
         self._replace_workers(sender, request.relayed_workers)
         history, is_aggregator = self.history, peer.role == "server"
         indexes = [item.index for item in workers or [peer]]
-        first_step = receiver.open_step
-        if context.identity.role == "relay":
-            first_step = self._find_relayed_first_step(peer.index)
-        elif not is_aggregator:
-            first_step = max(
-                first_step, *(context.assignment.fence_steps.get(i, 0) for i in indexes)
-            )
+        fence_steps = {} if is_aggregator else context.assignment.fence_steps
+        if context.identity.role == "relay":  # Servers must assume that it holds a further step.
+            fence_steps = fence_steps | context.fence_steps
+        first_step = max(receiver.open_step, *(fence_steps.get(index, 0) for index in indexes))
         absent_step = max(history.by_index.get(index, history.default) for index in indexes)
         sender.is_joining = request.next_step is None and not is_aggregator
         if request.next_step is not None:
@@ -207,15 +208,6 @@ class ClientTable:
         if request.stop_step is not None:
             self.update_client(sender, Leave(self._shard, request.stop_step))
         receiver.select_expected_senders()
-
-    def _find_relayed_first_step(self, index: int) -> int:
-        """A relay can add a worker to the newest step, if it forwarded that without any."""
-        step = self._receiver.open_step
-        if self.empty_step == self._dense.get_oldest_version() == step - 1:
-            step -= 1
-        # Its own record is exact, whereas servers must assume that it holds a further step.
-        fence_steps = self._context.assignment.fence_steps | self._context.fence_steps
-        return max(step, fence_steps.get(index, 0))
 
     def _hold_subscription(self, request: Subscribe) -> None:
         """Hold the request of a worker that learned of its membership before this hop did."""
@@ -238,7 +230,7 @@ class ClientTable:
                 self._receiver.senders.pop(peer_id, None)
 
     def update_client(
-        self, sender: Sender, message: Join | Establish | Leave | WorkersRelayed
+        self, sender: Sender, message: Join | Establish | Idle | Leave | WorkersRelayed
     ) -> None:
         if isinstance(message, WorkersRelayed):
             self._replace_workers(sender, message.relayed_workers)
@@ -247,6 +239,9 @@ class ClientTable:
             if sender.peer.role == "server":
                 self._departing.add(sender.peer.peer_id)
                 self.remove_departed_clients()
+        elif isinstance(message, Idle):
+            self._idle_steps[sender.peer.peer_id] = message.step
+            self._send_step_request(sender.peer)
         elif isinstance(message, Establish):
             sender.is_established = True
             self._context.outbox.add_message(sender.peer.peer_id, Established(self._shard))

@@ -59,6 +59,8 @@ class GradientReceiver:
             lambda: LinkMonitor(context.config.sync.loss_limit)
         )
         self._empty_step_limit = 0
+        self.published_version = -1
+        """Set by a relay."""
         self._start_step(None)
 
     def _start_step(self, previous: StepSum | None) -> None:
@@ -158,7 +160,7 @@ class GradientReceiver:
             return None
         is_open = self.open_step < (self._context.config.job.step_count or math.inf)
         # Every shard has closed the step, so a relay gains nothing by waiting.
-        if self._hop == "relay" and self.open_step + 1 < self._empty_step_limit and is_open:
+        if self._hop == "relay" and self.open_step < self.published_version and is_open:
             return self._close_step(self.rule.measure_sites(now), now)
         statuses = self.rule.evaluate_step(self._inbox, now)
         if statuses is None or not is_open or (self.rule.is_flushing and self._has_late_messages()):

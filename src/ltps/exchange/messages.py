@@ -156,8 +156,14 @@ class RowReply(ShardMessage, frozen=True, tag=16):
     data: memoryview
 
 
+class Idle(ShardMessage, frozen=True, tag=18):
+    """A relay has no worker for `step`, and waits for `StepsRequested`."""
+
+    step: int
+
+
 class StepsRequested(ShardMessage, frozen=True, tag=17):
-    """A shard needs the steps below `stop_step` from an aggregator that has no workers.
+    """A hop needs the steps below `stop_step`, even from a client that has no workers.
 
     Closing them any sooner would keep a rejoining worker out of a step that nobody has begun.
     """
@@ -165,7 +171,17 @@ class StepsRequested(ShardMessage, frozen=True, tag=17):
     stop_step: int
 
 
-Request = Subscribe | Join | Establish | Leave | WorkersRelayed | EndMarker | Computing | RowRequest
+Request = (
+    Subscribe
+    | Join
+    | Establish
+    | Leave
+    | WorkersRelayed
+    | EndMarker
+    | Computing
+    | Idle
+    | RowRequest
+)
 Reply = (
     Subscribed
     | Established

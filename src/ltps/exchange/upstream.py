@@ -20,6 +20,7 @@ from ltps.exchange.messages import (
     EndMarker,
     Establish,
     Established,
+    Idle,
     Join,
     Leave,
     Receipt,
@@ -73,6 +74,7 @@ class Upstream:
         }
         self._relayed_workers = relayed_workers or []
         self._join_step: int | None = None
+        self._idle_step: int | None = None
         self._unestablished_shards = set(shards if first_step is None else ())
         self._is_establishing = False
         self.rows = RowClient(context, shards, self._get_server)
@@ -167,6 +169,8 @@ class Upstream:
                 outbox.add_message(server_id, WorkersRelayed(shard, self._relayed_workers))
             if self._join_step is not None:
                 outbox.add_message(server_id, Join(shard, self._join_step))
+            if self._idle_step is not None and self._idle_step == self.next_step:
+                outbox.add_message(server_id, Idle(shard, self._idle_step))
             if self._is_establishing and shard in self._unestablished_shards:
                 outbox.add_message(server_id, Establish(shard))
             if self.stop_step is not None:
@@ -175,6 +179,11 @@ class Upstream:
     def announce_join(self, first_step: int) -> None:
         self._join_step = max(self._join_step or 0, first_step)
         self._send_participation()
+
+    def announce_idle_step(self, step: int) -> None:
+        if step != self._idle_step:
+            self._idle_step = step
+            self._send_participation()
 
     @property
     def is_established(self) -> bool:
