@@ -42,7 +42,10 @@ def write_report(
         print_json(report)
     else:
         print_line(f"{report.verdict.level}: {report.verdict.headline}")
-        for problem in truncate_items(report.verdict.problems) if check else ():
+        problems = report.verdict.problems
+        if report.state in ("starting", "running"):
+            problems = ["the job has not finished", *problems]
+        for problem in truncate_items(problems) if check else ():
             print_line(f"  {problem}")
         # A gate must not depend on the optional packages.
         if not check or output_file or find_spec("plotly"):
