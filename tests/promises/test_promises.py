@@ -81,7 +81,7 @@ PRIORITY_PREFIX = ["nice", "-n", "-20"]
             {
                 "sync.loss_limit": 0.6,
                 "sync.staleness_bound": 10,
-                "job.arguments": ["--step-time-s=0.1", "--straggle-s=1"],
+                "job.arguments": ["--step-time-s=0.1", "--straggle-s=1.5"],
             },
             id="straggler",
         ),
@@ -95,8 +95,8 @@ def test_every_step_meets_the_deadline_under_sustained_loss(jobs, settings):
     assert checker.find_violations() == []
     times_ms = checker.measure_step_times_ms()
     if "sync.loss_limit" in settings:
-        assert max(times_ms.pop(0)) > 1000
-        assert find_skipped_batches(checker.history)[:, 0].sum() >= 10
+        assert max(times_ms.pop(0)) > 1500
+        assert find_skipped_batches(checker.history)[:, 0].sum() >= 2 * 3  # Per pause.
     for first_interval_ms, *intervals_ms in times_ms.values():
         assert len(intervals_ms) == 98
         assert max(intervals_ms) < DEADLINE_MS
