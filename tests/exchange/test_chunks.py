@@ -9,7 +9,7 @@ from ltps.exchange.chunk_writer import Bucket, ChunkWriter
 from ltps.exchange.chunks import ChunkKind, MessageKey, concatenate_chunks
 from ltps.exchange.stripes import ANY_ID
 from ltps.link.interfaces import ChunkBatch
-from ltps.tensors.codec import BF16, E4M1, E4M3, FP32, INT8, INT12, INT16, find_finite_rows
+from ltps.tensors.codec import BF16, E4M3, FP32, INT8, INT12, INT16, find_finite_rows
 from tests.exchange.support import GENERATION, create_context, decode_chunks
 
 
@@ -106,13 +106,13 @@ def test_relative_error_of_a_gradient_does_not_depend_on_its_neighbors(width, de
     assert (abs(round_values(values, E4M3, seed=99) - values) <= abs(values) / 8).all()
 
 
-def test_delta_has_a_relative_error_of_a_fifth_within_its_range():
+def test_delta_has_a_relative_error_of_a_seventeenth_within_its_range():
     generator = np.random.default_rng(0)
     values = (2 ** generator.uniform(-20, 0, (2000, 64)) * generator.choice([-1, 1], 64)).astype(
         "f4"
     )
-    limits = np.maximum(abs(values) / 5, abs(values).max(axis=1, keepdims=True) * 2**-14)
-    assert (abs(round_values(values, E4M1) - values) <= limits).all()
+    limits = np.maximum(abs(values) / 16.99, abs(values).max(axis=1, keepdims=True) * 2**-14)
+    assert (abs(round_values(values, E4M3) - values) <= limits).all()
 
 
 def test_normal_and_sparse_gradients_take_about_one_byte_per_value():
@@ -122,7 +122,7 @@ def test_normal_and_sparse_gradients_take_about_one_byte_per_value():
     assert encode_rows(context, ids, values, E4M3).lengths.sum() < 1.1 * values.size
 
 
-@pytest.mark.parametrize("encoding", [E4M1, E4M3, INT8, INT12, INT16, BF16])
+@pytest.mark.parametrize("encoding", [E4M3, INT8, INT12, INT16, BF16])
 def test_non_finite_values_survive_every_encoding(encoding):
     values = np.float32([[np.nan, 1, 0, 0], [0, -np.inf, 3e38, 2]])
     assert np.array_equal(round_values(values, encoding), values, equal_nan=True)

@@ -59,9 +59,9 @@ def test_copies_are_bit_identical_with_duplicates_reordering_and_a_late_subscrib
             copy.add_chunks(key, run)
         assert copy.versions == {0: 29}
         assert copy.values.tobytes() == shard.values.tobytes()
-    assert abs(shard.values - values).max() < 4e-5
+    assert abs(shard.values - values).max() < 2e-5
     assert len(decode_chunks(context, early_batches[-1])[1]) == 300
-    assert early_batches[-1].lengths.sum() < 0.85 * values.size
+    assert early_batches[-1].lengths.sum() < 1.1 * values.size
 
 
 @pytest.mark.parametrize("first_serial", [0, SERIAL_COUNT - 3])

@@ -94,4 +94,4 @@ def test_doctor_measures_a_path_and_compares_it_with_the_job(jobs, network):
         r"error +bandwidth .*: ([\d.]+) Mbit/s.* more than sync.step_deadline_ms", output
     )
     assert len(rates) == 2 and all(float(rate) < 3 for rate in rates), output
-    assert re.search(r"per site link: .*\(0\.906 MB per step\)", output)
+    assert re.search(r"per site link: .*\(1\.03 MB per step\)", output)

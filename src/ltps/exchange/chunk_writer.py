@@ -102,7 +102,8 @@ def _write_records(
         block = values[rows[index]][columns[stripe] : columns[stripe] + width]
         for column in range(DENSE_WIDTH if len(reference) else 0):
             scratch[column] = block[column] - reference[rows[index], column]
-        source, phase = scratch if len(reference) else block, seed + index * MAX_BLOCK_WIDTH
+        source = scratch if len(reference) else block
+        phase = seed + index * MAX_BLOCK_WIDTH if seed else 0
         encoding = encode_block(source, requested_encoding, phase, encoded)
         if len(reference):
             add_block(encoded, encoding, np.float32(1), reference[rows[index]])

@@ -30,7 +30,7 @@ from ltps.exchange.chunks import (
 from ltps.exchange.context import DataContext
 from ltps.link.interfaces import ChunkBatch
 from ltps.tensors.alignment import allocate_rows
-from ltps.tensors.codec import E4M1, FP32
+from ltps.tensors.codec import E4M3, FP32
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout, Values
 from ltps.tensors.memory import NO_ALLOCATION
 
@@ -152,7 +152,7 @@ class DenseCopy:
 
     def _encode_version(self, shard: int, values: Values, reference: Values) -> ChunkBatch:
         """Encode `values` whole, or as deltas from `reference`."""
-        kind, encoding = ChunkKind.DENSE_DELTAS, E4M1
+        kind, encoding = ChunkKind.DENSE_DELTAS, E4M3
         if reference is NO_VALUES:
             kind, encoding = ChunkKind.DENSE_VALUES, FP32
         ids, version = self._get_ids(shard), self.versions[shard]

@@ -39,6 +39,9 @@ class _Step:
     marked_count: int = 0
     values: list[tuple[int, Ids, Values]] = field(default_factory=list)
     """Of the encoded blocks: the segment, their positions and their rows."""
+    is_settled: Mask = field(default_factory=lambda: np.empty(0, np.bool_))
+    """By position, at `settled_version`: no pending update is expected to change the block."""
+    settled_version: int = -1
 
 
 class ShardRows:
@@ -157,12 +160,12 @@ class ShardRows:
 
     def _send_early_reply(self, item: _Step, read: Read) -> None:
         plan, read.revision = item.plan, self._version
-        positions = read.positions[plan.locations[read.positions] == ABSENT]
-        for step in range(self._version, plan.step):  # A step changes the rows that it reads.
-            if writer := self._steps.get(step):
-                written = writer.plan.find_positions(plan.ids[positions], plan.groups[positions])
-                positions = positions[written == ABSENT]
-        self._encode_blocks(item, positions)
+        if (item.settled_version, len(item.is_settled)) != (self._version, plan.count):
+            item.settled_version, item.is_settled = self._version, np.ones(plan.count, np.bool_)
+            for step in range(self._version, plan.step):  # A step changes the rows that it reads.
+                if writer := self._steps.get(step):
+                    item.is_settled &= writer.plan.find_positions(plan.ids, plan.groups) == ABSENT
+        self._encode_blocks(item, read.positions[item.is_settled[read.positions]])
         read.send_reply(None)
 
     def _encode_blocks(self, item: _Step, positions: Ids) -> None:

@@ -41,6 +41,8 @@ class WorkerExchange:
         self._dense_version = context.first_step
         self._lookups: dict[str, Lookup] = {}
         """The first of each table in the step being computed."""
+        self._early_rows: EncodedGradient | None = None
+        """The part of the current step's gradient that has left ahead of the push."""
         self._last_shard: int | None = None
         self._is_computing = False
         """Whether the script runs: from `start_step`, past the push, until `end_computation`."""
@@ -202,6 +204,11 @@ class WorkerExchange:
         for sender, chunks in zip(self._upstream.senders, batches, strict=True):
             sender.send_slice(self.step, chunks)
 
+    def push_rows(self, rows: EncodedGradient) -> None:
+        """Send the finite gradients of some tables, once per step, ahead of `push_gradient`."""
+        self._early_rows = rows
+        self.send_slice(rows.critical)
+
     def push_gradient(
         self,
         gradient: EncodedGradient,
@@ -215,6 +222,8 @@ class WorkerExchange:
     ) -> None:
         """Send the current step's gradient, or an empty one if it is not finite."""
         context, upstream, step = self.context, self._upstream, self.step
+        if self._early_rows:
+            gradient, self._early_rows = gradient.include_rows(self._early_rows), None
         self._rows.send_requests(step)
         self._was_late = self._is_late() or not self.is_established
         if not self._was_late:

@@ -15,7 +15,7 @@ from ltps.launcher.connection import NULL_SINK
 from ltps.launcher.scripts import run_script, set_rank_variables
 from ltps.launcher.sources import SourceSnapshot
 from ltps.link.interfaces import Peer
-from ltps.tensors.codec import E4M1, E4M3, FP32, INT8, get_encoded_size
+from ltps.tensors.codec import E4M3, FP32, get_encoded_size
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, ModelSpec
 from ltps.worker.client import WorkerClient, set_current_client
@@ -119,16 +119,14 @@ class _DryRunClient(WorkerClient):
         return True
 
     def _count_bytes(self, rows: dict[int, Ids]) -> int:
-        """Return the mean of the sizes of the gradient and of the parameters of `rows`."""
-        size, is_exact = 0, self.config.transport.encoding == "fp32"
+        """Return the size of the gradient of `rows`, and about that of their parameters."""
+        size, encoding = 0, FP32 if self.config.transport.encoding == "fp32" else E4M3
         for index, ids in rows.items():
-            segment, is_dense = self._layout.segments[index], index == DENSE_SEGMENT
-            size += 0 if is_dense else len(ids) * ROW_ID_BYTES
-            for encoding in E4M3, E4M1 if is_dense else INT8:
-                block_size = get_encoded_size.py_func(
-                    FP32 if is_exact else encoding, segment.block_width
-                )
-                size += len(ids) * segment.blocks_per_row * block_size // 2
+            segment = self._layout.segments[index]
+            row_size = segment.blocks_per_row * get_encoded_size.py_func(
+                encoding, segment.block_width
+            )
+            size += len(ids) * (row_size + (index != DENSE_SEGMENT) * ROW_ID_BYTES)
         return size
 
     def submit_state(self, state: WorkerState) -> None:

@@ -1,5 +1,6 @@
 """Drives a `WorkerNode` as the Trainer does, and shows the oracle what it pushes and pulls."""
 
+import dataclasses
 import functools
 from collections import defaultdict
 from collections.abc import Callable
@@ -7,11 +8,14 @@ from collections.abc import Callable
 import numpy as np
 
 from ltps.exchange.assignment import WorkerState
+from ltps.exchange.worker_gradient import Gradient
 from ltps.link.interfaces import Peer
 from ltps.simulation.oracle import Oracle
 from ltps.simulation.workload import EMBEDDING_SEGMENT, EMBEDDINGS, ROW_COUNTERS
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
 from ltps.worker.node import StepStart, WorkerNode
+
+WEIGHT_GRADIENT_S = 0.002
 
 
 class TrainingScript:
@@ -119,6 +123,16 @@ class TrainingScript:
             gradient.dense_values[0, 0] = np.nan
         else:
             self._oracle.record_push(self._identity, start, self._partition, cells)
+            if (self._identity.index + start.step) % 3 == 0:  # As in `Trainer.minimize_loss`.
+                rows = Gradient(ids[:0], gradient.dense_values[:0], gradient.tables)
+                self._node.push_rows(self._node.encode_gradient(rows))
+                dense = dataclasses.replace(gradient, tables={})
+                self._call_later(WEIGHT_GRADIENT_S, functools.partial(self._end_step, start, dense))
+                return
+        self._end_step(start, gradient, now)
+
+    def _end_step(self, start: StepStart, gradient: Gradient, now: float) -> None:
+        workload = self._workload
         self._next_step = start.step + 1
         self._oracle.record_due_worker(self._identity, start.generation, self._next_step)
         is_last = self._next_step >= self._stop_step

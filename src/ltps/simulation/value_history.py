@@ -6,8 +6,8 @@ from ltps.tensors.layout import Ids, Layout, Values
 from ltps.tensors.shard_state import ShardState
 
 VERSION_CAPACITY = 256
-DELTA_ERROR_FRACTION = 0.201
-"""Of an E4M1 delta: 1.25 is rounded to 1.5."""
+DELTA_ERROR_FRACTION = 0.059
+"""Of an E4M3 delta: 17/16 is rounded to 18/16."""
 DELTA_RANGE = 2**-14
 """Of a block's largest delta: a smaller one can be rounded to zero."""
 

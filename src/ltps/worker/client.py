@@ -11,10 +11,11 @@ import numpy as np
 
 from ltps.config.schema import DataScope
 from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
+from ltps.exchange.gradient_encoder import EncodedGradient
 from ltps.exchange.step_rows import Lookup
 from ltps.exchange.worker_gradient import Gradient
 from ltps.link.interfaces import Peer
-from ltps.tensors.layout import Ids, Layout, Values
+from ltps.tensors.layout import DENSE_WIDTH, Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, ModelSpec
 from ltps.worker.array_spool import ArraySpool
 from ltps.worker.child_processes import configure_child_processes
@@ -61,6 +62,7 @@ class WorkerClient:
         self._process_id = os.getpid()
         self._repeats_start = False
         self._start: StepStart | None = None
+        self._early_rows: EncodedGradient | None = None
         self._requested_rows: dict[str, Lookup | None] = {}
         self.config = node.context.config
         self.events = node.context.events
@@ -181,6 +183,18 @@ class WorkerClient:
         return self._run_operation(functools.partial(self._node.pull_final_rows, table, ids))
 
     @script_clock.exclude_time()
+    def push_rows(self, tables: dict[str, tuple[Ids, Values]]) -> bool:
+        """Send the final gradients of `tables`, which the step's `push_gradient` then omits.
+
+        Call this at most once per step. Return False, and send nothing, if one is not finite.
+        """
+        no_dense_rows = np.empty(0, np.int64), np.empty((0, DENSE_WIDTH), np.float32)
+        encoded = self._early_rows = self._node.encode_gradient(Gradient(*no_dense_rows, tables))
+        if encoded.is_finite:
+            self._loop.call_soon(lambda _: self._node.push_rows(encoded))
+        return encoded.is_finite
+
+    @script_clock.exclude_time()
     def push_gradient(
         self,
         gradient: Gradient,
@@ -213,7 +227,10 @@ class WorkerClient:
         )
         # Until the loop has sent the gradient, the script's Python code would delay it.
         self._run_operation(lambda set_result, _: self._loop.call_soon(set_result))
-        encoded.encode_private()  # The loop would do it only when the next version arrives.
+        # The loop would encode the private rows only when the next version arrives.
+        for item in filter(None, (self._early_rows, encoded)):
+            item.encode_private()
+        self._early_rows = None
         return encoded.is_finite
 
     def submit_state(self, state: WorkerState) -> None:

@@ -244,6 +244,10 @@ class WorkerNode:
         if plane := self._get_caller_data_plane():
             plane.send_slice(batches)
 
+    def push_rows(self, rows: EncodedGradient) -> None:
+        if plane := self._get_caller_data_plane():
+            plane.push_rows(rows)
+
     def push_gradient(
         self,
         gradient: EncodedGradient,
