@@ -48,8 +48,9 @@ def log_discarded_chunks(
 ) -> None:
     groups, ids = read_keys(chunks.payloads, context.stripes.widths, ORIGIN_FACTOR)
     origin_steps, stripes = np.divmod(groups, ORIGIN_FACTOR)
-    # An accepted message without blocks also has a receipt that no `step_closed` will list.
-    for step in np.unique(origin_steps).tolist() or ([] if is_in_account else [context.first_step]):
+    # A message without blocks has a chunk too, which only one side may have counted as accepted.
+    empty_steps = [] if reason == "expired" else [context.first_step]
+    for step in np.unique(origin_steps).tolist() or empty_steps:
         mask = origin_steps == step
         keys = stripes[mask], ids[mask]
         log_discarded_blocks(context, shard, step, keys, reason, is_in_account)

@@ -1,4 +1,4 @@
-"""`ltps verify` finds hops that omit late workers beyond the budget, or estimate too many."""
+"""What `ltps verify` finds about late workers, and the logging of their empty messages."""
 
 import pytest
 
@@ -44,3 +44,13 @@ def test_empty_late_message_in_a_step_that_never_closes_is_logged():
         assert not result.violations
         discards += result.get_records("gradient_discarded")
     assert any(not (item["is_in_account"] or item["block_count"]) for item in discards)
+
+
+def test_empty_message_without_a_receipt_is_logged():
+    """Its receiver may have counted it, so the totals of accepted chunks may differ."""
+    workload = WorkloadOptions(non_finite_probability=1)
+    faults = [Fault("kill", "server:0", delay_s=0.2)]
+    result = run_scenario(Scenario(workload=workload, faults=faults))
+    assert not result.violations
+    discards = result.get_records("gradient_discarded")
+    assert any(item["reason"] == "rollback" and item["is_in_account"] for item in discards)
