@@ -265,6 +265,7 @@ class Aggregator:
             service.clients.unsubscribe_clients()
             if service.receiver.open_step < (self._context.config.job.step_count or math.inf):
                 self._forward_step(service.receiver.close_without_senders(now), now)
+            service.receiver.discard_late_messages("shutdown")  # They missed the last step.
             self.upstream.announce_leave(service.receiver.open_step)
 
     @property
