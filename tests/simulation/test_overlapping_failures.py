@@ -190,3 +190,18 @@ def test_last_worker_rejoins_for_the_last_step_through_a_relay_of_finished_worke
         if (item["hop"], item["step"]) == ("shard", 10)
     ]
     assert closed["hyperparameter_checksum"] is not None
+
+
+def test_rejoining_worker_that_missed_its_first_step_lets_no_other_train_the_next():
+    settings = {"cluster.worker_count": 2, "cluster.failure_timeout_s": 4, "job.step_count": 20}
+    simulation = create_simulation([], settings, has_launchers=False)
+    simulation.run_until_version(5)
+    simulation.faults.inject_fault(Fault("kill", "worker"))
+    slots = simulation.cluster.select_slots("worker")
+    assert simulation.scheduler.run_until(
+        lambda: all(slot.process and slot.process.node.control.step for slot in slots), 5
+    )
+    simulation.faults.inject_fault(Fault("kill", "worker:0", 2))
+    simulation.run_until_version(6)
+    simulation.faults.inject_fault(Fault("kill", "worker:1", 0.5))
+    assert count_batches(run_to_end(simulation), 0) == 19

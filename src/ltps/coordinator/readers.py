@@ -133,7 +133,7 @@ class ReaderTracker:
 
         # Nobody substitutes for a rejoining worker, and no hop waits for it before its first push.
         admitted = {*workers, *self._finished}
-        first_steps = self._find_rejoining_workers(returning - substitutions.keys())
+        first_steps = self._find_rejoining_workers(returning - substitutions.keys(), lowest_step)
         if first_steps and not self._readers:
             self.min_version = max(
                 self.min_version, min(step or 0 for step in first_steps.values())
@@ -178,7 +178,9 @@ class ReaderTracker:
         statuses = (member and self._statuses.get(member) for member in self._readers.values())
         return all(status and status.number >= self._wait_number for status in statuses)
 
-    def _find_rejoining_workers(self, returning: set[int]) -> dict[int, int | None]:
+    def _find_rejoining_workers(
+        self, returning: set[int], lowest_step: int | None
+    ) -> dict[int, int | None]:
         """Return the version that each worker needs before its first push; None until known.
 
         The `returning` workers need it for their admission.
@@ -190,7 +192,8 @@ class ReaderTracker:
                     first_steps[index] = None
                 continue
             if status.is_loading and (self._is_adopted or index in self._rejoined):
-                first_steps[index] = status.first_step
+                has_missed_step = (status.first_step or 0) < (lowest_step or 0)  # It may be lost.
+                first_steps[index] = None if has_missed_step else status.first_step
         return first_steps | {index: self._find_admission_step(index) for index in returning}
 
     def _list_unread_without(self, admitted: set[int], indexes: Collection[int]) -> list[int]:

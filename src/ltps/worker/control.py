@@ -104,9 +104,13 @@ class WorkerControl(ScriptSession):
         if self._rotation:
             self._rotation.discard_choices(step)
 
-    def report_first_step(self, step: int | None) -> None:
-        """Let the other workers train up to the `step` at which this one rejoins."""
-        if self._is_loading and self.first_step is None and step is not None:
+    def report_first_step(self, step: int | None, version: int) -> None:
+        """Let the other workers train up to the `step` at which this one rejoins.
+
+        If the shards reach a later `version` without it, that shows that it is still running.
+        """
+        step = step if self.first_step is None else max(self.first_step, version)
+        if self._is_loading and step != self.first_step:
             self.first_step = step
             self._report_reader_status()
 

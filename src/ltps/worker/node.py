@@ -363,7 +363,9 @@ class WorkerNode:
             timer = self._poll_operation(self._operation, now)
         if self._data_plane:
             timer = min(timer, self._data_plane.send_pending(now))
-            self.control.report_first_step(self._data_plane.next_step)
+            self.control.report_first_step(
+                self._data_plane.next_step, self._data_plane.get_oldest_version()
+            )
             if self._data_plane.is_established:
                 self.control.end_loading()
         timer = min(timer, self.control.poll(now))
