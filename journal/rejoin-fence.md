@@ -1,9 +1,8 @@
 # One skipped batch per lost worker
 
-Promise 7 had two known exceptions, and 7 of 11 known failing seeds came from them or from the checkers'
-allowances for them. The oracle allowed `2 * (staleness_bound + 2)` unread steps, and `ltps verify`
+Promise 7 had two known exceptions, which caused 5 of 11 known failing seeds; the other 6 were false findings. The oracle allowed `2 * (staleness_bound + 2)` unread steps, and `ltps verify`
 `staleness_bound + 8` steps at `(1 - loss_limit)²`. Both now allow none: a partition has a reader if a
-worker began the step or was due to. That rule found each of the gaps below within 240 seeds.
+worker began the step or was due to. That rule found the gaps below.
 
 ## Evicted and silent workers
 
@@ -28,14 +27,19 @@ Failing seeds of 240 with `--restarts`, half of them with `--relays`, under the 
 
 | Change | Seeds |
 |---|---|
-| Exact steps at each hop, and one further step at a new hop | 46 |
+| Exact steps at each hop, and one further step at a new hop | 44 |
 | An aggregator without workers closes a step only on the shard's request. It used to close the newest step at once, and so took it from the worker that returned | 12 |
 | The coordinator distributes the steps, so a new hop adds none; a new leader's unknown workers count as undecided | 3 |
-| The last substituted step is kept per partition | 0 |
 
-Larger sweeps found three more. The others trained up to the *latest* first step of the rejoining workers,
+Those three came from one last substituted step for all partitions; it is now kept per partition.
+Larger sweeps found more. The others trained up to the *latest* first step of the rejoining workers,
 past a slow one that was needed earlier. A rejoining worker began a second step before its first was
-confirmed. And one began a step before the others that the step needed were admitted.
+confirmed. And one began a step before the others that the step needed were admitted. A lost
+rejoining worker that was not evicted yet kept its reported first step, although the shards had passed it.
+
+A relay of finished workers also closed the newest step at once. Letting a rejoining worker amend that step,
+as late workers do, failed: the message named no worker, so a step without another contributor never closed.
+Such a relay now reports that it is idle, and closes the step on request.
 
 Closing the steps before a rejoin without any gradient would have covered all of these at once. It was not
 built, since every partition would lose those batches.
@@ -51,6 +55,8 @@ Shards now close it empty.
 | A miss after a server joined | Receivers held bundles for an epoch that changed nothing for them | Bundles carry the last epoch that changed a route or an owner |
 | A miss at a worker that found the new leader late | No leader timed that wait | The worker logs it. The unlimited allowance for such waits is gone |
 | A miss of 10 ms by a script that was 65 ms slower | The checker assumed that the timer leaves 25% of the deadline; it leaves 15% | The checker uses 15% |
+| Totals of accepted chunks that differ by a few | The discard of a message without blocks was not logged | It is logged with a count of 0 |
+| A miss while the coordinator was lost between telling the servers and the workers of a new route | Only frozen shards counted as evidence | A process logs the placement for which it held messages |
 | Rows that no event listed | The oracle recognized a truncated list only if all tables' lists were missing | The event counts the omitted rows, and explains that many |
 
 The simulator's profile is flat, with no function above 4%, so seeds were not made faster.

@@ -58,6 +58,8 @@ each reach the limit.
 Random faults rarely hit these windows. With faults aimed at each phase of a restart and steps of 10-30 ms, 3 of
 100 seeds failed before the changes and none of 500 after them. That generator became `--restarts`.
 
+[rejoin-fence.md](rejoin-fence.md) closes that gap, and replaces the fence of `staleness_bound + 1` steps.
+
 ## Random state
 
 The loader and the script share the global generators, so any reordering of reads changes both. Seeding
