@@ -54,7 +54,8 @@ Only one seed is among both the 24 and the 28: noise draws the escape time again
 
 ## Decision
 
-Both are instabilities of the workloads, at about 1% of the seeds, so the formats stay. The samples exclude a doubling of that rate, but not a small rise.
+Both are instabilities of the workloads, at about 1% of the seeds, so they count against no format. The samples exclude a doubling of that rate, but not a small rise.
+(E4M1 differences were dropped for [another reason](quality-suite.md#what-the-added-workloads-found).)
 The workloads stay in the suite too, and its manual says what to do if one seed fails.
 
 ## Wrong guesses

@@ -81,18 +81,37 @@ A likely reason is that rows got two updates per step, which helps a table that 
 
 **The negative control is a planted fault.** It used to be two unsafe settings, which have been deleted. The test's own script now rounds rows and gradients to 4 bits.
 
+## What the added workloads found
+
+With current rows, E4M3 gradients and E4M1 dense differences, seed 0 of 16 added workloads was between -0.9% and +1.3%. The exception was `extreme_units:adam`, at +1.7% in nine seeds.
+The suspect was the range of 4 exponent bits, for which that workload was written. An emulation with 16 seeds and tuned rates showed the one mantissa bit of the differences instead:
+
+| Scale of the small features | 1e-5 | 3e-5 | 1e-4 |
+|---|---|---|---|
+| Control: fp32, initial values perturbed by 1% | +0.1% | +0.2% | +1.5% |
+| Gradients with 3 mantissa bits and 5 exponent bits | +0.2% | +0.6% | +1.9% |
+| E4M1 differences | +1.7% | +5.4% | +8.5% |
+| E4M3 differences | -0.3% | +0.6% | +2.1% |
+| Standard error, about | 0.25% | 0.9% | 1.4% |
+
+Differences became E4M3, and the same nine real seeds then gave +0.1%. The other two scales are not in the suite: one of their seeds varies by 2-5% under any noise,
+although the tuning's perturbation of 1e-6 moves their mean by under 0.1%.
+
 ## Late workers
 
 A fixed sleep makes a worker late by a number of steps that depends on the machine's load. The worker therefore sleeps until another one has begun the next step, which it
 reads from a memory-mapped file. That also measures the condition without the product's logs: 99% of the sleeps made a gradient late in two runs of 100 steps. A step of 48 workers costs about 0.8 CPU seconds.
 
-The second release adds a late gradient to the next step without an estimate, and calls these runs `good` (seed 0, no packet loss):
+The second release adds a late gradient to the next step without an estimate, and calls all these runs `good`. No packet loss; seed 0, or the mean of three seeds where marked:
 
-| Workload | `late-random` | `late-biased` |
-|---|---|---|
-| `mlp:momentum` | +4.4% | |
-| `mixed_units_mlp:adagrad` | | +5.4% |
-| `routes:rowwise_adagrad` | +0.6% | +0.7% |
+| Case | Second release | With the dense estimate | The same with 2 of 16 workers late (12%) |
+|---|---|---|---|
+| `mlp:momentum`, random | +4.4% | +0.8% (mean) | +0.6% |
+| `mixed_units_mlp:adagrad`, biased | +5.4% | -0.2% (mean) | +0.3% |
+| `routes:rowwise_adagrad`, random | +0.6% | +1.1% | +1.5% |
+| `routes:rowwise_adagrad`, biased | +0.7% | +1.0% | +2.0% |
+
+Rows get no estimate, so `routes` has no margin left at the loss limit. At 6%, `news:sgd` gave 0.0% and `outlier_linear:sgd` -0.3%.
 
 ## Wrong guesses
 

@@ -218,7 +218,7 @@ class Retrieval(Task):
 class Reviews(RegressionTask):
     """A bag of 24 skewed words predicts 2 scores through a linear layer, with noise of 0.1.
 
-    Each of 6 workers uses about 5,000 distinct rows per step, most of them cold.
+    Each of 6 workers uses about 5,000 distinct rows per step.
     """
 
     batch_size, table_names = 3_840, ("words",)

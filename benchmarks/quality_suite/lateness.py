@@ -15,7 +15,7 @@ from benchmarks.quality_suite.task import SITES
 LateWorkers = Literal["random", "first"]
 """Which worker of each site is late: one drawn in every step, or always the first."""
 FIRST_LATE_STEP = 20
-"""Hops wait for every worker until they have measured the step time."""
+"""Until then hops have no step timer, so they wait for a worker that their budget excludes."""
 ON_TIME_PERIOD = 25
 """Nobody is late in one step out of this many, so 1 worker of 16 is 6.0% of a site's gradient."""
 MIN_LATE_RATIO = 0.8

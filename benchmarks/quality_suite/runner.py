@@ -22,7 +22,7 @@ from benchmarks.quality_suite.workload import Workload
 
 _LONG_DEADLINE = "sync.step_deadline_ms=10000"
 LONG_TIMEOUT_SETTINGS = (_LONG_DEADLINE, "cluster.failure_timeout_s=60")
-"""Keep a process that waits for a core from counting as late or lost."""
+"""Keep a process that waits for a core from missing a deadline or counting as lost."""
 JOB_TIMEOUT_S = 3600
 _PROGRESS_NAME = "progress.bin"
 _REPORT_KEYS = (
@@ -106,7 +106,7 @@ def execute_run(run: Run, options: RunOptions) -> RunResult:
     settings = options.settings
     if condition.late_workers:
         lateness.create_progress_file(directory / _PROGRESS_NAME, condition.worker_count)
-        # With a deadline of 10 s, hops would wait for the late workers.
+        # Each step beyond the lateness budget would wait for most of this deadline.
         settings = tuple(item for item in settings if item != _LONG_DEADLINE)
     try:
         with jobs.start_local_job(

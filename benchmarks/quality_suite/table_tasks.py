@@ -67,7 +67,7 @@ class LongTailClicks(Clicks):
 
 
 class LargeClicks(Clicks):
-    """Each of 6 workers uses about 4,500 distinct rows per step, most of them cold."""
+    """Each of 6 workers uses about 4,500 distinct rows per step."""
 
     batch_size, row_count = 18_432, 200_000
 
