@@ -103,6 +103,9 @@ class ScriptedClient:
     def is_finish_requested(self, step):
         return False
 
+    def push_rows(self, tables):
+        return True
+
     def push_gradient(self, gradient, hyperparameters, **_):
         self.steps[self._step] = self.next_record
         self._step += 1

@@ -106,6 +106,8 @@ class JobReport(msgspec.Struct):
     partition_batches: list[BatchCounts]
     site_batches: list[BatchCounts]
     notices: list[str]
+    overlap: str | None = None
+    """How much computation hid the exchange of rows, and what prevented more."""
     model_path: str | None = None
     best_checkpoint: BestCheckpointReport | None = None
 
@@ -209,6 +211,9 @@ def build_report(
         lost_time_s=sum(incident.lost_time_s or 0 for incident in incidents),
         validation_time_s=summary.pauses.total_s,
         step_breakdown=breakdown,
+        overlap=summary.overlap.describe_overlap(breakdown.parts_ms["computation"])
+        if breakdown
+        else None,
         partition_batches=partitions,
         site_batches=sum_by_site(partitions),
         best_checkpoint=best,

@@ -25,6 +25,7 @@ from ltps.analysis.delivery import (
 from ltps.analysis.incidents import Incident, StepHistory, describe_incident
 from ltps.analysis.metric_summary import MetricSummary
 from ltps.analysis.node_summaries import ProcessSummary, ShardSummary
+from ltps.analysis.overlap import OverlapSummary
 from ltps.analysis.pauses import Pauses, SlowStep
 from ltps.analysis.records import Header, get_script_ms, parse_node_index, parse_record
 from ltps.analysis.restore_discards import RestoreDiscards
@@ -44,6 +45,7 @@ from ltps.logs.table_events import DynamicTableChanged, ModelNotice
 from ltps.logs.training_events import (
     BatchesSkipped,
     MetricsLogged,
+    OverlapMeasured,
     ReadersChanged,
     ScriptFailed,
     StepCountEstimated,
@@ -118,6 +120,7 @@ class JobSummary(MetricSummary, msgspec.Struct):
     data: DataAccount = field(default_factory=DataAccount)
     step_history: StepHistory = field(default_factory=StepHistory)
     step_samples: StepSamples = field(default_factory=StepSamples)
+    overlap: OverlapSummary = field(default_factory=OverlapSummary)
 
     def get_setting(self, section: str, key: str) -> Any:
         return self.config.get(section, {}).get(key)
@@ -233,6 +236,8 @@ class JobSummary(MetricSummary, msgspec.Struct):
                 self.add_notice(event)
             case DynamicTableChanged():
                 self.add_table_change(event, header.time)
+            case OverlapMeasured():
+                self.overlap.add_event(event)
             case StepCountEstimated():
                 process.estimated_step_count = event.step_count
             case ScriptPaused():

@@ -189,6 +189,7 @@ def render_summary(report: JobReport) -> RenderableType:
             deadline = f"{report.step_deadline_ms:g} ms, {report.deadline_miss_count} misses"
         fields += [
             ("Step time", f"{text}\n{_format_breakdown(report.step_breakdown)}".strip()),
+            ("Overlap", report.overlap or ""),
             ("Deadline", deadline),
         ]
     if report.shards:

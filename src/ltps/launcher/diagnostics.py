@@ -124,6 +124,8 @@ def check_host() -> Iterator[Finding]:
 
 def check_traffic(config: JobConfig, estimate: TrafficEstimate) -> Iterator[Finding]:
     yield Finding("ok", f"job.script: {estimate.compute_s * 1e3:.1f} ms of compute per step")
+    if overlap := estimate.overlap.describe_overlap(estimate.compute_s * 1e3):
+        yield Finding("ok", f"overlap: {overlap}")
     process_limit = _estimate_process_rate()
     site_limit = ASSUMED_SITE_BYTES_PER_S, "an assumed link; measure it with --peer"
     if site_rate_mbit := config.transport.site_rate_mbit:

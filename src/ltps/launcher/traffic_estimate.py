@@ -8,13 +8,16 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from ltps.analysis.overlap import OverlapSummary
 from ltps.config.schema import DataScope, JobConfig
 from ltps.exchange.assignment import ExitCode, WorkerState
 from ltps.exchange.worker_gradient import Gradient
-from ltps.launcher.connection import NULL_SINK
+from ltps.launcher.connection import NullSink
 from ltps.launcher.scripts import run_script, set_rank_variables
 from ltps.launcher.sources import SourceSnapshot
 from ltps.link.interfaces import Peer
+from ltps.logs.base import Event
+from ltps.logs.training_events import OverlapMeasured
 from ltps.tensors.codec import E4M3, FP32, get_encoded_size
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, ModelSpec
@@ -34,6 +37,16 @@ class TrafficEstimate:
     worker_bytes: float
     server_bytes: float
     site_link_bytes: float
+    overlap: OverlapSummary
+
+
+class _OverlapSink(NullSink):
+    def __init__(self) -> None:
+        self.overlap = OverlapSummary()
+
+    def emit(self, event: Event) -> None:
+        if isinstance(event, OverlapMeasured):
+            self.overlap.add_event(event)
 
 
 class _DryRunClient(WorkerClient):
@@ -41,7 +54,9 @@ class _DryRunClient(WorkerClient):
 
     def __init__(self, config: JobConfig) -> None:
         self.config = config
-        self.events = NULL_SINK
+        self.events = self.overlap_sink = _OverlapSink()
+        self._rows: dict[int, Ids] = {}
+        """Those of the open step's gradient, by segment."""
         self.site_worker_count = math.ceil(config.cluster.worker_count / len(config.cluster.sites))
         self.durations: list[float] = []
         self.worker_bytes: list[int] = []
@@ -98,6 +113,10 @@ class _DryRunClient(WorkerClient):
         segment = self._layout.segments[self._layout.table_segments[table]]
         return np.zeros((len(ids), segment.row_width), np.float32)
 
+    def push_rows(self, tables: dict[str, tuple[Ids, Values]]) -> bool:
+        self._rows |= {self._layout.table_segments[name]: ids for name, (ids, _) in tables.items()}
+        return True
+
     def push_gradient(
         self,
         gradient: Gradient,
@@ -108,9 +127,8 @@ class _DryRunClient(WorkerClient):
         awaits_all_workers: bool = False,
     ) -> bool:
         self.durations.append(time.monotonic() - self._start_time)
-        rows = {
-            self._layout.table_segments[name]: ids for name, (ids, _) in gradient.tables.items()
-        }
+        self.push_rows(gradient.tables)
+        rows, self._rows = self._rows, {}
         rows[DENSE_SEGMENT] = np.concatenate([ids for ids, _ in gradient.iterate_dense_parts()])
         for segment, ids in rows.items():
             self._union_rows[segment] = np.union1d(self._union_rows[segment], ids)
@@ -159,7 +177,11 @@ def estimate_traffic(config: JobConfig) -> TrafficEstimate | BaseException:
     # the source's shards.
     link_bytes = 2 * site_bytes / site_count if site_count > 1 else 0
     return TrafficEstimate(
-        statistics.median(client.durations), worker_bytes, server_bytes, link_bytes
+        statistics.median(client.durations),
+        worker_bytes,
+        server_bytes,
+        link_bytes,
+        client.overlap_sink.overlap,
     )
 
 

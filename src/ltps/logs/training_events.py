@@ -27,6 +27,19 @@ class MetricsLogged(Event, tag="metrics"):
     values: dict[str, float | None]
 
 
+class OverlapMeasured(Event, tag="overlap_measured"):
+    """Covers a worker's steps since its previous such event. Only a model with tables has it."""
+
+    step_count: int
+    split_step_count: int
+    overlap_ms: float
+    """The total time in which it computed weight gradients after sending its rows."""
+    gain_ms: float | None
+    """By which a split step was shorter than an ordinary one, in the latest finished trial."""
+    obstacles: list[str]
+    """Why weight gradients were computed earlier, in any of those steps."""
+
+
 class BatchesSkipped(Event, tag="batches_skipped"):
     """A restarted worker skipped the batches of the `step_count` steps of its absence.
 

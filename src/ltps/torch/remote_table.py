@@ -179,6 +179,10 @@ class RemoteTable:
         start, stop = np.searchsorted(ids, (0, self.shape[0]))
         return ids[start:stop]
 
+    def count_trained_values(self) -> int:
+        """Return an upper bound of the size of this step's gradient."""
+        return len(self._cache) * self.shape[1] if self._weight.requires_grad else 0
+
     def get_gradient(self) -> tuple[Ids, Values] | None:
         """Return sorted unique ids and their gradient rows, or None without a backward pass."""
         self._merge_accumulated_gradient()

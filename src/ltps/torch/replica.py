@@ -26,6 +26,8 @@ class ModelReplica:
     ) -> None:
         """Convert the tables of `model` in place, which releases their storage."""
         self.tables: dict[str, RemoteTable] = {}
+        self.pushed_tables: set[str] = set()
+        """Those whose gradient of this step has left before the others."""
         self.on_reset: Callable[[], None] = lambda: None
         self._parameters = list(model.parameters())
         self._dense_parameters: dict[str, Tensor] = {}
@@ -76,6 +78,7 @@ class ModelReplica:
 
     def reset_step(self) -> None:
         self.on_reset()
+        self.pushed_tables.clear()
         torch.clear_autocast_cache()
         self.predictor.release_batch()
         self.clear_gradients()
@@ -93,13 +96,15 @@ class ModelReplica:
         if self._dense is None:
             raise RuntimeError("no step has started")
         self.check_unmodified()
-        tables = {
+        rows, values, views = self._dense.pack_gradients()
+        return Gradient(rows, values, self.collect_row_gradients(), views)
+
+    def collect_row_gradients(self) -> dict[str, tuple[Ids, Values]]:
+        return {
             name: gradient
             for name, table in self.tables.items()
-            if (gradient := table.get_gradient()) is not None
+            if name not in self.pushed_tables and (gradient := table.get_gradient()) is not None
         }
-        rows, values, views = self._dense.pack_gradients()
-        return Gradient(rows, values, tables, views)
 
     @torch.no_grad()
     def compute_gradient_norm(self, norm_type: float) -> float:

@@ -10,6 +10,7 @@ from typing import Any
 import torch
 from torch import Tensor
 from torch.autograd.function import once_differentiable
+from torch.autograd.graph import Node
 
 
 def has_gradient_hooks(weight: Tensor) -> bool:
@@ -28,6 +29,10 @@ def track_gradient(
     if not (torch.is_grad_enabled() and weight.requires_grad):
         return output
     return _Lookup.apply(output, weight, backpropagate)
+
+
+def is_lookup_node(node: Node) -> bool:
+    return isinstance(node, _Lookup._backward_cls)
 
 
 def create_observer_error(name: str) -> RuntimeError:

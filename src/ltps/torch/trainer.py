@@ -24,6 +24,7 @@ from ltps.torch.job_client import open_client
 from ltps.torch.local_state import LocalState, UserState
 from ltps.torch.loop_counters import BatchIterator
 from ltps.torch.model_spec import describe_model
+from ltps.torch.overlap.splitter import BackwardSplitter
 from ltps.torch.parameter_audit import ParameterAudit, get_parameter_names
 from ltps.torch.replica import ModelReplica
 from ltps.torch.schedule import Schedule
@@ -130,6 +131,9 @@ class Trainer:
         self._data_scope: DataScope | None = None
         # A closure, unlike a bound method, keeps copy.deepcopy(model) from copying the Trainer.
         self._connect_hook = model.register_forward_pre_hook(lambda *_: self._join_job())
+        self._splitter = BackwardSplitter(
+            get_parameter_names(model), self._replica.tables.values(), self._client.events.emit
+        )
 
     @property
     def step_index(self) -> int:
@@ -196,18 +200,44 @@ class Trainer:
             self._client.restrict_data_scope("worker")
         return BatchIterator(functools.partial(self._loop.generate_batches, source, epoch_count))
 
+    @torch.compiler.disable
     def minimize_loss(self, loss: Tensor, max_norm: float | None = None) -> None:
-        """Run `loss.backward()`, `clip_gradient_norm(max_norm)` unless it is None, and `step`."""
-        loss.backward()
+        """Run `loss.backward()`, `clip_gradient_norm(max_norm)` unless it is None, and `step`.
+
+        Where that shortens a step, it sends the tables' gradients first, and computes those of the
+        linear layers' weights while they travel.
+        """
+        self._check_rows_unsent()
+        if self._replica.tables and not self.is_skipping:
+            is_clipped = max_norm is not None or self._loop.norm_limit is not None
+            self._splitter.run_backward(loss, self.step_index, self._push_rows, is_clipped)
+        else:
+            loss.backward()
         if max_norm is not None:
             self.clip_gradient_norm(max_norm)
-        self.step(loss)
+        self._finish_step(loss)
 
+    @torch.compiler.disable
     def step(self, loss: SupportsFloat | None = None) -> None:
         """Push and clear the gradients, then wait for the parameters of the next step.
 
         `loss` is logged as the metric "loss", and is the best signal of divergence.
         """
+        self._check_rows_unsent()
+        self._finish_step(loss)
+
+    def _push_rows(self) -> None:
+        self._audit.check_registration()
+        self._loop.push_rows()
+
+    def _check_rows_unsent(self) -> None:
+        if self._replica.pushed_tables:
+            raise RuntimeError(
+                "minimize_loss() raised an exception after it had sent this step's row gradients, "
+                "so the step cannot be repeated; let that exception end the script"
+            )
+
+    def _finish_step(self, loss: SupportsFloat | None) -> None:
         if self.is_skipping:
             self._audit.reset_step()
             return
@@ -217,9 +247,12 @@ class Trainer:
             loss = _convert_scalar(loss)
             self.log_metrics({"loss": loss})
         self._validation.end_pause()
+        if self._replica.tables:
+            self._splitter.record_step()
         self._loop.push_step(loss)
         self._validation.record_step_end()
 
+    @torch.compiler.disable
     def clip_gradient_norm(self, max_norm: float, norm_type: float = 2.0) -> Tensor:
         """Limit the total norm of this step's averaged gradient, tables included, to `max_norm`.
 

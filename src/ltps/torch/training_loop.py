@@ -121,6 +121,15 @@ class TrainingLoop:
             state.is_skipping = True
             yield from itertools.islice(source, 1)
 
+    def push_rows(self) -> None:
+        """Send the tables' final gradients. If that is refused, `push_step` refuses them again."""
+        if self._is_step_open:
+            with self._client.script_clock.exclude_time():
+                self._replica.check_unmodified()
+                tables = self._replica.collect_row_gradients()
+                if tables and self._client.push_rows(tables):
+                    self._replica.pushed_tables.update(tables)
+
     def push_step(self, loss: float | None) -> None:
         state = self.state
         if not self._is_step_open or state.source is None:

@@ -1,0 +1,74 @@
+# Sending rows before the weight gradients exist
+
+Current rows put the tables' gradients on a step's critical path. They are complete once the input gradients are,
+and the linear layers' weight gradients, about a third of the computation, can follow while they travel.
+`Trainer.minimize_loss` does that. It is one call, so no statement of the script lies between the two parts.
+
+## The mechanism
+
+The graph walk finds each weight whose only use is one `input @ weight` node, and omits it from
+`backward(inputs=...)`, so that PyTorch's own node skips the product. A pre-hook keeps the output gradient. After the
+rows have left, the product is computed with the node's formula, and autograd takes it to the weight.
+
+CPU time per step against plain PyTorch 2.13: medians of 40 interleaved pairs, on one thread of a loaded machine,
+without an exchange. The window is the share of the step after the rows. The walk's gradients were bit-identical.
+
+| Model | Plain, ms | Graph walk | Of which inspection, ms | Custom function | Window |
+|---|---|---|---|---|---|
+| MLP 128-256-128, 1,024 rows | 9.7 | +9.0% | 0.33 | +2.6% | 28% |
+| The `reference` tower's layers | 54 | +2.7% | 0.37 | +0.8% | 32% |
+| The `full` tower's layers, 3,040 rows | 283 | +0.7% | 0.41 | +0.2% | 32% |
+| DCN-v2, 600 rows | 51 | +4.9% | 0.57 | +2.2% | 31% |
+| Three Transformer layers, 24 x 50 | 86 | +5.1% | 1.31 | +2.2% | 26% |
+| The `demo` tower's layers | 0.8 | +0.4%, not split | 0.17 | +12% | |
+
+| Option | Why not |
+|---|---|
+| A custom function in place of `F.linear` | 0.6-2.5 ms cheaper, but it replaces a global function, and decides in the forward pass, before it can know whether a weight is shared or the script will call `backward()` or `autograd.grad` |
+| Running each node again, with only its weight selected | Uses no private name, and would cover convolutions. It needs `retain_graph`, so a script that keeps `loss` would hold all activations through the next forward pass. Not built |
+
+## When to split
+
+The first rule compared estimates: the split's cost, rounded from these measurements, with the products' time and with 40 ns per
+row value. It assumed that the rows' whole exchange is hidden. But the early rows are only the first slice of the step's message,
+so they gain only their first hop, whose time depends on the network. That rule remains as a filter for small steps, and
+`SplitTrial` decides from step times, by a sign test of 16 pairs. Where the split gains nothing, 3% of the steps pay for it.
+
+One trial each, with 3 workers and 3 shards on one overloaded host, without loss. **None found a gain**, so all four jobs went on
+in the ordinary order. The differences are within that host's noise. Several hosts were not measured.
+
+| Job | Relay | Computation after the rows, ms | Split minus ordinary step, ms |
+|---|---|---|---|
+| `reference` | Yes | 23 of 82 | +5.9 |
+| `reference` | No | 19 of 72 | +2.1 |
+| `full`, with 1 million rows | Yes | 118 of 387 | -3.6 |
+| `full`, with 1 million rows | No | 119 of 381 | +1.4 |
+
+A gain of the window's size needs hops and shards that close and publish the rows as a stage of their own.
+
+## Script code in the backward pass
+
+The first plan was to keep only a hooked weight in the ordinary order. But any hook can read any other weight's `.grad`, a
+hook that scales its argument in place changes a gradient that an addition also gave to a deferred layer, and an
+in-place activation's custom function overwrites the next layer's input. So the pass is split only if it runs no hook or
+custom function of the script. Hooks of activations are not visible in the graph.
+
+| To find them | Result |
+|---|---|
+| Guards on `.grad`, and copies of the operands | Costs a copy of every output gradient, and misses hooks on a product's node. Not built |
+| `sys.setprofile` during the pass | Conflicts with profilers, and sees a node's post-hook too late. Not built |
+| `RemovableHandle.next_id` has changed since the previous pass (chosen) | Exact for per-step hooks, at no cost. It also counts harmless ones. Persistent hooks are read from the leaves |
+
+Two failures appeared only with unusual scripts: a compiled function that calls `minimize_loss` made Dynamo trace the Trainer, whose
+step methods are now excluded from compilation, and gradients under `inference_mode` have no version counter.
+
+Reading a checkpointed input would run the forward pass again, and update a `BatchNorm` twice. PyTorch 2.6 has no
+`SavedTensor.unpack_hook` to ask, so there the refusal of `register_hooks` on the weight tells. A layer whose input needs no
+gradient saves no weight, and is not deferred in that version. `tests/training/test_minimize_loss.py` passed on the CPU
+builds of 2.6.0 and 2.13.0. Run it before raising `MAX_TORCH_VERSION`.
+
+## Padding
+
+The `full` job slept before the backward pass until a target time. That absorbed any overhead of ltps, and left the rows no
+window. It now sleeps a fixed 320 ms in hooks of the layers, so the same code is right for the split pass, the ordinary one and
+the benchmark peers.

@@ -1,0 +1,44 @@
+"""How much of the workers' computation ran after their row gradients had left, and the gain."""
+
+import msgspec
+
+from ltps.logs.training_events import OverlapMeasured
+
+_MAX_OBSTACLE_COUNT = 5
+
+
+class OverlapSummary(msgspec.Struct):
+    """Sums over the workers' events."""
+
+    step_count: int = 0
+    split_step_count: int = 0
+    overlap_ms: float = 0.0
+    gain_count: int = 0
+    gain_ms: float = 0.0
+    obstacles: list[str] = []
+
+    def add_event(self, event: OverlapMeasured) -> None:
+        self.step_count += event.step_count
+        self.split_step_count += event.split_step_count
+        self.overlap_ms += event.overlap_ms
+        if event.gain_ms is not None:
+            self.gain_count += 1
+            self.gain_ms += event.gain_ms
+        self.obstacles = list(dict.fromkeys(self.obstacles + event.obstacles))[:_MAX_OBSTACLE_COUNT]
+
+    def describe_overlap(self, compute_ms: float) -> str | None:
+        """Return None for a model without tables, whose workers log no such event."""
+        if not self.step_count:
+            return None
+        text = "no computation ran after the row gradients were sent"
+        if self.split_step_count:
+            text = (
+                f"{self.overlap_ms / self.split_step_count:.1f} of {compute_ms:.1f} ms of "
+                "computation ran after the row gradients were sent, in "
+                f"{self.split_step_count / self.step_count:.0%} of the steps. "
+            )
+            if self.gain_count:
+                text += f"That changed their duration by {-self.gain_ms / self.gain_count:+.1f} ms"
+            else:
+                text += "That hides only their first hop, and the gain is not measured yet"
+        return f"{text} ({'; '.join(self.obstacles)})" if self.obstacles else text

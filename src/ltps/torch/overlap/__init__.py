@@ -1,0 +1,1 @@
+"""Sends the row gradients before the weight gradients exist (journal/backward-split.md)."""

@@ -1,0 +1,69 @@
+"""The weight gradient of a linear layer, as a product that can run after the backward pass."""
+
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from torch.autograd.graph import GradientEdge, Node
+
+_INPUT_NAMES = {"AddmmBackward0": "mat1", "MmBackward0": "self"}
+"""The nodes of `input @ weight`, whose last two edges lead to those operands."""
+
+
+def is_product(node: Node) -> bool:
+    return node.name() in _INPUT_NAMES and getattr(node, "_saved_alpha", 1) == 1
+
+
+def may_recompute_input(node: Node) -> bool:
+    """Return whether reading the saved input may run a hook, as under checkpointing."""
+    saved_input = getattr(node, f"_raw_saved_{_INPUT_NAMES[node.name()]}")
+    if hasattr(saved_input, "unpack_hook"):
+        return saved_input.unpack_hook is not None
+    # Older versions only refuse a second pair of hooks. A pair disables the check for in-place
+    # changes, so it goes on the weight, which the Trainer checks.
+    try:
+        node._raw_saved_mat2.register_hooks(Tensor.detach, Tensor.detach)  # type: ignore[attr-defined]
+    except RuntimeError:
+        return True
+    return False
+
+
+class WeightProduct:
+    """Keeps the operands of `input.T @ output_gradient`, which `node` is made to omit."""
+
+    def __init__(self, node: Any) -> None:
+        self.node: Node = node
+        self._weight_edge = GradientEdge(*node.next_functions[-1])
+        self._input: Tensor = getattr(node, f"_saved_{_INPUT_NAMES[node.name()]}")
+        self._output_gradient: Tensor | None = None
+        self._versions: tuple[int, int] | None = None
+        input_width, output_width = node._saved_mat2_sym_sizes
+        self.multiply_count: int = len(self._input) * input_width * output_width
+        self.has_plain_input = (
+            type(self._input) in (Tensor, nn.Parameter)
+            and self._input.layout == torch.strided
+            and not self._input.is_complex()
+        )
+        self._is_column_major = node._saved_mat2_sym_strides == (1, input_width)
+
+    def record_gradient(self, gradients: tuple[Tensor | None]) -> None:
+        """The node's pre-hook."""
+        if (gradient := gradients[0]) is not None:
+            self._output_gradient = gradient
+            self._versions = gradient._version, self._input._version
+
+    def backpropagate(self) -> None:
+        """Compute the product as the node does, and let autograd take it to the weight."""
+        if (gradient := self._output_gradient) is None:
+            return
+        if (gradient._version, self._input._version) != self._versions:
+            raise RuntimeError(
+                "the backward pass modified a linear layer's input or output gradient in place; "
+                "call loss.backward() and trainer.step() instead of minimize_loss()"
+            )
+        with torch.no_grad():
+            if self._is_column_major and gradient.layout == torch.strided:
+                product = gradient.t().mm(self._input).t()
+            else:
+                product = self._input.t().mm(gradient)
+        torch.autograd.backward([self._weight_edge], [product])

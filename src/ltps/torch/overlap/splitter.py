@@ -1,0 +1,89 @@
+"""Runs a backward pass in two parts, where no code of the script can observe the order."""
+
+import time
+from collections.abc import Callable, Collection, Mapping
+
+import torch
+from torch import Tensor
+from torch.utils.hooks import RemovableHandle
+
+from ltps.logs.training_events import OverlapMeasured
+from ltps.torch.overlap.graph import SplitPlan, plan_split
+from ltps.torch.overlap.trial import SplitTrial
+from ltps.torch.remote_table import RemoteTable
+
+MIN_TORCH_VERSION, MAX_TORCH_VERSION = (2, 6), (2, 13)
+"""The split reads attributes of autograd nodes, which PyTorch does not promise to keep."""
+_MAX_EVENT_STEP_COUNT = 32
+
+
+class BackwardSplitter:
+    def __init__(
+        self,
+        names: Mapping[Tensor, str],
+        tables: Collection[RemoteTable],
+        emit_event: Callable[[OverlapMeasured], None],
+    ) -> None:
+        self._names = names
+        self._tables = tables
+        self._emit_event = emit_event
+        self._trial = SplitTrial()
+        self._next_hook_id = RemovableHandle.next_id
+        self._event = OverlapMeasured(0, 0, 0.0, None, [])
+        self._logged_step_count = 0
+        self._step_obstacles: list[str] | None = None
+
+    def run_backward(
+        self, loss: Tensor, step: int, push_rows: Callable[[], None], is_clipped: bool
+    ) -> None:
+        """Run `loss.backward()`. If it is split, call `push_rows` between the two parts."""
+        self._trial.begin_step(step, time.monotonic())
+        if not self._trial.should_split(step):
+            has_lost = self._trial.gain_s is not None and not self._trial.is_beneficial
+            plan = SplitPlan(["a trial found no clear gain"] if has_lost else [])
+        elif not (plan := self._create_plan(loss, is_clipped)).products:
+            self._trial.omit_step()
+        self._step_obstacles = plan.obstacles
+        handles = [item.node.register_prehook(item.record_gradient) for item in plan.products]
+        self._next_hook_id = RemovableHandle.next_id
+        try:
+            loss.backward(inputs=plan.inputs or None)
+        finally:
+            for handle in handles:
+                handle.remove()
+        if plan.products:
+            push_rows()
+            start_time = time.monotonic()
+            while plan.products:  # Releases each product's operands before the next one.
+                plan.products.pop().backpropagate()
+            self._event.split_step_count += 1
+            self._event.overlap_ms += 1000 * (time.monotonic() - start_time)
+
+    def record_step(self) -> None:
+        """Log the steps since the previous event, at growing intervals."""
+        event, obstacles, self._step_obstacles = self._event, self._step_obstacles, None
+        if obstacles is None:
+            obstacles = ["the script calls step() instead of minimize_loss()"]
+        event.obstacles += [item for item in obstacles if item not in event.obstacles]
+        event.step_count += 1
+        if event.step_count >= min(self._logged_step_count, _MAX_EVENT_STEP_COUNT):
+            event.gain_ms = self._trial.gain_s and 1000 * self._trial.gain_s
+            self._emit_event(event)
+            self._logged_step_count += event.step_count
+            self._event = OverlapMeasured(0, 0, 0.0, None, [])
+
+    def _create_plan(self, loss: Tensor, is_clipped: bool) -> SplitPlan:
+        version = tuple(map(int, torch.__version__.split(".")[:2]))
+        if not MIN_TORCH_VERSION <= version <= MAX_TORCH_VERSION:
+            return SplitPlan([f"the split is not tested with PyTorch {torch.__version__}"])
+        if is_clipped:
+            return SplitPlan(["clipping needs the whole gradient"])
+        if torch.is_anomaly_enabled() or torch.is_inference_mode_enabled():
+            return SplitPlan(["anomaly detection or inference mode is enabled"])
+        # The graph does not show an activation's hooks, but each registration takes an id.
+        if RemovableHandle.next_id != self._next_hook_id:
+            return SplitPlan(["the step registers a hook"] if self._logged_step_count else [])
+        if loss.grad_fn is None:
+            return SplitPlan([])
+        row_value_count = sum(table.count_trained_values() for table in self._tables)
+        return plan_split(loss.grad_fn, self._names, row_value_count)

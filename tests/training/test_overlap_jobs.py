@@ -1,0 +1,67 @@
+"""The early rows of `minimize_loss`, in real processes and in `ltps doctor`."""
+
+import re
+
+import numpy as np
+
+from tests.support.jobs import run_ltps
+from tests.training.settings import EXACT_MODE
+
+SCRIPT = """
+import sys
+import torch
+from torch import nn
+import ltps
+
+torch.manual_seed(0)
+table, shared = nn.EmbeddingBag(4000, 64, sparse=True), nn.Linear(256, 256)
+model = nn.Sequential(
+    table, nn.Linear(64, 512), nn.Tanh(), nn.Linear(512, 256), shared, nn.Tanh(), shared
+)
+optimizers = [torch.optim.SparseAdam(table.parameters()), torch.optim.AdamW(model[1:].parameters())]
+
+def load_batch(partition, step):
+    generator = torch.Generator().manual_seed(100 * step + partition)
+    return torch.randint(4000, (512, 8), generator=generator)
+
+with ltps.torch.Trainer(model, optimizers) as trainer:
+    for ids in trainer.iterate_batches(load_batch):
+        loss = (model(ids) - ids[:, :1].sin()).square().mean()
+        max_norm = 0.01 if trainer.step_index == 3 else None
+        if "separate" in sys.argv:
+            loss.backward()
+            if max_norm:
+                trainer.clip_gradient_norm(max_norm)
+            trainer.step(loss)
+        else:
+            trainer.minimize_loss(loss, max_norm)
+"""
+SETTINGS = EXACT_MODE | {"job.step_count": 8, "cluster.worker_count": 2, "cluster.shard_count": 2}
+OVERLAP_PATTERN = (
+    r"[\d.]+ of [\d.]+ ms of computation ran after .*'4.weight' is used more than once"
+)
+
+
+def test_split_steps_train_the_same_model(jobs):
+    job_file = jobs.write_job(SCRIPT, SETTINGS)
+    split = jobs.run_job(job_file)
+    separate = jobs.run_job(
+        job_file, overrides={"job.arguments": ["separate"]}, output_name="separate"
+    )
+
+    np.testing.assert_equal(split.load_model(), separate.load_model())
+    assert re.match(OVERLAP_PATTERN, split.get_report()["overlap"])
+    assert re.match(r"no computation .* calls step\(\)", separate.get_report()["overlap"])
+    split.verify_logs()
+
+
+def test_doctor_reports_the_overlap_and_counts_early_rows(jobs):
+    job_file = jobs.write_job(SCRIPT, SETTINGS)
+    split, separate = (
+        run_ltps("doctor", job_file, "--set", f"job.arguments={arguments}").stdout
+        for arguments in ("[]", '["separate"]')
+    )
+
+    assert re.search(OVERLAP_PATTERN, split)
+    size_pattern = r"[\d.]+ MB per step"
+    assert re.findall(size_pattern, split) == re.findall(size_pattern, separate) != []
