@@ -200,3 +200,45 @@ They also no longer apply within a site. The cluster run was not repeated.
 That floor made checkpoint copies on a 20 Mbit/s link cause a deadline miss (worst step of 20 seeds: 319 ms, against 269), so it does not apply to delivery rates below a quarter of it. The table is unchanged by that.
 
 When loss jumps from 2% to 20%, the experiment above still costs background traffic about 12 ms in each of the next two or three steps (virtual, eight seeds).
+
+## One controller in place of six: not adopted
+
+The attempt kept the PI control of the delay, and folded the loss response into it. It deleted the delivery rate, the noise limit, the state of the
+grant window and the per-sample fairness term. In their place, a byte budget capped the allowance for jitter between sites at
+`10 KB * senders / (rate - 8 MB/s)`; overflow cut that budget, and lossless epochs raised it.
+
+Virtual, means of three seeds. It also passed 300 simulator seeds.
+
+| Case | Six controllers | One |
+|---|---|---|
+| 21 x 21 flows, 64 KiB queue: round, drops | 269 ms, 4.5% | 269 ms, 1.3% |
+| The same with 256 KiB and 2 ms of host delay | 323 ms, 2.5% | 293 ms, 2.2% |
+| One of 16 senders, 10-20% loss, 1 and 3 ms of host delay | 24 and 16 MB/s | 53 and 40 MB/s |
+| The same with 8 ms | 13 MB/s; **one seed did not keep up with 3.3 MB/s** | 18 MB/s |
+| **Worse:** one of 2 senders, 3 and 8 ms | 15.5 and 10.3 MB/s | 14.3 and 9.1 MB/s |
+| **Worse:** the route becomes 20 ms longer | 186 Mbit/s | 155 Mbit/s |
+| **Worse:** grants to 171 senders with 3 ms of host delay | 84 ms | 97 ms |
+| **Worse:** `ltps doctor` on 2 Mbit/s with a 64 KiB queue (one seed) | over 70% of the rate | 64% |
+
+Real processes on 32 otherwise idle vCPUs, three alternating runs:
+
+| Case | Six controllers | One |
+|---|---|---|
+| `wide-site-link`: drops | 3.5, 1.0, 0.9% | 0.6, 0.7, 0.8% |
+| **Worse:** `incast` | 943, 936, 951 Mbit/s; up to 0.1% lost | 889, 942, 933 Mbit/s; 0.7-1.0% lost |
+| **Worse:** `reference` at 10% loss, mean of 120 steps | 127, 128, 128 ms | 133, 125, 134 ms |
+| `reference` with bursts | 127, 127, 122 ms | 135, 126, 129 ms |
+
+The virtual network showed neither real regression. The cause of the incast's loss is unknown: it occurred with a window on grants that always
+applied (869-905 Mbit/s) and with one that applied only after an overflow. What else was learned:
+
+- **Loss acting only on the byte budget** (as in FAST TCP) dropped 24-31%. With a short queue, the base delay includes the queue, so the delay never lowers the rate.
+- **Cutting both the rate and the budget, without a ceiling,** overshot under noise: 852 ms per round.
+- **Concluding "random loss" at a fixed 55% of the rate** lets some senders take a start-up overflow as their baseline. They then starve the others (20-40% drops).
+  Requiring a cut to `0.8 * delivery_ratio ** 2` fixed that: 15% drops became 1.4%. It is worth trying in the present controller.
+- **Shrinking the allowance for jitter after overflow, at any rate, collapses it:** 0.1 MB/s with 8 ms of host delay. Limiting the shrinking to rates above 4 MB/s
+  gave 11-17 MB/s. The present controller's `queue_fraction` has no such limit, which probably explains its slow seed above.
+- Without any cap on the allowance, irregular bursts of two senders dropped 1.5%. A cap that began at 15 MB/s dropped 0.2%, and doubled the retransmissions of `reference`.
+- Weighting a sample by the growth of the delay gained nothing beside the cap.
+
+Either design drops 23% when 100 senders of jumbo frames converge on one 1 Gbit/s port (virtual): they still have allowances, so their grants are not paced.

@@ -54,7 +54,7 @@ def measure_traffic(
 ) -> tuple[list[ProcessResult], Figures]:
     buffer_size = STOCK_BUFFER_SIZE if options.stock_buffers else DEFAULT_BUFFER_SIZE
     round_count = round(options.duration_s / period_s)
-    traffic = Traffic(processes, period_s, round_count, not options.uncontrolled, options.mtu)
+    traffic = Traffic(processes, period_s, round_count, options.mtu)
     with testbed:
         testbed.set_loss(options.loss_percent)
         results = run_processes(testbed, plan_traffic(traffic, buffer_size), on_start)
@@ -213,7 +213,6 @@ def main() -> None:
     parser.add_argument("--queue-kb", type=int, default=256)
     parser.add_argument("--mtu", type=int, default=1500)
     parser.add_argument("--stock-buffers", action="store_true", help="208 KiB socket buffers")
-    parser.add_argument("--uncontrolled", action="store_true", help="no credit and no pacing")
     parser.add_argument("--blocking-ms", type=float, default=0, help="block servers every round")
     parser.add_argument("--bulk", action="store_true", help="site-link: add a checkpoint flow")
     parser.add_argument("--tcp", default="cubic", help="competing-tcp: its congestion control")

@@ -99,16 +99,13 @@ class Traffic:
     processes: list[ProcessSpec]
     period_s: float
     round_count: int
-    congestion_control: bool = True
     mtu: int = BASE_MTU
     """Chunk counts are those at `BASE_MTU`. A larger one carries the same bytes in fewer chunks."""
 
     def create_config(self) -> JobConfig:
         """Return a job with as many servers per site as a receiver has senders."""
         destinations = Counter(index for spec in self.processes for index in spec.destinations)
-        return create_config(
-            max(destinations.values()), self.mtu, congestion_control=self.congestion_control
-        )
+        return create_config(max(destinations.values()), self.mtu)
 
     def list_neighbors(self, index: int) -> list[int]:
         sources = [other for other, spec in enumerate(self.processes) if index in spec.destinations]

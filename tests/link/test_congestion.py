@@ -14,6 +14,7 @@ from benchmarks.transport.traffic import (
     compute_rate_mbit,
     create_config,
     create_site_link_processes,
+    create_step_processes,
     measure_rounds_ms,
     summarize_rounds,
 )
@@ -312,7 +313,10 @@ def test_incast_of_512_senders(receive_capacity):
 
 def test_incast_collapses_without_credit_and_pacing():
     network = VirtualNetwork(Conditions(port_mbit=1000))
-    network.start_traffic(Traffic(INCAST_PROCESSES, 0.4, 2, congestion_control=False), site_count=3)
+    network.start_traffic(Traffic(INCAST_PROCESSES, 0.4, 2), site_count=3)
+    for process in network.processes:
+        process.endpoint.tables.shared.pool.allowance = 2**30
+        process.endpoint.tables.paths["send_scheduler"]["is_controlled"] = False
     network.run_for(1)
     assert network.get_overflow_fraction() > 0.5
 
@@ -348,3 +352,35 @@ def test_bulk_data_leaves_most_of_a_scarce_credit_to_other_traffic(priority):
     )
     assert network.run_until(lambda: sent, timeout_s=20)
     assert network.sent_count - earlier_count < 1600
+
+
+@pytest.mark.parametrize(
+    ("processes", "conditions", "period_s", "max_round_ms", "max_overflow"),
+    [
+        (create_site_link_processes(), {"site_mbit": 200, "loss": 0.1}, 0.1, 64 / 0.9, 0.005),
+        (WIDE_LINK_PROCESSES, {"site_mbit": 1000}, 0.4, 240 / 0.85, 0.02),
+        (WIDE_STEP_PROCESSES, {"site_mbit": 2500, "port_mbit": 400}, 0.2, 10.7 / 0.8, 0.005),
+        (INCAST_PROCESSES, {"port_mbit": 1000}, 0.4, 211 / 0.85, 0.01),
+        (INCAST_PROCESSES, {"port_mbit": 1000, "receive_capacity": 184}, 0.4, 211 / 0.85, 0.01),
+    ],
+    ids=["site-link", "wide-site-link", "wide-step", "incast", "stock-incast"],
+)
+def test_jumbo_frames_fill_a_link_without_overflow(
+    processes, conditions, period_s, max_round_ms, max_overflow
+):
+    network = VirtualNetwork(Conditions(**conditions))
+    results = network.start_traffic(Traffic(processes, period_s, 8, mtu=9000), site_count=2)
+    network.run_for(2 * period_s)
+    network.sent_count = network.overflow_count = 0
+    network.run_for(6 * period_s)
+    assert summarize_rounds(results)["round_p50_ms"] < max_round_ms
+    assert network.get_overflow_fraction() < max_overflow
+
+
+def test_critical_bursts_far_larger_than_the_queue_do_not_overflow_it():
+    network = VirtualNetwork(Conditions(0.02, site_mbit=2500))
+    processes = create_step_processes(21, 15, 5, hop_s=0.07)
+    results = network.start_traffic(Traffic(processes, 0.3, 8), site_count=2)
+    network.run_for(2.4)
+    assert summarize_rounds(results)["round_p50_ms"] < 32 / 0.8
+    assert network.get_overflow_fraction() < 0.005

@@ -14,4 +14,5 @@ UPGRADE_STEPS = {
     "sync.retransmission": _RESIDUALS,
     "transport.inter_site_encoding": _ENCODINGS,
     "transport.inter_site_row_encoding": _ENCODINGS,
+    "transport.congestion_control": "delete it; pacing and receiver credit are always on",
 }

@@ -114,7 +114,6 @@ class TransportSection(Section):
     mtu: int = Field(default=9000, ge=576, le=9000)
     """An upper bound: a job uses the largest MTU that all its paths carry."""
     site_rate_mbit: float | None = Field(default=None, gt=0)
-    congestion_control: bool = True
     error_correction: bool = True
     host_relay: bool | None = None
     """None is true for `ltps node`, and false for `ltps run`, so that fault rules reach workers."""

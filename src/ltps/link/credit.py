@@ -13,7 +13,6 @@ from ltps.link.congestion import RateController, is_queue_short
 from ltps.link.frames import Status
 from ltps.link.receive_history import UNDELAYED_PEER_COUNT
 
-_UNLIMITED_ALLOWANCE = 2**30
 _MAX_ALLOWANCE = 512
 INCAST_PEER_COUNT = 170
 """With more peers, one unscheduled datagram from each would overflow a 256 KiB port queue."""
@@ -42,7 +41,7 @@ class CreditAccount(Record):
     grant_class: int
     demand_count: int
     reservation: int
-    """The datagrams that this account currently holds of the pool."""
+    """The units that this account currently holds of the pool."""
     datagram_unit_count: int = 1
     """Of the data that arrived last."""
     priority: int
@@ -80,7 +79,6 @@ def configure_pool(
     ring_capacity: int,
     max_unit_count: int,
     peer_count: int,
-    is_enabled: bool,
 ) -> None:
     """Capacities are in units, of which a datagram has up to `max_unit_count`."""
     excess_count = max_unit_count - 1  # A sender with any credit may send a whole datagram.
@@ -94,8 +92,7 @@ def configure_pool(
     pool.peer_count = peer_count
     pool.socket_count = socket_count - allowance * peer_count
     pool.buffer_count = buffer_count - allowance * peer_count
-    pool.allowance = allowance if is_enabled else _UNLIMITED_ALLOWANCE
-    pool.balanced_allowance = balanced_allowance if is_enabled else _UNLIMITED_ALLOWANCE
+    pool.allowance, pool.balanced_allowance = allowance, balanced_allowance
 
 
 @jitable
@@ -163,7 +160,7 @@ def release_account(pool: CreditPool, account: CreditAccount) -> None:
 def grant_credit(
     pool: CreditPool, account: CreditAccount, controller: RateController, max_count: int, now: float
 ) -> int:
-    """Return the number of datagrams granted, or `POOL_EXHAUSTED`."""
+    """Return the number of units granted, or `POOL_EXHAUSTED`."""
     standing_count = pool.balanced_count * (pool.balanced_allowance - pool.allowance)
     pool_size = max(min(pool.socket_count, pool.buffer_count - standing_count), 1)
     if controller.ceiling.has_overflowed:

@@ -336,13 +336,13 @@ class Endpoint:
     def _update_peer_count(self) -> None:
         count = self._senders.get_sender_count()
         if count != self.peer_count:
-            self.peer_count, is_enabled = count, self._config.transport.congestion_control
+            self.peer_count = count
             capacities = (
                 self._receive_capacity,
                 self._ring_capacity,
                 count_units(self._max_payload_size),
             )
-            configure_pool(self.tables.shared.pool, *capacities, count, is_enabled)
+            configure_pool(self.tables.shared.pool, *capacities, count)
 
     def _handle_notification(self, kind: int, index: int, start: int, stop: int) -> None:
         transfers = self._transfers

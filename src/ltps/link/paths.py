@@ -48,11 +48,9 @@ class PathTable:
     def _create_path(self, site: str) -> None:
         index = self._indices[site] = self._tables.add_path()
         path: Path = self._tables.paths[index]
-        transport = self._config.transport
         _configure_controllers(path.send_scheduler, _INITIAL_LOCAL_RATE, sender_count=1)
         site_count = len(self._config.cluster.sites)  # The grants to all sites share one port.
         _configure_controllers(path.grant_scheduler, _INITIAL_LOCAL_RATE / site_count, site_count)
-        path.send_scheduler.is_controlled = transport.congestion_control
         path.grant_scheduler.first_queue_index = PRIORITY_COUNT
         self._configure_inter_site_path(site, path)
 

@@ -166,8 +166,8 @@ def _draw_settings(rng: random.Random) -> dict[str, Any]:
         "transport.encoding": rng.choice(["fp32", None, None]),
         "transport.error_correction": job_seed % 5 < 3,
         "transport.mtu": rng.choice([576, 576, 1500, 1500, 9000]),
-        "transport.site_rate_mbit": rng.choice([None, None, None, 50]),
-        "transport.congestion_control": rng.random() < 0.9,
+        "transport.site_rate_mbit": max(rng.choice([0, 0, 0, 50]), 1000 * (rng.random() > 0.9))
+        or None,
         "checkpoint.interval_s": rng.choice([0.2, 0.7, 0.7, 60]),
         "checkpoint.retention_count": rng.choice([1, 2]),
     }
