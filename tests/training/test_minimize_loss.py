@@ -307,7 +307,8 @@ def ignore_costs():
 @given(
     st.lists(st.sampled_from(sorted(SPLIT_BLOCKS | OTHER_BLOCKS | ORDINARY_WEIGHTS)), max_size=4),
     st.lists(st.sampled_from(sorted(BLOCKS.keys() - {"compiled"})), max_size=1),
-    st.sampled_from(sorted(SCRIPTS)),
+    # In inference mode, PyTorch's own backward pass fails for checkpoints and sparse inputs.
+    st.sampled_from(sorted(SCRIPTS.keys() - {"under_inference_mode"})),
     st.booleans(),
     st.randoms(),
 )
