@@ -35,3 +35,8 @@ def test_only_a_step_that_is_clipped_more_than_usual_scales_what_it_carries():
     assert (factors == 1).all()
     history.record_step(0.001, staleness_bound=4)
     assert history.record_step(0.2, staleness_bound=4)[:4] == pytest.approx([1, 1, 0.01, 1])
+
+
+def test_first_steps_of_a_job_that_always_clips_are_not_clipped_twice():
+    history = ClippingHistory()
+    assert all((history.record_step(0.1, staleness_bound=4) == 1).all() for _ in range(5))

@@ -30,7 +30,7 @@ class ClippingHistory(msgspec.Struct):
     step's whole scale would be too much: where every step is clipped, it would apply twice.
     """
 
-    scales: list[float] = msgspec.field(default_factory=lambda: [1.0] * TYPICAL_STEP_COUNT)
+    scales: list[float] = msgspec.field(default_factory=list)
     """Of the recent steps, newest first."""
 
     def record_step(self, scale: float, staleness_bound: int) -> Values:
