@@ -16,6 +16,8 @@ On `wide-site-link`, MTU 9000 takes 229 ms per round instead of 250, and 23 ms o
 
 - Workers probe only the servers of their site, because every contact takes a share of a server's receive buffer.
 - Probes are paced at 8 MB/s: a full queue drops large datagrams and passes small ones, as a black hole does.
+- Pacing was not enough on 4 Mbit/s with a 32 KiB queue, where a simulated job fell to MTU 4000. A loss behind a long queue now counts a twelfth.
+  It must still count, or probes that fill a queue before a black hole would never end.
 - Sizes come from a list, because one lost probe misleads a bisection. A path of 8,950 bytes therefore gets 8,500.
 - A reduced size used to be retried after 10 minutes. On a narrow path, the next recovery would then have started with chunks that are too large.
 - At first, probes of 576 bytes were not repeated, so probing of such a path never ended at 20% loss.

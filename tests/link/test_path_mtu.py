@@ -73,6 +73,19 @@ def test_probes_of_many_peers_do_not_overflow_a_slow_link():
     assert set(map(get_mtu, processes)) == {9000}
 
 
+def test_a_full_queue_is_not_taken_for_a_black_hole():
+    network = VirtualNetwork(Conditions(0.02, site_mbit=4, queue_size=32 << 10))
+    pairs = [network.add_pair(mtu=9000) for _ in range(30)]
+    for prober, peer in pairs:
+        prober.endpoint.send_message(peer.peer.peer_id, NumberedMessage(0))
+        network.run_for(0.01)
+    for prober, peer in pairs:
+        prober.endpoint.probe_path(peer.peer.peer_id)
+    network.run_for(10)
+    assert not any(prober.endpoint.count_pending_probes() for prober, _ in pairs)
+    assert set(map(get_mtu, network.processes)) == {9000}
+
+
 def test_messages_cross_a_narrow_path_without_limiting_the_chunk_size():
     network = VirtualNetwork(Conditions(mtu=1500))
     sender, receiver = network.add_pair(mtu=9000)

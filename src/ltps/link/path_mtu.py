@@ -14,6 +14,7 @@ _MTUS = (576, 1000, 1200, 1280, 1400, 1450, BASE_MTU, 4000, 8500)
 MIN_PAYLOAD_SIZE = _MTUS[0] - PACKET_OVERHEAD
 BASE_PAYLOAD_SIZE = BASE_MTU - PACKET_OVERHEAD
 _MAX_FAILURE_COUNT = 12
+_CONGESTED_DELAY_US = 10_000
 _CONFIRMATION_LIFETIME_S = 1.0
 
 
@@ -32,7 +33,7 @@ class PathMtu(Record):
     confirmation_expiry: float = -math.inf
     tested_size: int
     tested_number: int
-    failure_count: int
+    failure_count: float
 
 
 @jitable
@@ -81,7 +82,9 @@ def update_path_mtu(mtu: PathMtu, status: Status, now: float) -> bool:
         mtu.failure_count = 0
     elif status.largest >= mtu.tested_number:
         failed_size, mtu.tested_size = mtu.tested_size, 0
-        mtu.failure_count += 1
+        # A nearly full queue also drops large datagrams and passes small ones.
+        is_congested = status.queue_delay_us > _CONGESTED_DELAY_US
+        mtu.failure_count += 1 / _MAX_FAILURE_COUNT if is_congested else 1.0
         if mtu.failure_count < _MAX_FAILURE_COUNT:
             mtu.probe_size = max(mtu.probe_size, failed_size)
             return False
