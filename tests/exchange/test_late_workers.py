@@ -2,6 +2,7 @@
 
 import pytest
 
+from ltps.exchange.skip_policy import SLOW_STEP_COUNT
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
 from ltps.simulation.training_script import TrainingScript
@@ -78,8 +79,22 @@ def test_batch_that_is_expensive_to_load_is_not_skipped(monkeypatch, topology):
     delay_method(monkeypatch, "_begin_step", lambda script: script._next_step == SLOW_STEP, 2)
     result = run_job(TOPOLOGIES[topology])
     assert result.get_records("gradient_discarded") == []
-    assert set(list_pushed_steps(result)) >= set(range(SLOW_STEP + 3))
-    assert result.get_records("steps_skipped")
+    assert list_pushed_steps(result) == list(range(SETTINGS["job.step_count"]))
+
+
+@pytest.mark.parametrize("topology", TOPOLOGIES)
+def test_run_of_expensive_batches_is_trained_and_a_slow_worker_then_skips(monkeypatch, topology):
+    delay_method(monkeypatch, "_push_gradient", lambda script: script._next_step >= 2, 0.3)
+    result = run_job(TOPOLOGIES[topology] | {"job.step_count": 50})
+    assert result.get_records("gradient_discarded") == []
+    first_skip, *_ = result.get_records("steps_skipped")
+    assert first_skip["first_step"] == 2 + SLOW_STEP_COUNT
+    intervals_ms = [
+        item["interval_ms"]
+        for item in result.get_records("step_closed")
+        if item["hop"] == "shard" and 30 < item["step"] < 45
+    ]
+    assert max(intervals_ms) < SETTINGS["sync.step_deadline_ms"]
 
 
 @pytest.mark.parametrize("topology", TOPOLOGIES)
@@ -88,3 +103,31 @@ def test_silent_worker_is_not_waited_for(topology):
     assert result.verification.exit_code == 0
     assert max(item["interval_ms"] or 0 for item in result.get_records("step_closed")) < 200
     assert len(list_pushed_steps(result)) < SETTINGS["job.step_count"] - 4
+
+
+EXPENSIVE_SCRIPT = """
+import ctypes, time, torch, ltps.torch
+
+model = torch.nn.Embedding.from_pretrained(torch.zeros(60, 1), freeze=False, sparse=True)
+
+class Steps(torch.utils.data.IterableDataset):
+    def __iter__(self):
+        for step in range(60):
+            time.sleep(0.8 * ((index, step) == (1, 40)))
+            yield torch.tensor([step])
+
+with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), lr=8, maximize=True)) as trainer:
+    index = trainer.worker_index
+    for ids in trainer.iterate_batches(Steps(), epoch_count=1):
+        model(ids).sum().backward()
+        if index == 0 and ids.item() in (25, 26):
+            ctypes.PyDLL(None).usleep(800_000)  # Holds the GIL.
+        trainer.step()
+"""
+
+
+def test_batches_that_hold_the_gil_or_load_slowly_are_trained_on_real_processes(jobs):
+    settings = {"cluster.worker_count": 8, "cluster.failure_timeout_s": 30}
+    job = jobs.run_job(jobs.write_job(EXPENSIVE_SCRIPT, settings))
+    assert job.load_model()["weight"].ravel().tolist() == [8] * 60
+    assert job.read_events("step_delayed", cause="computing_workers")

@@ -96,7 +96,7 @@ def test_every_step_meets_the_deadline_under_sustained_loss(jobs, settings):
     times_ms = checker.measure_step_times_ms()
     if "sync.loss_limit" in settings:
         assert max(times_ms.pop(0)) > 1500
-        assert find_skipped_batches(checker.history)[:, 0].sum() >= 2 * 3  # Per pause.
+        assert not find_skipped_batches(checker.history).any()
     for first_interval_ms, *intervals_ms in times_ms.values():
         assert len(intervals_ms) == 98
         assert max(intervals_ms) < DEADLINE_MS

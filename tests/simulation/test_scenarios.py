@@ -58,7 +58,7 @@ def test_more_than_255_workers_with_a_restart_of_the_last():
     result = run_scenario(
         Scenario(
             config=create_config(settings),
-            workload=WorkloadOptions(1, counter_width=1, weight_row_count=2),
+            workload=WorkloadOptions(1, counter_width=1, weight_row_count=2, compute_s=0.1),
             rules=LOSS,
             faults=[Fault("kill", "worker:259", duration_s=0)],
             receive_capacity=4096,

@@ -54,7 +54,7 @@ class Aggregator:
         self._unforwarded_dense: list[ChunkBatch] = []
         self._unforwarded_count = 0
         self._has_due_dense = False
-        self._dense_version = -1
+        self.published_version = -1
         self._empty_stop_step = 0
         """The steps below it get a message even if no worker is left."""
         self._unsent_private: tuple[int, Callable[[], BlockTable]] | None = None
@@ -101,18 +101,18 @@ class Aggregator:
             self._start_service(now)
 
     def _allow_empty_steps(self, stop_step: int) -> None:
-        self._empty_stop_step = max(self._empty_stop_step, stop_step, self._dense_version)
+        self._empty_stop_step = max(self._empty_stop_step, stop_step, self.published_version)
         if service := self.service:
             receiver = service.receiver
-            receiver.rule.has_changed |= receiver.published_version != self._dense_version
-            receiver.published_version = self._dense_version
-            receiver.allow_empty_steps(min(self._dense_version + 1, self._empty_stop_step))
+            receiver.rule.has_changed |= receiver.published_version != self.published_version
+            receiver.published_version = self.published_version
+            receiver.allow_empty_steps(min(self.published_version + 1, self._empty_stop_step))
             service.clients.request_steps(self._empty_stop_step)
 
     def _report_idle_step(self, service: Service) -> None:
         """Shards request every step from aggregators, but relays are too many for that."""
         step, senders = service.receiver.open_step, service.receiver.senders.values()
-        if self._empty_stop_step <= step <= self._dense_version and not any(
+        if self._empty_stop_step <= step <= self.published_version and not any(
             sender.first_step <= step < sender.stop_step for sender in senders
         ):
             self.upstream.announce_idle_step(step)
@@ -141,9 +141,14 @@ class Aggregator:
 
     def _publish_dense(self) -> None:
         batches, self._unforwarded_dense, self._unforwarded_count = self._unforwarded_dense, [], 0
-        self._has_due_dense, self._dense_version = False, self.upstream.dense.get_oldest_version()
+        self._has_due_dense, self.published_version = (
+            False,
+            self.upstream.dense.get_oldest_version(),
+        )
         if self.service:
-            self.service.publisher.publish_chunks(self._dense_version, concatenate_chunks(batches))
+            self.service.publisher.publish_chunks(
+                self.published_version, concatenate_chunks(batches)
+            )
             self._allow_empty_steps(0)
 
     def _has_backlog(self) -> bool:
@@ -170,7 +175,7 @@ class Aggregator:
         if closed:
             return now
         timer = min(self._rows.poll(now), self.service.receiver.get_timer())
-        if self._unsent_private and self._dense_version > (step := self._unsent_private[0]):
+        if self._unsent_private and self.published_version > (step := self._unsent_private[0]):
             # The rows of a read that was not announced wait for the private message in turn.
             delay_s = MAX_PRIVATE_DELAY_S if self._rows.has_pending_reads(step + 1) else 0
             if self._private_time <= now:

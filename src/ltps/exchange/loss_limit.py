@@ -59,10 +59,13 @@ def measure_site(site: str, senders: list[Sender], step: int, now: float) -> Sit
         for sender in absent_senders
         if sender.is_behind(step) and now >= sender.silence_time
     )
+    # By the site's mean: a relay's own message is larger when it holds a late worker's gradient.
+    present_count = sum(
+        item.marker.worker_count - len(item.marker.absent_workers) for item in messages
+    )
     for message in messages:
         if names := message.marker.absent_workers:
-            present_count = max(1, message.marker.worker_count - len(names))
-            absent += len(names) * max(1, message.marker.chunk_count // present_count)
+            absent += len(names) * max(1, announced // max(1, present_count))
             absent_names += names
             absent_worker_count += len(names)
             silent_count += min(message.marker.silent_count, len(names))

@@ -17,8 +17,8 @@ from ltps.exchange.context import DataContext
 from ltps.exchange.gradient_encoder import EncodedGradient, SliceCallback
 from ltps.exchange.messages import EndMarker, Reply
 from ltps.exchange.row_plan import Mask
+from ltps.exchange.skip_policy import SkipPolicy
 from ltps.exchange.step_rows import Lookup, StepRows
-from ltps.exchange.step_timer import get_min_timeout
 from ltps.exchange.upstream import Upstream
 from ltps.exchange.worker_gradient import Gradient
 from ltps.link.interfaces import ChunkBatch, Message, PeerId
@@ -46,12 +46,7 @@ class WorkerExchange:
         self._last_shard: int | None = None
         self._is_computing = False
         """Whether the script runs: from `start_step`, past the push, until `end_computation`."""
-        self._was_late = True
-        """At the last push."""
-        self._punctual_time = -math.inf
-        """Of the last push that was not late."""
-        self._loaded_stop_step = 0
-        """The steps below this one are not skipped, since loading their batches caused the lag."""
+        self._skip_policy = SkipPolicy(context.config)
         self._unsent_private: tuple[int, EncodedGradient] | None = None
         """The last step and its gradient, until the private message is sent."""
         self._push_time: float | None = None
@@ -140,8 +135,8 @@ class WorkerExchange:
 
     def end_computation(self) -> None:
         """Call this when the script starts to wait for its next step."""
-        if self._is_computing and not self._was_late and self._is_late():
-            self._loaded_stop_step = self.step + 1 + max(self._sync.prefetch_depth, 1)
+        if self._is_computing and self.is_established:
+            self._skip_policy.record_wait(self.get_oldest_version())
         self._is_computing = False
 
     def can_start_step(self) -> bool:
@@ -155,16 +150,15 @@ class WorkerExchange:
     def skip_closed_steps(self, now: float) -> None:
         """Move a lagging worker to the lowest open step, unless it may soon catch up."""
         open_step = self.get_oldest_version()
-        is_recent = now - self._punctual_time < get_min_timeout(self.context.config)
-        is_kept = is_recent or self.step < self._loaded_stop_step
-        if is_kept and open_step <= self.step + self._sync.staleness_bound:
-            return
-        if self._upstream.next_step is not None and self.has_steps_left and open_step > self.step:
+        is_running = self._upstream.next_step is not None and self.has_steps_left
+        if is_running and self._skip_policy.should_skip(self.step, open_step):
             self.context.events.emit(
                 StepsSkipped(self.context.generation, self.step, open_step - self.step)
             )
             self._upstream.next_step = open_step
             self._rows.end_step(open_step - 1)
+            if self.context.relay and self.is_established:  # It may have to report for this step.
+                self._upstream.report_computation(open_step, now)
 
     def start_step(self, dense: Values) -> dict[str, Lookup]:
         """Write the dense parameters, start the background traffic, and return prefetched rows."""
@@ -225,9 +219,8 @@ class WorkerExchange:
         if self._early_rows:
             gradient, self._early_rows = gradient.include_rows(self._early_rows), None
         self._rows.send_requests(step)
-        self._was_late = self._is_late() or not self.is_established
-        if not self._was_late:
-            self._punctual_time = now
+        is_late = self._is_late() or not self.is_established
+        self._skip_policy.record_push(is_late, now - (self._push_time or now) - self.wait_s)
         is_last = is_last or step + 1 >= self._stop_step
         if block_count := gradient.non_finite_block_count:
             upstream.account.computed += block_count
@@ -241,7 +234,7 @@ class WorkerExchange:
         segments = gradient.private_segments
         has_private_message = (
             bool(segments)
-            and not (is_flush or is_last or norm_limit or self._was_late)
+            and not (is_flush or is_last or norm_limit or is_late)
             and self._sync.staleness_bound > 0  # A late private message joins the next step.
             and all(can_split_step(context.layout, item, hyperparameters) for item in segments)
         )

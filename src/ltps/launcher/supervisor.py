@@ -28,6 +28,7 @@ from ltps.launcher.process_messages import (
     RestartRequested,
 )
 from ltps.link.interfaces import PeerId
+from ltps.link.transport.process_state import is_process_stopped
 
 STABLE_UPTIME_S = 10.0
 """A process that ran for this long restarts without backoff."""
@@ -72,14 +73,6 @@ class Process:
     @property
     def needs_restart(self) -> bool:
         return self.outcome is None or self.outcome.exit_code == ExitCode.EVICTED
-
-    def is_stopped(self) -> bool:
-        """Return whether a signal or a debugger has stopped the process, or it has exited."""
-        try:
-            status = psutil.Process(self.pid).status()
-        except psutil.NoSuchProcess:
-            return True
-        return status in (psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP, psutil.STATUS_ZOMBIE)
 
     def read_main_thread_time(self) -> float:
         """Return the main thread's CPU time in seconds, or 0 if the process has exited."""
@@ -233,7 +226,8 @@ class Supervisor:
             process.spec.role == "worker"
             and process.poll_time is not None
             and self._clock.has_elapsed(process.poll_time, BLOCKED_TIMEOUT_COUNT)
-            and not process.is_stopped()
+            and process.pid is not None
+            and not is_process_stopped(process.pid)
         )
 
     def _diagnose_hang(self, process: Process) -> str | None:

@@ -4,14 +4,18 @@ import functools
 import hmac
 import os
 import socket
-import struct
 import threading
 from collections.abc import Callable, Iterator
 from typing import Any, Protocol
 
 from ltps.link.interfaces import ChunkBatch, Message, Network, Node, Peer, PeerId, Priority
 from ltps.link.message_codec import decode_message, encode_message
-from ltps.link.transport.shared_memory import MAX_RECORD_SIZE, SentCallback, SharedMemoryChannel
+from ltps.link.transport.shared_memory import (
+    MAX_RECORD_SIZE,
+    SentCallback,
+    SharedMemoryChannel,
+    read_credentials,
+)
 from ltps.link.transport.time_slice import request_short_time_slice
 
 _RETRY_INTERVAL_S = 0.01
@@ -35,8 +39,7 @@ def authenticate_peer(connection: socket.socket, secret: bytes, is_listener: boo
     def compute_proof(is_from_listener: bool, challenge: bytes) -> bytes:
         return hmac.digest(secret, b"relay socket %d" % is_from_listener + challenge, "sha256")
 
-    credentials = connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12)
-    if (user_id := struct.unpack("iII", credentials)[1]) != os.geteuid():
+    if (user_id := read_credentials(connection)[1]) != os.geteuid():
         raise ConnectionError(f"the process at the socket's other end has user id {user_id}")
     nonce = os.urandom(_NONCE_SIZE)
     connection.send(nonce)
@@ -59,6 +62,7 @@ class Channel(Protocol):
 
     @property
     def has_work(self) -> bool: ...
+    def is_peer_stopped(self) -> bool: ...
     def close_socket(self) -> None: ...
     def queue_message(self, data: bytes) -> None: ...
     def queue_chunks(self, chunks: ChunkBatch, on_sent: SentCallback) -> None: ...
@@ -123,6 +127,9 @@ class HostNetwork:
             if channel.has_work:
                 self._loop.call_soon(lambda _: None)  # The loop then calls `poll`.
         self._loop.call_soon(functools.partial(self.remove_channel, channel))
+
+    def is_peer_running(self, peer_id: PeerId) -> bool:
+        return peer_id in self._channels and not self._channels[peer_id].is_peer_stopped()
 
     def add_channel(self, channel: Channel, now: float) -> None:
         self._channels[channel.peer_id] = channel

@@ -18,6 +18,7 @@ from collections.abc import Callable, Iterator
 import numpy as np
 
 from ltps.link.interfaces import ChunkBatch, PeerId
+from ltps.link.transport.process_state import is_process_stopped
 
 SLOT_SIZE = MAX_RECORD_SIZE = 1 << 20
 SLOT_COUNT = 8
@@ -51,6 +52,11 @@ def _map_chunks(data: np.ndarray, chunk_count: int, row_size: int) -> ChunkBatch
     return ChunkBatch(payloads, data[:start].view(np.int32), is_local=True)
 
 
+def read_credentials(connection: socket.socket) -> tuple[int, int, int]:
+    """Return the process id, user id and group id of the process at the other end."""
+    return struct.unpack("iII", connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))
+
+
 class SharedMemoryChannel:
     def __init__(self, connection: socket.socket, local_id: PeerId) -> None:
         """Exchange memory with the process at the other end, or raise ConnectionError."""
@@ -75,6 +81,9 @@ class SharedMemoryChannel:
         self._unreleased_slot_count = 0
         self._released_offsets: deque[int] = deque()
         """Appended by whichever thread drops the last view of a slot."""
+
+    def is_peer_stopped(self) -> bool:
+        return is_process_stopped(read_credentials(self._connection)[0])
 
     def close_socket(self) -> None:
         self._connection.close()
