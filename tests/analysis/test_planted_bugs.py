@@ -11,11 +11,11 @@ import pytest
 from ltps.coordinator import replicas
 from ltps.coordinator.catalog import Catalog
 from ltps.coordinator.recovery import RecoveryAttempt
-from ltps.exchange import close_rule, inbox
-from ltps.exchange import gradient_receiver as receiver
-from ltps.exchange import gradient_sender as sender
-from ltps.exchange.chunk_collector import ChunkCollector
-from ltps.exchange.chunks import ORIGIN_STEP
+from ltps.exchange.push import close_rule, inbox
+from ltps.exchange.push import gradient_receiver as receiver
+from ltps.exchange.push import gradient_sender as sender
+from ltps.exchange.wire.chunk_collector import ChunkCollector
+from ltps.exchange.wire.chunks import ORIGIN_STEP
 from ltps.exchange.worker_exchange import WorkerExchange
 from ltps.link.transport.faults_file import FaultRule
 from ltps.server import restore

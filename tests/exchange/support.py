@@ -5,8 +5,8 @@ import numpy as np
 
 from ltps.config.schema import ClusterSection, JobConfig, JobSection
 from ltps.exchange.assignment import Assignment
-from ltps.exchange.chunks import NO_SCALES, add_values, read_keys
 from ltps.exchange.context import DataContext
+from ltps.exchange.wire.chunks import NO_SCALES, add_values, read_keys
 from ltps.link.interfaces import NodeContext, Peer
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import ModelSpec, ParameterSpec

@@ -3,14 +3,14 @@
 import numpy as np
 import pytest
 
-from ltps.exchange.chunked_messages import SERIAL_COUNT, MessageAssembler, split_message
-from ltps.exchange.chunks import concatenate_chunks
-from ltps.exchange.dense_copy import DenseCopy
-from ltps.exchange.gradient_encoder import GradientEncoder
-from ltps.exchange.row_keys import decode_keys, encode_keys
-from ltps.exchange.row_precision import RowPrecision
-from ltps.exchange.step_sum import StepSum
-from ltps.exchange.worker_gradient import Gradient
+from ltps.exchange.pull.dense_copy import DenseCopy
+from ltps.exchange.pull.row_keys import decode_keys, encode_keys
+from ltps.exchange.pull.row_precision import RowPrecision
+from ltps.exchange.push.gradient_encoder import GradientEncoder
+from ltps.exchange.push.step_sum import StepSum
+from ltps.exchange.push.worker_gradient import Gradient
+from ltps.exchange.wire.chunked_messages import SERIAL_COUNT, MessageAssembler, split_message
+from ltps.exchange.wire.chunks import concatenate_chunks
 from ltps.tensors.shard_state import ShardState
 from tests.exchange.support import create_context, decode_chunks
 

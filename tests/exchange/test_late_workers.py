@@ -2,7 +2,7 @@
 
 import pytest
 
-from ltps.exchange.skip_policy import SLOW_STEP_COUNT
+from ltps.exchange.push.skip_policy import SLOW_STEP_COUNT
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
 from ltps.simulation.training_script import TrainingScript

@@ -2,7 +2,7 @@ from unittest.mock import Mock
 
 import numpy as np
 
-from ltps.exchange.outbox import MAX_COPIED_CHUNK_COUNT, Outbox
+from ltps.exchange.wire.outbox import MAX_COPIED_CHUNK_COUNT, Outbox
 from ltps.link.interfaces import ChunkBatch, Priority
 
 

@@ -7,8 +7,8 @@ import statistics
 import pytest
 
 from ltps.exchange import shard
-from ltps.exchange.late_estimate import NO_ROWS
-from ltps.exchange.lateness import BUDGET_FRACTION
+from ltps.exchange.push.late_estimate import NO_ROWS
+from ltps.exchange.push.lateness import BUDGET_FRACTION
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
 from ltps.simulation.training_script import TrainingScript

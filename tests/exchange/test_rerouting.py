@@ -4,12 +4,12 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from ltps.exchange.chunk_writer import Bucket, ChunkWriter
-from ltps.exchange.chunks import ChunkKind
-from ltps.exchange.dense_copy import DenseCopy
-from ltps.exchange.gradient_sender import GradientSender
-from ltps.exchange.messages import Bundle, EndMarker, Receipt, Subscribe
+from ltps.exchange.pull.dense_copy import DenseCopy
+from ltps.exchange.push.gradient_sender import GradientSender
 from ltps.exchange.service import Service
+from ltps.exchange.wire.chunk_writer import Bucket, ChunkWriter
+from ltps.exchange.wire.chunks import ChunkKind
+from ltps.exchange.wire.messages import Bundle, EndMarker, Receipt, Subscribe
 from ltps.link.interfaces import ChunkBatch
 from ltps.logs.exchange_events import GradientAccount
 from ltps.tensors.codec import FP32

@@ -3,8 +3,8 @@
 import pytest
 
 from ltps.coordinator.generation import RunningGeneration
-from ltps.exchange import gradient_receiver, lateness
-from ltps.exchange.close_rule import CloseRule
+from ltps.exchange.push import gradient_receiver, lateness
+from ltps.exchange.push.close_rule import CloseRule
 from ltps.simulation import (
     Fault,
     Scenario,

@@ -8,11 +8,11 @@ import msgspec
 import pytest
 
 from ltps.coordinator.catalog import Catalog
-from ltps.exchange import discards
-from ltps.exchange import gradient_sender as sender
+from ltps.exchange.pull.shard_rows import ShardRows
+from ltps.exchange.pull.step_rows import Lookup
+from ltps.exchange.push import discards
+from ltps.exchange.push import gradient_sender as sender
 from ltps.exchange.shard import Shard
-from ltps.exchange.shard_rows import ShardRows
-from ltps.exchange.step_rows import Lookup
 from ltps.exchange.worker_exchange import WorkerExchange
 from ltps.link.transport.faults_file import FaultRule
 from ltps.server import restore

@@ -1,1 +1,1 @@
-"""The data plane: gradient and parameter exchange over one hop."""
+"""The data plane. Its roles (worker, relay, aggregator and shard) compose `push` and `pull`."""

@@ -9,11 +9,15 @@ from collections.abc import Callable, Container
 
 import msgspec
 
-from ltps.exchange.chunks import ALL_SHARDS, ChunkKind, MessageKey, concatenate_chunks
-from ltps.exchange.closed_step import ClosedStep
 from ltps.exchange.context import DataContext
-from ltps.exchange.inbox import SealedMessage
-from ltps.exchange.messages import (
+from ltps.exchange.pull.row_forwarder import RowForwarder
+from ltps.exchange.push.closed_step import ClosedStep
+from ltps.exchange.push.inbox import SealedMessage
+from ltps.exchange.push.step_sum import StepSum
+from ltps.exchange.service import Service
+from ltps.exchange.upstream import Upstream
+from ltps.exchange.wire.chunks import ALL_SHARDS, ChunkKind, MessageKey, concatenate_chunks
+from ltps.exchange.wire.messages import (
     Computing,
     EndMarker,
     Reply,
@@ -23,11 +27,7 @@ from ltps.exchange.messages import (
     Subscribe,
     Unsubscribed,
 )
-from ltps.exchange.row_forwarder import RowForwarder
-from ltps.exchange.service import Service
-from ltps.exchange.step_sum import StepSum
-from ltps.exchange.stripes import BlockTable
-from ltps.exchange.upstream import Upstream
+from ltps.exchange.wire.stripes import BlockTable
 from ltps.link.interfaces import ChunkBatch, Peer, PeerId
 from ltps.logs.exchange_events import DiscardReason, GradientForwarded, Hop
 

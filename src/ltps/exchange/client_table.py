@@ -10,11 +10,11 @@ from collections.abc import Container
 import msgspec
 
 from ltps.exchange.context import DataContext
-from ltps.exchange.dense_copy import DenseCopy
-from ltps.exchange.dense_publisher import DensePublisher
-from ltps.exchange.gradient_receiver import GradientReceiver
-from ltps.exchange.inbox import Sender
-from ltps.exchange.messages import (
+from ltps.exchange.pull.dense_copy import DenseCopy
+from ltps.exchange.pull.dense_publisher import DensePublisher
+from ltps.exchange.push.gradient_receiver import GradientReceiver
+from ltps.exchange.push.inbox import Sender
+from ltps.exchange.wire.messages import (
     Establish,
     Established,
     Idle,

@@ -6,12 +6,12 @@ from collections.abc import Iterator
 import msgspec
 
 from ltps.exchange.assignment import Assignment, compute_routes
-from ltps.exchange.carry_log import CarryLog
-from ltps.exchange.chunked_messages import MessageAssembler
-from ltps.exchange.chunks import MessageKey, split_runs
-from ltps.exchange.messages import AnyMessage, Bundle, RelayAssignment, RowReply, RowRequest
-from ltps.exchange.outbox import Outbox
-from ltps.exchange.stripes import Stripes
+from ltps.exchange.push.carry_log import CarryLog
+from ltps.exchange.wire.chunked_messages import MessageAssembler
+from ltps.exchange.wire.chunks import MessageKey, split_runs
+from ltps.exchange.wire.messages import AnyMessage, Bundle, RelayAssignment, RowReply, RowRequest
+from ltps.exchange.wire.outbox import Outbox
+from ltps.exchange.wire.stripes import Stripes
 from ltps.link.interfaces import ChunkBatch, Message, NodeContext, Peer, PeerId, Priority
 from ltps.logs.exchange_events import PlacementAwaited
 from ltps.tensors.layout import Layout

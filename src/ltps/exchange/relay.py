@@ -11,10 +11,12 @@ import msgspec
 
 from ltps.exchange.aggregator import Aggregator
 from ltps.exchange.assignment import ExitCode, Outcome
-from ltps.exchange.chunks import ALL_SHARDS, ChunkKind
-from ltps.exchange.closed_step import HyperparameterMismatchError
 from ltps.exchange.context import DataContext
-from ltps.exchange.messages import (
+from ltps.exchange.push.closed_step import HyperparameterMismatchError
+from ltps.exchange.push.step_timer import get_report_interval
+from ltps.exchange.upstream import Upstream
+from ltps.exchange.wire.chunks import ALL_SHARDS, ChunkKind
+from ltps.exchange.wire.messages import (
     Computing,
     Establish,
     RelayAssignment,
@@ -22,8 +24,6 @@ from ltps.exchange.messages import (
     Request,
     WorkerRemoved,
 )
-from ltps.exchange.step_timer import get_report_interval
-from ltps.exchange.upstream import Upstream
 from ltps.link.interfaces import Address, ChunkBatch, Message, NodeContext, Peer, PeerId
 from ltps.logs.exchange_events import DiscardReason
 from ltps.tensors.layout import Layout

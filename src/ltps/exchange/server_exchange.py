@@ -8,11 +8,14 @@ import msgspec
 
 from ltps.exchange.aggregator import Aggregator
 from ltps.exchange.assignment import Assignment
-from ltps.exchange.chunks import ChunkKind
-from ltps.exchange.closed_step import HyperparameterMismatchError
 from ltps.exchange.context import DataContext
-from ltps.exchange.gradient_norms import GradientNorms
-from ltps.exchange.messages import (
+from ltps.exchange.push.closed_step import HyperparameterMismatchError
+from ltps.exchange.push.gradient_norms import GradientNorms
+from ltps.exchange.shard import FrozenShard, Shard, SnapshotCallback
+from ltps.exchange.update_log import UpdateLog, replay_updates
+from ltps.exchange.upstream import Upstream
+from ltps.exchange.wire.chunks import ChunkKind
+from ltps.exchange.wire.messages import (
     AnyMessage,
     Leave,
     LeaveRequest,
@@ -23,9 +26,6 @@ from ltps.exchange.messages import (
     WorkerRemoved,
     WorkersRelayed,
 )
-from ltps.exchange.shard import FrozenShard, Shard, SnapshotCallback
-from ltps.exchange.update_log import UpdateLog, replay_updates
-from ltps.exchange.upstream import Upstream
 from ltps.link.interfaces import ChunkBatch, Message, NodeContext, Peer, PeerId
 from ltps.logs.exchange_events import DiscardReason
 from ltps.tensors.layout import Layout

@@ -2,13 +2,13 @@
 
 from typing import Protocol
 
-from ltps.exchange.chunks import ChunkKind, MessageKey
 from ltps.exchange.client_table import ClientTable
 from ltps.exchange.context import DataContext
-from ltps.exchange.dense_copy import DenseCopy
-from ltps.exchange.dense_publisher import DensePublisher
-from ltps.exchange.gradient_receiver import GradientReceiver
-from ltps.exchange.messages import Computing, EndMarker, Join, Request, RowRequest, Subscribe
+from ltps.exchange.pull.dense_copy import DenseCopy
+from ltps.exchange.pull.dense_publisher import DensePublisher
+from ltps.exchange.push.gradient_receiver import GradientReceiver
+from ltps.exchange.wire.chunks import ChunkKind, MessageKey
+from ltps.exchange.wire.messages import Computing, EndMarker, Join, Request, RowRequest, Subscribe
 from ltps.link.interfaces import ChunkBatch, PeerId
 from ltps.logs.exchange_events import Hop
 

@@ -11,18 +11,18 @@ import msgspec
 import numpy as np
 
 from ltps.exchange.client_table import RejoinHistory
-from ltps.exchange.closed_step import ClosedStep
 from ltps.exchange.context import DataContext
-from ltps.exchange.dense_copy import DenseCopy
-from ltps.exchange.gradient_norms import ClippingHistory, GradientNorms, compute_norm
-from ltps.exchange.late_estimate import NO_ROWS, add_estimate
-from ltps.exchange.messages import PartialNorm, RowRequest
+from ltps.exchange.pull.dense_copy import DenseCopy
+from ltps.exchange.pull.shard_rows import ShardRows
+from ltps.exchange.push.closed_step import ClosedStep
+from ltps.exchange.push.gradient_norms import ClippingHistory, GradientNorms, compute_norm
+from ltps.exchange.push.late_estimate import NO_ROWS, add_estimate
+from ltps.exchange.push.step_sum import StepSum
 from ltps.exchange.service import Service
-from ltps.exchange.shard_rows import ShardRows
 from ltps.exchange.shard_update import Update, apply_update, average_rows
 from ltps.exchange.sparse_rows import SegmentRows, decode_rows, encode_rows
-from ltps.exchange.step_sum import StepSum
 from ltps.exchange.update_log import UpdateLog
+from ltps.exchange.wire.messages import PartialNorm, RowRequest
 from ltps.link.interfaces import Peer, PeerId
 from ltps.logs.exchange_events import ShardCaptured
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH

@@ -4,13 +4,13 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from ltps.exchange.closed_step import ClosedStep
 from ltps.exchange.context import DataContext
-from ltps.exchange.discards import log_discarded_blocks
-from ltps.exchange.late_estimate import NO_ROWS
-from ltps.exchange.messages import EndMarker
-from ltps.exchange.row_plan import Mask
+from ltps.exchange.pull.row_plan import Mask
+from ltps.exchange.push.closed_step import ClosedStep
+from ltps.exchange.push.discards import log_discarded_blocks
+from ltps.exchange.push.late_estimate import NO_ROWS
 from ltps.exchange.sparse_rows import SegmentRows, SparseRows, add_rows
+from ltps.exchange.wire.messages import EndMarker
 from ltps.tensors.codec import find_finite_rows
 from ltps.tensors.model import Hyperparameters
 from ltps.tensors.shard_state import ShardState

@@ -10,13 +10,13 @@ from collections.abc import Callable, Iterator
 import msgspec
 import numpy as np
 
-from ltps.exchange.closed_step import ClosedStep
 from ltps.exchange.context import DataContext
-from ltps.exchange.late_estimate import add_estimate
-from ltps.exchange.messages import EndMarker
+from ltps.exchange.push.closed_step import ClosedStep
+from ltps.exchange.push.late_estimate import add_estimate
+from ltps.exchange.push.step_sum import StepSum
 from ltps.exchange.shard_update import Update, apply_update, average_rows
 from ltps.exchange.sparse_rows import decode_rows, encode_rows
-from ltps.exchange.step_sum import StepSum
+from ltps.exchange.wire.messages import EndMarker
 from ltps.link.interfaces import ChunkBatch
 from ltps.tensors.layout import DENSE_WIDTH
 from ltps.tensors.model import Hyperparameters

@@ -10,12 +10,14 @@ from dataclasses import dataclass
 
 import msgspec
 
-from ltps.exchange.chunks import ALL_SHARDS
 from ltps.exchange.context import DataContext
-from ltps.exchange.dense_copy import DenseCopy
-from ltps.exchange.gradient_encoder import GradientEncoder
-from ltps.exchange.gradient_sender import GradientSender
-from ltps.exchange.messages import (
+from ltps.exchange.pull.dense_copy import DenseCopy
+from ltps.exchange.pull.row_client import RowClient
+from ltps.exchange.push.gradient_encoder import GradientEncoder
+from ltps.exchange.push.gradient_sender import GradientSender
+from ltps.exchange.push.step_timer import get_report_interval
+from ltps.exchange.wire.chunks import ALL_SHARDS
+from ltps.exchange.wire.messages import (
     Computing,
     EndMarker,
     Establish,
@@ -31,8 +33,6 @@ from ltps.exchange.messages import (
     Subscribed,
     WorkersRelayed,
 )
-from ltps.exchange.row_client import RowClient
-from ltps.exchange.step_timer import get_report_interval
 from ltps.link.interfaces import ChunkBatch, PeerId
 from ltps.logs.exchange_events import AccountClosed, DiscardReason, GradientAccount
 

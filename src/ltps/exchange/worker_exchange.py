@@ -12,15 +12,15 @@ import msgspec
 import numpy as np
 
 from ltps.exchange.assignment import Assignment
-from ltps.exchange.chunks import ALL_SHARDS, ChunkKind
 from ltps.exchange.context import DataContext
-from ltps.exchange.gradient_encoder import EncodedGradient, SliceCallback
-from ltps.exchange.messages import EndMarker, Reply
-from ltps.exchange.row_plan import Mask
-from ltps.exchange.skip_policy import SkipPolicy
-from ltps.exchange.step_rows import Lookup, StepRows
+from ltps.exchange.pull.row_plan import Mask
+from ltps.exchange.pull.step_rows import Lookup, StepRows
+from ltps.exchange.push.gradient_encoder import EncodedGradient, SliceCallback
+from ltps.exchange.push.skip_policy import SkipPolicy
+from ltps.exchange.push.worker_gradient import Gradient
 from ltps.exchange.upstream import Upstream
-from ltps.exchange.worker_gradient import Gradient
+from ltps.exchange.wire.chunks import ALL_SHARDS, ChunkKind
+from ltps.exchange.wire.messages import EndMarker, Reply
 from ltps.link.interfaces import ChunkBatch, Message, PeerId
 from ltps.logs.exchange_events import DiscardReason, GradientDiscarded, StepsSkipped, WorkerStep
 from ltps.logs.training_events import DataEnded

@@ -8,7 +8,7 @@ from collections.abc import Callable
 import numpy as np
 
 from ltps.exchange.assignment import WorkerState
-from ltps.exchange.worker_gradient import Gradient
+from ltps.exchange.push.worker_gradient import Gradient
 from ltps.link.interfaces import Peer
 from ltps.simulation.oracle import Oracle
 from ltps.simulation.workload import EMBEDDING_SEGMENT, EMBEDDINGS, ROW_COUNTERS

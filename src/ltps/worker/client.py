@@ -11,9 +11,9 @@ import numpy as np
 
 from ltps.config.schema import DataScope
 from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
-from ltps.exchange.gradient_encoder import EncodedGradient
-from ltps.exchange.step_rows import Lookup
-from ltps.exchange.worker_gradient import Gradient
+from ltps.exchange.pull.step_rows import Lookup
+from ltps.exchange.push.gradient_encoder import EncodedGradient
+from ltps.exchange.push.worker_gradient import Gradient
 from ltps.link.interfaces import Peer
 from ltps.tensors.layout import DENSE_WIDTH, Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, ModelSpec

@@ -12,10 +12,10 @@ import numpy as np
 from ltps.config.schema import DataScope
 from ltps.exchange.assignment import Assignment, Outcome, WorkerState
 from ltps.exchange.context import DataContext
-from ltps.exchange.gradient_encoder import EncodedGradient, SliceCallback
-from ltps.exchange.step_rows import Lookup
+from ltps.exchange.pull.step_rows import Lookup
+from ltps.exchange.push.gradient_encoder import EncodedGradient, SliceCallback
+from ltps.exchange.push.worker_gradient import Gradient
 from ltps.exchange.worker_exchange import WorkerExchange
-from ltps.exchange.worker_gradient import Gradient
 from ltps.link.interfaces import (
     ChunkBatch,
     DataPlaneMessage,

@@ -9,7 +9,7 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
-from ltps.exchange.stripes import Stripes
+from ltps.exchange.wire.stripes import Stripes
 from ltps.tensors.codec import (
     FP32,
     Bytes,

@@ -6,7 +6,8 @@ from typing import NamedTuple
 import numpy as np
 from numba import njit
 
-from ltps.exchange.chunks import (
+from ltps.exchange.context import DataContext
+from ltps.exchange.wire.chunks import (
     BLOCK_COUNT,
     CHUNK_INDEX,
     FLAGS,
@@ -22,7 +23,6 @@ from ltps.exchange.chunks import (
     Lengths,
     write_integer,
 )
-from ltps.exchange.context import DataContext
 from ltps.link.interfaces import ChunkBatch
 from ltps.tensors.alignment import allocate_rows
 from ltps.tensors.codec import FP32, INLINED, Bytes, add_block, encode_block, get_encoded_size

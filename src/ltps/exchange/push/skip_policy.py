@@ -5,7 +5,7 @@ long routes. So a worker skips only what it cannot deliver in time, or if it is 
 """
 
 from ltps.config.schema import JobConfig
-from ltps.exchange.step_timer import get_min_timeout
+from ltps.exchange.push.step_timer import get_min_timeout
 
 SLOW_STEP_COUNT = 16
 """A worker is slow once its late steps outnumber its recent other steps by this many."""

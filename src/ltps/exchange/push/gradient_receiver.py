@@ -12,22 +12,22 @@ import zlib
 from collections import defaultdict
 from collections.abc import Callable
 
-from ltps.exchange.close_rule import CloseRule
-from ltps.exchange.closed_step import (
+from ltps.exchange.context import DataContext
+from ltps.exchange.push.close_rule import CloseRule
+from ltps.exchange.push.closed_step import (
     ClosedStep,
     add_arrival_times,
     combine_markers,
     summarize_messages,
 )
-from ltps.exchange.context import DataContext
-from ltps.exchange.discards import log_discarded_chunks
-from ltps.exchange.inbox import Inbox, IncomingMessage, SealedMessage, Sender
-from ltps.exchange.late_estimate import compute_estimate_ratio
-from ltps.exchange.link_monitor import LinkMonitor
-from ltps.exchange.loss_limit import SiteStatus
-from ltps.exchange.messages import EndMarker
-from ltps.exchange.private_stage import TIMEOUT_FRACTION, PrivateStage
-from ltps.exchange.step_sum import StepSum
+from ltps.exchange.push.discards import log_discarded_chunks
+from ltps.exchange.push.inbox import Inbox, IncomingMessage, SealedMessage, Sender
+from ltps.exchange.push.late_estimate import compute_estimate_ratio
+from ltps.exchange.push.link_monitor import LinkMonitor
+from ltps.exchange.push.loss_limit import SiteStatus
+from ltps.exchange.push.private_stage import TIMEOUT_FRACTION, PrivateStage
+from ltps.exchange.push.step_sum import StepSum
+from ltps.exchange.wire.messages import EndMarker
 from ltps.link.interfaces import ChunkBatch, PeerId
 from ltps.logs.exchange_events import (
     DiscardReason,

@@ -5,15 +5,15 @@ from collections import defaultdict
 from collections.abc import Iterable
 
 from ltps.exchange.context import DataContext
-from ltps.exchange.inbox import Inbox, IncomingMessage, Sender
-from ltps.exchange.lateness import LatenessBudget
-from ltps.exchange.loss_limit import (
+from ltps.exchange.push.inbox import Inbox, IncomingMessage, Sender
+from ltps.exchange.push.lateness import LatenessBudget
+from ltps.exchange.push.loss_limit import (
     SiteStatus,
     enforce_loss_limit,
     has_enough_relayed_workers,
     measure_site,
 )
-from ltps.exchange.step_timer import StepTimer
+from ltps.exchange.push.step_timer import StepTimer
 from ltps.logs.exchange_events import DelayCause, Hop, StepDelayed
 
 EVALUATION_INTERVAL_PER_SENDER_S = 4e-5

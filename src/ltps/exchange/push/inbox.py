@@ -12,15 +12,15 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from ltps.exchange.chunk_collector import ChunkCollector
-from ltps.exchange.chunks import (
+from ltps.exchange.context import DataContext
+from ltps.exchange.wire.chunk_collector import ChunkCollector
+from ltps.exchange.wire.chunks import (
     CHUNK_INDEX,
     ORIGIN_STEP,
     concatenate_chunks,
     read_field,
 )
-from ltps.exchange.context import DataContext
-from ltps.exchange.messages import EndMarker, Receipt, RetransmitRequest
+from ltps.exchange.wire.messages import EndMarker, Receipt, RetransmitRequest
 from ltps.link.interfaces import ChunkBatch, Peer
 
 SIZE_HISTORY_LENGTH = 16

@@ -8,7 +8,7 @@ with the smallest updates: neither a few new rows nor a dominant column can rais
 import numpy as np
 
 from ltps.exchange.sparse_rows import SegmentRows
-from ltps.exchange.stripes import Stripes
+from ltps.exchange.wire.stripes import Stripes
 from ltps.tensors.layout import DENSE_SEGMENT, Values
 from ltps.tensors.shard_state import ShardState
 

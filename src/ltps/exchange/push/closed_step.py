@@ -4,10 +4,10 @@ import statistics
 from collections import defaultdict
 from dataclasses import dataclass
 
-from ltps.exchange.inbox import SealedMessage
-from ltps.exchange.loss_limit import SiteStatus
-from ltps.exchange.messages import EndMarker
-from ltps.exchange.step_sum import StepSum
+from ltps.exchange.push.inbox import SealedMessage
+from ltps.exchange.push.loss_limit import SiteStatus
+from ltps.exchange.push.step_sum import StepSum
+from ltps.exchange.wire.messages import EndMarker
 from ltps.logs.exchange_events import MessageGroup, StepClosed
 
 

@@ -20,7 +20,9 @@ import msgspec
 import numpy as np
 from numba import njit
 
-from ltps.exchange.chunks import (
+from ltps.exchange.context import DataContext
+from ltps.exchange.push.discards import log_discarded_chunks
+from ltps.exchange.wire.chunks import (
     BLOCK_COUNT,
     CHUNK_INDEX,
     FLAGS,
@@ -38,9 +40,7 @@ from ltps.exchange.chunks import (
     read_integer,
     write_integer,
 )
-from ltps.exchange.context import DataContext
-from ltps.exchange.discards import log_discarded_chunks
-from ltps.exchange.messages import EndMarker, Receipt, RetransmitRequest
+from ltps.exchange.wire.messages import EndMarker, Receipt, RetransmitRequest
 from ltps.link.interfaces import ChunkBatch, PeerId, Priority
 from ltps.logs.exchange_events import DiscardReason, GradientAccount, MessageAbandoned
 from ltps.tensors.codec import Bytes

@@ -8,8 +8,8 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from ltps.exchange.context import DataContext
-from ltps.exchange.row_client import RequestedPlan, RowClient
-from ltps.exchange.row_plan import Mask
+from ltps.exchange.pull.row_client import RequestedPlan, RowClient
+from ltps.exchange.pull.row_plan import Mask
 from ltps.tensors.layout import Ids, Values
 
 

@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from ltps.exchange.chunks import ALL_SHARDS, read_keys
 from ltps.exchange.context import DataContext
-from ltps.exchange.step_sum import ORIGIN_FACTOR
+from ltps.exchange.push.step_sum import ORIGIN_FACTOR
+from ltps.exchange.wire.chunks import ALL_SHARDS, read_keys
 from ltps.link.interfaces import ChunkBatch
 from ltps.logs.exchange_events import DiscardReason, GradientDiscarded
 from ltps.tensors.layout import DENSE_SEGMENT, Ids

@@ -7,8 +7,8 @@ ends with the weight `1 / worker_count`. Table rows have too few writers for an 
 
 import numpy as np
 
-from ltps.exchange.messages import EndMarker
 from ltps.exchange.sparse_rows import SegmentRows, SparseRows, add_rows
+from ltps.exchange.wire.messages import EndMarker
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH
 
 NO_ROWS: SparseRows = np.empty(0, np.int64), np.empty((0, DENSE_WIDTH), np.float32)

@@ -9,7 +9,7 @@ from collections import deque
 from dataclasses import dataclass, field
 
 from ltps.exchange.context import DataContext
-from ltps.exchange.dense_copy import DenseCopy
+from ltps.exchange.pull.dense_copy import DenseCopy
 from ltps.link.interfaces import ChunkBatch, Peer, PeerId, Priority
 
 

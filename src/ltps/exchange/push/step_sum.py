@@ -3,7 +3,8 @@
 import numpy as np
 from numba import njit
 
-from ltps.exchange.chunks import (
+from ltps.exchange.context import DataContext
+from ltps.exchange.wire.chunks import (
     FLAGS,
     NO_SCALES,
     ORIGIN_STEP,
@@ -13,8 +14,7 @@ from ltps.exchange.chunks import (
     read_integer,
     read_keys,
 )
-from ltps.exchange.context import DataContext
-from ltps.exchange.stripes import BlockTable
+from ltps.exchange.wire.stripes import BlockTable
 from ltps.link.interfaces import ChunkBatch
 from ltps.logs.exchange_events import Hop
 from ltps.tensors.codec import Bytes

@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 
 from ltps.exchange.context import DataContext
-from ltps.exchange.messages import PartialNorm
+from ltps.exchange.wire.messages import PartialNorm
 from ltps.logs.training_events import MetricsLogged
 from ltps.tensors.layout import Values
 

@@ -6,7 +6,7 @@ A key is an id and a stripe. Each is the zigzag LEB128 code of its difference fr
 import numpy as np
 from numba import njit
 
-from ltps.exchange.stripes import ANY_ID, DENSE_STRIPE, Stripes
+from ltps.exchange.wire.stripes import ANY_ID, DENSE_STRIPE, Stripes
 from ltps.tensors.codec import Bytes
 from ltps.tensors.layout import Ids
 

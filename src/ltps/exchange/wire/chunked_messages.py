@@ -9,7 +9,7 @@ from collections import defaultdict
 import numpy as np
 from numba import njit
 
-from ltps.exchange.chunks import (
+from ltps.exchange.wire.chunks import (
     CHUNK_INDEX,
     GENERATION,
     HEADER_SIZE,

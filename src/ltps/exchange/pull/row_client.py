@@ -6,13 +6,13 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from ltps.exchange.chunks import NO_STEP
 from ltps.exchange.context import DataContext
-from ltps.exchange.gradient_encoder import locate_shards
-from ltps.exchange.messages import RowReply, RowRequest
-from ltps.exchange.row_keys import encode_keys
-from ltps.exchange.row_plan import RowPlan
-from ltps.exchange.stripes import Stripes
+from ltps.exchange.pull.row_keys import encode_keys
+from ltps.exchange.pull.row_plan import RowPlan
+from ltps.exchange.push.gradient_encoder import locate_shards
+from ltps.exchange.wire.chunks import NO_STEP
+from ltps.exchange.wire.messages import RowReply, RowRequest
+from ltps.exchange.wire.stripes import Stripes
 from ltps.link.interfaces import PeerId, Priority
 from ltps.tensors.layout import Ids
 

@@ -7,9 +7,9 @@ from collections.abc import Callable, Iterator
 
 import msgspec
 
-from ltps.exchange.chunked_messages import split_message
-from ltps.exchange.chunks import concatenate_chunks
-from ltps.exchange.messages import AnyMessage, Bundle
+from ltps.exchange.wire.chunked_messages import split_message
+from ltps.exchange.wire.chunks import concatenate_chunks
+from ltps.exchange.wire.messages import AnyMessage, Bundle
 from ltps.link.interfaces import ChunkBatch, Network, PeerId, Priority
 
 MAX_COPIED_CHUNK_COUNT = 256

@@ -16,9 +16,10 @@ import math
 import numpy as np
 from numba import njit
 
-from ltps.exchange.chunk_collector import ChunkCollector
-from ltps.exchange.chunk_writer import NO_VALUES, Bucket, ChunkWriter
-from ltps.exchange.chunks import (
+from ltps.exchange.context import DataContext
+from ltps.exchange.wire.chunk_collector import ChunkCollector
+from ltps.exchange.wire.chunk_writer import NO_VALUES, Bucket, ChunkWriter
+from ltps.exchange.wire.chunks import (
     NO_SCALES,
     NORM,
     ChunkKind,
@@ -27,7 +28,6 @@ from ltps.exchange.chunks import (
     create_empty_chunk,
     read_keys,
 )
-from ltps.exchange.context import DataContext
 from ltps.link.interfaces import ChunkBatch
 from ltps.tensors.alignment import allocate_rows
 from ltps.tensors.codec import E4M3, FP32

@@ -16,11 +16,11 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from ltps.exchange.context import DataContext
-from ltps.exchange.messages import RowRequest
-from ltps.exchange.row_plan import Mask, RowPlan
-from ltps.exchange.row_precision import RowPrecision
-from ltps.exchange.row_reads import MAX_CACHED_BLOCK_COUNT, Read
+from ltps.exchange.pull.row_plan import Mask, RowPlan
+from ltps.exchange.pull.row_precision import RowPrecision
+from ltps.exchange.pull.row_reads import MAX_CACHED_BLOCK_COUNT, Read
 from ltps.exchange.sparse_rows import SegmentRows
+from ltps.exchange.wire.messages import RowRequest
 from ltps.link.interfaces import PeerId
 from ltps.tensors.id_probe import ABSENT
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values

@@ -3,11 +3,11 @@
 import math
 from dataclasses import dataclass, field
 
-from ltps.exchange.chunks import ALL_SHARDS
 from ltps.exchange.context import DataContext
-from ltps.exchange.messages import RowRequest
-from ltps.exchange.row_client import RequestedPlan, RowClient
-from ltps.exchange.row_reads import MAX_CACHED_BLOCK_COUNT, Read
+from ltps.exchange.pull.row_client import RequestedPlan, RowClient
+from ltps.exchange.pull.row_reads import MAX_CACHED_BLOCK_COUNT, Read
+from ltps.exchange.wire.chunks import ALL_SHARDS
+from ltps.exchange.wire.messages import RowRequest
 from ltps.link.interfaces import PeerId
 
 MERGE_FRACTION = 0.15

@@ -13,7 +13,7 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
-from ltps.exchange.stripes import ANY_ID, DENSE_STRIPE, Stripes
+from ltps.exchange.wire.stripes import ANY_ID, DENSE_STRIPE, Stripes
 from ltps.link.interfaces import ChunkBatch
 from ltps.tensors.codec import INLINED, Bytes, add_block, get_encoded_size
 from ltps.tensors.layout import MAX_BLOCK_WIDTH, Ids, Values

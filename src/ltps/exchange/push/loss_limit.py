@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from ltps.config.schema import SyncSection
 from ltps.exchange.assignment import Assignment
-from ltps.exchange.inbox import Inbox, IncomingMessage, Sender
+from ltps.exchange.push.inbox import Inbox, IncomingMessage, Sender
 from ltps.logs.exchange_events import DelayCause, SiteCounts
 
 RETRANSMISSION_MARGIN = 1.5

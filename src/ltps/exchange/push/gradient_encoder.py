@@ -6,13 +6,13 @@ from collections.abc import Callable
 
 import numpy as np
 
-from ltps.exchange.chunk_writer import Bucket, ChunkWriter
-from ltps.exchange.chunks import PRIVATE, ChunkKind, concatenate_chunks
 from ltps.exchange.context import DataContext
-from ltps.exchange.row_plan import Mask
-from ltps.exchange.step_sum import ORIGIN_FACTOR
-from ltps.exchange.stripes import BlockTable
-from ltps.exchange.worker_gradient import Gradient
+from ltps.exchange.pull.row_plan import Mask
+from ltps.exchange.push.step_sum import ORIGIN_FACTOR
+from ltps.exchange.push.worker_gradient import Gradient
+from ltps.exchange.wire.chunk_writer import Bucket, ChunkWriter
+from ltps.exchange.wire.chunks import PRIVATE, ChunkKind, concatenate_chunks
+from ltps.exchange.wire.stripes import BlockTable
 from ltps.link.interfaces import ChunkBatch
 from ltps.tensors.codec import BF16, E4M3, FP32, find_finite_rows
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values

@@ -3,9 +3,9 @@
 import numpy as np
 
 from ltps.exchange.context import DataContext
-from ltps.exchange.messages import RowReply, RowRequest
-from ltps.exchange.row_keys import decode_keys
-from ltps.exchange.row_plan import IS_INCLUDED, RowPlan
+from ltps.exchange.pull.row_keys import decode_keys
+from ltps.exchange.pull.row_plan import IS_INCLUDED, RowPlan
+from ltps.exchange.wire.messages import RowReply, RowRequest
 from ltps.link.interfaces import PeerId, Priority
 from ltps.tensors.id_probe import ABSENT
 

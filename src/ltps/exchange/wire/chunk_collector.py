@@ -3,7 +3,7 @@
 import numpy as np
 from numba import njit
 
-from ltps.exchange.chunks import (
+from ltps.exchange.wire.chunks import (
     BLOCK_COUNT,
     CHUNK_INDEX,
     FLAGS,

@@ -8,10 +8,10 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass
 
-from ltps.exchange.inbox import Inbox, SealedMessage, Sender
-from ltps.exchange.loss_limit import SiteStatus, measure_site
-from ltps.exchange.messages import EndMarker
-from ltps.exchange.step_sum import StepSum
+from ltps.exchange.push.inbox import Inbox, SealedMessage, Sender
+from ltps.exchange.push.loss_limit import SiteStatus, measure_site
+from ltps.exchange.push.step_sum import StepSum
+from ltps.exchange.wire.messages import EndMarker
 from ltps.link.interfaces import PeerId
 from ltps.logs.exchange_events import StepClosed
 

@@ -1,0 +1,1 @@
+"""Parameters: from a shard to the workers."""

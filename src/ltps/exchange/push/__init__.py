@@ -1,0 +1,1 @@
+"""Gradients: from a worker to the close of a step."""

@@ -1,0 +1,1 @@
+"""The formats of chunks and messages, and their sending."""
