@@ -340,7 +340,7 @@ def test_clock_drift_does_not_starve_one_of_many_senders():
     assert network.run_until(lambda: len(receiver.node.chunks) > 9000, timeout_s=5)
 
 
-@pytest.mark.parametrize("priority", [Priority.ROWS, Priority.DEFERRED_GRADIENTS])
+@pytest.mark.parametrize("priority", [Priority.ROWS, Priority.PRIVATE_GRADIENTS])
 def test_bulk_data_leaves_most_of_a_scarce_credit_to_other_traffic(priority):
     network = VirtualNetwork(Conditions(delay_s=0.005, receive_capacity=64))
     sender, receiver = network.add_pair()

@@ -143,7 +143,7 @@ def test_late_private_message_that_two_receivers_accepted_is_a_violation():
     result = run_job({"cluster.sites": ["a", "b"], "cluster.server_count": 2})
     for record in result.get_records("step_closed"):
         if record["step"] == 6:
-            group = MessageGroup("a", 5, "worker", [(0, 0)], 1, 1, is_cold=True)
+            group = MessageGroup("a", 5, "worker", [(0, 0)], 1, 1, is_private=True)
             record["messages"] = [*record["messages"], msgspec.to_builtins(group)]
             record["summed_chunk_count"] += 1
     assert "both accepted the message of worker:0" in verify_records(result.records).violations[0]

@@ -374,7 +374,3 @@ class RunningGeneration:
         unread = self.readers.find_unread_partitions(peer.index for peer in self.workers.values())
         has_finished = bool(unread) and self.get_final_step() is not None
         self._unread_partitions.check_partitions(unread, has_finished)
-
-
-def _count_sites_and_servers(servers: list[Member]) -> tuple[int, int]:
-    return len({member.peer.site for member in servers}), len(servers)

@@ -52,7 +52,7 @@ class Priority(enum.IntEnum):
     GRADIENTS = 1
     """A late gradient delays all parameters of its shard."""
     PARAMETERS = 2
-    DEFERRED_GRADIENTS = 3
+    PRIVATE_GRADIENTS = 3
     """Some prefetched rows wait for these."""
     ROWS = 4
     BULK = 5

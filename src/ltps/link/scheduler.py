@@ -25,7 +25,7 @@ CRITICAL, BACKGROUND, BULK = range(CLASS_COUNT)
 """Traffic classes. Each has its own rate, because each meets different senders in the network."""
 QUEUE_COUNT = 2 * PRIORITY_COUNT
 """Entries of `successors` per item: one per priority for sending, and one for granting."""
-_FIRST_BACKGROUND_PRIORITY = int(Priority.DEFERRED_GRADIENTS)
+_FIRST_BACKGROUND_PRIORITY = int(Priority.PRIVATE_GRADIENTS)
 QUANTUM_S = 0.001
 _MAX_QUANTUM_COUNT = 128
 _MIN_BULK_SHARE = 0.15

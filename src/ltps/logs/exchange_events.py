@@ -24,8 +24,11 @@ class MessageGroup(msgspec.Struct, omit_defaults=True):
     sent_chunk_count: int
     accepted_chunk_count: int
     """Bits set in the receipts."""
-    is_cold: bool = False
-    """Whether these are late private messages. Others count as a part of the critical ones."""
+    is_private: bool = msgspec.field(default=False, name="is_cold")
+    """Whether these are late private messages. Others count as a part of the critical ones.
+
+    The key is that of earlier releases, whose logs stay in an output directory.
+    """
 
 
 class SiteCounts(msgspec.Struct):

@@ -103,7 +103,7 @@ class OutgoingHandover:
             if is_shrinking and self._round_count < _MAX_ROUND_COUNT:
                 self._send_changes(None)
             elif size > RANGE_SIZE and self._needs_higher_priority():
-                self._priority = Priority.DEFERRED_GRADIENTS
+                self._priority = Priority.PRIVATE_GRADIENTS
                 self._send_changes(None)
             else:
                 self._has_requested_freeze = True
@@ -119,7 +119,7 @@ class OutgoingHandover:
         return (
             self._priority == Priority.BULK
             and exchange.get_steps()[handover.shard] > self._round_step + _MAX_LAG_STEP_COUNT
-            # At their priority, a round would hold up the cold gradients for the target.
+            # At their priority, a round would hold up the private gradients for the target.
             and not exchange.has_aggregator_for(handover.target)
         )
 
@@ -139,7 +139,7 @@ class OutgoingHandover:
             host.exchange.resume_shard(shard)
         elif is_saturated and not (self._has_failed or host.part_creator.is_awaiting_shard(shard)):
             # At a higher priority, the copy also gets most of the time that replicas would take.
-            self._is_paused, self._priority = True, Priority.DEFERRED_GRADIENTS
+            self._is_paused, self._priority = True, Priority.PRIVATE_GRADIENTS
             host.context.events.emit(ShardPaused(self._handover.generation, shard))
             host.exchange.freeze_shard(shard, lambda exchange_state: None)
 

@@ -44,31 +44,6 @@ class Segment:
     def block_width(self) -> int:
         return -(-self.row_width // self.blocks_per_row)
 
-    @property
-    def local_block_count(self) -> int:
-        return self.local_row_count * self.blocks_per_row
-
-    def get_block_ids(self, rows: Ids) -> Ids:
-        if self.blocks_per_row == 1:
-            return rows
-        return (rows[:, None] * self.blocks_per_row + np.arange(self.blocks_per_row)).ravel()
-
-    def split_rows(self, values: Values) -> Values:
-        """Reshape (rows, row_width) to (blocks, block_width), padding with zeros."""
-        if padding := self.blocks_per_row * self.block_width - self.row_width:
-            values = np.pad(values, ((0, 0), (0, padding)))
-        return values.reshape(-1, self.block_width)
-
-    def join_blocks(self, block_ids: Ids, values: Values) -> tuple[Ids, Values]:
-        """Return the rows that contain `block_ids` and their values; absent blocks are zero."""
-        if self.blocks_per_row == 1:
-            return block_ids, values
-        rows, positions = np.unique(block_ids // self.blocks_per_row, return_inverse=True)
-        joined = np.zeros((len(rows), self.blocks_per_row, self.block_width), np.float32)
-        joined[positions, block_ids % self.blocks_per_row] = values
-        padded_width = self.blocks_per_row * self.block_width
-        return rows, np.ascontiguousarray(joined.reshape(-1, padded_width)[:, : self.row_width])
-
 
 class Layout:
     def __init__(self, model: ModelSpec, shard_count: int) -> None:

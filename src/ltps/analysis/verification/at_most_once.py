@@ -21,8 +21,8 @@ from ltps.logs.exchange_events import (
     WorkerStep,
 )
 
-_COLD_SUFFIX = " (cold)"
-"""Follows the sender's role in the key of a late cold message."""
+_PRIVATE_SUFFIX = " (private)"
+"""Follows the sender's role in the key of a late private message."""
 _SETTLED_DISCARD_REASONS = ("expired", "non_finite", "uncompensated")
 """With any other reason, a message ended without a receipt or a step without a close."""
 
@@ -53,7 +53,7 @@ class _Receiver:
     def iterate_shared_messages(self, other: "_Receiver") -> Iterator[tuple[str, int]]:
         """Yield the sender and step of each message that both accepted. All must be archived."""
         for kind in sorted(self.spans.keys() & other.spans.keys()):
-            role = kind.removesuffix(_COLD_SUFFIX)
+            role = kind.removesuffix(_PRIVATE_SUFFIX)
             if not self.all_senders[role] & other.all_senders[role]:
                 continue
             ours, theirs = sorted(self.spans[kind]), sorted(other.spans[kind])
@@ -160,7 +160,7 @@ class AtMostOnceCheck(PromiseCheck):
     def _add_group(self, receiver: _Receiver, group: MessageGroup, step: int) -> str | None:
         """Record the group's senders, and describe what is wrong with it, if anything."""
         role, problem = group.sender_role, None
-        key = group.step, role + _COLD_SUFFIX if group.is_cold else role
+        key = group.step, role + _PRIVATE_SUFFIX if group.is_private else role
         accepted = receiver.accepted_senders.get(key, 0)
         for senders in group.senders:
             mask = create_mask([senders])

@@ -108,7 +108,7 @@ def group_messages(messages: list[SealedMessage]) -> list[MessageGroup]:
             _compress_indices(sorted(message.peer.index for message in members)),
             sum(message.marker.chunk_count for message in members),
             sum(message.accepted_count for message in members),
-            is_cold=key[3],
+            is_private=key[3],
         )
         for key, members in groups.items()
     ]

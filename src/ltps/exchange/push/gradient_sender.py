@@ -217,7 +217,7 @@ class GradientSender:
     def _send_batches(self, message: _Message, batches: list[ChunkBatch]) -> None:
         marker, kind, priority = message.marker, ChunkKind.GRADIENT, Priority.GRADIENTS
         if marker.is_private:
-            kind, priority = ChunkKind.PRIVATE_GRADIENT, Priority.DEFERRED_GRADIENTS
+            kind, priority = ChunkKind.PRIVATE_GRADIENT, Priority.PRIVATE_GRADIENTS
         present_count = marker.worker_count - len(marker.absent_workers)
         min_count = present_count if marker.absent_workers else min(present_count, 1)
         if (padding_count := min_count - message.chunk_count - sum(map(len, batches))) > 0:
@@ -260,7 +260,7 @@ class GradientSender:
             chunks = concatenate_chunks(message.batches)[np.array(request.chunk_indices)]
             chunks.payloads[:, FLAGS[0]] |= RETRANSMITTED
             self._account.retransmitted_chunk_count += len(chunks)
-            priority = Priority.DEFERRED_GRADIENTS if request.is_private else Priority.GRADIENTS
+            priority = Priority.PRIVATE_GRADIENTS if request.is_private else Priority.GRADIENTS
             self._context.outbox.add_chunks(self._receiver, chunks, priority)
 
     def handle_receipt(self, receipt: Receipt) -> None:
