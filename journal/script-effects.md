@@ -48,6 +48,22 @@ keep the replay.
 
 Whether a scheduler in `schedulers` counts epochs cannot be known, so that remains a warning about its effect.
 
+## A checkpoint within an iteration
+
+A worker that is busy after `trainer.step()` is saved from the state of its push. With a validation every
+10 steps, followed by `scheduler.step()`, SIGTERM during the validation lost that call: the sum of the
+learning rates was 22.5 instead of 18.75. A moving average in `state` lost one update in the same way.
+
+| Option | Result |
+|---|---|
+| Wait for the end of the iteration (not built) | A validation can outlast the grace period |
+| Copy the state again when a validation starts (not built) | Misses the code after the validation |
+| **Repeat the iteration, and undo what precedes its `trainer.step()`** | 18.75; `state` equals an uninterrupted run's |
+
+The first version kept the skipped batch's random draws if the script left the loop without calling
+`trainer.step()`. The comparison with plain PyTorch under random faults found that. It also showed that
+a replay must not load the last batch itself: its draws changed a sampler that shares their generator.
+
 ## TorchRec's `state_dict()`
 
 Pulling every table at the end of the `with` block would cost each of 512 workers the whole model. The rows are

@@ -15,12 +15,18 @@ def load_batch(partition, step):
 
 
 @pytest.mark.parametrize(
-    ("source", "expected_batches", "expected_events"),
-    [(load_batch, [2, 3], [BatchesSkipped(0, 2, 1, 0)]), (range(4), [0, 1, 2, 3], [])],
+    ("source", "step", "expected_batches", "expected_events"),
+    [
+        (load_batch, 1, [1, 2, 3], [BatchesSkipped(0, 1, 1, 0)]),
+        (range(4), 1, [0, 1, 2, 3], []),
+        (range(4), 2, [2, 3], [BatchesSkipped(0, 2, 1, 0)]),
+    ],
 )
-def test_every_batch_is_trained_or_counted_as_skipped(source, expected_batches, expected_events):
+def test_every_batch_is_trained_or_counted_as_skipped(
+    source, step, expected_batches, expected_events
+):
     client, batches = ScriptedClient({}), []
-    client._step, client.get_partition = 2, lambda step: 0
+    client._step, client.get_partition = step, lambda step: 0
     client._create_start(is_rejoining=True)
 
     def train_model():

@@ -106,6 +106,11 @@ class FunctionSource:
         self._batches.clear()
         self._is_batch_taken = False
 
+    def reload_batch(self, step: int) -> list[Any]:
+        """Return this worker's own batch of an earlier `step`, if it has one."""
+        batch = self._load_once(self._worker_index, step)
+        return [batch.value] if batch else []
+
     def verify_function(self, step: int) -> None:
         """Refuse a function with a position of its own, which a restore cannot move to `step`."""
         generators, crcs = GeneratorSet(), []

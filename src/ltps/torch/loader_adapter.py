@@ -104,6 +104,7 @@ class _LoggedSampler:
         """Omit `skip_count` batches after the first."""
         self._sampler, self._log, self._skip_count = sampler, log, skip_count
         self.first_indices: list[Any] = []
+        self.last_indices: list[Any] = []
         self.digests: deque[Digest] = deque()
         """Up to each batch that the loader has not yielded yet."""
         self._digest = Digest()
@@ -124,7 +125,7 @@ class _LoggedSampler:
 
     def _read_indices(self) -> Any:
         indices = self._log.read_item(self._iterator)
-        self._digest = self._digest.add_batch(indices)
+        self._digest, self.last_indices = self._digest.add_batch(indices), [indices]
         self.digests.append(self._digest)
         return indices
 
@@ -296,17 +297,24 @@ class LoaderAdapter:
         crcs = set(self.first_batch_crcs)
         if not cursor.first_batch_crcs or crcs.intersection(cursor.first_batch_crcs):
             return
-        if not (self.is_map_style and crcs) or crcs.intersection(self._reload_first_batch()):
+        if not (self.is_map_style and crcs) or crcs.intersection(
+            compute_field_crcs(self._reload_batch(self._clone._logged_sampler.first_indices))
+        ):
             raise ReplayMismatchError(cursor.epoch)
 
-    def _reload_first_batch(self) -> tuple[int, ...]:
-        """Return the CRCs of batch 0 with other random numbers; its random fields then differ."""
+    def reload_last_batch(self) -> list[Any]:
+        """Return the last batch of a replay, if `skip_indices` may have omitted it."""
+        may_skip = self.is_map_style and not self.process_count
+        return [self._reload_batch(self._clone._logged_sampler.last_indices)] if may_skip else []
+
+    def _reload_batch(self, indices: list[Any]) -> Any:
+        """Load a batch with other random numbers, so that its random fields differ."""
         loader, generators = copy.copy(self._clone), self.generators
         name = "sampler" if loader.batch_sampler is None else "batch_sampler"
-        vars(loader).update({name: loader._logged_sampler.first_indices, "_iterator": None})
+        vars(loader).update({name: indices, "_iterator": None})
         with generators.substitute_states(states := generators.get_states()):
             generators.reseed_generators(states, 0)
-            return compute_field_crcs(next(iter(loader)))
+            return next(iter(loader))
 
     def stop_processes(self) -> None:
         if self._clone is not None:

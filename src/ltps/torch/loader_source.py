@@ -12,7 +12,7 @@ from ltps.torch.loader_epochs import record_script_epochs
 from ltps.torch.loader_history import History, append_pass, needs_full_replay, select_passes
 from ltps.torch.loader_position import Position, convert_position
 from ltps.torch.loop_counters import LoopCounters
-from ltps.torch.random_state import select_changed
+from ltps.torch.random_state import GeneratorSet, select_changed
 from ltps.worker.client import get_current_client
 
 _LOOP_END_COUNT = 3
@@ -244,6 +244,16 @@ class LoaderSource:
         else:
             self._next_epoch = cursor.epoch
             adapter.load_cursor(cursor)
+
+    def seek_last_batch(self) -> tuple[list[Any], GeneratorSet]:
+        """Apply the pending position. Return the batch before it, and the loop's generators.
+
+        A source that is not replayed up to the position gives another batch.
+        """
+        samples = list(self.generate_sample()) if self._adapter.is_stateful else []
+        self.seek_position()
+        batches = self._adapter.reload_last_batch() or self._samples or samples
+        return batches, self._adapter.generators
 
     def _replay_position(self) -> EpochReader | None:
         """Replay the open loop up to the pending position. Return None if that follows it."""

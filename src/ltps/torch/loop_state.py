@@ -28,6 +28,8 @@ class _TrainerValues:
     """Without a `position`, which has its own."""
     is_final: bool
     is_single_loop: bool
+    is_mid_iteration: bool
+    """Whether the script has yet to run the code that follows `trainer.step()`."""
 
 
 class LoopState:
@@ -50,8 +52,17 @@ class LoopState:
         """As of the start of the first loop."""
         self._state_before_skipping: WorkerState | None = None
         self._was_single_loop = True
+        self._was_mid_iteration = False
+        self._repeated_random_states: tuple[GeneratorSet, States] | None = None
+        """Set from the start of a repeated iteration until its `trainer.step()`."""
 
-    def take_snapshot(self, is_final: bool = False) -> Callable[[], WorkerState]:
+    @property
+    def is_repeating(self) -> bool:
+        return self._repeated_random_states is not None
+
+    def take_snapshot(
+        self, is_final: bool = False, is_mid_iteration: bool = False
+    ) -> Callable[[], WorkerState]:
         """Copy the state before `next_step`, and return a function that encodes it."""
         position = self.source.get_position() if isinstance(self.source, LoaderSource) else None
         values = _TrainerValues(
@@ -60,6 +71,7 @@ class LoopState:
             {} if position else self._generators.get_states(),
             is_final,
             self.counters is None or self.counters.is_single_loop,
+            is_mid_iteration,
         )
         return self._local_state.take_snapshot(self.next_step, values)
 
@@ -90,6 +102,7 @@ class LoopState:
     def restore_states(self, states: Mapping[int, WorkerState], first_step: int) -> None:
         is_own, state = self._worker_index in states, self._select_state(states)
         self._state_before_skipping, self.is_skipping, self.next_step = None, False, 0
+        self._was_mid_iteration, self._repeated_random_states = False, None
         self._reset_step()
         if state is None or not (state.step or (is_own and _has_position(state))):
             if not (self.generation and self._initial_state):
@@ -98,6 +111,7 @@ class LoopState:
         values = self._local_state.restore_state(state)
         self.divergence = DivergenceMonitor(values["divergence"])
         self._was_single_loop = values.get("is_single_loop", True)
+        self._was_mid_iteration = values.get("is_mid_iteration", False)
         # A worker whose data had ended owes nothing for the steps that followed.
         self.next_step = max(state.step, first_step) if values.get("is_final") else state.step
         random_states = values["random_states"] if is_own else {}
@@ -112,6 +126,37 @@ class LoopState:
             if not self.source.restore_position(position):
                 self._client.restart_script()
 
+    def can_repeat_iteration(self, step: int) -> bool:
+        """Return whether the open loop has an iteration that the restored state interrupts."""
+        source, counters = self.source, self.counters
+        if not (self._was_mid_iteration and step == self.next_step):
+            return False
+        if not (isinstance(source, LoaderSource) and counters):
+            return True
+        position = source.resolve_position()
+        if position is None or position.owed_batch_count or not position.cursor.batch_index:
+            return False
+        if counters.has_wrappers():
+            return self._was_single_loop
+        return position.batches_per_step == 1  # One more batch would shift the script's own count.
+
+    def repeat_iteration(self) -> Iterator[Any]:
+        """Yield the previous step's last batch, with `is_skipping` set until `end_skipping`."""
+        source, counters, self._was_mid_iteration = self.source, self.counters, False
+        assert source and counters
+        if isinstance(source, FunctionSource):
+            generators, states = self._generators, self._generators.get_states()
+            batches = source.reload_batch(self.next_step - 1)
+        else:
+            batches, generators = source.seek_last_batch()
+            states = generators.get_states()
+            if not counters.advance_wrappers(source.loop_batch_count - 1):
+                batches = [END_OF_COUNT]
+        self._state_before_skipping, self.is_skipping = self.take_snapshot()(), True
+        self._repeated_random_states = generators, states
+        yield from batches
+        self.end_skipping()
+
     def seek_step(self, step: int, is_last_loop: bool) -> Generator[Any, None, bool]:
         """Move the data position to `step`, and return whether the open loop has a batch for it.
 
@@ -121,6 +166,7 @@ class LoopState:
         source, counters = self.source, self.counters
         skipped_step_count, self.next_step = max(step - self.next_step, 0), step
         if not (isinstance(source, LoaderSource) and counters):
+            self._was_mid_iteration = False
             return source is not None and source.has_batch(step)
         source.skip_steps(skipped_step_count)
         if source.pending_position:
@@ -136,6 +182,7 @@ class LoopState:
                 yield from self._yield_sample(source)
             self.end_skipping()
             source.seek_position()
+            self._was_mid_iteration = False
         while not source.skip_owed_batches(counters):
             yield END_OF_COUNT
         has_batch = source.has_batch(step)
@@ -150,7 +197,11 @@ class LoopState:
         if self._state_before_skipping:
             self._local_state.restore_state(self._state_before_skipping)
             self._reset_step()
-        self._state_before_skipping, self.is_skipping = None, False
+        if self._repeated_random_states:
+            generators, states = self._repeated_random_states
+            generators.set_states(states)
+        self._state_before_skipping, self._repeated_random_states = None, None
+        self.is_skipping = False
 
     def _yield_sample(self, source: LoaderSource) -> Iterator[Any]:
         state = self._state_before_skipping = self._state_before_skipping or self.take_snapshot()()

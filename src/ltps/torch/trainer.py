@@ -240,6 +240,7 @@ class Trainer:
     def _finish_step(self, loss: SupportsFloat | None) -> None:
         if self.is_skipping:
             self._audit.reset_step()
+            self._loop.end_repetition()
             return
         self._audit.check_registration()
         self._audit.check_gradients()

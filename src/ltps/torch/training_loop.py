@@ -82,6 +82,7 @@ class TrainingLoop:
             raise ValueError("epoch_count applies to iterables, not to a load_batch function")
         if epoch_count is not None and epoch_count < 1:
             raise ValueError(f"epoch_count must be at least 1, got {epoch_count}")
+        self.end_repetition()  # A wrapper may keep the previous loop open after its `break`.
         self._is_last_loop = not (is_iterable and epoch_count is None and self.is_entered)
         self._awaits_all_workers = not (self._start and self._start.is_rejoining)
         if not is_iterable:
@@ -144,12 +145,18 @@ class TrainingLoop:
         # A checkpoint needs this worker's state, so none is saved while the loss is bad.
         while self._pending_states and not state.divergence.problem:
             self._client.submit_state(self._pending_states.pop(0))
-        self._offer_state()
+        self._offer_state(is_mid_iteration=True)
         if end is not DataEnd.CERTAIN:
             self._prefetcher.load_batches(state.source, state.next_step)
             self._request_next_rows(state.source, state.next_step)
             self._log_step_count_estimate()
         self._begin_step()
+
+    def end_repetition(self) -> None:
+        """Let the rest of a repeated iteration take effect, from its `trainer.step()` on."""
+        if self.state.is_repeating:
+            self.state.end_skipping()
+            self._offer_state(is_mid_iteration=True)
 
     def request_finish(self, reason: str) -> None:
         if self._start and not (self.state.is_skipping or self.is_interrupted()):
@@ -210,6 +217,12 @@ class TrainingLoop:
                 if self._client.is_finish_requested(start.step):
                     self._leave_steps()
                     continue
+                if self.state.can_repeat_iteration(start.step):
+                    self.state.end_skipping()
+                    self.step_index = start.step - 1
+                    self._schedule.seek_step(self.step_index)
+                    yield from self.state.repeat_iteration()
+                    continue
                 has_batch = yield from self.state.seek_step(start.step, self._is_last_loop)
                 if has_batch:
                     self._open_step(start, batches)
@@ -235,6 +248,7 @@ class TrainingLoop:
         self._start, self._is_step_open = None, False
 
     def _close_loop(self, source: LoaderSource) -> None:
+        self.end_repetition()
         if self._is_last_loop or self.is_finished:
             source.release_iterator()
         else:
@@ -274,10 +288,11 @@ class TrainingLoop:
             self._schedule.save_snapshot()
         self._is_step_open = True
 
-    def _offer_state(self) -> None:
+    def _offer_state(self, is_mid_iteration: bool = False) -> None:
         state = self.state
         if not state.is_skipping:
-            encode = None if state.divergence.problem else state.take_snapshot()
+            is_bad = state.divergence.problem
+            encode = None if is_bad else state.take_snapshot(is_mid_iteration=is_mid_iteration)
             self._client.offer_state(state.generation, state.next_step, encode)
 
     def _push_gradient(self, loss: float | None, end: DataEnd) -> None:

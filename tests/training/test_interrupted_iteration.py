@@ -1,0 +1,73 @@
+"""A checkpoint between `trainer.step()` and the end of its iteration, as during a validation."""
+
+import itertools
+
+import pytest
+import torch
+from torch.utils.data import DataLoader
+
+import ltps
+from tests.training.scripted_client import ScriptedClient
+
+pytestmark = pytest.mark.usefixtures("frozen_heap")
+
+
+def load_batch(partition, step):
+    if step >= 12:
+        raise StopIteration
+    return torch.tensor([step])
+
+
+def build_loader(**options):
+    return DataLoader(range(12), 2, shuffle=True, **options)
+
+
+LOOPS = {
+    "function": lambda iterate: [iterate(load_batch)],
+    "epoch_count": lambda iterate: [iterate(build_loader(), 2)],
+    "epochs": lambda iterate: (iterate(build_loader()) for _ in range(2)),
+    "processes": lambda iterate: (iterate(build_loader(num_workers=1)) for _ in range(2)),
+    "list": lambda iterate: (iterate(torch.arange(12).split(2)) for _ in range(2)),
+    "islice": lambda iterate: (itertools.islice(iterate(build_loader()), 4) for _ in range(3)),
+}
+
+
+def run_job(faults, create_loops, break_step=None):
+    """Return each step's batch, learning rate, random number, and the batches in `state`."""
+    client = ScriptedClient(faults)
+    client.get_partition = lambda step: 0
+
+    def run_script():
+        torch.manual_seed(0)
+        model = torch.nn.Embedding(1, 1, sparse=True)
+        optimizer = torch.optim.SGD(model.parameters(), lr=1)
+        scheduler = torch.optim.lr_scheduler.StepLR(optimizer, 1, 0.5)
+        state = {"scheduler": scheduler, "batches": [], "start_count": 0}
+        with ltps.torch.Trainer(model, optimizer, state=state) as trainer:
+            for loop in create_loops(trainer.iterate_batches):
+                for batch in loop:
+                    state["start_count"] += 1
+                    values = optimizer.param_groups[0]["lr"], torch.rand(()).item()
+                    client.next_record = (*values, state["start_count"], *state["batches"])
+                    trainer.step()
+                    state["batches"].append([*batch.tolist(), torch.rand(()).item()])
+                    if trainer.step_index % 2 == 0:
+                        scheduler.step()
+                    if trainer.step_index == break_step:
+                        break
+
+    return client.run_script(run_script)
+
+
+@pytest.mark.parametrize("steps", [[1], [3, 4], [6], [7, 8, 11]])
+@pytest.mark.parametrize("name", LOOPS)
+def test_code_after_the_step_takes_effect_once(name, steps):
+    expected = run_job({}, LOOPS[name])
+    assert len(expected) == 12
+    assert run_job(dict.fromkeys(steps, "preemption"), LOOPS[name]) == expected
+
+
+def test_break_after_the_step_ends_the_epoch():
+    expected = run_job({}, LOOPS["epochs"], break_step=2)
+    assert len(expected) == 9
+    assert run_job({3: "preemption"}, LOOPS["epochs"], break_step=2) == expected
