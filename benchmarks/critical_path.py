@@ -15,8 +15,8 @@ from ltps.logs.event_log import read_events
 _STAGE_LABELS = {
     "push": "push",
     "start": "next step's start",
-    # StepClosed is logged after the cold stage, which overlaps the next computation.
-    **{hop: f"{hop}'s cold stage" for hop in ("relay", "aggregator", "shard")},
+    # StepClosed is logged after the step's private stage, if it has one.
+    **{hop: f"{hop}'s last stage" for hop in ("relay", "aggregator", "shard")},
 }
 
 
