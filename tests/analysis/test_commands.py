@@ -18,6 +18,7 @@ from ltps.analysis.status import read_status
 from ltps.analysis.summary import JobSummary
 from ltps.analysis.summary_file import SUMMARY_FILE_NAME, load_summary, read_saved_summary
 from ltps.config.schema import MetricsSection
+from ltps.logs.control_events import JobEnded
 from tests.analysis.synthetic_job import (
     SyntheticJob,
     create_loss_matrix,
@@ -101,6 +102,15 @@ def test_verdict_on_the_best_checkpoint(settings, best_step, level, expected_pro
     verdict = build_report(summary, False, best=best).verdict
     assert verdict.level == level
     assert expected_problem in " ".join(verdict.problems)
+
+
+def test_job_that_failed_without_a_checkpoint_does_not_blame_the_threshold():
+    summary = summarize_records(SyntheticJob(step_count=1).generate_records())
+    summary.config["checkpoint"] |= {"best_metric": "ndcg", "best_mode": "max", "best_threshold": 1}
+    summary.saved_step, summary.ended = None, JobEnded(1, "nothing was trained", None)
+    verdict = build_report(summary, False).verdict
+    assert verdict.level == "failed"
+    assert "best_threshold" not in " ".join(verdict.problems)
 
 
 def test_status_lists_the_nodes(tmp_path):

@@ -3,12 +3,17 @@
 import errno
 import fcntl
 import os
+import re
 
 import pytest
 
 from ltps import cgroups
+from ltps.analysis.deadline_advice import describe_deadline
+from ltps.analysis.report import build_report
+from ltps.analysis.series import Quantiles
 from ltps.launcher import diagnostics
 from ltps.launcher.directories import is_job_running, lock_output_directory
+from tests.analysis.synthetic_job import SyntheticJob, summarize_records, write_logs
 from tests.launcher.scripts import create_script
 from tests.support.jobs import run_ltps
 
@@ -53,6 +58,55 @@ def test_bandwidth_that_no_server_has_is_an_error(jobs):
     job_file = jobs.write_job(create_script("model = torch.nn.Linear(1000, 1000)"), settings)
     output = run_ltps("doctor", job_file, expected_exit_code=1).stdout
     assert "error   required bandwidth per server" in output
+
+
+@pytest.mark.parametrize(
+    ("p99_ms", "max_ms", "expected"),
+    [(0.1, 0.2, ["1"]), (60, 69, ["99"]), (400, 455, ["650"]), (100, 3600, ["5200", "150"])],
+)
+def test_recommended_deadline_follows_the_longest_step(p99_ms, max_ms, expected):
+    text = describe_deadline(Quantiles(p99_ms / 2, p99_ms, max_ms))
+    assert re.findall(r"(\d+) covers", text) == expected
+
+
+def test_doctor_and_report_recommend_one_deadline_from_logged_steps(tmp_path):
+    records = list(SyntheticJob().generate_records())
+    slow_record = [record for record in records if record["event"] == "step_closed"][600]
+    slow_record["interval_ms"] = 400.0
+    write_logs(tmp_path, records)
+    expected = "sync.step_deadline_ms = 580 covers every measured step (p50 100 ms, p99 100 ms, max"
+
+    assert expected in build_report(summarize_records(records), False).verdict.actions[0]
+    output = run_ltps("doctor", "--earlier-run", tmp_path).stdout
+    assert f"ok      deadline, from the logs of {tmp_path}: {expected}" in output
+    run_ltps("doctor", "--earlier-run", tmp_path / "logs", expected_exit_code=2)
+
+    config = SyntheticJob().get_config()
+    job = config.job.model_copy(update={"initial_checkpoint": tmp_path / "best"})
+    [finding] = diagnostics.check_deadline(config.model_copy(update={"job": job}), None, None)
+    assert finding.level == "warning"
+    assert expected in finding.message
+
+
+def test_dry_run_deadline_covers_a_slow_batch_but_no_validation(jobs):
+    setup = """
+    clock = [0.0]
+    time.monotonic = lambda: clock[0]
+    def source(partition, step):
+        clock[0] += 1.0 if step == 50 else 0.01
+        return step
+    """
+    in_step = """
+    if batch == 20:
+        with torch.no_grad():
+            model.eval()(torch.ones(64))
+        clock[0] += 5
+        model.train()(torch.ones(64))
+    """
+    job_file = jobs.write_job(create_script(setup, in_step), {"job.step_count": 1000})
+    output = run_ltps("doctor", job_file).stdout
+    assert "ok      deadline, from 99 steps of the script" in output
+    assert "sync.step_deadline_ms = 1800 covers every measured step" in output
 
 
 def test_file_system_errors_name_the_operation_the_path_and_the_cause(tmp_path, monkeypatch):

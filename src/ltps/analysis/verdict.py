@@ -7,6 +7,7 @@ import msgspec
 from ltps.analysis.advice import describe_finding_action
 from ltps.analysis.bias import BiasFinding
 from ltps.analysis.data_coverage import describe_uneven_data
+from ltps.analysis.deadline_advice import describe_deadline
 from ltps.analysis.degraded_links import (
     MAX_SEPARATE_LINK_COUNT,
     DegradedLink,
@@ -90,7 +91,8 @@ def build_verdict(
     if state in ("finished", "stopped", "failed"):
         config = CheckpointSection.model_construct(**summary.config.get("checkpoint", {}))
         problems += _list_selection_problems(summary, config, best)
-        failures += filter(None, [describe_missed_threshold(best, config)])
+        if state != "failed" or summary.saved_step is not None:  # Or it hides the cause.
+            failures += filter(None, [describe_missed_threshold(best, config)])
     if state == "finished" and (problem := _find_missing_training(summary)):
         problems.insert(0, problem)
     if state == "running" and (wait_reason := summary.describe_wait()):
@@ -134,10 +136,9 @@ def _list_actions(
         names = format_names(format_link(link.source, link.destination) for link in links)
         actions.append(f"Check the links and network interfaces of {names}")
     if summary.deadline_misses.count and not actions:
-        longest_ms = summary.step_times["all"].maximum
         actions.append(
-            f"Remove the causes that `ltps verify` names for the deadline misses, or raise "
-            f"sync.step_deadline_ms: the longest step took {longest_ms:.0f} ms"
+            "Remove the causes that `ltps verify` names for the deadline misses, or raise the "
+            f"deadline: {describe_deadline(summary.step_times['all'].get_quantiles())}"
         )
     if state in ("stopped", "interrupted") and summary.saved_step is not None:
         actions.insert(0, f"Run the same command to resume from step {summary.saved_step}")

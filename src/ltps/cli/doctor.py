@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from ltps.analysis.records import require_logs
 from ltps.cli.options import SECRET_FILE_OPTION, Overrides
 from ltps.config.loading import ConfigError, load_config
 from ltps.config.schema import ClusterSection, JobConfig, JobSection
@@ -28,7 +29,15 @@ def run_checks(
     job: Annotated[
         str | None,
         typer.Argument(
-            metavar="[JOB]", help="Run a few steps of this job to estimate its traffic."
+            metavar="[JOB]", help="Run some steps of this job to estimate its traffic and deadline."
+        ),
+    ] = None,
+    earlier_run: Annotated[
+        Path | None,
+        typer.Option(
+            metavar="DIR",
+            help="Recommend a deadline from the step times in this output directory.",
+            show_default="job.initial_checkpoint",
         ),
     ] = None,
     peers: Annotated[
@@ -52,8 +61,10 @@ def run_checks(
     secret = read_secret(secret_file) if secret_file else b""
     if listen_address and (error := get_bind_error(listen_address)):
         raise ConfigError(f"--listen {listen}: {error.strerror}")
+    if earlier_run:
+        require_logs(earlier_run)
     has_error = False
-    for finding in _collect_findings(config, secret, peer_addresses):
+    for finding in _collect_findings(config, secret, peer_addresses, earlier_run):
         typer.echo(f"{finding.level:<8}{finding.message}")
         has_error |= finding.level == "error"
     if listen_address:
@@ -62,7 +73,7 @@ def run_checks(
 
 
 def _collect_findings(
-    config: JobConfig, secret: bytes, peers: list[Address]
+    config: JobConfig, secret: bytes, peers: list[Address], earlier_run: Path | None
 ) -> Iterator["Finding"]:
     from ltps.launcher import diagnostics
     from ltps.launcher.scripts import describe_exception
@@ -78,6 +89,7 @@ def _collect_findings(
         estimate = None
     elif estimate:
         yield from diagnostics.check_traffic(config, estimate)
+    yield from diagnostics.check_deadline(config, estimate, earlier_run)
     for address in peers:
         yield from diagnostics.check_path(config, secret, address, estimate)
 

@@ -8,13 +8,19 @@ import timeit
 from collections.abc import Iterator
 from importlib import metadata
 from importlib.util import find_spec
+from pathlib import Path
 from typing import Literal, NamedTuple
 
 import numpy as np
 import psutil
 
 from ltps import cgroups
+from ltps.analysis.deadline_advice import describe_deadline
+from ltps.analysis.series import DurationHistogram, Quantiles
+from ltps.analysis.summary_file import load_summary
+from ltps.checkpoint.score import BEST_DIRECTORY_NAME
 from ltps.config.schema import JobConfig
+from ltps.exchange.push.step_timer import MIN_AUTOMATIC_TIMEOUT_S
 from ltps.launcher.addresses import find_source_host
 from ltps.launcher.connection import NULL_SINK
 from ltps.launcher.path_probe import PathMeasurement, PathProber
@@ -24,6 +30,7 @@ from ltps.link.transport import socket_abi
 from ltps.link.transport.cipher import encrypt_datagram
 from ltps.link.transport.datagram_socket import DEFAULT_BUFFER_SIZE
 from ltps.link.transport.event_loop import EventLoop
+from ltps.logs.event_log import list_logs
 from ltps.tensors.memory_limit import read_memory_limit
 
 DATAGRAM_BYTES = 1472
@@ -122,19 +129,26 @@ def check_host() -> Iterator[Finding]:
             yield Finding("warning", "UDP offload: no GSO or GRO, so each datagram costs more CPU")
 
 
-def check_traffic(config: JobConfig, estimate: TrafficEstimate) -> Iterator[Finding]:
-    yield Finding("ok", f"job.script: {estimate.compute_s * 1e3:.1f} ms of compute per step")
-    if overlap := estimate.overlap.describe_overlap(estimate.compute_s * 1e3):
-        yield Finding("ok", f"overlap: {overlap}")
+def _list_transfers(
+    config: JobConfig, estimate: TrafficEstimate
+) -> list[tuple[str, float, tuple[float, str]]]:
+    """Return each sender, its bytes per step, and its bytes per second with what limits them."""
     process_limit = _estimate_process_rate()
     site_limit = ASSUMED_SITE_BYTES_PER_S, "an assumed link; measure it with --peer"
     if site_rate_mbit := config.transport.site_rate_mbit:
         site_limit = site_rate_mbit * 1e6 / 8, "transport.site_rate_mbit"
-    for subject, size, (bytes_per_s, source) in (
+    return [
         ("worker", estimate.worker_bytes, process_limit),
         ("server", estimate.server_bytes, process_limit),
         ("site link", estimate.site_link_bytes, site_limit),
-    ):
+    ]
+
+
+def check_traffic(config: JobConfig, estimate: TrafficEstimate) -> Iterator[Finding]:
+    yield Finding("ok", f"job.script: {estimate.compute_s * 1e3:.1f} ms of compute per step")
+    if overlap := estimate.overlap.describe_overlap(estimate.compute_s * 1e3):
+        yield Finding("ok", f"overlap: {overlap}")
+    for subject, size, (bytes_per_s, source) in _list_transfers(config, estimate):
         if size:
             message = (
                 f"required bandwidth per {subject}: about {_format_rate(size / estimate.compute_s)}"
@@ -142,6 +156,47 @@ def check_traffic(config: JobConfig, estimate: TrafficEstimate) -> Iterator[Find
                 f"(the limit of {source}), that"
             )
             yield _check_transfer_time(message, size / bytes_per_s, config, estimate)
+
+
+def check_deadline(
+    config: JobConfig, estimate: TrafficEstimate | None, earlier_run: Path | None
+) -> Iterator[Finding]:
+    """Recommend a deadline from an earlier run's step times, or else from the dry run's."""
+    directory = earlier_run or config.job.initial_checkpoint
+    if directory and not earlier_run and directory.name == BEST_DIRECTORY_NAME:
+        directory = directory.parent
+    if directory and list_logs(directory):
+        times = load_summary(directory).step_times["all"].get_quantiles()
+        if times.max is not None:
+            yield _judge_deadline(config, f"the logs of {directory}", times, times.max)
+            return
+        yield Finding("warning", f"deadline: the logs of {directory} have no step times")
+    if estimate:
+        yield _estimate_deadline(config, estimate)
+
+
+def _estimate_deadline(config: JobConfig, estimate: TrafficEstimate) -> Finding:
+    """A dry run has no exchange, so add the push, the pull and the time to repair their loss."""
+    transfer_s = max(size / limit[0] for _, size, limit in _list_transfers(config, estimate))
+    exchange_s = 2 * transfer_s + MIN_AUTOMATIC_TIMEOUT_S
+    histogram = DurationHistogram()
+    for duration_s in estimate.durations_s:
+        histogram.add((duration_s + exchange_s) * 1e3)
+    source = (
+        f"{len(estimate.durations_s)} steps of the script plus an assumed exchange of "
+        f"{exchange_s * 1e3:.0f} ms (--earlier-run measures it)"
+    )
+    return _judge_deadline(
+        config, source, histogram.get_quantiles(), max(estimate.durations_s) * 1e3
+    )
+
+
+def _judge_deadline(config: JobConfig, source: str, times: Quantiles, longest_ms: float) -> Finding:
+    """`longest_ms` is the longest measured time, without any assumed part of `times`."""
+    message = f"deadline, from {source}: {describe_deadline(times)}"
+    if (deadline_ms := config.sync.step_deadline_ms) and deadline_ms < longest_ms:
+        return Finding("warning", f"{message}; the job's {deadline_ms:g} would be missed")
+    return Finding("ok", message)
 
 
 def _measure_path(config: JobConfig, secret: bytes, address: Address) -> PathMeasurement | None:

@@ -17,6 +17,7 @@ from ltps.launcher.scripts import run_script, set_rank_variables
 from ltps.launcher.sources import SourceSnapshot
 from ltps.link.interfaces import Peer
 from ltps.logs.base import Event
+from ltps.logs.script_events import ScriptPaused
 from ltps.logs.training_events import OverlapMeasured
 from ltps.tensors.codec import E4M3, FP32, get_encoded_size
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout, Values
@@ -25,6 +26,8 @@ from ltps.worker.client import WorkerClient, set_current_client
 from ltps.worker.node import StepStart
 
 MIN_STEP_COUNT = 4
+SAMPLED_STEP_COUNT = 100
+"""Enough to show the spread of the durations, unless they exceed MAX_DURATION_S."""
 MAX_DURATION_S = 10.0
 ROW_ID_BYTES = 3
 
@@ -34,19 +37,24 @@ class TrafficEstimate:
     """Byte counts are payloads per step and direction."""
 
     compute_s: float
+    durations_s: list[float]
+    """Of each step's computation. No deadline applies to the first step, which is omitted."""
     worker_bytes: float
     server_bytes: float
     site_link_bytes: float
     overlap: OverlapSummary
 
 
-class _OverlapSink(NullSink):
+class _DryRunSink(NullSink):
     def __init__(self) -> None:
         self.overlap = OverlapSummary()
+        self.paused_s = 0.0
 
     def emit(self, event: Event) -> None:
         if isinstance(event, OverlapMeasured):
             self.overlap.add_event(event)
+        elif isinstance(event, ScriptPaused):
+            self.paused_s += event.duration_ms / 1000
 
 
 class _DryRunClient(WorkerClient):
@@ -54,11 +62,12 @@ class _DryRunClient(WorkerClient):
 
     def __init__(self, config: JobConfig) -> None:
         self.config = config
-        self.events = self.overlap_sink = _OverlapSink()
+        self.events = self.sink = _DryRunSink()
         self._rows: dict[int, Ids] = {}
         """Those of the open step's gradient, by segment."""
         self.site_worker_count = math.ceil(config.cluster.worker_count / len(config.cluster.sites))
         self.durations: list[float] = []
+        """From push to push, so with data loading, but without the script's pauses."""
         self.worker_bytes: list[int] = []
         self.union_bytes: list[int] = []
         """The size of the sum of the first n gradients."""
@@ -91,11 +100,18 @@ class _DryRunClient(WorkerClient):
 
     def begin_step(self) -> StepStart | None:
         step = len(self.durations)
-        has_enough_steps = step >= self.site_worker_count or sum(self.durations) > MAX_DURATION_S
+        step_count = max(self.site_worker_count, SAMPLED_STEP_COUNT)
+        has_enough_steps = (
+            step >= step_count or sum(self.durations, self.sink.paused_s) > MAX_DURATION_S
+        )
         if (step >= MIN_STEP_COUNT and has_enough_steps) or step == self.config.job.step_count:
             raise SystemExit
-        self._start_time = time.monotonic()
+        if step == 0:
+            self._start_time = self._read_clock()
         return StepStart(1, step, self._dense, step == 0, {}, needs_state=False, prefetched_rows={})
+
+    def _read_clock(self) -> float:
+        return time.monotonic() - self.sink.paused_s
 
     def is_step_interrupted(self) -> bool:
         return False
@@ -126,7 +142,7 @@ class _DryRunClient(WorkerClient):
         norm_limit: tuple[float, float] | None = None,
         awaits_all_workers: bool = False,
     ) -> bool:
-        self.durations.append(time.monotonic() - self._start_time)
+        self.durations.append(self._read_clock() - self._start_time)
         self.push_rows(gradient.tables)
         rows, self._rows = self._rows, {}
         rows[DENSE_SEGMENT] = np.concatenate([ids for ids, _ in gradient.iterate_dense_parts()])
@@ -134,6 +150,7 @@ class _DryRunClient(WorkerClient):
             self._union_rows[segment] = np.union1d(self._union_rows[segment], ids)
         self.worker_bytes.append(self._count_bytes(rows))
         self.union_bytes.append(self._count_bytes(self._union_rows))
+        self._start_time = self._read_clock()
         return True
 
     def _count_bytes(self, rows: dict[int, Ids]) -> int:
@@ -178,10 +195,11 @@ def estimate_traffic(config: JobConfig) -> TrafficEstimate | BaseException:
     link_bytes = 2 * site_bytes / site_count if site_count > 1 else 0
     return TrafficEstimate(
         statistics.median(client.durations),
+        client.durations[1:] or client.durations,
         worker_bytes,
         server_bytes,
         link_bytes,
-        client.overlap_sink.overlap,
+        client.sink.overlap,
     )
 
 

@@ -62,8 +62,8 @@ class CheckpointSource:
         checkpoint, outcome = self._checkpoint, self._outcome
         if outcome and self.has_failed:
             return (
-                f"its job failed with exit code {outcome.exit_code:d} ({outcome.reason}); finish "
-                "that job, or start from its best checkpoint or from an earlier job"
+                f"its job failed with exit code {outcome.exit_code:d} ({outcome.reason}); correct "
+                "and rerun that job, or start from an earlier one"
             )
         stored_parts = (store.list_parts().get(self.version, ()) for store in checkpoint.stores)
         if missing := set(self._manifest.parts).difference(*stored_parts):
