@@ -70,3 +70,32 @@ Python sees it saved no CPU time (0.37 of a core in the event loop, against 0.34
 All workers send their states to shard 0 right after one push: 5.7 MB at full size. With 32 states padded to that
 sum, the longest step of seven checkpoints took 555 ms, against 507 ms between them. With 512 senders it may be worse.
 Staggering them was not built, because a restarted worker needs its newest state.
+
+## Measured costs
+
+One shard of a 1.2-billion-parameter model (76 MB), without network transfer. Medians of 3 runs, or of
+all steps, on a shared 32-core AMD EPYC virtual machine that was running other jobs.
+
+```
+python -m benchmarks.checkpoint --row-count 18750000 --shard-count 64 --table-optimizer rowwise_adagrad
+```
+
+| Operation | Median | Maximum |
+|---|---|---|
+| Snapshot (copy-on-write; the step loop waits only for this) | 0.02 ms | 0.12 ms |
+| Optimizer step on 20,000 rows | 3.6 ms | 4.4 ms |
+| The same while a part is being written | 6.2 ms | 17 ms |
+| Write, hash and sync a part | 0.16 s | 0.19 s |
+| Verify and restore a part from the page cache | 0.16 s | 0.18 s |
+| Restore from all 64 parts for another shard count | 7.7 s | 9.6 s |
+| Generate normally distributed initial values | 0.42 s | 0.73 s |
+| Export the whole 4.8 GB model (allocates 69 MB) | 15 s | 22 s |
+| Read the rows of all 64 shards from that file, for `job.initial_state` | 8.9 s | 12 s |
+| Verify the checkpoint and read them from it, for `job.initial_checkpoint` | 4.8 s | 5.4 s |
+
+Replicas share the servers' links with training. On 300 Mbit/s links at 10% loss, three checkpoints of such
+shards took 8.0-8.2 s. They raised the mean step from 462-466 to 479-497 ms, and none missed the 600 ms deadline.
+
+```
+python -m benchmarks.shard_slice --spare-count 0 --host-mbit 300 --loss-percent 10 --checkpoint-count 3
+```

@@ -44,3 +44,14 @@ during a rebuild, 20 to 23 otherwise, 23.0 at 50 million rows.
 - **`overflow="error"` still stores the rows** of the last steps, so that the final checkpoint lacks no gradient.
 - **In plain PyTorch**, `state_dict()` of the module or of its optimizer first sorts the rows by id in place. Sorting
   only the module's output would silently misalign a saved optimizer state.
+
+## Measured costs
+
+On a shared 32-core AMD EPYC virtual machine with a load average of 30 to 90, which inflates all times.
+
+| Quantity | Result | Method |
+|---|---|---|
+| Memory beyond values and optimizer state | 23 bytes per row at 50 million rows; 30 to 33 while the index doubles | `python -m benchmarks.dynamic_table` |
+| Memory with expiry | 1,182 MiB from step 1,200 to step 3,000, while 18 million new ids arrive | The same with `--expiry-step-count 300 --step-count 3000` |
+| Median step time, relative to a fixed table | 1.01 | `python -m benchmarks.timings --models ranker ranker-dynamic`; one run each, on an idle machine |
+| Deadline misses while a table grows to 15 million rows | 0 of 1,000 steps at 200 ms | `reference` with `--dynamic-table --segment-count=1000000000 --hidden-sizes=16`; 3 workers, 3 shards |

@@ -29,3 +29,9 @@ fsyncs all logs at its exit. Repeating the power loss then showed no violation. 
 
 Rejected without a measurement: `syncfs`, which also flushes other programs' data, and periodic fsyncs of the collector's
 roughly 700 copies, which their hosts can send again.
+
+## Cost at full size
+
+With the 4,000 events per second of 512 workers and 64 servers on 128 hosts, collecting the logs and
+monitoring them takes 0.24 to 0.25 cores on the coordinator's host (three runs of
+`python -m benchmarks.log_collection --duration-s 30`; synthetic events, a fully loaded 32-core VM).

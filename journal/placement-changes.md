@@ -101,3 +101,34 @@ was named after 17 s (58% against 2%).
   receipt may have been forwarded, so it cannot be sent again. With `sync.loss_limit = 0` they roll back.
 - A final worker state that reached shard 0's old owner after the freeze was lost, and the last
   checkpoint never completed. Workers now repeat their recent states to the new owner.
+
+## Measurements
+
+These precede the exchange of [current reads](current-reads.md).
+On 32 AMD EPYC cores, at 10% loss, with a deadline of 200 ms; three runs each. The 48 workers train the
+`demo` model, padded by sleep to 80 ms, on 6 shards; undisturbed steps take 110-116 ms.
+
+    python -m benchmarks.recovery reference server:2 server:0=drain server:6=slow --drop 0.1 \
+        --set cluster.worker_count=48 --set cluster.server_count=9 \
+        --set 'job.arguments=["demo","--compute-ms=80"]'
+    python -m benchmarks.coordinator_load
+
+| Condition | Result |
+|---|---|
+| One of 9 servers runs for a seventh of the time | Steps take 226-248 ms. It is named after 10.1-10.7 s and idle after 10.9-11.7 s; steps then take 111-113 ms |
+| Each of 6 servers drained and restarted in turn | No rollback and no deadline miss; the longest step takes 156-163 ms, and a freeze 25-27 ms at the median |
+| A server with only aggregators killed | No rollback; the longest step takes 133-153 ms |
+| `reference` itself (12 workers, 44 MB per shard); one run on a loaded machine | Freezes take up to 90 ms. A server at a seventh of its speed is idle after 17 s |
+| Coordinator of 512 workers, 64 servers and 128 launchers, without steps or loss | 6-8% of a core |
+
+Four shards of the [`full` job's](../docs/full-size.md) size and row load (76 MB each), with 6 servers and 32 workers,
+in network namespaces with 400 Mbit/s per host. The machine ran other jobs. Undisturbed steps take 420-455 ms,
+and the deadline is 600 ms.
+
+    python -m benchmarks.shard_slice --loss-percent 10 server:{0,1,2,3}=drain
+    python -m benchmarks.shard_slice --loss-percent 10 server:1=slow
+
+| Condition | Result |
+|---|---|
+| Four servers drained and restarted in turn | No deadline miss; the longest step takes 554 ms. A handover takes 8-12 s, and its freeze 130-253 ms. Checkpoints meanwhile take 12-21 s |
+| One server runs for a seventh of the time, two runs | No rollback. It is named after 12-13 s and idle after 24 s; one step takes 10 s |

@@ -14,5 +14,7 @@ model.load_state_dict(state, strict=True, assign=True)
 held_out_partition = checkpoint.config.cluster.worker_count
 trips = load_trips(night, held_out_partition, 0, trip_count=10_000)
 with torch.inference_mode():
-    error = torch.nn.functional.mse_loss(model(trips), trips.delays).sqrt()
+    error = torch.nn.functional.mse_loss(
+        model(trips.segment_ids, trips.weather), trips.delays
+    ).sqrt()
 checkpoint.log_metrics({"rmse": error, "row_count": len(state["segments.ids"])})

@@ -16,5 +16,5 @@ with ltps.torch.Trainer(
     model, optimizer, get_ids=lambda trips: {"segments.weight": trips.segment_ids}
 ) as trainer:
     for trips in trainer.iterate_batches(functools.partial(load_trips, night)):
-        loss = torch.nn.functional.mse_loss(model(trips), trips.delays)
+        loss = torch.nn.functional.mse_loss(model(trips.segment_ids, trips.weather), trips.delays)
         trainer.minimize_loss(loss)

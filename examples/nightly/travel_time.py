@@ -28,10 +28,10 @@ class TravelTimeModel(nn.Module):
         self.head = nn.Linear(8, 1)
         self.weather = nn.Linear(2, 1, bias=False) if night >= FIRST_WEATHER_NIGHT else None
 
-    def forward(self, trips: Trips) -> torch.Tensor:
-        delays = self.head(self.segments(trips.segment_ids))
+    def forward(self, segment_ids: torch.Tensor, weather: torch.Tensor) -> torch.Tensor:
+        delays = self.head(self.segments(segment_ids))
         if self.weather:
-            delays = delays + self.weather(trips.weather)
+            delays = delays + self.weather(weather)
         return delays[:, 0]
 
 

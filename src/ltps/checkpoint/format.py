@@ -1,4 +1,4 @@
-"""Checkpoint ids, manifests and checksummed records. docs/checkpoints.md describes the format."""
+"""Checkpoint ids, manifests and checksummed records. See docs/control-protocol.md."""
 
 import hashlib
 from collections.abc import Iterable

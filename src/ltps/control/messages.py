@@ -1,4 +1,4 @@
-"""The messages of the control plane. docs/recovery.md describes the exchanges.
+"""The messages of the control plane. See docs/control-protocol.md.
 
 Hosts of different versions must understand each other well enough to say so. `Heartbeat`,
 `HeartbeatReply` and `Register` therefore change only by new last fields that have defaults.

@@ -1,4 +1,4 @@
-"""The messages that move work between servers. docs/recovery.md describes the exchanges."""
+"""The messages that move work between servers. See docs/control-protocol.md."""
 
 from typing import Literal
 
