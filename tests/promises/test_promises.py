@@ -131,8 +131,8 @@ def test_training_waits_for_a_partition_without_a_reader(jobs):
     checker = cluster.create_checker()
     assert checker.find_violations() == []
     assert job.read_events("readers_changed", is_waiting=True)
-    # Two steps in flight, and a rejoining worker starts staleness_bound + 1 steps ahead.
-    assert 0 < find_skipped_batches(checker.history).sum() <= 7
+    # Only the step in flight can close without the isolated worker.
+    assert find_skipped_batches(checker.history).sum() <= 1
 
 
 @pytest.mark.parametrize(

@@ -31,6 +31,7 @@ class SkipPolicy:
         """Return whether a worker whose next step is `step` continues with step `version`."""
         return version > step and (
             version > step + self._staleness_bound
-            or version > self._computed_version  # The network has delayed it, not its script.
+            # The network has delayed it, not its script. Its own late push can release one step.
+            or version > self._computed_version + 1
             or self._slow_count >= SLOW_STEP_COUNT
         )
