@@ -17,6 +17,15 @@ def repeat_message(log: EditableLog) -> None:
     record["summed_chunk_count"] += group["accepted_chunk_count"]
 
 
+def forward_accepted_messages(log: EditableLog) -> None:
+    """An aggregator accepts the same messages as the shard, which also accepts their sum."""
+    record = log.find_closed_step(0)
+    log.add_process("server:0", record | {"hop": "aggregator"})
+    group = record["messages"][0] | {"sender_role": "server", "senders": [(0, 0)]}
+    record["messages"] = [*record["messages"], group]
+    record["summed_chunk_count"] += group["accepted_chunk_count"]
+
+
 def lose_chunks(log: EditableLog) -> None:
     """A site loses 27%, which is within the limit for the shard as a whole."""
     group = log.find_closed_step()["messages"][0]
@@ -47,10 +56,7 @@ VIOLATIONS = {
     "distinct chunks": (1, lambda log: log.find_closed_step().update(summed_chunk_count=601)),
     "gradient of step 25": (1, lambda log: log.find_closed_step().update(oldest_origin_step=25)),
     "receivers accepted": (1, undercount_accepted_chunks),
-    "another receiver": (
-        1,
-        lambda log: log.add_process("server:0", log.find_closed_step(0) | {"hop": "aggregator"}),
-    ),
+    "another receiver": (1, forward_accepted_messages),
     "dense chunk of version 25": (2, lambda log: log.find_worker_step().update(dense_version=25)),
     "row of version 25": (2, lambda log: log.find_worker_step().update(row_version=25)),
     "no shard reached": (2, lambda log: log.find_worker_step().update(row_version=90)),

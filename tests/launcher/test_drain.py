@@ -1,5 +1,7 @@
 """`ltps drain`, and a host that leaves on a signal, move shards without a rollback."""
 
+import re
+
 import numpy as np
 
 from ltps.exchange.assignment import ExitCode
@@ -41,4 +43,5 @@ def test_signalled_host_hands_over_its_shard(jobs):
         [],
         ["its host has left the job"],
     )
-    assert len(job.read_events("process_stopped", node="server:2")) == 1
+    [name] = re.findall(r"(\S+) is drained", job.read_output())  # Indices follow the join order.
+    assert len(job.read_events("process_stopped", node=name)) == 1

@@ -1,7 +1,6 @@
 """Checks a record against the promises of docs/guarantees.md, except the sixth."""
 
 import itertools
-from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -79,10 +78,14 @@ class PromiseChecker:
 
     def check_worker_versions(self) -> Iterator[str]:
         steps = self.history.steps
-        pushes = Counter((step.generation, step.step, step.worker_index) for step in steps)
-        for key, count in pushes.items():
-            if count > 1:
+        # A process can be killed before it pushes its last step, which its successor then computes.
+        # If both pushes were applied, the element is "not a single update".
+        completed_keys = set()
+        for step in sorted(steps, key=lambda step: step.time):
+            if (key := (step.generation, step.step, step.worker_index)) in completed_keys:
                 yield f"repeated step: (generation, step, worker)={key}"
+            if step is not self.history.runs[step.process_id, step.generation][-1]:
+                completed_keys.add(key)
         for first, second in itertools.pairwise(steps):
             versions = (first.generation, first.step), (second.generation, second.step)
             if first.process_id == second.process_id and versions[0] >= versions[1]:

@@ -56,8 +56,9 @@ def _convert_values(
     dense = values[: len(shards) - item.first_origin_step, :, record.TABLE_ROW_COUNT :]
     recorded, origins = dense.copy(), item.first_origin_step + np.arange(len(dense))[:, None]
     shards = shards[origins[:, 0], record.TABLE_ROW_COUNT :]
-    # A shard can be one version ahead of the step that a worker begins.
-    versions = [item.step] if item.source == "checkpoint" else [item.step, item.step + 1]
+    # A worker that catches up reads the shards' version, which is ahead of its own step.
+    version_count = 1 if item.source == "checkpoint" else staleness_bound + 2
+    versions = range(item.step, item.step + version_count)
     for version, age in itertools.product(versions, range(staleness_bound + 1)):
         expected, pending = 0, gradients[origins]
         for steps in (origins + age + offset for offset in range(MAX_CORRECTION_COUNT)):

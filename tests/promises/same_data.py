@@ -23,10 +23,11 @@ def find_skipped_batches(history: History) -> np.ndarray:
 
 
 def check_batches(history: History, claims: Claims) -> Iterator[str]:
-    batches = Counter(
-        (step.generation, step.step, step.partition_index)
+    updates = {  # The processes of one worker index share an element, whose weight is checked.
+        (step.generation, step.step, step.partition_index, step.worker_index)
         for step in filter(history.is_trained, history.steps)
-    )
+    }
+    batches = Counter(update[:3] for update in updates)
     for key, count in batches.items():
         if count > 1:
             yield f"batch trained twice: (generation, step, partition)={key}"
