@@ -139,7 +139,7 @@ So the mean step rose from 152 to 163 ms, although it fell from 0.73 to 0.59 of 
 
 The replay had the current sizes, but all its cold rows still wait for the cold gradients, so part of ltps's lead over it may come from early rows.
 
-The trade-offs, other models and worker cost in docs/benchmarks.md ran at `ad09678` on a faster machine, in batches of 51-78 s with 0.2-7 s of vCPU wait.
+The trade-offs and worker cost below ran at `ad09678` on a faster machine, in batches of 51-78 s with 0.2-7 s of vCPU wait.
 Each by itself, prefetching gains 125 ms, aggregators 46, residuals 30, deferring cold gradients 28, and parity now 15. Stale hot rows would gain 18 ms, and pipelining 1.
 
 The rate limits changed again after that comparison (`2392381`), so ltps alone ran at `3cf17e2`, on a third machine where the script took 61-68 ms.
@@ -149,3 +149,37 @@ The peers were not repeated. Seed 0 with bursts exceeded the rule's limit, but w
 |---|---|---|---|---|---|---|---|---|
 | 10% | 136, 129, 127 | 186, 185, 180 | 56, 55, 54 | 98, 99, 98 | 2, 1, 0 | 90, 95, 95 | 15, 8, 2 | 32, 27, 27 |
 | Bursts | 133, 121, 123 | 232, 166, 180 | 55, 50, 51 | 139, 87, 100 | 20, 0, 2 | 150, 167, 163 | 66, 2, 7 | 40, 34, 35 |
+
+### Trade-offs at `ad09678`
+
+Single runs of 12 s at 200 Mbit/s and 10% loss; differences of about 10 ms are noise.
+
+| Name | Setting | Mean step, ms | p99 | Inter-site MB |
+|---|---|---|---|---|
+| | Default, in the same batch of runs | 121 | 168 | 11.6 |
+| `current-rows` | `sync.prefetch_depth = 0` | 245 | 301 | 16.2 |
+| `direct` | `sync.aggregation = false` | 167 | 243 | 20.3 |
+| `no-deferral` | `sync.defer_rows = false` | 148 | 183 | 11.5 |
+| `rescale` | `sync.compensation = "rescale"` | 151 | 188 | 11.4 |
+| `retransmit` | `sync.retransmission = "until_deadline"` | 127 | 174 | 11.6 |
+| `no-parity` | `transport.error_correction = false` | 136 | 181 | 11.6 |
+| `stale-hot-rows` | `sync.stale_hot_rows = true` | 103 | 146 | 10.4 |
+| `pipelined` | `sync.pipeline_depth = 1` | 119 | 203 | 11.6 |
+
+A worker's CPU time per step was 14, 23, 44 and 136 ms with 1, 16, 64 and 256 servers (`benchmarks.transport.worker_cost`).
+
+At `41e546d`, extra steps were 0.8% (0.0 to 2.5) at 10% loss and 0.2% (-0.7 to 1.5) with bursts, so ltps reached quality 2.8 and 3.0 times sooner than
+`tcp-synchronous`, which reads stale rows too. `tcp-replay` sent ltps's message sizes over TCP: it showed that the gain in the mean is fewer bytes, and that loss tolerance shortens the tail.
+
+In one run of `benchmarks.recovery` at 2% loss, with a load average of 44, the next step followed 1.36 s after each of two server kills. A coordinator kill caused no rollback.
+
+## Current reads
+
+docs/benchmarks.md has the figures: step times under loss at `cfe14e9`, and the rest at `687146b`.
+
+- Current reads take 174 ms per step at 10% loss, where `b3ec22c` took 242 with current rows and 127 with stale ones. The next step starts 77 ms after the last
+  push, against 146 and 34. A worker's own time is the same, 73-75 ms.
+- Private rows gain almost nothing on `reference`: without them, the next step starts after 82 ms.
+- A wrong baseline: `b3ec22c`'s exchange time at full size had been measured as 69-108 ms on a loaded machine. Otherwise idle, it is 39 ms (38-59 by step),
+  so the current exchange, at 73-82 ms, is slower than the stale one.
+- The dense model's wait doubled, from 221 to 444 ms. The cause was not traced. Timeouts of the measuring command cut two of its three runs.
