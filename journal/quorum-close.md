@@ -53,3 +53,6 @@ without the GIL would cure that.
 | Skip to the open step after every late push | Drops the batch whose loading caused the lag |
 | Also keep `prefetch_depth + 1` steps if the lag arose between the push and the next start | A stream reads ahead before the push: 0 of 8 expensive batches trained. Runs of three expensive batches: 8 of 24 |
 | **Catch up; skip only beyond the bound, after a wait for the network, or after 16 slow steps** | Chosen. A host that is slow for good sets the job's pace for those 16 steps |
+
+A wait for the network first meant any new version since the script finished. But a worker's own late push releases
+a step: 0 of 5 expensive batches of a stream were trained, and 4 of 12 consecutive ones. It now means two versions.
