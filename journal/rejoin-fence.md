@@ -47,6 +47,10 @@ built, since every partition would lose those batches.
 Waiting for the fence also made a deadlock possible: with no worker left, nobody closed the step in doubt.
 Shards now close it empty.
 
+An aggregator that retired recorded no step, since it had evicted nobody. If a slow worker kept that step open and a
+relay then died, a successor trained the batch again over the new route: 1 of 10,080 seeds, and 8 of 9 aimed
+scenarios. A retiring aggregator now records the step of each of its workers.
+
 ## False findings
 
 | Finding | Cause | Change |

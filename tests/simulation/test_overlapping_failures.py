@@ -6,6 +6,7 @@ import pytest
 from ltps.analysis.verification.verifier import verify_records
 from ltps.control.peer_list import AssignmentDecoder
 from ltps.coordinator.readers import ReaderTracker
+from ltps.exchange.client_table import ClientTable
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Fault, WorkloadOptions
 from tests.simulation.test_reader_waits import count_batches, create_simulation, run_to_end
@@ -205,3 +206,20 @@ def test_rejoining_worker_that_missed_its_first_step_lets_no_other_train_the_nex
     simulation.run_until_version(6)
     simulation.faults.inject_fault(Fault("kill", "worker:1", 0.5))
     assert count_batches(run_to_end(simulation), 0) == 19
+
+
+def create_loss_after_rerouting(delay_s):
+    """A slow worker holds the step open that a retired aggregator has passed on."""
+    faults = [Fault("drain", "server:0", delay_s=0.3), Fault("kill", "relay:0", 0.05, delay_s)]
+    settings = {"cluster.worker_count": 6, "data.scope": "global", "job.step_count": 4}
+    settings |= TOPOLOGIES["aggregators"] | TOPOLOGIES["relay"]
+    workload = WorkloadOptions(compute_s=0.03, lag_factors={4: 30})
+    return create_simulation(faults, settings, workload=workload)
+
+
+@pytest.mark.parametrize("delay_s", [0.03, 0.25])
+def test_successor_does_not_repeat_a_step_that_a_retired_aggregator_passed_on(monkeypatch, delay_s):
+    run_to_end(create_loss_after_rerouting(delay_s))
+    monkeypatch.setattr(ClientTable, "record_accepted_steps", lambda self: None)
+    violations = create_loss_after_rerouting(delay_s).run().violations
+    assert any("has weight 2" in item for item in violations)

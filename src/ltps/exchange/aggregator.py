@@ -250,6 +250,7 @@ class Aggregator:
     def request_retirement(self, now: float) -> None:
         """Retire after the private stage, or the shard would close it without this site's rows."""
         if self.service and self.service.receiver.has_private_stage:
+            self.service.clients.record_accepted_steps()  # Evictions no longer reach this hop.
             timeout_s = self._context.config.cluster.failure_timeout_s
             self._retirement_time = min(self._retirement_time, now + timeout_s)
         else:
@@ -267,6 +268,7 @@ class Aggregator:
             if closed := service.receiver.close_private_stage([]):
                 self._forward_step(closed, now)
             self.send_pending_private_message()
+            service.clients.record_accepted_steps()
             service.clients.unsubscribe_clients()
             if service.receiver.open_step < (self._context.config.job.step_count or math.inf):
                 self._forward_step(service.receiver.close_without_senders(now), now)

@@ -138,8 +138,18 @@ class ClientTable:
         if context.identity.role == "relay" or worker not in context.assignment.workers:
             # A relay can still deliver any step that the worker may have begun.
             relayed_step = self._dense.get_oldest_version() + 1 if is_retained else 0
-            previous_step = context.fence_steps.get(worker.index, 0)
-            context.fence_steps[worker.index] = max(previous_step, open_step, relayed_step)
+            self._raise_fence_step(worker, max(open_step, relayed_step))
+
+    def record_accepted_steps(self) -> None:
+        """Before this hop retires: the next route does not know which steps it has passed on."""
+        for peer_id, worker in self._routed.items():
+            sender = self._relays.get(peer_id) or self._receiver.senders.get(peer_id)
+            if sender and sender.is_established:
+                self._raise_fence_step(worker, sender.last_ended_step + 1)
+
+    def _raise_fence_step(self, worker: Peer, step: int) -> None:
+        steps = self._context.fence_steps
+        steps[worker.index] = max(steps.get(worker.index, 0), step)
 
     def remove_departed_clients(self) -> None:
         if self._deferred_clients is not None:
