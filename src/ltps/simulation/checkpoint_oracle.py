@@ -43,7 +43,9 @@ class CheckpointOracle:
         self._parts: defaultdict[int, list[PartStored]] = defaultdict(list)
 
     def record_state(self, generation: int, version: int, state: ShardState) -> None:
-        self._digests[version][generation, state.shard] = _compute_state_digest(state)
+        # An isolated server can start a superseded generation, whose digests were deleted.
+        if version >= max(self._saved_steps.values(), default=0):
+            self._digests[version][generation, state.shard] = _compute_state_digest(state)
 
     def check_moved_state(self, generation: int, version: int, state: ShardState) -> None:
         if version not in self._digests:  # A later generation has saved a later step.
