@@ -179,6 +179,41 @@ def test_placement_that_a_lost_coordinator_told_only_the_servers_explains_a_miss
     assert verify_records(records).violations
 
 
+def test_election_after_a_pause_during_a_placement_change_explains_a_miss():
+    settings = {"cluster.sites": ["a", "b"], "cluster.server_count": 2}
+    settings |= {"sync.step_deadline_ms": 100}
+    simulation = create_simulation([Fault("drain", "server:1", delay_s=0.2)], settings)
+    simulation.run_until_version(1)
+    server = simulation.cluster.select_slots("server:1")[0].process.node
+    assert simulation.scheduler.run_until(lambda: server.data_plane.assignment.epoch, 5)
+    simulation.faults.inject_fault(Fault("pause", "coordinator", 3))
+    result = run_to_end(simulation)
+    assert len(result.get_records("job_started")) == 2
+    assert "lost coordinator" in result.verification.promises[2].notes[0]
+
+
+def test_launcher_that_never_registers_adopts_the_outcome_of_its_children():
+    simulation = create_simulation([], hosts_per_site=2)
+    launcher, send_burst = simulation.cluster.slots[-1], simulation.network.send_burst
+    assert launcher.role == "launcher"
+
+    def drop_launcher_bursts(source, burst):
+        if source.owner.address != launcher.address:
+            send_burst(source, burst)
+
+    simulation.network.send_burst = drop_launcher_bursts
+    run_to_end(simulation)
+    assert not any(slot.process for slot in simulation.cluster.slots)
+
+
+def test_launcher_kills_a_restarted_worker_that_never_registers():
+    rules = [FaultRule(source="worker:0", start_s=0.1, drop=1)]
+    faults = [Fault("kill", "worker:0", delay_s=0.1)]
+    simulation = create_simulation(faults, {"sync.loss_limit": 0.6}, rules=rules)
+    run_to_end(simulation)
+    assert not any(slot.process for slot in simulation.cluster.slots)
+
+
 def test_last_worker_rejoins_for_the_last_step_through_a_relay_of_finished_workers():
     workload = WorkloadOptions(compute_s=0.03, stop_steps=(11, 2, 10, 10, 10, 10))
     settings = {"transport.host_relay": True, "cluster.worker_count": 6, "sync.loss_limit": 0.6}

@@ -9,8 +9,9 @@ from typing import cast
 from ltps.checkpoint.store import CheckpointStore
 from ltps.coordinator.launcher_session import CoordinatorClient
 from ltps.coordinator.node import Coordinator
-from ltps.exchange.assignment import ExitCode
+from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.exchange.relay import RelayNode
+from ltps.launcher.host import OUTCOME_TIMEOUT_S
 from ltps.link.interfaces import Address, Network, NodeContext, Peer, Role
 from ltps.link.transport.faults import matches_selector
 from ltps.server.node import ServerNode
@@ -191,11 +192,33 @@ class Cluster:
         if slot.role == "coordinator" and self._scenario.coordinator_count == 1:
             self.metadata.set_lease(None, 0)  # The embedded store's lease is a file lock.
         if process.outcome and process.outcome.exit_code != ExitCode.EVICTED:
+            if self.has_job_ended:
+                self._end_unregistered_processes(slot, process.outcome)
             return
         self.schedule_start(slot)
         for launcher in (other.process for other in self.slots if other.host is slot.host):
             if launcher and isinstance(client := launcher.node, CoordinatorClient):
                 launcher.call_later(0.02, functools.partial(_report_exit, client, slot, process))
+
+    def _end_unregistered_processes(self, exited: Slot, outcome: Outcome) -> None:
+        """Model `HostLauncher` for the processes on `exited.host` that no leader knows of.
+
+        A launcher kills its unregistered children, and adopts the `outcome` of an exited child.
+        Registered processes get neither, so that they have to learn the outcome from the leader.
+        """
+        for slot in self.slots:
+            process = slot.process
+            if slot.host is not exited.host or process is None or process.endpoint.identity:
+                continue
+            if isinstance(client := process.node, CoordinatorClient):
+                adopt_outcome = functools.partial(_adopt_outcome, client, outcome)
+                process.call_later(OUTCOME_TIMEOUT_S, adopt_outcome)
+            elif exited.role == "launcher":
+                self.kill_process(slot)
+
+
+def _adopt_outcome(client: CoordinatorClient, outcome: Outcome, now: float) -> None:
+    client.outcome = client.outcome or outcome
 
 
 def _report_exit(

@@ -16,7 +16,7 @@ from ltps.logs.exchange_events import PlacementAwaited
 from ltps.logs.link_events import ProcessStalled
 
 PLACEMENT_DELIVERY_S = 1.0
-"""After its decision, the coordinator is still needed to repeat lost messages."""
+"""After its decision, the coordinator has to run for this long to repeat lost messages."""
 
 
 @dataclass
@@ -55,6 +55,7 @@ class HandoverEvidence:
             if isinstance(event, ProcessStalled):
                 if now - event.duration_ms / 1000 < handover.end_time:
                     handover.paused_ms += event.duration_ms
+                    handover.end_time += event.duration_ms / 1000
             elif isinstance(event, JobStarted):  # It lost its leadership, and was elected again.
                 if now < handover.end_time:
                     handover.paused_ms = math.inf
