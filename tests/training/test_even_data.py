@@ -52,7 +52,11 @@ def test_paused_worker_skips_its_backlog_and_logs_it(jobs):
     ]
     trained_steps = [event["step"] for event in job.read_events("worker_step", node="worker:0")]
     assert sorted(skipped_steps + trained_steps) == list(range(80))
-    assert len(skipped_steps) >= 10 and not model["weight"][skipped_steps].any()
+    assert skipped_steps[0] == 23 and not model["weight"][skipped_steps].any()
+    # It can resume before it has received the newest version, and compute an expired step.
+    discarded_steps = [event["origin_step"] for event in job.read_events("gradient_discarded")]
+    assert set(range(23, 33)) <= {*skipped_steps, *discarded_steps}
+    assert not model["weight"][23:33].any()
     assert model["weight"].max() == pytest.approx(1)
     assert model["mean"] == pytest.approx(1, abs=0.25)
 
