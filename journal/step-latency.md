@@ -182,4 +182,5 @@ docs/benchmarks.md has the figures: step times under loss at `cfe14e9`, and the 
 - Private rows gain almost nothing on `reference`: without them, the next step starts after 82 ms.
 - A wrong baseline: `b3ec22c`'s exchange time at full size had been measured as 69-108 ms on a loaded machine. Otherwise idle, it is 39 ms (38-59 by step),
   so the current exchange, at 73-82 ms, is slower than the stale one.
-- The dense model's wait doubled, from 221 to 444 ms. The cause was not traced. Timeouts of the measuring command cut two of its three runs.
+- The dense model's wait rose from 263 to 481 ms, with the same total CPU time. The cause was not traced. On another machine, its step took 702 ms
+  in one run (the measuring command's timeout cut two others), against 464 (449-481) for `b3ec22c`.
