@@ -116,7 +116,7 @@ class TransportSection(Section):
     site_rate_mbit: float | None = Field(default=None, gt=0)
     error_correction: bool = True
     host_relay: bool | None = None
-    """None is true for `ltps node`, and false for `ltps run`, so that fault rules reach workers."""
+    """None is true, except for the workers that the fault rules of `ltps run` select."""
 
     @field_validator("encoding", mode="before")
     @classmethod
