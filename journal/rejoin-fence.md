@@ -50,6 +50,13 @@ Shards now close it empty.
 An aggregator that retired recorded no step, since it had evicted nobody. If a slow worker kept that step open and a
 relay then died, a successor trained the batch again over the new route: 1 of 10,080 seeds, and 8 of 9 aimed
 scenarios. A retiring aggregator now records the step of each of its workers.
+A new relay started at the highest fence of its workers, so the others lost a step (seed 217271). Starting at the
+lowest fixed that seed, but not a scripted case in which the worker with the higher fence returns first: its `Join`
+made the idle relay close the earlier step. A relay now starts at the open step, and a `Join` closes only the steps
+that the coordinator's wait permits.
+
+A returning worker counted as unread before its admission step if its site had no admitted worker. The others
+then never trained up to that step, which was a deadlock (seed 211372).
 
 ## False findings
 
@@ -61,6 +68,7 @@ scenarios. A retiring aggregator now records the step of each of its workers.
 | A miss of 10 ms by a script that was 65 ms slower | The checker assumed that the timer leaves 25% of the deadline; it leaves 15% | The checker uses 15% |
 | Totals of accepted chunks that differ by a few | The discard of a message without blocks was not logged | It is logged with a count of 0 |
 | A miss while the coordinator was lost between telling the servers and the workers of a new route | Only frozen shards counted as evidence | A process logs the placement for which it held messages |
+| An unread partition after an eviction in a private stage (seed 223408) | The oracle took the shard's complete version for the step in doubt, but workers start on the published one | The oracle uses the published version instead |
 | Rows that no event listed | The oracle recognized a truncated list only if all tables' lists were missing | The event counts the omitted rows, and explains that many |
 
 The simulator's profile is flat, with no function above 4%, so seeds were not made faster.

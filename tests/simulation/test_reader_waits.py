@@ -120,6 +120,20 @@ def test_nobody_trains_before_the_last_required_worker_has_its_first_step():
     assert [count_batches(result, partition) for partition in range(3)] == [20] * 3
 
 
+@pytest.mark.parametrize("first_index", [0, 1])
+@pytest.mark.parametrize("offset_s", [-0.2, 0.2])
+def test_fence_of_one_worker_skips_no_step_of_another_on_its_relay(first_index, offset_s):
+    settings = {"transport.host_relay": True, "cluster.worker_count": 6, "job.step_count": 12}
+    settings |= {"cluster.server_count": 2, "sync.staleness_bound": 0}
+    faults = [
+        Fault("kill", f"worker:{first_index}", 0.6, delay_s=0.1),
+        Fault("kill", f"worker:{1 - first_index}", 0.4 + offset_s, delay_s=0.2),
+        Fault("kill", "worker:2", 0.3, delay_s=0.1),
+    ]
+    result = run_to_end(create_simulation(faults, settings, hosts_per_site=2))
+    assert count_batches(result, first_index) == 11
+
+
 @pytest.mark.parametrize("has_relay", [False, True])
 def test_lost_coordinator_delays_no_step(has_relay):
     simulation = create_simulation([], {"transport.host_relay": has_relay})
@@ -132,4 +146,17 @@ def test_lost_coordinator_delays_no_step(has_relay):
 @pytest.mark.parametrize("seed", range(12))
 def test_seed_with_restarts_keeps_the_promises(seed):
     scenario = generate_restart_scenario(seed, has_relays=seed % 2 == 1)
+    assert not Simulation(scenario, keeps_records=False).run().violations
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(211372, id="returning_worker_is_the_only_one_of_its_site"),
+        pytest.param(217271, id="new_relay_has_workers_with_different_fence_steps"),
+        pytest.param(223408, id="relayed_worker_is_evicted_in_a_private_stage"),
+    ],
+)
+def test_regression_seed_with_relays_keeps_the_promises(seed):
+    scenario = generate_restart_scenario(seed, has_relays=True)
     assert not Simulation(scenario, keeps_records=False).run().violations

@@ -148,7 +148,9 @@ class ReaderTracker:
         unknown = unknown if self._is_adopted else set()
 
         def list_unread_without(indexes: Collection[int]) -> list[int]:
-            return self._list_unread_without(admitted, {*unassigned, *indexes})
+            """A rejoining worker outside `indexes` is not due yet, even if it is not admitted."""
+            unread = self._list_unread_without(admitted, {*unassigned, *indexes})
+            return [index for index in unread if index in indexes or index not in first_steps]
 
         is_waiting: bool | None = self._exceeds_limit(list_unread_without(first_steps))
         stop_step, may_rejoin = None, False

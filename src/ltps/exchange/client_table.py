@@ -196,10 +196,11 @@ class ClientTable:
         self._replace_workers(sender, request.relayed_workers)
         history, is_aggregator = self.history, peer.role == "server"
         indexes = [item.index for item in workers or [peer]]
-        fence_steps = {} if is_aggregator else context.assignment.fence_steps
+        # Aggregators and relays apply the fence of each of their workers themselves.
+        fence_steps = context.assignment.fence_steps if peer.role == "worker" else {}
         if context.identity.role == "relay":  # Servers must assume that it holds a further step.
             fence_steps = fence_steps | context.fence_steps
-        first_step = max(receiver.open_step, *(fence_steps.get(index, 0) for index in indexes))
+        first_step = max(receiver.open_step, fence_steps.get(peer.index, 0))
         absent_step = max(history.by_index.get(index, history.default) for index in indexes)
         sender.is_joining = request.next_step is None and not is_aggregator
         if request.next_step is not None:

@@ -53,7 +53,7 @@ class Service:
         else:
             self.clients.update_client(sender, request)
             if isinstance(request, Join):
-                self._owner.handle_join(request.first_step)
+                self._owner.handle_join(request.empty_stop_step)
 
     def handle_chunks(
         self, source: PeerId, key: MessageKey, chunks: ChunkBatch, now: float

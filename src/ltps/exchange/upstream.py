@@ -74,6 +74,7 @@ class Upstream:
         }
         self._relayed_workers = relayed_workers or []
         self._join_step: int | None = None
+        self._empty_step_limit = math.inf
         self._idle_step: int | None = None
         self._unestablished_shards = set(shards if first_step is None else ())
         self._is_establishing = False
@@ -168,7 +169,8 @@ class Upstream:
             if self._relayed_workers:
                 outbox.add_message(server_id, WorkersRelayed(shard, self._relayed_workers))
             if self._join_step is not None:
-                outbox.add_message(server_id, Join(shard, self._join_step))
+                empty_stop_step = int(min(self._join_step, self._empty_step_limit))
+                outbox.add_message(server_id, Join(shard, self._join_step, empty_stop_step))
             if self._idle_step is not None and self._idle_step == self.next_step:
                 outbox.add_message(server_id, Idle(shard, self._idle_step))
             if self._is_establishing and shard in self._unestablished_shards:
@@ -179,6 +181,12 @@ class Upstream:
     def announce_join(self, first_step: int) -> None:
         self._join_step = max(self._join_step or 0, first_step)
         self._send_participation()
+
+    def limit_empty_steps(self, stop_step: float) -> None:
+        """Let a `Join` close only the steps below `stop_step` without a gradient."""
+        previous, self._empty_step_limit = self._empty_step_limit, stop_step
+        if self._join_step is not None and previous < min(stop_step, self._join_step):
+            self._send_participation()
 
     def announce_idle_step(self, step: int) -> None:
         if step != self._idle_step:

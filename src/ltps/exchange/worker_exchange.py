@@ -83,6 +83,10 @@ class WorkerExchange:
         self._upstream.replace_lost_servers()
         self._send_private_message()  # An aggregator that retires waits for it.
 
+    def limit_empty_steps(self, stop_step: float) -> None:
+        """Keep the steps from `stop_step` on open for workers that have yet to rejoin."""
+        self._upstream.limit_empty_steps(stop_step)
+
     def handle_message(self, source: PeerId, message: Message) -> None:
         for reply in self.context.open_bundle(source, message):
             if isinstance(reply, Reply):

@@ -118,10 +118,11 @@ class Oracle:
                 if worker.peer_id in plane.assignment.initial_workers:
                     generation.batches.record_due_worker(worker, plane.assignment.first_step)
             # A server cannot tell whether a relay holds the open step of an evicted worker.
+            # That step is the published version, which leads `get_steps` in a private stage.
             relayed = set(workers or ()) if self._config.transport.host_relay else set()
             for worker in relayed.difference(plane.assignment.workers):
-                for version in plane.get_steps().values():
-                    generation.batches.record_due_worker(worker, version)
+                for shard in plane.get_steps():
+                    generation.batches.record_due_worker(worker, plane.get_published_version(shard))
         for shard, version in plane.get_steps().items():
             if generation.servers.setdefault(shard, process.peer_id) != process.peer_id:
                 if generation.frozen_versions.get((shard, process.peer_id)) != version:

@@ -1,5 +1,6 @@
 """The control plane of a worker process."""
 
+import math
 from collections import deque
 from collections.abc import Callable, Mapping
 
@@ -84,12 +85,16 @@ class WorkerControl(ScriptSession):
         self._send_persistent(messages.ModelDeclared(model, data_scope))
         self._create_rotation()
 
+    def get_wait_step(self) -> float:
+        """Return the first step that lacks readers; infinite if training does not wait."""
+        orders = self.reader_orders
+        if orders.is_waiting is False or orders.generation != self._generation:
+            return math.inf
+        return orders.stop_step or 0
+
     def must_wait_for_readers(self, step: int) -> bool:
-        partitions = self.reader_orders
-        is_rejoining = partitions.may_rejoin and self._is_loading and self.step is None
-        if partitions.stop_step is not None and (is_rejoining or step < partitions.stop_step):
-            return False
-        return partitions.is_waiting is not False and partitions.generation == self._generation
+        is_rejoining = self.reader_orders.may_rejoin and self._is_loading and self.step is None
+        return step >= self.get_wait_step() and not is_rejoining
 
     @property
     def is_initial_worker(self) -> bool:

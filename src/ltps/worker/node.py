@@ -362,6 +362,7 @@ class WorkerNode:
         if self._operation and not self.outcome:
             timer = self._poll_operation(self._operation, now)
         if self._data_plane:
+            self._data_plane.limit_empty_steps(self.control.get_wait_step())
             timer = min(timer, self._data_plane.send_pending(now))
             self.control.report_first_step(
                 self._data_plane.next_step, self._data_plane.get_oldest_version()

@@ -38,9 +38,11 @@ class Unsubscribed(ShardMessage, frozen=True, tag=2):
 
 
 class Join(ShardMessage, frozen=True, tag=3):
-    """A rejoining worker starts at `first_step`; earlier steps may close without any worker."""
+    """A rejoining worker starts at `first_step`."""
 
     first_step: int
+    empty_stop_step: int
+    """The steps below it may close without a gradient. At most `first_step`."""
 
 
 class Leave(ShardMessage, frozen=True, tag=4):
