@@ -335,3 +335,51 @@ def test_scheduler_in_state_that_the_script_never_steps_is_reported():
     client = train_model(model, optimizer, state={"schedule": lr_scheduler.StepLR(optimizer, 1)})
     [warning] = client.list_warnings()
     assert "never stepped the StepLR" in warning
+
+
+class AdvancingClient(RecordingClient):
+    """Every published value is the index of its step."""
+
+    def get_dense(self):
+        self.dense = super().get_dense()
+        return self.dense
+
+    def begin_step(self):
+        self.dense[:] = len(self.steps)
+        return super().begin_step()
+
+
+@pytest.mark.parametrize(
+    "create_alias",
+    [
+        lambda model: model[1].weight.data,
+        lambda model: model.state_dict()["1.weight"],
+        lambda model: model[1].weight.detach().numpy()[3:],
+    ],
+)
+def test_alias_from_before_the_trainer_follows_the_parameter(create_alias):
+    model, client, values = build_model(), AdvancingClient({}), []
+    alias = create_alias(model)
+
+    def run_script():
+        with Trainer(model, optim.SGD(model.parameters())) as trainer:
+            assert np.shares_memory(model[2].weight.detach().numpy(), client.dense)
+            for step in trainer.iterate_batches(range(4)):
+                values.append(float(alias[0, 0]))
+                if step == 2:
+                    alias[0, 0] = -1
+                    assert model[1].weight.min() == -1
+                trainer.step()
+
+    with pytest.raises(RuntimeError, match=r"'1\.weight' was modified"):
+        client.run_script(run_script)
+    assert values == [0, 1, 2]
+
+
+def test_table_in_an_earlier_state_dict_is_refused(tmp_path):
+    earlier = (model := build_model()).state_dict()
+    copied = copy.deepcopy(earlier)
+    train_model(model, optim.SGD(model.parameters()))
+    torch.save(copied, tmp_path / "model.pt")
+    with pytest.raises(RuntimeError, match=r"cannot use '0\.weight'"):
+        torch.save(earlier, tmp_path / "model.pt")

@@ -19,12 +19,20 @@ _TRIMMED_STEP_COUNT = 2
 
 class DenseParameters:
     def __init__(self, parameters: dict[str, Tensor], layout: Layout, snapshot: Values) -> None:
-        """Make `parameters` views of `snapshot`, so that a pull needs no copy into the model."""
+        """Make `parameters` views of `snapshot`, so that a pull needs no copy into the model.
+
+        One whose storage the script also holds, as in an earlier `state_dict()`, gets copies.
+        """
         self._parameters = parameters
         self._rows = layout.dense_rows
+        self._copied_values: dict[str, Tensor] = {}
         for name, parameter in parameters.items():
             values = snapshot[self._rows[name].start :].reshape(-1)[: parameter.numel()]
-            parameter.data = torch.from_numpy(values).view(parameter.shape)
+            view = torch.from_numpy(values).view(parameter.shape)
+            if _has_alias(parameter):
+                self._copied_values[name] = view
+            else:
+                parameter.data = view
         self._snapshot = snapshot
         starts = [self._rows[name].start for name in parameters]
         self._bounds = DENSE_WIDTH * np.array([*starts, len(snapshot)], np.int64)
@@ -46,6 +54,8 @@ class DenseParameters:
     def record_published_values(self) -> None:
         """Call this whenever the worker's node may have written the snapshot."""
         self._checksums = compute_checksums(self._snapshot, self._bounds)
+        for name, values in self._copied_values.items():
+            self._parameters[name].data.copy_(values)
 
     def check_unmodified(self, is_final: bool) -> None:
         """Refuse parameters that differ from the published ones.
@@ -58,9 +68,14 @@ class DenseParameters:
             if not (
                 is_equal[index]
                 and _describe_view(parameter) == self._views[index]
+                and (name not in self._copied_values or self._is_copy_equal(name))
                 and (is_final or parameter._version == self._versions[index])
             ):
                 raise create_modification_error(name)
+
+    def _is_copy_equal(self, name: str) -> bool:
+        actual, expected = self._parameters[name].data, self._copied_values[name]
+        return actual.view(torch.int32).equal(expected.view(torch.int32))
 
     def pack_gradients(self) -> tuple[Ids, Values, list[tuple[int, Values]]]:
         """Return the `dense_rows`, `dense_values` and `dense_views` of a `Gradient`."""
@@ -99,6 +114,12 @@ def create_modification_error(name: str) -> RuntimeError:
         "it. Use torch.nn.utils.parametrize for a constraint, keep a moving average in a buffer "
         "or in `state`, and undo a temporary change with parameter.data.copy_()"
     )
+
+
+def _has_alias(parameter: Tensor) -> bool:
+    """The parameter and the storage's Python object are two users. A placeholder has stride 0."""
+    storage = parameter.untyped_storage()
+    return torch._C._storage_Use_Count(storage._cdata) > 2 and all(parameter.stride())
 
 
 def _describe_view(parameter: Tensor) -> tuple[object, ...]:
