@@ -21,6 +21,7 @@ from ltps.tensors.layout import Ids, Values
 from ltps.tensors.optimizers import renormalize_rows
 from ltps.torch.checksum import compute_checksums
 from ltps.torch.dense_parameters import create_modification_error
+from ltps.torch.gradient_edits import monitor_gradient_property
 from ltps.torch.row_cache import RowCache, get_unique_ids
 from ltps.torch.table_gradient import create_observer_error, track_gradient
 from ltps.torch.tracing import refuse_tracing
@@ -81,13 +82,13 @@ class RemoteWeight(nn.Parameter):
             "lookups. `ltps export` writes its values."
         )
 
-    @property
-    def grad(self) -> Tensor | None:
+    def _get_gradient(self) -> Tensor | None:
         return self.table.get_sparse_gradient()
 
-    @grad.setter
-    def grad(self, gradient: Tensor | None) -> None:
+    def _set_gradient(self, gradient: Tensor | None) -> None:
         self.table.set_sparse_gradient(gradient)
+
+    grad: Any = monitor_gradient_property(property(_get_gradient, _set_gradient))
 
     def __repr__(self) -> str:  # type: ignore[override]
         return f"RemoteWeight({self.table.name!r}, shape={self.table.shape})"

@@ -19,6 +19,7 @@ from ltps.tensors.layout import Ids, Values
 from ltps.tensors.model import Initializer
 from ltps.torch.batches import GetIds, RowPrefetcher
 from ltps.torch.dense_embeddings import describe_large_embeddings
+from ltps.torch.gradient_edits import GradientMonitor
 from ltps.torch.initial_values import collect_initial_values, update_dense_values
 from ltps.torch.job_client import open_client
 from ltps.torch.local_state import LocalState, UserState
@@ -113,7 +114,13 @@ class Trainer:
         self._schedule.disable_local_updates()
         self._replica = ModelReplica(model, self._spec, self._pull_rows)
         self._audit = ParameterAudit(model, optimizers, backward_optimizers, self._emit_warning)
-        self._replica.on_reset = self._audit.reset_step
+        trained = [item.name for item in self._spec.parameters if item.group_index is not None]
+        self._gradient_monitor = GradientMonitor(
+            {model.get_parameter(name): name for name in trained},
+            self.worker_count,
+            self.clip_gradient_norm,
+        )
+        self._replica.on_reset = self._reset_checks
         tables = {
             name: self._replica.tables[parameter.name]
             for parameter in self._spec.parameters
@@ -168,6 +175,7 @@ class Trainer:
     def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
         self._loop.is_entered = False
         self._validation.remove_hook()
+        self._gradient_monitor.close()
         if self.is_finished:
             if not self._replica.has_readable_tables:
                 self._client.release_shards()
@@ -230,6 +238,10 @@ class Trainer:
         self._audit.check_registration()
         self._loop.push_rows()
 
+    def _reset_checks(self) -> None:
+        self._audit.reset_step()
+        self._gradient_monitor.reset_step()
+
     def _check_rows_unsent(self) -> None:
         if self._replica.pushed_tables:
             raise RuntimeError(
@@ -239,7 +251,7 @@ class Trainer:
 
     def _finish_step(self, loss: SupportsFloat | None) -> None:
         if self.is_skipping:
-            self._audit.reset_step()
+            self._reset_checks()
             self._loop.end_repetition()
             return
         self._audit.check_registration()
