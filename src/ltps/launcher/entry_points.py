@@ -129,6 +129,7 @@ class ProcessMain:
         return process.run_node(node, lambda: node.outcome)
 
     def _run_relay(self) -> Outcome:
+        runtime.retain_freed_memory()
         process = NodeProcess(self._launch, self._spec, self._events)
         node = RelayNode(process.context, process.loop.address)
         if network := process.host_network:

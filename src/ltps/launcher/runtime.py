@@ -16,6 +16,7 @@ _PR_SET_CHILD_SUBREAPER = 36
 _M_TRIM_THRESHOLD = -1
 _M_TOP_PAD = -2
 _M_MMAP_THRESHOLD = -3
+_M_MMAP_MAX = -4
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -40,6 +41,13 @@ def configure_allocator() -> None:
         _libc.mallopt(_M_TRIM_THRESHOLD, 256 << 20)
         # A thread's arena unmaps an empty 64 MiB heap unless the padding is at least as large.
         _libc.mallopt(_M_TOP_PAD, 64 << 20)
+
+
+def retain_freed_memory() -> None:
+    """Make glibc reuse freed buffers of any size, in a process whose buffers all last one step."""
+    if hasattr(_libc, "mallopt"):
+        _libc.mallopt(_M_MMAP_MAX, 0)
+        _libc.mallopt(_M_TRIM_THRESHOLD, -1)
 
 
 def reserve_heap(size_mib: int) -> None:
