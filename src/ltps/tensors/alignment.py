@@ -6,11 +6,11 @@ import numpy as np
 
 from ltps.tensors.layout import Values
 
-_CACHE_LINE_SIZE = 64
+CACHE_LINE_SIZE = 64
 
 
 def allocate_rows(row_count: int, width: int, allocate: Callable[..., Values] = np.empty) -> Values:
     """Return a matrix that starts at a cache line. `allocate` is `np.empty` or `np.zeros`."""
-    buffer = allocate(row_count * width + _CACHE_LINE_SIZE // 4, np.float32)
-    offset = -buffer.ctypes.data % _CACHE_LINE_SIZE
+    buffer = allocate(row_count * width + CACHE_LINE_SIZE // 4, np.float32)
+    offset = -buffer.ctypes.data % CACHE_LINE_SIZE
     return np.ndarray((row_count, width), np.float32, buffer, offset)

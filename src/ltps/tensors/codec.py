@@ -19,7 +19,7 @@ from numba import njit
 from numpy.typing import NDArray
 
 from ltps.tensors.layout import MAX_BLOCK_WIDTH, Values
-from ltps.tensors.memory import NO_ALLOCATION
+from ltps.tensors.memory import NO_ALLOCATION, view_elements
 
 ZERO, E4M3, INT8, INT12, INT16, BF16, FP32 = range(7)
 MAX_GRADIENT_MAGNITUDE = np.float32(1e18)
@@ -30,7 +30,10 @@ _FULL_WIDTH: Any = np.int64(MAX_BLOCK_WIDTH)
 _LEVEL_SHIFT = 20
 """The number of fp32 mantissa bits that a level omits."""
 _MAX_CODE, _SIGN_BIT = 127, 128
-_MIN_MAGNITUDE = 1e-33
+_WEYL_STRIDE = 0x9E3779B9
+_WEYL_SEQUENCE = np.arange(MAX_BLOCK_WIDTH, dtype=np.uint32) * np.uint32(_WEYL_STRIDE)
+"""The offsets of stochastic rounding, which are uniform for a random phase."""
+_MIN_MAGNITUDE_BITS = int(np.float32(1e-33).view(np.uint32))
 """The scale of a smaller block would overflow, so it is encoded as zero."""
 _MAX_MAGNITUDE_BITS = 0x7F000000
 """Rounding a larger value could overflow, so its block is encoded as fp32."""
@@ -83,11 +86,12 @@ def _encode_floats(block: Values, width: int, largest_bits: int, phase: int, dat
     if phase and base and smallest_bits + 1 >> _LEVEL_SHIFT <= base:
         return False
     _write_uint16(data, 0, base)
-    # A Weyl sequence is uniform for a random phase.
-    codes, stride = data[2:], np.uint32(0x9E3779B9 if phase else 0)
-    start = np.uint32(phase * stride if phase else 1 << 31)
+    codes, mask = view_elements(data, 2, width), np.uint32(0xFFFFFFFF if phase else 0)
+    start = np.uint32(phase * _WEYL_STRIDE if phase else 1 << 31)
     for column in range(width):
-        offset = np.uint32(start + np.uint32(column) * stride) >> 32 - _LEVEL_SHIFT
+        # Unlike Numba's operators, a ufunc does not widen its operands to 64 bits.
+        fraction = np.add(start, np.bitwise_and(_WEYL_SEQUENCE[column], mask))
+        offset = np.right_shift(fraction, np.uint32(32 - _LEVEL_SHIFT))
         level = np.int32(np.uint32(_get_magnitude_bits(block[column]) + offset) >> _LEVEL_SHIFT)
         code = max(np.int32(level - base), np.int32(0))
         codes[column] = code | (_SIGN_BIT if block[column] < 0 else 0)
@@ -96,7 +100,7 @@ def _encode_floats(block: Values, width: int, largest_bits: int, phase: int, dat
 
 @njit(**INLINED)
 def _add_floats(data: Bytes, scale: np.float32, block: Values, width: int) -> None:
-    base, codes = _read_uint16(data, 0), data[2:]
+    base, codes = _read_uint16(data, 0), view_elements(data, 2, width)
     for column in range(width):
         level = np.uint32(codes[column] & _MAX_CODE)
         bits = np.uint32(level + base << _LEVEL_SHIFT) | np.uint32(
@@ -117,7 +121,7 @@ def _encode_integers(
     magnitude_bits = largest_bits + 0xFFFF >> 16
     _write_uint16(data, 0, magnitude_bits)
     scale = _get_level_count(encoding) / np.uint32(magnitude_bits << 16).view(np.float32)
-    levels, half = data[2:], (width + 1) // 2
+    levels, half = view_elements(data, 2, 2 * width), (width + 1) // 2
     if encoding == INT8:
         for column in range(width):
             levels[column] = np.int32(np.rint(block[column] * scale))
@@ -137,7 +141,8 @@ def _encode_integers(
 @njit(**INLINED)
 def _add_integers(data: Bytes, encoding: int, scale: np.float32, block: Values, width: int) -> None:
     magnitude = np.uint32(_read_uint16(data, 0) << 16).view(np.float32)
-    unit, levels, half = scale * magnitude / _get_level_count(encoding), data[2:], (width + 1) // 2
+    unit = scale * magnitude / _get_level_count(encoding)
+    levels, half = view_elements(data, 2, 2 * width), (width + 1) // 2
     if encoding == INT8:
         for column in range(width):
             block[column] += unit * np.float32(np.int8(levels[column]))
@@ -165,7 +170,7 @@ def _encode_columns(block: Values, width: int, encoding: int, phase: int, data: 
             _write_uint16(data, 4 * column, bits)
             _write_uint16(data, 4 * column + 2, bits >> 16)
         return FP32
-    if np.uint32(largest_bits).view(np.float32) < _MIN_MAGNITUDE:
+    if largest_bits < _MIN_MAGNITUDE_BITS:
         return ZERO
     if INT8 <= encoding <= INT16:
         _encode_integers(block, width, encoding, largest_bits, data)

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from ltps.tensors.id_probe import ABSENT, get_home_slot
 from ltps.tensors.layout import Ids
-from ltps.tensors.memory import NO_ALLOCATION
+from ltps.tensors.memory import NO_ALLOCATION, PREFETCH_DISTANCE, get_pointer, prefetch_address
 
 _GROUP_STRIDE = 0x3C79AC492BA7B653
 
@@ -37,6 +37,9 @@ def look_up_keys(
         if position < count and keys[position, 0] == key_id and keys[position, 1] == group:
             positions[index] = position
             continue
+        later_id = ids[min(index + PREFETCH_DISTANCE, len(ids) - 1)]
+        later_slot = get_home_slot(slots, later_id + group * _GROUP_STRIDE)
+        prefetch_address(get_pointer(slots) + slots.itemsize * later_slot)
         slot = get_home_slot(slots, key_id + group * _GROUP_STRIDE)
         position = slots[slot]
         while position != ABSENT and (keys[position, 0] != key_id or keys[position, 1] != group):

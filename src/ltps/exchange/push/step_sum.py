@@ -66,7 +66,7 @@ def _add_chunks(
         for position in range(previous_count, count):
             for column in range(MAX_BLOCK_WIDTH):
                 values[position, column] = 0
-        checksum += int(add_values(chunks, widths, step, scales, values, positions) > 0)
+        add_values(chunks, widths, step, scales, values, positions)
     return count, checksum
 
 

@@ -27,7 +27,13 @@ from ltps.link.interfaces import ChunkBatch
 from ltps.tensors.alignment import allocate_rows
 from ltps.tensors.codec import FP32, INLINED, Bytes, add_block, encode_block, get_encoded_size
 from ltps.tensors.layout import DENSE_WIDTH, MAX_BLOCK_WIDTH, Ids, Values
-from ltps.tensors.memory import NO_ALLOCATION, get_pointer, memmove
+from ltps.tensors.memory import (
+    NO_ALLOCATION,
+    get_pointer,
+    memmove,
+    prefetch_later_row,
+    view_elements,
+)
 
 NO_VALUES: Values = np.empty((0, 0), np.float32)
 _MAX_RECORD_SIZE = MAX_KEY_SIZE + get_encoded_size.py_func(FP32, MAX_BLOCK_WIDTH)
@@ -89,24 +95,29 @@ def _write_records(
 ) -> tuple[int, int]:
     """Write blocks from `start` on until the pool is full. Return the next, and the chunk count."""
     chunk_size = pool.shape[1] - _MAX_RECORD_SIZE
-    for index in range(start, len(ids)):
+    for index in range(max(start, 0), len(ids)):
         if chunk_count + 1 >= len(pool):
             return index, chunk_count
+        prefetch_later_row(values, rows, index)
+        if len(reference):
+            prefetch_later_row(reference, rows, index)
         bucket, stripe, block_id = buckets[index], stripes[index], ids[index]
         state, width = bucket_states[bucket], widths[stripe]
         # A bucket's first record is written to the spare chunk, as if that were full.
         chunk = state[_CHUNK] - 1 if state[_CHUNK] else len(pool) - 1
         tag_offset = chunk_states[chunk, _LENGTH] if state[_CHUNK] else chunk_size
         offset = _write_key(pool[chunk], tag_offset, state, stripe, block_id)
-        encoded = pool[chunk][offset:]
-        block = values[rows[index]][columns[stripe] : columns[stripe] + width]
-        for column in range(DENSE_WIDTH if len(reference) else 0):
-            scratch[column] = block[column] - reference[rows[index], column]
+        encoded = view_elements(pool[chunk], offset, _MAX_RECORD_SIZE)
+        block = view_elements(values[rows[index]], columns[stripe], width)
+        reference_row = view_elements(reference, rows[index] * DENSE_WIDTH, DENSE_WIDTH)
+        if len(reference):
+            for column in range(DENSE_WIDTH):
+                scratch[column] = block[column] - reference_row[column]
         source = scratch if len(reference) else block
         phase = seed + index * MAX_BLOCK_WIDTH if seed else 0
         encoding = encode_block(source, requested_encoding, phase, encoded)
         if len(reference):
-            add_block(encoded, encoding, np.float32(1), reference[rows[index]])
+            add_block(encoded, encoding, np.float32(1), reference_row)
         size = get_encoded_size(encoding, width)
         if offset + size > chunk_size:  # Move the record to a new chunk.
             chunk = chunk_count

@@ -16,8 +16,8 @@ from numpy.typing import NDArray
 from ltps.exchange.wire.stripes import ANY_ID, DENSE_STRIPE, Stripes
 from ltps.link.interfaces import ChunkBatch
 from ltps.tensors.codec import INLINED, Bytes, add_block, get_encoded_size
-from ltps.tensors.layout import MAX_BLOCK_WIDTH, Ids, Values
-from ltps.tensors.memory import NO_ALLOCATION
+from ltps.tensors.layout import Ids, Values
+from ltps.tensors.memory import NO_ALLOCATION, prefetch_later_row, view_elements
 
 # Header fields as (offset, size); unsigned and little-endian.
 Field = tuple[int, int]
@@ -133,37 +133,32 @@ def read_keys(payloads: Bytes, widths: Ids, step_factor: int) -> tuple[Ids, Ids]
 
 
 @njit(
-    "f4(u1[:, ::1], i8[::1], i8, f4[::1], f4[:, ::1], i8[::1])",
+    "void(u1[:, ::1], i8[::1], i8, f4[::1], f4[:, ::1], i8[::1])",
     cache=True,
     nogil=True,
     **NO_ALLOCATION,
 )
 def add_values(
     payloads: Bytes, widths: Ids, step: int, scales: Values, target: Values, positions: Ids
-) -> np.float32:
+) -> None:
     """Add block i to `target[positions[i]]`, unless that position is negative.
 
     A chunk whose origin is n steps before `step` is multiplied by `scales[n]`, if that exists.
-    The result only keeps the compiler from removing the loads that prefetch `target`.
     """
-    index, prefetched_sum = 0, np.float32(0)
+    index = 0
     for chunk in range(len(payloads)):
         data, offset, stripe = payloads[chunk], HEADER_SIZE, 0
         age = step - read_integer(data, ORIGIN_STEP)
         scale = scales[age] if 0 <= age < len(scales) else np.float32(1)
-        # The cache misses of this short loop overlap, unlike those of the decoding loop.
-        for position in positions[index : index + read_integer(data, BLOCK_COUNT)]:
-            if position >= 0 and target.shape[1] == MAX_BLOCK_WIDTH:
-                row = target[position]
-                prefetched_sum += row[0] + row[16] + row[32] + row[48]
         for _ in range(read_integer(data, BLOCK_COUNT)):
             offset, encoding, stripe, _ = read_key(data, offset, stripe, 0)
+            size = get_encoded_size(encoding, widths[stripe])
+            prefetch_later_row(target, positions, index)
             if positions[index] >= 0:
-                block = target[positions[index]][: widths[stripe]]
-                add_block(data[offset:], encoding, scale, block)
-            offset += get_encoded_size(encoding, widths[stripe])
+                block = view_elements(target[positions[index]], 0, widths[stripe])
+                add_block(view_elements(data, offset, size), encoding, scale, block)
+            offset += size
             index += 1
-    return prefetched_sum
 
 
 @njit(**INLINED)
