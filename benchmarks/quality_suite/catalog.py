@@ -1,11 +1,15 @@
 """The workloads and conditions of the suite. `tune` selects every learning rate in this file."""
 
+import functools
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from fnmatch import fnmatchcase
 
 from benchmarks.quality_suite import dense_tasks as dense
+from benchmarks.quality_suite import held_out_recipes as recipes
 from benchmarks.quality_suite import held_out_tasks as held_out
+from benchmarks.quality_suite import partitioned_tasks as partitioned
+from benchmarks.quality_suite import sensor_tasks as sensor
 from benchmarks.quality_suite import table_tasks as table
 from benchmarks.quality_suite.lateness import LateWorkers
 from benchmarks.quality_suite.workload import Workload
@@ -13,6 +17,7 @@ from benchmarks.quality_suite.workload import Workload
 SEEDS = (0, 1, 2)
 DEFAULT_WORKER_COUNT = 6
 
+_build_sorted = functools.partial(Workload, has_sorted_sites=True)
 _PRECISE_MLP = Workload(dense.PreciseMlp, 3000, ("adam", 0.064))
 _ETA = Workload(table.Eta, 800, tables=("adagrad", 0.4))
 _RANKER = Workload(table.Ranker, 600, ("adam", 0.004), ("rowwise_adagrad", 0.2))
@@ -57,6 +62,17 @@ TUNING_WORKLOADS = {
     "warm_ranker:adagrad": Workload(
         table.Ranker, 400, ("adam", 0.0001), ("adagrad", 0.08), _RANKER
     ),
+    "stores:sgd": _build_sorted(partitioned.Stores, 200, tables=("sgd", 16.0)),
+    "stores:momentum": _build_sorted(partitioned.Stores, 200, tables=("momentum", 8.0)),
+    "stores:sparse_adam": _build_sorted(partitioned.Stores, 200, tables=("sparse_adam", 0.32)),
+    "tenants:momentum": _build_sorted(partitioned.Tenants, 200, ("momentum", 1.6)),
+    "temperatures:adam": Workload(sensor.Temperatures, 400, ("adam", 0.512)),
+    "temperatures:momentum": Workload(sensor.Temperatures, 400, ("momentum", 0.064)),
+    "wide_temperatures:momentum": Workload(sensor.WideTemperatures, 400, ("momentum", 0.8)),
+    "kilns:momentum": Workload(sensor.Kilns, 400, tables=("momentum", 0.04)),
+    "kilns:sparse_adam": Workload(sensor.Kilns, 400, tables=("sparse_adam", 0.64)),
+    "barometers:sparse_adam": Workload(sensor.Barometers, 200, tables=("sparse_adam", 0.002)),
+    "lots:sgd": Workload(sensor.Lots, 200, tables=("sgd", 256.0), has_rate_decay=False),
 }
 
 _AUTOENCODER = Workload(held_out.Autoencoder, 1500, ("adamw", 0.064))
@@ -88,6 +104,11 @@ HELD_OUT_WORKLOADS = {
     "warm_positions:sparse_adam": Workload(
         held_out.WarmPositions, 200, tables=("sparse_adam", 1e-4)
     ),
+    "species:momentum": _build_sorted(recipes.Species, 200, ("momentum", 1.6)),
+    "species:adam": _build_sorted(recipes.Species, 200, ("adam", 0.032), has_rate_decay=False),
+    "lstm:sgd": Workload(recipes.Lstm, 200, ("sgd", 64.0), ("sgd", 64.0)),
+    "spam:adagrad": Workload(recipes.Spam, 200, tables=("adagrad", 3.2)),
+    "claims:adamw": Workload(recipes.Claims, 300, ("adamw", 0.032)),
 }
 WORKLOADS = TUNING_WORKLOADS | HELD_OUT_WORKLOADS
 SPLITS = {"tuning": TUNING_WORKLOADS, "held-out": HELD_OUT_WORKLOADS, "all": WORKLOADS}
@@ -123,22 +144,33 @@ CONDITIONS = {
         _LOSS,
         has_relays=False,
     ),
-    "bursts": Condition(("mlp:momentum", "clicks:sgd", "warm_eta:*", "gru:*"), _BURSTS),
+    "bursts": Condition(("mlp:momentum", "clicks:sgd", "warm_eta:*", "gru:*", "wide_*"), _BURSTS),
     # A step of 96 workers costs several CPU seconds.
     "96-workers": Condition(("short_*",), _LOSS, 96, 16),
-    "late-random": Condition(("mlp:momentum", "routes:*"), "", 48, 8, late_workers="random"),
+    "late-random": Condition(
+        ("mlp:momentum", "routes:*", "stores:momentum", "kilns:*", "lstm:*"),
+        "",
+        48,
+        8,
+        late_workers="random",
+    ),
     "late-biased": Condition(
-        ("mixed_units_mlp:adagrad", "routes:*"), "", 48, 8, late_workers="first"
+        ("mixed_units_mlp:adagrad", "routes:*", "stores:*", "tenants:*", "species:momentum"),
+        "",
+        48,
+        8,
+        late_workers="first",
     ),
 }
 
 
 def build_workload(name: str, condition_name: str, step_count: int | None = None) -> Workload:
     """Return the workload as the condition runs it, with `step_count` steps if that is given."""
+    workload, late_workers = WORKLOADS[name], CONDITIONS[condition_name].late_workers
     return replace(
-        WORKLOADS[name],
-        step_count=step_count or WORKLOADS[name].step_count,
-        has_sorted_sites=CONDITIONS[condition_name].late_workers == "first",
+        workload,
+        step_count=step_count or workload.step_count,
+        has_sorted_sites=workload.has_sorted_sites or late_workers == "first",
     )
 
 

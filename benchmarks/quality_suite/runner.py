@@ -28,6 +28,7 @@ _PROGRESS_NAME = "progress.bin"
 _REPORT_KEYS = (
     "verdict",
     "step_time_ms",
+    "shards",
     "skipped_batch_count",
     "gradient_discarded_fraction",
     "dense_staleness_counts",

@@ -94,6 +94,11 @@ class Task(ABC):
         """Override this if training data depends on `step`, or has outliers."""
         return self.sample_examples(generator, count, site_index)
 
+    def get_partition_keys(self, batch: Batch) -> Tensor:
+        """Return one key per example, by which `Workload.has_sorted_sites` partitions the data."""
+        keys = batch[self.table_names[0] if self.table_names else "labels"]
+        return keys.reshape(len(keys), -1)[:, 0]
+
     @abstractmethod
     def compute_losses(self, model: nn.Module, batch: Batch) -> Tensor:
         """Return one loss per example."""

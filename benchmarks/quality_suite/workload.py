@@ -35,7 +35,8 @@ class Workload:
     pretraining: "Workload | None" = None
     """Makes this a warm start: from that workload's PyTorch model, on drifted labels."""
     has_sorted_sites: bool = False
-    """A site's examples go to its workers by descending first id, or label if there is no table."""
+    """A site's examples go to its workers by descending partition key."""
+    has_rate_decay: bool = True
 
     @functools.cached_property
     def task(self) -> Task:
@@ -60,7 +61,7 @@ class Workload:
     def compute_rate_factor(self, step: int) -> float:
         """Warm up for 5% of the steps, and decay linearly to 0 over the last half."""
         warm_up, decay = (step + 1) / (0.05 * self.step_count), 2 * (1 - step / self.step_count)
-        return max(0.0, min(warm_up, 1.0, decay))
+        return max(0.0, min(warm_up, 1.0, decay if self.has_rate_decay else 1.0))
 
     def load_batch(self, seed: int, worker_count: int, partition_index: int, step: int) -> Batch:
         count = self.task.batch_size // worker_count
@@ -84,8 +85,7 @@ def _sample_site_batch(task: Task, seed: int, site_index: int, step: int) -> tup
         task.batch_size // len(SITES),
     )
     batch = task.sample_training_batch(generator, count, site_index, step)
-    keys = batch[task.table_names[0] if task.table_names else "labels"]
-    return batch, keys.reshape(count, -1)[:, 0].argsort(descending=True, stable=True)
+    return batch, task.get_partition_keys(batch).argsort(descending=True, stable=True)
 
 
 def get_site_index(worker_index: int, worker_count: int) -> int:

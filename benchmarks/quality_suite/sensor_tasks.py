@@ -1,0 +1,118 @@
+"""Tuning tasks on raw measurements: ill-conditioned, or with very little label noise."""
+
+import torch
+from numpy.random import Generator
+from torch import Tensor, nn
+
+from benchmarks.quality_suite.task import (
+    Batch,
+    RegressionTask,
+    TimeOrderedTask,
+    build_pretrained_table,
+    build_table,
+    sample_normal,
+    sample_uniform_ids,
+)
+
+
+class Temperatures(RegressionTask):
+    """Linear regression on 32 readings that are not centered: their mean is 10 deviations."""
+
+    evaluation_size, output_count = 1_000, 128
+
+    def build_teacher(self, generator: Generator) -> None:
+        self.weights = sample_normal(generator, 32, self.output_count) / 32**0.5
+
+    def build_model(self) -> nn.Module:
+        return nn.Linear(32, self.output_count)
+
+    def sample_examples(self, generator: Generator, count: int, site_index: int) -> Batch:
+        features = 10 + sample_normal(generator, count, 32)
+        labels = features @ self.weights + 0.05 * sample_normal(generator, count, self.output_count)
+        return {"features": features, "labels": labels}
+
+
+class WideTemperatures(Temperatures):
+    """Its messages have enough chunks for the loss limit to let a step close without one."""
+
+    output_count = 1_536
+
+
+class Kilns(RegressionTask):
+    """Like Temperatures, with a row of weights for each of 50 kilns."""
+
+    batch_size, table_names = 6_144, ("kilns",)
+
+    def build_teacher(self, generator: Generator) -> None:
+        self.rows = sample_normal(generator, 50, 16) / 4
+
+    def build_model(self) -> nn.Module:
+        return nn.ModuleDict({"kilns": build_table(50, 16, 0.01)})
+
+    def sample_examples(self, generator: Generator, count: int, site_index: int) -> Batch:
+        kilns = sample_uniform_ids(generator, 50, count)
+        readings = 10 + sample_normal(generator, count, 16)
+        labels = (self.rows[kilns] * readings).sum(1) + 0.05 * sample_normal(generator, count)
+        return {"kilns": kilns, "readings": readings, "labels": labels}
+
+    def predict_labels(self, model: nn.Module, batch: Batch) -> Tensor:
+        return (model["kilns"](batch["kilns"]) * batch["readings"]).sum(1)
+
+
+class Barometers(RegressionTask):
+    """Recalibrates each sensor's offset, near 100,000 Pa, and 3 coefficients of raw readings.
+
+    The coefficients are about 1, the readings about 100, and the label noise is 1 Pa.
+    """
+
+    batch_size, table_names = 3_072, ("sensors",)
+
+    def build_teacher(self, generator: Generator) -> None:
+        self.initial_rows, drift = sample_normal(generator, 2, 1_000, 4)
+        self.initial_rows[:, 0] = 100_000 + 500 * self.initial_rows[:, 0]
+        self.rows = self.initial_rows + 0.05 * drift
+
+    def build_model(self) -> nn.Module:
+        return nn.ModuleDict({"sensors": build_pretrained_table(self.initial_rows)})
+
+    def sample_examples(self, generator: Generator, count: int, site_index: int) -> Batch:
+        sensors = sample_uniform_ids(generator, len(self.rows), count)
+        readings = 100 * sample_normal(generator, count, 4)
+        readings[:, 0] = 1
+        labels = (self.rows[sensors] * readings).sum(1) + sample_normal(generator, count)
+        return {"sensors": sensors, "readings": readings, "labels": labels}
+
+    def predict_labels(self, model: nn.Module, batch: Batch) -> Tensor:
+        return (model["sensors"](batch["sensors"]) * batch["readings"]).sum(1)
+
+
+class Lots(TimeOrderedTask):
+    """A row per production lot, with hashed ids and label noise of 0.002.
+
+    Each step adds 40 lots. A lot is measured for 12 steps, and converges only in the last ones.
+    """
+
+    batch_size, table_names, log_step_count = 18_432, ("lots",), 200
+
+    def build_teacher(self, generator: Generator) -> None:
+        row_count = 40 * (self.log_step_count + 12)
+        self.rows = sample_normal(generator, row_count, 4)
+        self.hashes = torch.from_numpy(generator.permutation(row_count))
+
+    def build_model(self) -> nn.Module:
+        return nn.ModuleDict({"lots": build_table(len(self.rows), 4, 0.01)})
+
+    def sample_at_steps(self, generator: Generator, steps: Tensor) -> Batch:
+        count = len(steps)
+        first_ids = 40 * (steps + sample_uniform_ids(generator, 12, count))
+        lots = self.hashes[first_ids + sample_uniform_ids(generator, 40, count)]
+        context = sample_normal(generator, count, 4)
+        labels = (self.rows[lots] * context).sum(1) + 0.002 * sample_normal(generator, count)
+        return {"lots": lots, "context": context, "labels": labels}
+
+    def sample_examples(self, generator: Generator, count: int, site_index: int) -> Batch:
+        steps = 12 + sample_uniform_ids(generator, self.log_step_count - 24, count)
+        return self.sample_at_steps(generator, steps)
+
+    def predict_labels(self, model: nn.Module, batch: Batch) -> Tensor:
+        return (model["lots"](batch["lots"]) * batch["context"]).sum(1)
