@@ -1,5 +1,6 @@
 """Path MTU discovery: on a virtual clock, and by jobs in network namespaces, which need root."""
 
+import math
 import os
 
 import pytest
@@ -84,6 +85,41 @@ def test_a_full_queue_is_not_taken_for_a_black_hole():
     network.run_for(10)
     assert not any(prober.endpoint.count_pending_probes() for prober, _ in pairs)
     assert set(map(get_mtu, network.processes)) == {9000}
+
+
+@pytest.mark.parametrize("site_mbit", [100, 400])
+def test_a_full_queue_with_a_short_delay_is_not_taken_for_a_black_hole(site_mbit):
+    network = VirtualNetwork(Conditions(0.1, site_mbit=site_mbit, queue_size=32 << 10))
+    pairs = [network.add_pair(mtu=9000) for _ in range(40)]
+    for prober, peer in pairs:
+        prober.endpoint.probe_path(peer.peer.peer_id)
+    network.run_for(3)
+    assert not any(prober.endpoint.count_pending_probes() for prober, _ in pairs)
+    assert set(map(get_mtu, network.processes)) == {9000}
+
+
+def test_a_black_hole_behind_a_queue_for_one_datagram_is_found():
+    network = VirtualNetwork(Conditions(site_mbit=100, queue_size=12 << 10, mtu=1500))
+    prober, peer = network.add_pair(mtu=9000)
+    probe_path(network, prober, peer)
+    assert get_mtu(prober) == 1500
+
+
+def test_probes_for_lost_peers_leave_room_on_a_slow_link():
+    """With 32 copies per probe they needed 6 Mbit/s, and a live peer's MTU was not found."""
+    network = VirtualNetwork(Conditions(0.1, site_mbit=4, queue_size=16 << 10, mtu=1280))
+    for index in range(40):
+        process, lost = network.add_pair(mtu=1500)
+        lost.block(math.inf)
+        process.endpoint.send_message(lost.peer.peer_id, NumberedMessage(index))
+    network.run_for(2)
+    sent_count = network.sent_count
+    network.run_for(1)
+    assert network.sent_count - sent_count <= 40 * 4 * 3  # Peers, probes, copies.
+    sender, receiver = network.add_pair(mtu=1500)
+    message = NumberedMessage(0, bytes(5000))
+    sender.endpoint.send_message(receiver.peer.peer_id, message)
+    assert network.run_until(lambda: receiver.node.messages == [message], timeout_s=1)
 
 
 def test_messages_cross_a_narrow_path_without_limiting_the_chunk_size():

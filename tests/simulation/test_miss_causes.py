@@ -133,6 +133,24 @@ def test_frozen_shard_waits_for_the_election_after_a_pause_of_the_coordinator():
     assert_cause(run_job(settings, faults), "lost coordinator")
 
 
+def test_frozen_shard_waits_while_it_is_cut_off_from_the_coordinator():
+    """Site c has the leader, but no worker and no shard."""
+    settings = {"cluster.sites": ["a", "b", "c"], "cluster.worker_count": 2}
+    config = create_config(SETTINGS | settings | {"cluster.server_count": 4})
+    faults = [
+        Fault("drain", "server:0"),
+        Fault("partition", "site:a", 0.7, trigger_event="shard_frozen", peer="site:c"),
+    ]
+    scenarios = (Scenario(seed, config, faults=faults, coordinator_count=3) for seed in range(30))
+    result = next(
+        result
+        for result in map(run_scenario, scenarios)
+        if result.get_records("job_started")[0]["node"] == "coordinator:2"
+    )
+    assert not result.violations
+    assert_cause(result, "lost coordinator")
+
+
 def test_shard_that_claims_to_have_had_no_worker_explains_nothing():
     result = run_job(faults=[Fault("kill", "worker:0", 2)])
     result.get_records("step_closed")[9].update(interval_ms=60_000.0, worker_count=0)

@@ -219,6 +219,7 @@ class SessionNode:
         if reply.eviction_reason is not None:
             self._set_outcome(Outcome(ExitCode.EVICTED, f"evicted: {reply.eviction_reason}"))
         elif is_new_term:
+            self._network.set_peer_name(source, "coordinator")
             self._session_number += 1
             self._is_registered = False
             self._begin_registration()  # Also with another version: the coordinator then logs it.

@@ -136,6 +136,10 @@ class Endpoint:
     def get_address(self, peer_id: PeerId) -> Address:
         return self._removed_addresses.get(peer_id) or self._remotes[self._indices[peer_id]].address
 
+    def set_peer_name(self, peer_id: PeerId, name: str) -> None:
+        if index := self._find_connection(peer_id):
+            self._remotes[index].name = name
+
     def probe_path(self, peer_id: PeerId) -> None:
         if index := self._find_connection(peer_id):
             connection = self.tables.connections[index]

@@ -27,7 +27,7 @@ from ltps.link.grants import schedule_grant
 from ltps.link.parity_receiver import receive_protected
 from ltps.link.path_mtu import finish_probing, start_probing, update_path_mtu
 from ltps.link.receive_history import ReplayWindow, accept_packet, record_arrival
-from ltps.link.recovery import apply_bitmap
+from ltps.link.recovery import apply_bitmap, count_received_packets
 from ltps.link.state import (
     CHUNKS_RECEIVED,
     DISCOVERY_RECEIVED,
@@ -154,9 +154,13 @@ def _handle_status(
         if status.received_count > connection.acknowledged_count:
             record_feedback(connection, path, status, burst, now)
             apply_bitmap(link, connection, status, data, offset, now)
-            if update_path_mtu(connection.path_mtu, status, now):
-                mtu = connection.path_mtu.payload_size + PACKET_OVERHEAD
-                add_notification(link, MTU_REDUCED, connection.index, mtu, 0)
+            mtu = connection.path_mtu
+            control_count = count_received_packets(
+                status, data, offset, mtu.last_control_number, mtu.control_count
+            )
+            if update_path_mtu(mtu, status, control_count, now):
+                size = mtu.payload_size + PACKET_OVERHEAD
+                add_notification(link, MTU_REDUCED, connection.index, size, 0)
         set_credit_limit(link, connection, status.credit_limit)
     return offset + status.bitmap_size
 

@@ -2,19 +2,24 @@
 
 Ordinary traffic confirms sizes. Padding is sent on request, and after the largest datagram was
 lost. The size only decreases, and both ends of a path converge on the smaller one.
+
+A full queue also drops large datagrams and passes small ones. So small *control datagrams*
+follow a repeated probe: if as many bytes of those arrive, the queue had room for the probe.
 """
 
 import math
 
 from ltps.link.burst import BASE_MTU, PACKET_OVERHEAD
 from ltps.link.compilation import Record, jitable
-from ltps.link.frames import Status
+from ltps.link.frames import MAX_COPY_COUNT, Status
 
 _MTUS = (576, 1000, 1200, 1280, 1400, 1450, BASE_MTU, 4000, 8500)
 MIN_PAYLOAD_SIZE = _MTUS[0] - PACKET_OVERHEAD
 BASE_PAYLOAD_SIZE = BASE_MTU - PACKET_OVERHEAD
 _MAX_FAILURE_COUNT = 12
-_CONGESTED_DELAY_US = 10_000
+CONTROL_PAYLOAD_SIZE = MIN_PAYLOAD_SIZE - 1
+"""Below every tested size, so that a control datagram confirms none."""
+_CONTROL_SIZE_FACTOR = 1.5
 _CONFIRMATION_LIFETIME_S = 1.0
 
 
@@ -34,6 +39,9 @@ class PathMtu(Record):
     tested_size: int
     tested_number: int
     failure_count: float
+    control_count: int
+    """Of the control datagrams that end at packet number `last_control_number`."""
+    last_control_number: int
 
 
 @jitable
@@ -69,8 +77,20 @@ def record_sent_size(mtu: PathMtu, size: int, packet_number: int) -> None:
 
 
 @jitable
-def update_path_mtu(mtu: PathMtu, status: Status, now: float) -> bool:
-    """Return whether `payload_size` was reduced."""
+def plan_control_datagrams(mtu: PathMtu, size: int, probe_number: int) -> int:
+    """Return how many follow a probe of `size` bytes, and make the test last until their end."""
+    if not mtu.failure_count or size < mtu.tested_size:
+        return 0
+    count = math.ceil(_CONTROL_SIZE_FACTOR * (size + PACKET_OVERHEAD) / _MTUS[0])
+    mtu.control_count = min(count, MAX_COPY_COUNT - 1)
+    mtu.tested_number = mtu.last_control_number = probe_number + mtu.control_count
+    mtu.tested_size = size
+    return mtu.control_count
+
+
+@jitable
+def update_path_mtu(mtu: PathMtu, status: Status, control_count: int, now: float) -> bool:
+    """Return whether `payload_size` was reduced. `control_count` datagrams have arrived."""
     if now > mtu.confirmation_expiry and not mtu.is_probing:
         mtu.confirmed_size = MIN_PAYLOAD_SIZE
     if mtu.tested_size <= mtu.confirmed_size:
@@ -79,12 +99,13 @@ def update_path_mtu(mtu: PathMtu, status: Status, now: float) -> bool:
         mtu.confirmed_size, mtu.tested_size = mtu.tested_size, 0
         mtu.max_confirmed_size = max(mtu.max_confirmed_size, mtu.confirmed_size)
         mtu.confirmation_expiry = now + _CONFIRMATION_LIFETIME_S
-        mtu.failure_count = 0
+        mtu.failure_count = mtu.control_count = 0
     elif status.largest >= mtu.tested_number:
         failed_size, mtu.tested_size = mtu.tested_size, 0
-        # A nearly full queue also drops large datagrams and passes small ones.
-        is_congested = status.queue_delay_us > _CONGESTED_DELAY_US
-        mtu.failure_count += 1 / _MAX_FAILURE_COUNT if is_congested else 1.0
+        had_room = 0 < mtu.control_count <= _CONTROL_SIZE_FACTOR * control_count
+        mtu.control_count = 0
+        # Other failures must count too: a probe can fill a short queue that precedes a black hole.
+        mtu.failure_count += 1.0 if had_room else 1 / _MAX_FAILURE_COUNT
         if mtu.failure_count < _MAX_FAILURE_COUNT:
             mtu.probe_size = max(mtu.probe_size, failed_size)
             return False

@@ -28,6 +28,17 @@ def track_span(
 
 
 @jitable
+def count_received_packets(
+    status: Status, data: Bytes, offset: int, last_number: int, count: int
+) -> int:
+    """Of the `count` packets up to `last_number`, by the status's bitmap at `offset`."""
+    age, received_count = status.largest - last_number, 0
+    for bit in range(max(age, 0), min(age + count, 8 * status.bitmap_size)):
+        received_count += data[offset + (bit >> 3)] >> (bit & 7) & 1
+    return received_count
+
+
+@jitable
 def apply_bitmap(
     link: Link, connection: Connection, status: Status, data: Bytes, offset: int, now: float
 ) -> None:
@@ -39,9 +50,9 @@ def apply_bitmap(
         successor, age = span.successor, status.largest - span.last_number
         if age + span.copy_count <= 0:
             break
-        received_count = 0
-        for bit in range(max(age, 0), min(age + span.copy_count, 8 * status.bitmap_size)):
-            received_count += data[offset + (bit >> 3)] >> (bit & 7) & 1
+        received_count = count_received_packets(
+            status, data, offset, span.last_number, span.copy_count
+        )
         transfer = link.transfers[span.transfer_index]
         is_protected = transfer.parity_number > 0 and span.start >= transfer.first_protected
         if is_protected:

@@ -47,6 +47,8 @@ from ltps.link.transmitter import FRAME_KIND, emit_datagram, write_segments
 
 _LOSSY_DOUBLING_S = 0.008
 _CLEAN_DOUBLING_S = 0.04
+_MAX_LOSS_BURST_S = 1.0
+"""After a longer silence the peer is lost or cut off, and more copies only congest the link."""
 _PROBE_DATAGRAM_BUDGET = 640
 """The most copies that all peers of a stalled process send in one round of probes."""
 _MAX_CRITICAL_COPY_COUNT = 8
@@ -93,7 +95,7 @@ def _choose_copy_count(connection: Connection, path: Path, now: float) -> int:
         max_probability = _MAX_CRITICAL_LOSS_COUNT / float(connection.max_peer_count) ** 2
         critical_count = math.log(max_probability) / math.log(min(send_loss_rate, 0.5))
         count = max(count, min(math.ceil(critical_count), _MAX_CRITICAL_COPY_COUNT))
-    if probe.probe_count:
+    if probe.probe_count and now - probe.wait_start_time < _MAX_LOSS_BURST_S:
         # More copies outlast a burst of loss. On a clean path the peer is probably just busy.
         doubling_s = _LOSSY_DOUBLING_S if loss_rate > 0.002 else _CLEAN_DOUBLING_S
         exponent = min((now - probe.wait_start_time) / doubling_s, float(MAX_COPY_COUNT))

@@ -21,7 +21,13 @@ from ltps.link.frames import (
     write_integer,
 )
 from ltps.link.parity_sender import get_chunk_length, resize_parity, write_protection
-from ltps.link.path_mtu import BASE_PAYLOAD_SIZE, get_frame_size, record_sent_size
+from ltps.link.path_mtu import (
+    BASE_PAYLOAD_SIZE,
+    CONTROL_PAYLOAD_SIZE,
+    get_frame_size,
+    plan_control_datagrams,
+    record_sent_size,
+)
 from ltps.link.recovery import track_span
 from ltps.link.send_queue import (
     count_queued_units,
@@ -241,14 +247,25 @@ def send_unreliable(link: Link, batch: BatchArrays, connection: Connection) -> N
 
 
 @jitable
-def send_mtu_probe(link: Link, batch: BatchArrays, connection: Connection) -> None:
-    size, connection.path_mtu.probe_size = connection.path_mtu.probe_size, 0
-    start = link.shared.output_row_count * batch.row_size
+def _send_padding(
+    link: Link, batch: BatchArrays, connection: Connection, size: int, copy_count: int
+) -> None:
+    shared = link.shared
+    start = shared.output_row_count * batch.row_size
     for offset in range(start, start + size):
         batch.data[offset] = PADDING_FRAME
     if size == connection.path_mtu.payload_size and connection.path_mtu.carries_chunks:
         batch.data[start] = LIMIT_FRAME
-    duration = _MTU_PROBE_COPY_COUNT * size / _MTU_PROBE_RATE
-    link.shared.mtu_probe_time = link.shared.output_time + duration
-    emit_datagram(link, batch, connection, FRAME_KIND, size, _MTU_PROBE_COPY_COUNT)
+    duration = copy_count * size / _MTU_PROBE_RATE
+    shared.mtu_probe_time = max(shared.mtu_probe_time, shared.output_time) + duration
+    emit_datagram(link, batch, connection, FRAME_KIND, size, copy_count)
+
+
+@jitable
+def send_mtu_probe(link: Link, batch: BatchArrays, connection: Connection) -> None:
+    size, connection.path_mtu.probe_size = connection.path_mtu.probe_size, 0
+    control_count = plan_control_datagrams(connection.path_mtu, size, connection.last_number + 1)
+    _send_padding(link, batch, connection, size, 1 if control_count else _MTU_PROBE_COPY_COUNT)
+    if control_count:
+        _send_padding(link, batch, connection, CONTROL_PAYLOAD_SIZE, control_count)
     request_acknowledgment(connection, ACK_IMMEDIATE)
