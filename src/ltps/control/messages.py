@@ -310,6 +310,8 @@ class CheckpointAnnounced(Message, frozen=True):
     """Whether the shards are at this step already, and no further step is expected."""
     score: Score | None = None
     """If set, the workers wait in `average_metrics` until all servers accept the snapshot."""
+    is_flush: bool = False
+    """Whether the step before the checkpoint is to wait for late workers."""
 
 
 class CheckpointMissed(Message, frozen=True):
@@ -331,6 +333,8 @@ class PartCreated(Message, frozen=True):
     info: PartInfo
     store_id: str | None
     """None if the local write failed and the server holds the part in memory."""
+    lacks_batches: bool = False
+    """Whether the shard's last step omitted workers."""
 
 
 class CopyPart(Message, frozen=True):

@@ -53,6 +53,10 @@ class CheckpointScheduler:
         """Whether a checkpoint is about to be announced."""
         self.is_version_due = False
         """Whether workers wait for an announcement, which no handover may therefore delay."""
+        self.should_flush = False
+        """Set while the job stops for a later resume: checkpoints then wait for late workers."""
+        self.incomplete_steps: set[int] = set()
+        """Those of the checkpoints that lack the gradients of late workers."""
         self._cluster = cluster
         self._catalog = cluster.catalog
         self._clock = cluster.clock
@@ -78,6 +82,8 @@ class CheckpointScheduler:
     def handle_part(self, member: Member, created: messages.PartCreated) -> None:
         if pending := self._pending.get(created.checkpoint_id):
             pending.replicas.add_part(member, created)
+            if created.lacks_batches:
+                self.incomplete_steps.add(created.checkpoint_id.step)
 
     def handle_copy_result(self, member: Member, result: messages.CopyEnded) -> None:
         if pending := self._pending.get(result.checkpoint_id):
@@ -122,8 +128,13 @@ class CheckpointScheduler:
         return "waiting"
 
     def get_final_step(self) -> int | None:
-        step = self._generation.get_final_step()
-        return None if step is None else max(step, self._highest_step)
+        """A last step that omitted workers is followed by one that applies their gradients."""
+        if (step := self._generation.get_final_step()) is None:
+            return None
+        step = max(step, self._highest_step)
+        return step + (
+            step in self.incomplete_steps and step != self._cluster.config.job.step_count
+        )
 
     def has_saved_final_step(self) -> bool:
         step, saved = self.get_final_step(), self._catalog.saved
@@ -279,7 +290,9 @@ class CheckpointScheduler:
         self, step: int, is_final: bool = False, is_immediate: bool = False
     ) -> None:
         checkpoint_id = CheckpointId(self._generation.number, step)
-        announcement = messages.CheckpointAnnounced(checkpoint_id, is_final, is_immediate)
+        announcement = messages.CheckpointAnnounced(
+            checkpoint_id, is_final, is_immediate, is_flush=self.should_flush
+        )
         if [pending.announcement for pending in self._pending.values()] != [announcement]:
             self._pending = {}
             self._announce_checkpoint(announcement)
@@ -342,6 +355,9 @@ class CheckpointScheduler:
 
     def _acknowledge_checkpoint(self, pending: _PendingCheckpoint, manifest: Manifest) -> None:
         self._saved_replicas[pending.checkpoint_id] = pending.replicas
+        self.incomplete_steps = {
+            step for step in self.incomplete_steps if step >= pending.checkpoint_id.step
+        }
         self.last_start, self._knows_all_manifests = pending.start_time, True
         self._lead_tick_count = max(self._lead_tick_count * 3 // 4, _MIN_LEAD_TICK_COUNT)
         self._cluster.events.emit(

@@ -144,6 +144,9 @@ class ServerExchange:
         """Return the version of the dense and shared rows, which leads in a private stage."""
         return self._shards[shard].published_version
 
+    def lacks_batches(self, shard: int) -> bool:
+        return self._shards[shard].lacks_batches
+
     def request_snapshot(self, step: int, on_reached: SnapshotCallback) -> bool:
         """Call `on_reached` as each shard reaches `step`. Return False if one is past it."""
         if any(shard.published_version > step for shard in self._shards.values()):

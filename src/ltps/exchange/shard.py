@@ -44,6 +44,7 @@ class FrozenShard(msgspec.Struct):
     history: RejoinHistory
     clipping: ClippingHistory
     correction: tuple[bytes, bytes]
+    lacks_batches: bool
 
 
 class Shard:
@@ -67,6 +68,8 @@ class Shard:
         self._clipping = frozen.clipping if frozen else ClippingHistory()
         self._correction = NO_ROWS
         """The negated estimate of the previous step."""
+        self.lacks_batches = bool(frozen and frozen.lacks_batches)
+        """Whether the last closed step omitted workers, whose gradients may still arrive."""
         if frozen:
             self._correction = decode_rows(frozen.correction, DENSE_WIDTH)
             self._hyperparameters = frozen.hyperparameters
@@ -123,6 +126,7 @@ class Shard:
                 clients.history,
                 self._clipping,
                 encode_rows(self._correction),
+                self.lacks_batches,
             )
             on_frozen(msgspec.msgpack.encode(frozen))
 
@@ -151,6 +155,7 @@ class Shard:
         rows = average_rows(self._context, self._shard, closed)
         update = Update(marker, self._hyperparameters, added_rows=self._withheld_rows)
         if not marker.is_private:
+            self.lacks_batches = marker.omitted_count > 0
             update.correction, update.estimate_ratio = self._correction, closed.estimate_ratio
             self._correction = add_estimate(rows, update.correction, update.estimate_ratio)
         self._unapplied = closed.gradient, update, rows

@@ -134,7 +134,10 @@ class PartCreator:
             self._awaited_shards.remove(shard)
             snapshot = state.take_snapshot()
             part = get_shard_part_name(shard)
-            self._create_part(checkpoint_id, part, lambda: encode_shard_part(snapshot))
+            lacks_batches = self._data_plane.lacks_batches(shard)
+            self._create_part(
+                checkpoint_id, part, lambda: encode_shard_part(snapshot), lacks_batches
+            )
             if shard == 0:
                 self._state_wait_start = self._clock.now
 
@@ -177,11 +180,16 @@ class PartCreator:
                 self._report_miss(checkpoint_id)
 
     def _create_part(
-        self, checkpoint_id: CheckpointId, part: str, encode: Callable[[], Iterable[Buffer]]
+        self,
+        checkpoint_id: CheckpointId,
+        part: str,
+        encode: Callable[[], Iterable[Buffer]],
+        lacks_batches: bool = False,
     ) -> None:
         key = (checkpoint_id, part)
 
         def report_part(created: messages.PartCreated) -> None:
+            created = msgspec.structs.replace(created, lacks_batches=lacks_batches)
             self._parts[key] = created
             self._send_to_leader(created)
 

@@ -69,6 +69,7 @@ def generate_scenario(seed: int, has_relays: bool = False) -> Scenario:
         flush_probability=rng.choice([0, 0, 0.1]),
         reads_final_rows=rng.random() < 0.5,
         stop_steps=tuple(stop_steps) if stop_steps else None,
+        breaks_loop=seed % 2 == 1,
     )
     hosts_per_site = rng.choice([1, 1, 2])
     if has_relays and worker_count <= hosts_per_site * len(config.cluster.sites):

@@ -135,7 +135,7 @@ class TrainingScript:
         workload = self._workload
         self._next_step = start.step + 1
         self._oracle.record_due_worker(self._identity, start.generation, self._next_step)
-        is_last = self._next_step >= self._stop_step
+        is_last = self._next_step >= self._stop_step and not workload.options.breaks_loop
         is_flush = self._rng.random() < workload.options.flush_probability
         encoded = self._node.encode_gradient(gradient)
         self._node.push_gradient(encoded, workload.hyperparameters, is_last, is_flush, now)

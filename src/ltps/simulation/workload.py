@@ -43,6 +43,8 @@ class WorkloadOptions:
     reads_final_rows: bool = False
     stop_steps: tuple[int, ...] | None = None
     """For finite data: the step at which each worker's data ends."""
+    breaks_loop: bool = False
+    """Whether a worker learns of its stop step only after the previous push, as with `break`."""
 
 
 class CountingWorkload:

@@ -35,6 +35,8 @@ class WorkerControl(ScriptSession):
         self.restored_states: dict[int, WorkerState] = {}
         self.checkpoint_step: int | None = None
         """The announced step for which this worker has not yet submitted a state."""
+        self.flushed_version: int | None = None
+        """That of the latest announced checkpoint, if late workers are to be waited for."""
         self.step: int | None = None
         """Set by the owner: the step that the script is computing."""
         self.has_final_parameters: Callable[[int], bool] = lambda step: True
@@ -221,6 +223,8 @@ class WorkerControl(ScriptSession):
             self._initial_values = None
 
     def _handle_leader_message(self, message: Message) -> None:
+        if isinstance(message, messages.CheckpointAnnounced):
+            self.flushed_version = message.checkpoint_id.step if message.is_flush else None
         match message:
             case messages.AssignmentChanged():
                 self._change_assignment(self._assignments.apply_change(message))

@@ -266,7 +266,7 @@ class WorkerNode:
                 gradient,
                 hyperparameters,
                 is_last,
-                is_flush,
+                is_flush or plane.step + 1 == self.control.flushed_version,
                 partition,
                 now,
                 norm_limit,

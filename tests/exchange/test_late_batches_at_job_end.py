@@ -1,0 +1,78 @@
+"""The checkpoint that ends a job holds every batch before its step, also those of late workers."""
+
+import dataclasses
+
+import pytest
+
+from ltps.exchange.assignment import ExitCode
+from ltps.simulation import Fault, Scenario, create_config
+from ltps.simulation.runner import Simulation
+from tests.exchange.test_late_workers import (
+    SETTINGS,
+    SLOW_STEP,
+    TOPOLOGIES,
+    WORKER_COUNT,
+    WORKLOAD,
+    delay_method,
+)
+
+
+def run_job(settings, faults=(), **workload_options):
+    config = create_config(SETTINGS | settings)
+    workload = dataclasses.replace(WORKLOAD, **workload_options)
+    result = Simulation(Scenario(0, config, workload, [], list(faults), hosts_per_site=4)).run()
+    assert result.violations == []
+    assert result.outcome.exit_code == ExitCode.FINISHED
+    return result
+
+
+@pytest.mark.parametrize(("step_distance", "delay_s"), [(1, 0.13), (1, 1), (3, 1)])
+@pytest.mark.parametrize("topology", TOPOLOGIES)
+def test_late_batch_before_a_break_is_applied(monkeypatch, topology, step_distance, delay_s):
+    delay_method(
+        monkeypatch, "_push_gradient", lambda script: script._next_step == SLOW_STEP, delay_s
+    )
+    stop_steps = (SLOW_STEP + step_distance,) * WORKER_COUNT
+    result = run_job(TOPOLOGIES[topology], stop_steps=stop_steps, breaks_loop=True)
+    assert result.get_records("gradient_discarded") == []
+    assert result.counts["counted_cells"] == result.counts["pushed_cells"]
+    assert result.counts["trained_batches"] == sum(stop_steps)
+
+
+@pytest.mark.parametrize("topology", TOPOLOGIES)
+def test_break_without_a_late_worker_adds_no_step(topology):
+    stop_steps = (SLOW_STEP,) * WORKER_COUNT
+    result = run_job(TOPOLOGIES[topology], stop_steps=stop_steps, breaks_loop=True)
+    assert result.get_records("job_ended")[0]["saved_step"] == SLOW_STEP
+
+
+@pytest.mark.parametrize(
+    ("slow_steps", "delay_s"), [(range(2, 30), 0.13), (range(2, 30, 2), 0.4), ([SLOW_STEP], 3)]
+)
+@pytest.mark.parametrize("topology", TOPOLOGIES)
+def test_checkpoint_at_sigterm_holds_every_earlier_batch(
+    monkeypatch, topology, slow_steps, delay_s
+):
+    delay_method(
+        monkeypatch, "_push_gradient", lambda script: script._next_step in slow_steps, delay_s
+    )
+    settings = TOPOLOGIES[topology] | {"checkpoint.interval_s": 60}
+    result = run_job(settings, [Fault("terminate", delay_s=1)])
+    _, restart = result.get_records("generation_started")
+    trained_steps = {
+        record["step"]
+        for record in result.get_records("worker_step")
+        if (record["node"], record["generation"]) == ("worker:3", 1)
+    }
+    assert trained_steps >= set(range(restart["first_step"])) != set()
+    carried = [
+        record
+        for record in result.get_records("gradient_carried")
+        if (record["generation"], record["step"]) == (1, restart["first_step"])
+    ]
+    discarded = [
+        record
+        for record in result.get_records("gradient_discarded")
+        if record["origin_step"] < restart["first_step"]
+    ]
+    assert carried == discarded == []
