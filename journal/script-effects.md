@@ -46,7 +46,40 @@ with their initial values, and the schedulers are still recomputed. Since that a
 epochs, a scheduler in `state` works per epoch without further code. Older checkpoints have no such entry, and
 keep the replay.
 
-Whether a scheduler in `schedulers` counts epochs cannot be known, so that remains a warning about its effect.
+Whether a scheduler in `schedulers` counts epochs cannot be known, so that remains a warning about its effect. It
+sets the verdict, so that a gate stops such a night. A refusal would also stop an inverse square root schedule.
+
+A LambdaLR whose function read `factor`, which the script lowered after a validation, reverted on resume.
+
+| Option | Result |
+|---|---|
+| Compare the rates on resume (not built) | Cannot tell a lost variable from an edited schedule, and fails only once the value is lost |
+| Call the function again to test its purity (not built) | Changes the schedule of one that reads an iterator |
+| Restore its variables (not built) | Would overwrite a loop variable while earlier epochs are skipped |
+| **Refuse a change of a number that it names** | Stops at the first change. It misses a variable that only a called function reads |
+
+## Gradients: linear changes only
+
+`clip_grad_norm_` in a ported script clipped each worker's gradient instead of the average, without a message.
+
+| Option | Result |
+|---|---|
+| Refuse every change, by version counters (not built) | Breaks `grad /= count` and masks, which are right, and misses `.data` |
+| Trace which values flow into a change (not built) | Misses the usual hand-written clip, which passes through `item()` |
+| A hook per parameter (not built) | Costs every step, and prevents the split backward pass |
+| **`grad` is a property that marks what the script reads** | A change is refused if the step has applied a nonlinear function to a gradient. Scripts that never read `grad` run no marked operation |
+
+The price is that logging a norm and then scaling by a constant is refused; the other order works. Writes through
+NumPy are not seen. `clip_grad_norm_` calls `clip_gradient_norm`. The shards have one clipping scale per step, which
+also applies to all that they carry forward, so clipping a subset is refused.
+
+## Aliases
+
+Dense parameters become views of the worker's snapshot, so an earlier `state_dict()` kept the initial values.
+Rebinding the aliases that the garbage collector finds would free the memory under a NumPy array. Instead, a
+parameter whose storage has another user stays where it is, and gets a copy per step. A table's alias cannot
+follow. One in a `state_dict()` is replaced with the weight, which refuses its use. Any other looks like the
+argument of `from_pretrained`, which scripts read as the initial rows.
 
 ## A checkpoint within an iteration
 
@@ -63,6 +96,9 @@ learning rates was 22.5 instead of 18.75. A moving average in `state` lost one u
 The first version kept the skipped batch's random draws if the script left the loop without calling
 `trainer.step()`. The comparison with plain PyTorch under random faults found that. It also showed that
 a replay must not load the last batch itself: its draws changed a sampler that shares their generator.
+
+One repeated batch would shift a script's own accumulation count, so such loops first omitted the code.
+Repeating it once per batch of the step leaves the count's remainder unchanged.
 
 ## TorchRec's `state_dict()`
 

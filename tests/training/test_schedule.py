@@ -79,7 +79,8 @@ def test_one_cycle_holds_its_last_value():
 def test_scheduler_that_counts_epochs_is_reported(build_scheduler, epoch_length):
     optimizer, warnings = optim.SGD([torch.ones(1)]), []
     schedulers = [build_scheduler(optimizer, epoch_length)]
-    schedule = Schedule([optimizer], schedulers, emit_warning=warnings.append)
+    schedule = Schedule([optimizer], schedulers, emit_notice=warnings.append)
     schedule.disable_local_updates()
     schedule.seek_step(10 * 50)
-    assert ["count epochs" in warning for warning in warnings] == [True] * (epoch_length == 1)
+    assert ["count epochs" in item.message for item in warnings] == [True] * (epoch_length == 1)
+    assert all(item.may_harm_model for item in warnings)

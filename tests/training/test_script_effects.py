@@ -383,3 +383,37 @@ def test_table_in_an_earlier_state_dict_is_refused(tmp_path):
     torch.save(copied, tmp_path / "model.pt")
     with pytest.raises(RuntimeError, match=r"cannot use '0\.weight'"):
         torch.save(earlier, tmp_path / "model.pt")
+
+
+@pytest.mark.parametrize("source", ["state", "epoch", "closure", "attribute", "item", "unset"])
+def test_variable_of_a_lambda_scheduler_is_restored_or_refused(source):
+    def run_script():
+        epoch, factor, start_step = 0, 1, None
+        state, options, factors = {"factor": 1}, SimpleNamespace(factor=1, rate=1, loss=0), [1]
+        function = {
+            "state": lambda _: state["factor"],
+            "epoch": lambda _: options.rate * 0.5**epoch,
+            "closure": lambda _: factor,
+            "attribute": lambda _: options.factor,
+            "item": lambda _: factors[0],
+            "unset": lambda step: 1 if start_step is None else 0.5,
+        }[source]
+        optimizer = optim.SGD((model := nn.Linear(1, 1)).parameters(), 1)
+        with Trainer(
+            model, optimizer, lr_scheduler.LambdaLR(optimizer, function), state
+        ) as trainer:
+            for epoch in range(3):
+                for _ in trainer.iterate_batches(range(2)):
+                    trainer.step()
+                    options.loss += 1
+                if not trainer.is_skipping:
+                    state["factor"] = options.factor = factors[0] = factor = 0.5 ** (epoch + 1)
+                    start_step = trainer.step_index
+
+    client = RecordingClient({3: "preemption"})
+    if source in ("state", "epoch"):
+        client.run_script(run_script)
+        assert client.list_rates() == [1, 1, 0.5, 0.5, 0.25, 0.25]
+    else:
+        with pytest.raises(RuntimeError, match=r"function reads .*, which has changed"):
+            client.run_script(run_script)

@@ -8,6 +8,8 @@ class ModelNotice(Event, tag="model_notice"):
 
     message: str
     is_warning: bool = False
+    may_harm_model: bool = False
+    """Whether the verdict names it as a problem."""
 
 
 class DynamicTableChanged(Event, tag="dynamic_table_changed"):

@@ -15,8 +15,10 @@ from torch import Tensor
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler, OneCycleLR, ReduceLROnPlateau
 
+from ltps.logs.table_events import ModelNotice
 from ltps.tensors.model import GroupSpec, Hyperparameters
 from ltps.tensors.optimizers import select_options
+from ltps.torch.schedule_variables import Variables, read_schedule_variables
 from ltps.torch.script_optimizers import (
     OPTIMIZER_KINDS,
     RemoteOptimizer,
@@ -45,23 +47,29 @@ class _Snapshot(NamedTuple):
 
 
 class Schedule:
-    """`script_schedulers` are stepped by the script, and saved in its `state`."""
+    """`saved_objects` are `state` and its entries. The script steps the schedulers among them."""
 
     def __init__(
         self,
         optimizers: Sequence[Optimizer],
         schedulers: Sequence[LRScheduler],
-        script_schedulers: Sequence[LRScheduler] = (),
+        saved_objects: Sequence[object] = (),
         parameter_names: Mapping[Tensor, str] | None = None,
-        emit_warning: Callable[[str], None] = lambda message: None,
+        emit_notice: Callable[[ModelNotice], None] = lambda notice: None,
     ) -> None:
         self.optimizers = optimizers
         self.schedulers = schedulers
         self.revision = 0
         """Increases when a step has an edit, unless the previous one had one too."""
-        self._script_schedulers = script_schedulers
+        self._script_schedulers = [
+            item
+            for item in saved_objects
+            if isinstance(item, LRScheduler) and item not in schedulers
+        ]
+        self._saved_objects = saved_objects
+        self._variables: Variables = {}
         self._parameter_names = parameter_names or {}
-        self._emit_warning = emit_warning
+        self._emit_notice = emit_notice
         for optimizer in optimizers:
             check_optimizer(optimizer, self._describe_optimizer(optimizer))
         self._check_schedulers()
@@ -94,6 +102,7 @@ class Schedule:
         self._check_unmodified()
         self._record_initial_options()
         self._check_schedulers()
+        self._variables = self._read_variables()
         # Unlike other schedulers, it leaves no mark on its optimizer.
         for scheduler in find_other_instances(ReduceLROnPlateau, self._script_schedulers):
             if scheduler.optimizer in self.optimizers:
@@ -102,10 +111,11 @@ class Schedule:
     def warn_of_unused_schedulers(self) -> None:
         for scheduler in self._script_schedulers:
             if self._step and getattr(scheduler, "last_epoch", None) == 0:
-                self._emit_warning(
+                message = (
                     f"the script never stepped the {type(scheduler).__name__} in `state`; the "
                     "Trainer steps only `schedulers`"
                 )
+                self._emit_notice(ModelNotice(message, is_warning=True))
 
     def get_group_parameters(self) -> list[list[Tensor]]:
         return [group["params"] for _, group in self._groups]
@@ -129,6 +139,7 @@ class Schedule:
         self._is_replaying_edits = False
         self._record_edits()
         self._check_scheduler_attributes()
+        self._check_variables()
         if step < self._step and self.schedulers:
             self._load_snapshot(step)
         self._advance_schedulers(step)
@@ -217,11 +228,12 @@ class Schedule:
                     self._early_decay = step, index
         elif step >= _EARLY_DECAY_FACTOR * self._early_decay[0]:
             self._has_warned, (decay_step, index) = True, self._early_decay
-            self._emit_warning(
+            message = (
                 f"the learning rate of {self._group_names[index]!r} fell to 1/{_EARLY_DECAY_FACTOR}"
                 f" of its peak by step {decay_step}, and the job has reached step {step}. Does its "
                 f"scheduler count epochs? {_SCHEDULER_ADVICE}"
             )
+            self._emit_notice(ModelNotice(message, is_warning=True, may_harm_model=True))
 
     def _read_scheduler_attributes(self) -> list[dict[str, Any]]:
         return [
@@ -239,6 +251,19 @@ class Schedule:
             raise RuntimeError(
                 f"remove scheduler.step() and changes to its attributes. {_SCHEDULER_ADVICE}"
             )
+
+    def _read_variables(self) -> Variables:
+        schedulers = (*self.schedulers, *self._script_schedulers)
+        members = [member for item in schedulers for member in _list_members(item)]
+        return read_schedule_variables(members, self._saved_objects)
+
+    def _check_variables(self) -> None:
+        if self._variables:
+            for (_, name), _ in self._read_variables().items() ^ self._variables.items():
+                raise RuntimeError(
+                    f"a scheduler's function reads {name}, which has changed, but no checkpoint "
+                    'would restore it; make it an entry of `state`, or change group["lr"]'
+                )
 
     def _check_unmodified(self) -> None:
         for optimizer in self._remote_optimizers:

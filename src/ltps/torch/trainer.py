@@ -22,7 +22,7 @@ from ltps.torch.dense_embeddings import describe_large_embeddings
 from ltps.torch.gradient_edits import GradientMonitor
 from ltps.torch.initial_values import collect_initial_values, update_dense_values
 from ltps.torch.job_client import open_client
-from ltps.torch.local_state import LocalState, UserState
+from ltps.torch.local_state import LocalState, Stateful, UserState
 from ltps.torch.loop_counters import BatchIterator
 from ltps.torch.model_spec import describe_model
 from ltps.torch.overlap.splitter import BackwardSplitter
@@ -86,13 +86,13 @@ class Trainer:
         backward_optimizers = adopt_backward_optimizers(model)
         for items in backward_optimizers.values():
             optimizers += [item for item in items if item not in optimizers]
-        entries = state.values() if isinstance(state, Mapping) else [state]
+        entries = state.values() if isinstance(state, Mapping) else []
         self._schedule = Schedule(
             optimizers,
             schedulers,
-            [item for item in entries if isinstance(item, LRScheduler) and item not in schedulers],
+            [state, *(item for item in entries if isinstance(item, Stateful))],
             get_parameter_names(model),
-            self._emit_warning,
+            self._client.events.emit,
         )
         job = self.config.job
         self._spec = describe_model(
