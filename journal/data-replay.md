@@ -14,7 +14,16 @@ items, and a wrapped `DistributedSampler` had one order in every epoch. All ende
 | **CRCs of indices, or of sampled fields** | 0.11 ms for 1,024 indices, 0.7 ms for ten 1,024 x 20 tensors, 0.5 ms for 256 images, 1.9 ms for a list of 1,024 dicts (one core of a loaded machine) |
 
 Equal indices miss an unseeded `random_split`, so the first batch of a map-style epoch is compared too.
-One equal field suffices, because augmentations and sampled negatives may differ.
+One equal field suffices, because augmentations and sampled negatives may differ. That first accepted any
+batch with constant offsets, or with noise from a generator that the replay had restored. On a difference, the
+batch is now loaded with other random numbers, and another batch too, to exclude both kinds of field.
+
+A `load_batch` function over an unseeded permutation is consistent within a process, so two equal calls prove
+nothing. Its state holds the CRCs of every 16th batch. With another worker count, a function that seeds its
+samples from that count is right although its batches differ, so it is not compared.
+
+A source's own `state_dict` is not verified. Streams with a shuffle buffer drop that buffer when they load
+their state, so a comparison would refuse resumes that work as they do in PyTorch.
 
 A digest needs its batches in their old sizes. Skipping a sample offset after a change of the batch size
 also dropped the log of random states, so a stream that shared a generator with the script continued in
@@ -49,6 +58,12 @@ catch it. `DataLoader.__iter__` is wrapped instead, and prepares any loader that
 
 Its index is still written to memory (same-data.md). The alternatives are to yield the consumed batches
 again, or to refuse a documented and very common loop.
+
+Around the script's own generator, which may filter, group or span epochs, only a saved index would be right.
+Saving it needs a reference to the `enumerate`, which cannot be weak, and a strong one keeps the loop open after
+`break`. So it is refused once its index has moved within a loop. `zip` and `islice` expose no count to test.
+
+Wrappers of a `load_batch` loop were not advanced at all, against the docs: `enumerate` restarted at 0.
 
 ## Stop signals
 

@@ -71,3 +71,23 @@ def test_break_after_the_step_ends_the_epoch():
     expected = run_job({}, LOOPS["epochs"], break_step=2)
     assert len(expected) == 9
     assert run_job({3: "preemption"}, LOOPS["epochs"], break_step=2) == expected
+
+
+@pytest.mark.parametrize("steps", [[1], [2, 3]])
+def test_code_after_an_accumulated_step_takes_effect_once(steps):
+    def run_script():
+        model, state = torch.nn.Linear(1, 1), {"steps": []}
+        with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters()), state=state) as trainer:
+            for _ in range(2):
+                batches = []
+                for batch in trainer.iterate_batches(DataLoader(range(9))):
+                    batches.append(batch.item())
+                    if len(batches) == 3:
+                        client.next_record, batches = (batches, state["steps"].copy()), []
+                        trainer.step()
+                        state["steps"].append(trainer.step_index)
+
+    client = ScriptedClient(dict.fromkeys(steps, "preemption"))
+    assert list(client.run_script(run_script).values()) == [
+        ([3 * (step % 3) + index for index in range(3)], list(range(step))) for step in range(6)
+    ]

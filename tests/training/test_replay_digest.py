@@ -167,6 +167,35 @@ def test_function_that_reads_an_iterator_is_refused_at_a_restore(fault):
         train_function(build_function)
 
 
+@pytest.mark.parametrize("is_seeded", [False, True])
+@pytest.mark.parametrize("fault", ["preemption", "kill"])
+@pytest.mark.parametrize("is_function", [False, True])
+def test_unseeded_split_is_refused_despite_constant_and_random_fields(
+    is_function, fault, is_seeded
+):
+    def run_script():
+        generator = torch.Generator().manual_seed(0 if is_seeded else next(seeds))
+        rows = torch.randperm(160, generator=generator).view(40, 4)
+
+        def load_batch(partition, step):
+            if step == len(rows):
+                raise StopIteration
+            return {"ids": rows[step], "offsets": torch.arange(4), "noise": torch.rand(4)}
+
+        loader = DataLoader(range(40), None, collate_fn=lambda step: load_batch(0, step))
+        with open_trainer() as trainer:
+            for _ in trainer.iterate_batches(load_batch if is_function else loader):
+                trainer.step()
+
+    client, seeds = ScriptedClient({18: "checkpoint", 20: fault}), itertools.count()
+    client.get_partition = lambda step: 0
+    if is_seeded:
+        assert max(client.run_script(run_script)) == 39
+    else:
+        with pytest.raises(ValueError, match="Seed whatever generates, splits or shuffles"):
+            client.run_script(run_script)
+
+
 @pytest.mark.parametrize("build_dataset", [lambda: ITEMS, lambda: ChunkShuffler("random", 10)])
 def test_position_of_format_2_continues(build_dataset):
     client = ScriptedClient({})

@@ -5,7 +5,7 @@ import dataclasses
 import itertools
 import zlib
 from collections import deque
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from typing import Any, Self
 
 import numpy as np
@@ -13,6 +13,10 @@ import torch
 
 from ltps.torch.batch_copy import is_resource
 
+REPLAY_ADVICE = (
+    "Seed whatever generates, splits or shuffles the data. For other data, start a new run from "
+    "job.initial_checkpoint"
+)
 _FIELD_COUNT = 8
 _MAX_DEPTH = 8
 _MAX_ARRAY_COUNT = 256
@@ -54,6 +58,24 @@ def compute_field_crcs(batch: Any) -> tuple[int, ...]:
     arrays = _list_arrays(batch)
     varying = [array for array in arrays if (array != array[:1]).any()]
     return tuple(zlib.crc32(array.data) for array in (varying or arrays)[: 2 * _FIELD_COUNT])
+
+
+def has_other_samples(
+    saved: Collection[int],
+    actual: Collection[int],
+    load_reseeded: Callable[[], Collection[int]],
+    load_other: Callable[[], Collection[int]],
+) -> bool:
+    """Compare the field CRCs of two loads of one batch.
+
+    One equal field suffices, since augmentations and CPUs' rounding may differ. Ignored are the
+    constant fields, which `load_other` finds in another batch, and the random ones, which
+    `load_reseeded` does not repeat with other random numbers.
+    """
+    if set(saved) == set(actual):
+        return False
+    fields = set(actual).intersection(load_reseeded()).difference(load_other())
+    return bool(fields) and fields.isdisjoint(saved)
 
 
 def _list_arrays(batch: Any) -> list[np.ndarray]:

@@ -12,13 +12,17 @@ from ltps.config.loading import ConfigError
 from ltps.tensors.layout import Ids
 from ltps.tensors.model import get_plain_name
 from ltps.torch.batch_copy import UncopyableBatchError, copy_batch
-from ltps.torch.batch_digest import compute_field_crcs
+from ltps.torch.batch_digest import REPLAY_ADVICE, compute_field_crcs, has_other_samples
 from ltps.torch.random_state import GeneratorSet
 from ltps.torch.remote_table import RemoteTable
 from ltps.worker.child_processes import StopSignalMonitor
 from ltps.worker.client import WorkerClient
 
 GetIds = Callable[[Any], Mapping[str, Tensor | list[Tensor] | tuple[Tensor, ...]]]
+BatchRecord = tuple[int, int, tuple[int, ...]]
+"""Part of the checkpoint format: the worker count, a step, and the field CRCs of its batch."""
+
+_RECORD_INTERVAL = 16
 
 
 @dataclass
@@ -66,9 +70,12 @@ class FunctionSource:
     def __init__(
         self, load_batch: Callable[[int, int], Any], client: WorkerClient, worker_index: int
     ) -> None:
+        self.record: BatchRecord | None = None
+        """Of a recent batch of this worker's own partition."""
         self._load_batch = load_batch
         self._client = client
         self._worker_index = worker_index
+        self._worker_count = client.config.cluster.worker_count
         self._step_count = client.config.job.step_count
         self._batches: dict[tuple[int, int], Batch | None] = {}
         self._is_batch_taken = False
@@ -83,8 +90,11 @@ class FunctionSource:
                 f"trainer.step() was not called for step {step}; with a load_batch function, "
                 "accumulate gradients within one iteration"
             )
-        self._is_batch_taken = True
-        return self._get_batch(step)
+        self._is_batch_taken, batch = True, self._get_batch(step)
+        is_due = self.record is None or step >= self.record[1] + _RECORD_INTERVAL
+        if is_due and batch and batch.partition == self._worker_index:
+            self.record = self._worker_count, step, compute_field_crcs(batch.value)
+        return batch
 
     def end_step(self, step: int) -> DataEnd:
         self._is_batch_taken = False
@@ -111,19 +121,33 @@ class FunctionSource:
         batch = self._load_once(self._worker_index, step)
         return [batch.value] if batch else []
 
-    def verify_function(self, step: int) -> None:
-        """Refuse a function with a position of its own, which a restore cannot move to `step`."""
-        generators, crcs = GeneratorSet(), []
-        for _ in range(2):
-            states = generators.get_states()
-            with generators.substitute_states(states), contextlib.suppress(StopIteration):
-                batch = self._call_function(self._worker_index, max(step - 1, 0))
-                crcs.append(set(compute_field_crcs(batch)))
-        if len(crcs) == 2 and any(crcs) and crcs[0].isdisjoint(crcs[1]):
+    def verify_function(self, step: int, record: BatchRecord | None) -> None:
+        """Refuse a function that would not continue the earlier run's data at `step`."""
+        self.record = record if record and record[0] == self._worker_count else None
+        _, checked_step, saved = self.record or (0, max(step - 1, 0), ())
+        first, second = self._compute_crcs(checked_step), self._compute_crcs(checked_step)
+        if first and second and set(first).isdisjoint(second):
             raise ConfigError(
                 f"cannot continue at step {step}: load_batch returns different batches for equal "
                 "arguments. Derive each batch from partition_index and step, or pass an iterable"
             )
+        if saved and has_other_samples(
+            saved,
+            first,
+            lambda: self._compute_crcs(checked_step, is_reseeded=True),
+            lambda: self._compute_crcs(abs(checked_step - 1)),
+        ):
+            raise ConfigError(
+                f"cannot continue at step {step}: load_batch now returns another batch for step "
+                f"{checked_step} than the one that was trained. {REPLAY_ADVICE}"
+            )
+
+    def _compute_crcs(self, step: int, is_reseeded: bool = False) -> tuple[int, ...]:
+        states = (generators := GeneratorSet()).get_states()
+        with generators.substitute_states(states), contextlib.suppress(StopIteration):
+            generators.reseed_generators(states if is_reseeded else (), 0)
+            return compute_field_crcs(self._call_function(self._worker_index, step))
+        return ()
 
     def _get_batch(self, step: int) -> Batch | None:
         if self._step_count is not None and step >= self._step_count:

@@ -23,7 +23,7 @@ from torch.utils.data import (
 )
 
 from ltps.config.loading import ConfigError
-from ltps.torch.batch_digest import Digest, compute_field_crcs
+from ltps.torch.batch_digest import REPLAY_ADVICE, Digest, compute_field_crcs, has_other_samples
 from ltps.torch.loader_components import LoaderComponents, find_generators, list_components
 from ltps.torch.loader_epochs import prepare_components, prepare_nested_loaders
 from ltps.torch.local_state import Stateful
@@ -68,8 +68,7 @@ class ReplayMismatchError(ConfigError):
     def __init__(self, epoch: int) -> None:
         super().__init__(
             f"cannot continue epoch {epoch}: the loader now yields other batches than those that "
-            "were trained. Seed whatever generates, splits or shuffles the data, or give the "
-            "loader a state_dict(). For other data, start a new run from job.initial_checkpoint"
+            f"were trained, and has no state_dict(). {REPLAY_ADVICE}"
         )
 
 
@@ -293,13 +292,19 @@ class LoaderAdapter:
         return iterator, batches
 
     def verify_first_batch(self, cursor: Cursor) -> None:
-        """Require one field in common: augmentations may differ, and CPUs' rounding."""
-        crcs = set(self.first_batch_crcs)
-        if not cursor.first_batch_crcs or crcs.intersection(cursor.first_batch_crcs):
-            return
-        if not (self.is_map_style and crcs) or crcs.intersection(
-            compute_field_crcs(self._reload_batch(self._clone._logged_sampler.first_indices))
-        ):
+        saved, actual = cursor.first_batch_crcs, self.first_batch_crcs
+        if self.is_map_style and actual:
+            sampler = self._clone._logged_sampler
+            first, last = sampler.first_indices, sampler.last_indices
+            is_different = bool(saved) and has_other_samples(
+                saved,
+                actual,
+                lambda: compute_field_crcs(self._reload_batch(first)),
+                lambda: () if last[0] is first[0] else compute_field_crcs(self._reload_batch(last)),
+            )
+        else:
+            is_different = bool(saved) and set(saved).isdisjoint(actual)
+        if is_different:
             raise ReplayMismatchError(cursor.epoch)
 
     def reload_last_batch(self) -> list[Any]:

@@ -13,6 +13,7 @@ import itertools
 import traceback
 import weakref
 from collections.abc import Callable, Generator, Iterator
+from types import FrameType
 from typing import Any, TypeVar
 
 T = TypeVar("T")
@@ -28,6 +29,7 @@ class LoopCounters:
     def __init__(self, iterator: "BatchIterator[Any]") -> None:
         self.count = 0
         """The batches that the script has received."""
+        self.advanced_count = 0
         self.is_single_loop = True
         """False once a second loop has continued the iterator, with a count of its own."""
         self.is_advancing = False
@@ -36,6 +38,8 @@ class LoopCounters:
         self._chain: list[Any] = []
         """The iterator, followed by its wrappers from the innermost to the outermost."""
         self._outer_counters: list[enumerate[Any]] = []
+        self._generator_indices: list[int] = []
+        """Of each `enumerate` around the script's own generators, before the first batch."""
 
     def has_wrappers(self) -> bool:
         if self._has_wrappers is None:
@@ -44,8 +48,9 @@ class LoopCounters:
 
     def advance_wrappers(self, count: int) -> bool:
         """Pass `count` placeholders through the wrappers. Return False if they end first."""
-        if not self.has_wrappers():
+        if count <= 0 or not self.has_wrappers():
             return True
+        self.advanced_count += count
         outermost, self.is_advancing = self._find_chain()[-1], True
         for counter in self._outer_counters:
             _map_index(counter).value += count
@@ -53,6 +58,23 @@ class LoopCounters:
             return all(next(outermost, self) is not self for _ in range(count))
         finally:
             self.is_advancing = False
+
+    def check_generators(self) -> None:
+        """Refuse an `enumerate` that advances with the batches, but whose index no restore knows.
+
+        One around a generator that yields once per epoch is accepted.
+        """
+        if self.count and not (self._generator_indices and self.count.bit_count() == 1):
+            return
+        frames = list(itertools.dropwhile(_is_progress_bar, _list_generator_frames()))
+        indices = sorted(_map_index(item).value for item in _find_enumerators(frames))
+        if self.count and indices != self._generator_indices:
+            raise RuntimeError(
+                "enumerate() counts the items of a generator that reads trainer.iterate_batches(), "
+                "and a resume could not restore its index; apply it directly to iterate_batches(), "
+                "or use trainer.step_index"
+            )
+        self._generator_indices = indices
 
     def record_batch(self) -> None:
         # Without the reference cycle, `break` closes the loop at once. After END_OF_COUNT it must
@@ -66,7 +88,8 @@ class LoopCounters:
                 if isinstance(wrapper, map):
                     break
                 self._chain.append(wrapper)
-            self._outer_counters = _find_outer_counters(wrapper)
+            frames = list(filter(_is_progress_bar, _list_generator_frames()))
+            self._outer_counters = _find_enumerators(frames, wrapper)
         return self._chain
 
     def record_iteration(self) -> None:
@@ -86,6 +109,7 @@ class BatchIterator(Iterator[T]):
     def __next__(self) -> Any:
         if self._counters.is_advancing:
             return None
+        self._counters.check_generators()
         if (batch := next(self._batches)) is END_OF_COUNT:
             raise StopIteration
         self._counters.record_batch()
@@ -106,12 +130,22 @@ def _find_wrapper(iterator: object) -> Iterator[Any] | None:
     return None
 
 
-def _find_outer_counters(mapping: Iterator[Any] | None) -> "list[enumerate[Any]]":
-    """Return each `enumerate` around `mapping`, or around a progress bar that awaits this batch."""
+def _list_generator_frames() -> list[FrameType]:
+    """Return those that await this batch, from the innermost to the outermost."""
+    stack = traceback.walk_stack(inspect.currentframe())
+    return [frame for frame, _ in stack if frame.f_code.co_flags & inspect.CO_GENERATOR]
+
+
+def _is_progress_bar(frame: FrameType) -> bool:
+    return frame.f_globals.get("__name__", "").startswith(_PROGRESS_BAR_MODULES)
+
+
+def _find_enumerators(
+    frames: list[FrameType], mapping: Iterator[Any] | None = None
+) -> "list[enumerate[Any]]":
+    """Return each `enumerate` around `mapping`, or around the generator of one of `frames`."""
     iterators = [mapping] if mapping else []
-    for frame, _ in traceback.walk_stack(inspect.currentframe()):
-        if frame.f_globals.get("__name__", "").startswith(_PROGRESS_BAR_MODULES):
-            iterators += filter(inspect.isgenerator, gc.get_referrers(frame))
+    iterators += filter(inspect.isgenerator, gc.get_referrers(*frames) if frames else ())
     referrers = gc.get_referrers(*iterators) if iterators else []
     return [referrer for referrer in referrers if type(referrer) is enumerate]
 

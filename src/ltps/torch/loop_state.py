@@ -1,12 +1,13 @@
 """Where a worker is in the job: its step, its data position and the script's state."""
 
 import dataclasses
-from collections.abc import Callable, Generator, Iterator, Mapping
+import itertools
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
 from typing import Any
 
 from ltps.exchange.assignment import WorkerState
 from ltps.logs.training_events import BatchesSkipped
-from ltps.torch.batches import FunctionSource
+from ltps.torch.batches import BatchRecord, FunctionSource
 from ltps.torch.divergence import DivergenceMonitor
 from ltps.torch.loader_position import Position, parse_position
 from ltps.torch.loader_source import LoaderSource
@@ -30,6 +31,7 @@ class _TrainerValues:
     is_single_loop: bool
     is_mid_iteration: bool
     """Whether the script has yet to run the code that follows `trainer.step()`."""
+    batch_record: BatchRecord | None
 
 
 class LoopState:
@@ -72,6 +74,7 @@ class LoopState:
             is_final,
             self.counters is None or self.counters.is_single_loop,
             is_mid_iteration,
+            self.source.record if isinstance(self.source, FunctionSource) else None,
         )
         return self._local_state.take_snapshot(self.next_step, values)
 
@@ -117,7 +120,7 @@ class LoopState:
         random_states = values["random_states"] if is_own else {}
         if isinstance(self.source, FunctionSource):
             self.source.discard_batches()
-            self.source.verify_function(state.step)
+            self.source.verify_function(state.step, values.get("batch_record") if is_own else None)
             self._generators.set_states(random_states)
         elif self.source and values["position"]:
             position = parse_position(
@@ -136,9 +139,7 @@ class LoopState:
         position = source.resolve_position()
         if position is None or position.owed_batch_count or not position.cursor.batch_index:
             return False
-        if counters.has_wrappers():
-            return self._was_single_loop
-        return position.batches_per_step == 1  # One more batch would shift the script's own count.
+        return self._was_single_loop or not counters.has_wrappers()
 
     def repeat_iteration(self) -> Iterator[Any]:
         """Yield the previous step's last batch, with `is_skipping` set until `end_skipping`."""
@@ -147,14 +148,18 @@ class LoopState:
         if isinstance(source, FunctionSource):
             generators, states = self._generators, self._generators.get_states()
             batches = source.reload_batch(self.next_step - 1)
+            if not counters.advance_wrappers(self._count_omitted_steps(counters) - 1):
+                batches = [END_OF_COUNT]
         else:
             batches, generators = source.seek_last_batch()
             states = generators.get_states()
             if not counters.advance_wrappers(source.loop_batch_count - 1):
                 batches = [END_OF_COUNT]
+            if not counters.has_wrappers():  # The script's own count must reach `trainer.step()`.
+                batches = batches * source.get_position().batches_per_step
         self._state_before_skipping, self.is_skipping = self.take_snapshot()(), True
         self._repeated_random_states = generators, states
-        yield from batches
+        yield from itertools.takewhile(lambda _: self.is_repeating, batches)
         self.end_skipping()
 
     def seek_step(self, step: int, is_last_loop: bool) -> Generator[Any, None, bool]:
@@ -165,21 +170,30 @@ class LoopState:
         """
         source, counters = self.source, self.counters
         skipped_step_count, self.next_step = max(step - self.next_step, 0), step
-        if not (isinstance(source, LoaderSource) and counters):
+        assert source and counters
+        if isinstance(source, FunctionSource):
             self._was_mid_iteration = False
-            return source is not None and source.has_batch(step)
+            omitted_count = self._count_omitted_steps(counters)
+            # A lagging worker counts one step less, so that a test for the last index is reached.
+            if not counters.advance_wrappers(omitted_count - 1):
+                yield END_OF_COUNT
+            elif omitted_count and not counters.count:
+                with self._generators.substitute_states(self._generators.get_states()):
+                    yield from self._yield_sample(source.reload_batch(step - 1))
+                self.end_skipping()
+            return source.has_batch(step)
         source.skip_steps(skipped_step_count)
         if source.pending_position:
             if (position := source.resolve_position()) is None:
                 if is_last_loop:
                     self.end_skipping()
                 else:
-                    yield from self._yield_sample(source)
+                    yield from self._yield_sample(source.generate_sample())
                 return False
             if position.loop_batch_count and self._was_single_loop and counters.has_wrappers():
                 if not counters.advance_wrappers(position.loop_batch_count - 1):
                     yield END_OF_COUNT
-                yield from self._yield_sample(source)
+                yield from self._yield_sample(source.generate_sample())
             self.end_skipping()
             source.seek_position()
             self._was_mid_iteration = False
@@ -187,7 +201,7 @@ class LoopState:
             yield END_OF_COUNT
         has_batch = source.has_batch(step)
         if not (has_batch or is_last_loop or counters.count) and source.loop_batch_count:
-            yield from self._yield_sample(source)
+            yield from self._yield_sample(source.generate_sample())
         if has_batch or is_last_loop or not source.owed_batch_count:
             self.end_skipping()
         return has_batch
@@ -203,11 +217,17 @@ class LoopState:
         self._state_before_skipping, self._repeated_random_states = None, None
         self.is_skipping = False
 
-    def _yield_sample(self, source: LoaderSource) -> Iterator[Any]:
+    def _count_omitted_steps(self, counters: LoopCounters) -> int:
+        """Return how many of a function's steps the loop's wrappers have not counted."""
+        counters.is_single_loop &= self._was_single_loop
+        count = self.next_step - counters.count - counters.advanced_count
+        return count if count > 0 and counters.is_single_loop and counters.has_wrappers() else 0
+
+    def _yield_sample(self, samples: Iterable[Any]) -> Iterator[Any]:
         state = self._state_before_skipping = self._state_before_skipping or self.take_snapshot()()
         self.is_skipping = True
         self._local_state.restore_state(state)
-        yield from source.generate_sample()
+        yield from samples
         self._local_state.restore_state(state)
 
     def _select_state(self, states: Mapping[int, WorkerState]) -> WorkerState | None:

@@ -265,9 +265,9 @@ class TrainingLoop:
 
     def _restore_generation(self, start: StepStart) -> None:
         counters = self.state.counters
+        if counters and counters.count and counters.is_single_loop and counters.has_wrappers():
+            self._client.restart_script()  # The loop's count cannot be rewound.
         if isinstance(self.state.source, LoaderSource):
-            if counters and counters.count and counters.is_single_loop and counters.has_wrappers():
-                self._client.restart_script()  # The loop's count cannot be rewound.
             self._awaits_all_workers = not start.is_rejoining
         self.step_index = start.step
         self._pending_states, self._submitted_revision = [], (None, self._schedule.revision)

@@ -1,0 +1,102 @@
+"""A loop's counter has the value that it would have without a restore, or is refused."""
+
+import io
+import itertools
+
+import pytest
+import torch
+import tqdm
+
+from tests.training.scripted_client import ScriptedClient
+from tests.training.test_loader_positions import open_trainer
+
+pytestmark = pytest.mark.usefixtures("frozen_heap")
+
+COUNTERS = {
+    "enumerate": enumerate,
+    "tqdm": lambda batches: enumerate(tqdm.tqdm(batches, file=io.StringIO())),
+    "zip": lambda batches: zip(range(10), batches, strict=False),
+    "islice": lambda batches: itertools.islice(enumerate(batches), 10),
+}
+
+
+def train_function(faults, name):
+    """Return each step's index, batch and random number."""
+    client = ScriptedClient(faults)
+    client.get_partition = lambda step: 0
+
+    def run_script():
+        torch.manual_seed(0)
+        with open_trainer() as trainer:
+            for index, batch in COUNTERS[name](trainer.iterate_batches(lambda _, step: step)):
+                client.next_record = index, batch, torch.rand(()).item()
+                trainer.step()
+                assert batch < 20
+                if index == 9 and name in ("enumerate", "tqdm"):
+                    break
+
+    return client.run_script(run_script)
+
+
+@pytest.mark.parametrize(
+    "faults",
+    [
+        {1: "step_count", 4: "step_count"},
+        {3: "preemption", 10: "preemption"},
+        {2: "checkpoint", 5: "rollback"},
+        {5: "rollback"},
+        {10: "step_count"},
+    ],
+)
+@pytest.mark.parametrize("name", COUNTERS)
+def test_counter_of_a_function_survives_a_restore(name, faults):
+    expected = train_function({}, name)
+    assert [record[:2] for record in expected.values()] == [(step, step) for step in range(10)]
+    assert train_function(faults, name) == expected
+
+
+@pytest.mark.parametrize(
+    ("faults", "last_step"), [({2: "kill"}, 9), ({2: "lag", 5: "lag"}, 10), ({8: "lag"}, 10)]
+)
+@pytest.mark.parametrize("name", COUNTERS)
+def test_worker_that_misses_steps_ends_its_loop_at_most_one_step_late(name, faults, last_step):
+    assert max(train_function(faults, name)) == last_step
+
+
+def generate_pairs(batches):
+    for batch in batches:
+        yield batch, next(batches)
+
+
+@pytest.mark.parametrize(
+    "wrap",
+    [
+        lambda batches: (batch for batch in batches),
+        lambda batches: tqdm.tqdm((batch for batch in batches), file=io.StringIO()),
+        generate_pairs,
+    ],
+)
+def test_enumerate_around_an_own_generator_is_refused(wrap):
+    def run_script():
+        with open_trainer() as trainer:
+            for _ in enumerate(wrap(trainer.iterate_batches(range(8)))):
+                trainer.step()
+
+    with pytest.raises(RuntimeError, match="could not restore its index"):
+        ScriptedClient({}).run_script(run_script)
+
+
+def test_enumerate_around_a_generator_of_epochs_is_accepted():
+    def generate_epochs(trainer):
+        for _ in range(3):
+            for _ in enumerate(tqdm.tqdm(trainer.iterate_batches(range(4)), file=io.StringIO())):
+                trainer.step()
+            yield trainer.is_skipping
+
+    def run_script():
+        with open_trainer() as trainer:
+            epochs.append(list(enumerate(generate_epochs(trainer))))
+
+    epochs = []
+    ScriptedClient({6: "preemption"}).run_script(run_script)
+    assert epochs == [[(0, True), (1, False), (2, False)]]
