@@ -19,8 +19,9 @@ batch with constant offsets, or with noise from a generator that the replay had 
 batch is now loaded with other random numbers, and another batch too, to exclude both kinds of field.
 
 A `load_batch` function over an unseeded permutation is consistent within a process, so two equal calls prove
-nothing. Its state holds the CRCs of every 16th batch. With another worker count, a function that seeds its
-samples from that count is right although its batches differ, so it is not compared.
+nothing. Its state holds the CRCs of every 16th batch. They are not compared after a change of the script, its
+arguments, the seed or the worker count: release 0.2.0 documents those resumes, and a function that generates its
+samples is right although they differ.
 
 A source's own `state_dict` is not verified. Streams with a shuffle buffer drop that buffer when they load
 their state, so a comparison would refuse resumes that work as they do in PyTorch.

@@ -30,3 +30,25 @@ def test_other_order_is_refused_and_the_same_order_resumes(jobs):
     job = jobs.run_job(job_file, environment={"SEED": "1"})
     assert (job.load_model()["weight"] == 1).all()
     assert job.get_report()["skipped_batch_count"] == 0
+
+
+FUNCTION_SCRIPT = """
+    import os, torch, ltps
+
+    torch.manual_seed(int(os.environ["SEED"]))
+    rows = torch.randperm(64).view(16, 4)
+    model = torch.nn.Embedding(64, 1, sparse=True)
+    with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters())) as trainer:
+        for ids in trainer.iterate_batches(lambda partition, step: rows[step]):
+            trainer.minimize_loss(model(ids).sum())
+"""
+
+
+def test_function_may_return_other_batches_only_if_the_script_has_changed(jobs):
+    settings = {"cluster.worker_count": 1, "job.step_count": 8}
+    job_file = jobs.write_job(FUNCTION_SCRIPT, settings)
+    jobs.run_job(job_file, overrides={"job.step_count": 4}, environment={"SEED": "1"})
+    refused = jobs.run_job(job_file, ExitCode.INVALID_INPUT, environment={"SEED": "2"})
+    assert "load_batch now returns another batch" in refused.read_output().splitlines()[-1]
+    job_file = jobs.write_job(FUNCTION_SCRIPT.replace("rows[step]", "rows[-step]"), settings)
+    jobs.run_job(job_file, environment={"SEED": "2", "LTPS_RESUME": "1"})

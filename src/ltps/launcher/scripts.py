@@ -10,12 +10,14 @@ import sys
 import threading
 import traceback
 import types
+import zlib
 from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
 
 from ltps.launcher.sources import SourceSnapshot
+from ltps.worker.child_processes import SOURCE_CRC_VARIABLE
 
 _MAX_DESCRIPTION_LENGTH = 300
 _TRACEBACK_END = re.compile(r"Traceback \(most recent call last\):\n(?: .*\n)+(.+)")
@@ -32,6 +34,8 @@ def run_script(sources: SourceSnapshot, arguments: Sequence[str]) -> BaseExcepti
     path = sources.script
     sys.argv = [str(path), *arguments]
     sources.install_importer()
+    digests = sorted(sources.compute_digests().items())
+    os.environ[SOURCE_CRC_VARIABLE] = str(zlib.crc32(ascii(digests).encode()))
     module = sys.modules["__main__"] = types.ModuleType("__main__")
     module.__file__ = str(path)
     gc.collect()  # Frees the model of an earlier run.

@@ -2,6 +2,8 @@
 
 import contextlib
 import enum
+import os
+import zlib
 from collections.abc import Callable, Hashable, Mapping
 from dataclasses import dataclass
 from typing import Any, Protocol
@@ -15,12 +17,12 @@ from ltps.torch.batch_copy import UncopyableBatchError, copy_batch
 from ltps.torch.batch_digest import REPLAY_ADVICE, compute_field_crcs, has_other_samples
 from ltps.torch.random_state import GeneratorSet
 from ltps.torch.remote_table import RemoteTable
-from ltps.worker.child_processes import StopSignalMonitor
+from ltps.worker.child_processes import SOURCE_CRC_VARIABLE, StopSignalMonitor
 from ltps.worker.client import WorkerClient
 
 GetIds = Callable[[Any], Mapping[str, Tensor | list[Tensor] | tuple[Tensor, ...]]]
 BatchRecord = tuple[int, int, tuple[int, ...]]
-"""Part of the checkpoint format: the worker count, a step, and the field CRCs of its batch."""
+"""Part of the checkpoint format: a CRC of the run's inputs, a step, and its batch's field CRCs."""
 
 _RECORD_INTERVAL = 16
 
@@ -75,8 +77,11 @@ class FunctionSource:
         self._load_batch = load_batch
         self._client = client
         self._worker_index = worker_index
-        self._worker_count = client.config.cluster.worker_count
-        self._step_count = client.config.job.step_count
+        job, worker_count = client.config.job, client.config.cluster.worker_count
+        inputs = worker_count, job.arguments, job.seed, os.environ.get(SOURCE_CRC_VARIABLE)
+        self._input_crc = zlib.crc32(ascii(inputs).encode())
+        """A user who changes one of these, and resumes, may intend other batches."""
+        self._step_count = job.step_count
         self._batches: dict[tuple[int, int], Batch | None] = {}
         self._is_batch_taken = False
         self._signals = StopSignalMonitor()
@@ -93,7 +98,7 @@ class FunctionSource:
         self._is_batch_taken, batch = True, self._get_batch(step)
         is_due = self.record is None or step >= self.record[1] + _RECORD_INTERVAL
         if is_due and batch and batch.partition == self._worker_index:
-            self.record = self._worker_count, step, compute_field_crcs(batch.value)
+            self.record = self._input_crc, step, compute_field_crcs(batch.value)
         return batch
 
     def end_step(self, step: int) -> DataEnd:
@@ -123,7 +128,7 @@ class FunctionSource:
 
     def verify_function(self, step: int, record: BatchRecord | None) -> None:
         """Refuse a function that would not continue the earlier run's data at `step`."""
-        self.record = record if record and record[0] == self._worker_count else None
+        self.record = record if record and record[0] == self._input_crc else None
         _, checked_step, saved = self.record or (0, max(step - 1, 0), ())
         first, second = self._compute_crcs(checked_step), self._compute_crcs(checked_step)
         if first and second and set(first).isdisjoint(second):

@@ -11,6 +11,8 @@ import time
 
 from ltps.config.schema import JobConfig
 
+SOURCE_CRC_VARIABLE = "LTPS_SOURCE_CRC"
+"""Identifies the script and its local modules."""
 _CONFIG_VARIABLE = "LTPS_JOB_CONFIG"
 _INDEX_VARIABLE = "LTPS_WORKER_INDEX"
 SIGNAL_DELAY_S = 0.2
