@@ -134,11 +134,11 @@ def test_frozen_shard_waits_for_the_election_after_a_pause_of_the_coordinator():
 
 
 def test_frozen_shard_waits_while_it_is_cut_off_from_the_coordinator():
-    """Site c has the leader, but no worker and no shard."""
+    """Site c has the leader, but no worker and no server."""
     settings = {"cluster.sites": ["a", "b", "c"], "cluster.worker_count": 2}
-    config = create_config(SETTINGS | settings | {"cluster.server_count": 4})
+    config = create_config(SETTINGS | settings | {"cluster.server_count": 2, "job.step_count": 24})
     faults = [
-        Fault("drain", "server:0"),
+        Fault("drain", "server:0", delay_s=0.4),
         Fault("partition", "site:a", 0.7, trigger_event="shard_frozen", peer="site:c"),
     ]
     scenarios = (Scenario(seed, config, faults=faults, coordinator_count=3) for seed in range(30))
