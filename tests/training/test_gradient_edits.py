@@ -141,3 +141,11 @@ def test_hooks_and_other_models_may_change_gradients():
 
     dense_value, _, norm_limit = train_edited(edit_gradients)
     assert (abs(dense_value), norm_limit) == (0.25, None)
+
+
+def test_compiled_edit_is_checked_too(unedited):
+    halve_gradients = torch.compile(halve_by_assignment, backend="aot_eager")
+    actual = train_edited(lambda model: halve_gradients(model[1]))
+    assert actual == (unedited[0] / 2, unedited[1], None)
+    with pytest.raises(RuntimeError, match="or after clamp"):
+        train_edited(torch.compile(clip_copy, backend="aot_eager"))

@@ -17,14 +17,15 @@ from torch.utils._pytree import tree_leaves
 
 _IGNORED_NAMES = {
     *("data_ptr", "dim", "element_size", "hash", "indices", "is_coalesced", "is_contiguous", "len"),
-    *("new_ones", "new_zeros", "nnz", "numel", "ones_like", "size", "stride", "zero", "zeros_like"),
     *("dense_dim", "sparse_dim", "is_complex", "is_floating_point", "coalesced"),
+    *("nnz", "numel", "size", "stride", "zero"),
     *("isfinite", "isinf", "isnan"),  # The Trainer would discard a non-finite gradient anyway.
 }
 _LINEAR_NAMES = {
     *("get", "set", "getitem", "setitem", "clone", "coalesce", "contiguous", "copy", "detach"),
     *("flatten", "narrow", "reshape", "squeeze", "t", "to", "to_dense", "transpose", "unsqueeze"),
     *("values", "view", "view_as", "requires_grad", "sparse_coo_tensor", "cat", "stack"),
+    *("cpu", "double", "float", "expand", "expand_as", "permute", "select", "chunk", "split"),
     *("add", "iadd", "radd", "sub", "isub", "rsub", "neg", "mean", "sum", "nan_to_num"),
     *("fill", "fill_diagonal", "index_fill", "index_put", "masked_fill", "tril", "triu", "where"),
 }
@@ -76,10 +77,11 @@ class _WorkerGradient(Tensor):
     """The class of a gradient that the script has read, and of its linear functions."""
 
     @classmethod
+    @torch.compiler.disable
     def __torch_function__(
         cls, function: Any, types: Any, args: Sequence[Any] = (), kwargs: Any = None
     ) -> Any:
-        name = function.__name__.strip("_").removeprefix("foreach_")
+        name = function.__name__.partition(".")[0].strip("_").removeprefix("foreach_")
         arguments = [_list_tensors(argument, cls) for argument in (*args, kwargs)]
         tensors = [tensor for items in arguments for tensor in items]
         storages = _monitor.storages if _monitor else ()
@@ -90,10 +92,11 @@ class _WorkerGradient(Tensor):
             is_edit = any(name == "set" or item._version != version for item, version in versions)
         finally:
             _set_classes(tensors, cls)
-        if _monitor is None or name in _IGNORED_NAMES:
+        is_ignored = name in _IGNORED_NAMES or name.startswith("new_") or name.endswith("_like")
+        if _monitor is None or is_ignored or _is_compiling():
             return result
         if (
-            name in _LINEAR_NAMES
+            (name in _LINEAR_NAMES and function is not Tensor.__float__)
             or (name in _PRODUCT_NAMES and sum(map(bool, arguments)) == 1)
             or (name in _QUOTIENT_NAMES and not any(arguments[1:]))
         ):
@@ -103,6 +106,11 @@ class _WorkerGradient(Tensor):
         if is_edit:
             _monitor.check_edit()
         return result
+
+
+def _is_compiling() -> bool:
+    """Return whether the caller is `torch.compile`, which inspects tensors and their classes."""
+    return torch._guards.CompileContext.try_get() is not None
 
 
 def _list_tensors(value: Any, tensor_class: type[Tensor]) -> list[Tensor]:
@@ -121,15 +129,18 @@ def _get_storage(tensor: Tensor) -> torch.UntypedStorage:
 def monitor_gradient_property(original: Any) -> property:
     """Wrap the descriptor of a Parameter class's `grad`."""
 
+    @torch.compiler.disable
     def get_gradient(parameter: Tensor) -> Tensor | None:
         gradient = original.__get__(parameter)
-        if type(gradient) is _WorkerGradient:
-            _set_classes([gradient], Tensor)
-        if type(gradient) is Tensor and (monitor := _find_monitor(parameter)):
+        if type(gradient) not in (Tensor, _WorkerGradient) or _is_compiling():
+            return gradient
+        _set_classes([gradient], Tensor)
+        if monitor := _find_monitor(parameter):
             monitor.storages.add(_get_storage(gradient))
             _set_classes([gradient], _WorkerGradient)
         return gradient
 
+    @torch.compiler.disable
     def set_gradient(parameter: Tensor, gradient: Tensor | None) -> None:
         if gradient is not None and (monitor := _find_monitor(parameter)):
             monitor.check_edit()
@@ -140,8 +151,8 @@ def monitor_gradient_property(original: Any) -> property:
 
 def _find_monitor(parameter: Tensor) -> GradientMonitor | None:
     """Return None unless DistributedDataParallel would give the property's caller the average."""
-    module = sys._getframe(2).f_globals.get("__name__", "")
-    if module.startswith(("ltps.", "torch._")) or torch._C._current_graph_task_id() >= 0:
+    module = sys._getframe(3).f_globals.get("__name__", "")  # Beyond `torch.compiler.disable`.
+    if module.startswith("ltps.") or torch._C._current_graph_task_id() >= 0:
         return None
     return _monitor if _monitor and _monitor.is_averaged and id(parameter) in _monitor.ids else None
 
@@ -156,6 +167,7 @@ def _install_wrappers() -> None:
             cell.cell_contents = functools.partial(_clip_gradient_norm, cell.cell_contents)
 
 
+@torch.compiler.disable
 def _clip_gradient_norm(
     clip_locally: Callable[..., Tensor],
     parameters: Tensor | Iterable[Tensor],
