@@ -4,7 +4,7 @@ The production workers, relays and servers run in this process. Each has a clock
 its own thread CPU time. The network has a fixed delay, and no loss, rate limit or CPU cost. The
 link layer, PyTorch and logging are excluded.
 
-Usage: python -m benchmarks.exchange_cost [--host-count N] [--shard-count N] [--clip]
+Usage: python -m benchmarks.exchange_cost [--host-count N] [--shard-count N] [--clip | --split]
 """
 
 import argparse
@@ -46,6 +46,8 @@ from ltps.workloads.model import TABLE_NAME
 HOST_WORKER_COUNT = 8
 ONE_WAY_DELAY_S = 0.0015
 COMPUTE_S = 0.35
+WEIGHT_GRADIENT_S = 0.1
+"""The part of the computation that follows the row gradients, with `--split`."""
 RESERVED_BYTES_PER_HOST = 300 << 20
 M_TRIM_THRESHOLD = -1
 WARM_UP_STEP_COUNT = 4
@@ -108,6 +110,9 @@ class Process:
         if isinstance(event, StepClosed):
             close_time = self.read_clock() - (event.private_stage_ms or 0) / 1000
             self._cluster.times[event.step, f"{event.hop} closed"].append(close_time)
+            if event.dense_stage_ms:
+                row_time = close_time - event.dense_stage_ms / 1000
+                self._cluster.times[event.step, f"{event.hop} closed the rows"].append(row_time)
             if event.private_stage_ms:
                 self.record_stage(event.step, f"{event.hop} closed the private stage")
 
@@ -169,12 +174,14 @@ class SyntheticWorker:
         batches: list[np.ndarray],
         values: np.ndarray,
         norm_limit: tuple[float, float] | None,
+        is_split: bool,
     ) -> None:
         self._process, self._batches, self._values = process, batches, values
-        self._norm_limit = norm_limit
+        self._norm_limit, self._is_split = norm_limit, is_split
+        self._options = [group.options for group in context.layout.model.groups]
         self._exchange = WorkerExchange(context, is_initial=True)
         self._dense = np.zeros_like(values[: context.layout.segments[DENSE_SEGMENT].row_count])
-        self._push_time = math.inf
+        self._push_time = self._row_time = math.inf
         self._request_rows(0)
 
     def _request_rows(self, first_step: int) -> None:
@@ -192,7 +199,11 @@ class SyntheticWorker:
 
     def poll(self, now: float) -> float:
         exchange, step = self._exchange, self._exchange.step
-        if self._push_time <= now:
+        if self._row_time <= now:
+            rows = self._create_gradient(0, True)
+            exchange.push_rows(exchange.encode_gradient(rows, step), self._options, False)
+            self._row_time = math.inf
+        elif self._push_time <= now:
             self._push_gradient(step, now)
         elif self._push_time == math.inf and exchange.can_start_step():
             for lookup in exchange.start_step(self._dense).values():
@@ -201,16 +212,20 @@ class SyntheticWorker:
             self._request_rows(step + exchange.context.config.sync.prefetch_depth)
             start_time = 2 * math.ceil(now / 2) if step < WARM_UP_STEP_COUNT else now
             self._push_time = start_time + COMPUTE_S
-        return min(exchange.send_pending(now), self._push_time)
+            self._row_time = self._push_time - WEIGHT_GRADIENT_S if self._is_split else math.inf
+        return min(exchange.send_pending(now), self._push_time, self._row_time)
+
+    def _create_gradient(self, dense_count: int, has_rows: bool) -> Gradient:
+        ids = self._batches[self._exchange.step]
+        tables = {TABLE_NAME: (ids, self._values[: len(ids)])} if has_rows else {}
+        return Gradient(np.arange(dense_count), self._values[:dense_count], tables)
 
     def _push_gradient(self, step: int, now: float) -> None:
-        exchange, ids, row_count = self._exchange, self._batches[step], len(self._dense)
+        exchange = self._exchange
         self._process.record_stage(step, "backward pass ended")
-        tables = {TABLE_NAME: (ids, self._values[: len(ids)])}
-        gradient = Gradient(np.arange(row_count), self._values[:row_count], tables)
-        options = [group.options for group in exchange.context.layout.model.groups]
+        gradient = self._create_gradient(len(self._dense), not self._is_split)
         encoded = exchange.encode_gradient(gradient, step)
-        exchange.push_gradient(encoded, options, False, False, 0, now, self._norm_limit)
+        exchange.push_gradient(encoded, self._options, False, False, 0, now, self._norm_limit)
         self._process.record_stage(step, "worker pushed")
         self._process._cluster.step, self._push_time = step, math.inf
 
@@ -258,7 +273,9 @@ def create_cluster(arguments: argparse.Namespace) -> Cluster:
             batches = [ranker.load_batch(peer.index, step).keys for step in range(step_count)]
             data_context = DataContext(context, peer, assignment, layout)
             norm_limit = (1.0, 2.0) if arguments.clip else None
-            process.node = SyntheticWorker(process, data_context, batches, values, norm_limit)
+            process.node = SyntheticWorker(
+                process, data_context, batches, values, norm_limit, arguments.split
+            )
     return cluster
 
 
@@ -294,6 +311,7 @@ def main() -> None:
     parser.add_argument("--step-count", type=int, default=3, help="measured steps")
     parser.add_argument("--mtu", type=int, default=1500)
     parser.add_argument("--clip", action="store_true")
+    parser.add_argument("--split", action="store_true", help="as Trainer.minimize_loss does")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     arguments = parser.parse_args()
     configure_allocator()

@@ -9,7 +9,7 @@ import safetensors.numpy
 from ltps.exchange.push import gradient_encoder
 from ltps.exchange.push.gradient_sender import GradientSender
 from ltps.exchange.push.worker_gradient import Gradient
-from ltps.exchange.wire.chunks import MessageKey, create_empty_chunk
+from ltps.exchange.wire.chunks import MessageKey, Stage, create_empty_chunk
 from ltps.exchange.wire.messages import EndMarker
 from ltps.logs.exchange_events import GradientAccount
 from ltps.simulation import Simulation
@@ -58,7 +58,7 @@ def test_the_only_end_marker_follows_the_last_slice():
     sender = GradientSender(context, 0, GradientAccount())
     sender.connect_receiver(b"server")
     for _ in range(2):
-        sender.send_slice(5, create_empty_chunk(MessageKey(1, 1, 0, 5)))
+        sender.send_slice(5, Stage.FIRST, create_empty_chunk(MessageKey(1, 1, 0, 5)))
     sender.queue_message(EndMarker(0, 5, is_flush=True), [])
     assert [call.args[1].chunk_count for call in outbox.add_message.call_args_list] == [2]
 

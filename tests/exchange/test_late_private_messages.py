@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from ltps.exchange.push.inbox import Inbox
-from ltps.exchange.wire.chunks import KIND, MESSAGE_ID, ORIGIN_STEP, ChunkKind, read_field
+from ltps.exchange.wire.chunks import KIND, MESSAGE_ID, ORIGIN_STEP, ChunkKind, Stage, read_field
 from ltps.exchange.wire.outbox import Outbox
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Scenario, create_config, run_scenario
@@ -44,15 +44,12 @@ def test_private_message_joins_the_open_step_with_its_late_critical_message(monk
 
     def record_seal(inbox, message, open_step):
         sealed = seal_message(inbox, message, open_step)
-        if message.marker.is_private and message.step < open_step:
+        if message.stage == Stage.PRIVATE and message.step < open_step:
             late_messages.append((message.step, sealed.marker.chunk_count - sealed.accepted_count))
         return sealed
 
     def end_late(inbox, message, time):
-        is_late = (message.sender.peer.index, message.step) == (
-            0,
-            20,
-        ) and not message.marker.is_private
+        is_late = (message.sender.peer.index, message.step) == (0, 20)
         schedule_end(inbox, message, time + 0.2 * is_late)
 
     schedule_end = Inbox._schedule_end

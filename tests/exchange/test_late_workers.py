@@ -1,5 +1,7 @@
 """A late worker's gradient is waited for at the staleness bound, unless the worker is silent."""
 
+import dataclasses
+
 import pytest
 
 from ltps.exchange.push.skip_policy import SLOW_STEP_COUNT
@@ -25,9 +27,9 @@ TOPOLOGIES = {
 }
 
 
-def run_job(settings, rules=(), faults=()):
+def run_job(settings, rules=(), faults=(), workload=WORKLOAD):
     config = create_config(SETTINGS | settings)
-    result = run_scenario(Scenario(0, config, WORKLOAD, rules, faults, hosts_per_site=4))
+    result = run_scenario(Scenario(0, config, workload, rules, faults, hosts_per_site=4))
     assert result.violations == []
     return result
 
@@ -52,16 +54,24 @@ def list_pushed_steps(result):
     return [record["step"] for record in records if record["node"] == "worker:3"]
 
 
+@pytest.mark.parametrize(
+    ("slow_part", "weight_fraction"),
+    [("_push_gradient", 0), ("_push_gradient", 0.3), ("_end_step", 0.3)],
+)
 @pytest.mark.parametrize("staleness_bound", [0, 1, 4])
 @pytest.mark.parametrize("drop", [0, 0.1])
 @pytest.mark.parametrize("topology", TOPOLOGIES)
-def test_expensive_batch_is_applied_whole(monkeypatch, topology, drop, staleness_bound):
-    delay_method(monkeypatch, "_push_gradient", lambda script: script._next_step == SLOW_STEP, 2)
+def test_expensive_batch_is_applied_whole(
+    monkeypatch, topology, drop, staleness_bound, slow_part, weight_fraction
+):
+    delay_method(monkeypatch, slow_part, lambda script: script._next_step == SLOW_STEP, 2)
+    workload = dataclasses.replace(WORKLOAD, weight_gradient_fraction=weight_fraction)
     settings = TOPOLOGIES[topology] | {"sync.staleness_bound": staleness_bound}
-    result = run_job(settings, [FaultRule(drop=drop)])
-    # Lost chunks of the step before wait for the same message, and may expire meanwhile.
+    result = run_job(settings, [FaultRule(drop=drop)], workload=workload)
+    # Lost chunks of the last punctual message wait for the next, and may expire meanwhile.
     origin_steps = {record["origin_step"] for record in result.get_records("gradient_discarded")}
-    assert origin_steps <= ({SLOW_STEP - 1} if drop else set())
+    lossy_step = SLOW_STEP - (slow_part == "_push_gradient")
+    assert origin_steps <= ({lossy_step} if drop else set())
     assert drop or result.counts["counted_cells"] == result.counts["pushed_cells"]
     records = [record for record in result.get_records("step_closed") if record["hop"] == "shard"]
     slowest = max(records, key=lambda record: record["interval_ms"] or 0)

@@ -3,6 +3,7 @@ import pytest
 from ltps.config.schema import SyncSection
 from ltps.exchange.push.inbox import IncomingMessage, Sender
 from ltps.exchange.push.loss_limit import enforce_loss_limit, measure_site
+from ltps.exchange.wire.chunks import Stage
 from ltps.exchange.wire.messages import EndMarker
 from ltps.link.interfaces import Peer
 from tests.exchange.support import create_context
@@ -11,9 +12,10 @@ from tests.exchange.support import create_context
 def create_relay(step, chunk_counts, worker_count):
     sender = Sender(Peer(b"", ("", 0), "relay", 0, "a"), 0, True)
     for chunk_count in chunk_counts:
-        message = sender.messages[step] = IncomingMessage(sender, step, end_time=0)
+        stream = sender.streams[Stage.FIRST]
+        message = stream.messages[step] = IncomingMessage(sender, step, end_time=0)
         message.marker = EndMarker(0, step, worker_count=worker_count, chunk_count=chunk_count)
-        sender.record_marker(message, chunk_count)
+        stream.record_marker(message, chunk_count)
     return sender
 
 
@@ -38,7 +40,7 @@ def test_absent_sender_counts_without_its_recent_residuals(chunk_counts, expecte
 @pytest.mark.parametrize(("worker_count", "expected"), [(0, "absent_senders"), (2, None)])
 def test_residuals_alone_do_not_close_a_step_without_the_sites_workers(worker_count, expected):
     present = create_relay(5, [8], worker_count)
-    present.messages[5].collector.chunk_count = 8
+    present.get_ended_message(5).collector.chunk_count = 8
     status = measure_site("a", [present, create_relay(4, [], 2)], 5, 0)
     assert (
         enforce_loss_limit(status, SyncSection(loss_limit=0.6), create_context().assignment, None)

@@ -1,12 +1,13 @@
 """Hops that close without their late senders, on the simulated clock."""
 
+import dataclasses
 import functools
 import random
 import statistics
 
 import pytest
 
-from ltps.exchange import shard
+from ltps.exchange import shard_update
 from ltps.exchange.push.late_estimate import NO_ROWS
 from ltps.exchange.push.lateness import BUDGET_FRACTION
 from ltps.link.transport.faults_file import FaultRule
@@ -28,22 +29,26 @@ WORKLOAD = WorkloadOptions(
 TOPOLOGIES = {"direct": 0, "one_relay": 1, "twelve_relays": 12}
 
 
-def run_job(monkeypatch, is_late, relay_count=0, settings=(), faults=()):
-    """Each computation takes 100 ms, and 60 ms more if `is_late(worker_index, step)`."""
-    push_gradient = TrainingScript._push_gradient
+def run_job(monkeypatch, is_late, relay_count=0, settings=(), faults=(), part="_push_gradient"):
+    """Each computation takes 100 ms, and 60 ms more if `is_late(worker_index, step)`.
 
-    def push_after_delay(script, start, ids, now):
+    That time precedes the script's method `part`. Steps are split if that is "_end_step".
+    """
+    method = getattr(TrainingScript, part)
+    workload = dataclasses.replace(WORKLOAD, weight_gradient_fraction=0.3 * (part == "_end_step"))
+
+    def call_after_delay(script, start, *arguments):
         delay_s = 0.1 + 0.06 * is_late(script._identity.index, start.step)
-        script._call_later(delay_s, functools.partial(push_gradient, script, start, ids))
+        script._call_later(delay_s, functools.partial(method, script, start, *arguments[:-1]))
 
     config = create_config(SETTINGS | {"transport.host_relay": bool(relay_count)} | dict(settings))
     rules = [FaultRule(source=role, delay_ms=15) for role in ("server", "relay", "worker")]
     with monkeypatch.context() as patch:
-        patch.setattr(TrainingScript, "_push_gradient", push_after_delay)
+        patch.setattr(TrainingScript, part, call_after_delay)
         scenario = Scenario(
             0,
             config,
-            WORKLOAD,
+            workload,
             rules,
             faults,
             hosts_per_site=relay_count or 1,
@@ -87,6 +92,24 @@ def test_hops_wait_once_the_budget_is_spent(monkeypatch, topology):
     assert 0.5 * BUDGET_FRACTION < late_fraction <= BUDGET_FRACTION
 
 
+@pytest.mark.parametrize("topology", TOPOLOGIES)
+def test_worker_that_is_late_with_its_dense_gradient_is_estimated(monkeypatch, topology):
+    result = run_job(monkeypatch, is_randomly_late, TOPOLOGIES[topology], part="_end_step")
+    assert result.violations == []
+    assert result.counts["counted_cells"] == 3 * WORKER_COUNT * STEP_COUNT
+    split_steps = [record for record in list_shard_steps(result) if record.get("dense_stage_ms")]
+    assert sum(bool(record["estimate_ratio"]) for record in split_steps) > 5
+
+
+@pytest.mark.parametrize("topology", TOPOLOGIES)
+def test_worker_that_is_always_late_has_a_budget_of_its_own(monkeypatch, topology):
+    """It is within the site's budget, but its own parameters would always be one step old."""
+    result = run_job(monkeypatch, lambda index, step: index == 5, TOPOLOGIES[topology])
+    assert result.violations == []
+    steps = [item["step"] for item in list_shard_steps(result) if item["estimate_ratio"]]
+    assert 3 < len(steps) <= 3 + BUDGET_FRACTION * STEP_COUNT
+
+
 def test_checkpoints_and_handovers_keep_the_weight_of_every_batch(monkeypatch):
     settings = {"checkpoint.interval_s": 0.7, "cluster.server_count": 3}
     faults = [Fault("drain", "server:0", 5, delay_s=2)]
@@ -100,9 +123,9 @@ def test_checkpoints_and_handovers_keep_the_weight_of_every_batch(monkeypatch):
 
 
 def test_oracle_finds_an_estimate_that_is_not_subtracted(monkeypatch):
-    add_estimate = shard.add_estimate
+    add_estimate = shard_update.add_estimate
     monkeypatch.setattr(
-        shard, "add_estimate", lambda rows, _, ratio: add_estimate(rows, NO_ROWS, ratio)
+        shard_update, "add_estimate", lambda rows, _, ratio: add_estimate(rows, NO_ROWS, ratio)
     )
     result = run_job(monkeypatch, lambda index, step: index < 2 and step % 5 == 0)
     assert any("no worker has an unapplied increment" in item for item in result.oracle_violations)

@@ -8,7 +8,7 @@ from ltps.exchange.pull.dense_copy import DenseCopy
 from ltps.exchange.push.gradient_sender import GradientSender
 from ltps.exchange.service import Service
 from ltps.exchange.wire.chunk_writer import Bucket, ChunkWriter
-from ltps.exchange.wire.chunks import ChunkKind
+from ltps.exchange.wire.chunks import ChunkKind, Stage
 from ltps.exchange.wire.messages import Bundle, EndMarker, Receipt, Subscribe
 from ltps.link.interfaces import ChunkBatch
 from ltps.logs.exchange_events import GradientAccount
@@ -118,8 +118,8 @@ def test_oldest_pending_step_covers_late_receipts_and_the_residual():
 
 def test_late_workers_private_rows_stay_in_their_step_after_an_early_private_message():
     connection = Connection()
-    sender, marker = connection.sender, EndMarker(0, 0, has_private_message=True)
+    sender, marker = connection.sender, EndMarker(0, 0, later_stages=[Stage.PRIVATE])
     sender.queue_message(marker, [connection.encode_row(10, 0)])
-    sender.queue_message(EndMarker(0, 0, is_private=True), [connection.encode_row(11, 0)])
+    sender.queue_message(EndMarker(0, 0, stage=Stage.PRIVATE), [connection.encode_row(11, 0)])
     sender.amend_message(marker, [connection.encode_row(12, 0)])
     assert connection.close_step(0, []) == {10: 1, 12: 1}

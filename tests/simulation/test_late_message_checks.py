@@ -1,5 +1,7 @@
 """What `ltps verify` finds about late workers, and the logging of their empty messages."""
 
+import math
+
 import pytest
 
 from ltps.coordinator.generation import RunningGeneration
@@ -31,7 +33,13 @@ def test_job_that_spends_its_lateness_budget_passes(has_relay):
 
 def test_doubled_lateness_budget_is_found(monkeypatch):
     monkeypatch.setattr(lateness, "BUDGET_FRACTION", 2 * lateness.BUDGET_FRACTION)
-    assert "lateness budget covered only" in run_job(False).verification.violations[0]
+    monkeypatch.setattr(lateness, "SENDER_BURST_COUNT", math.inf)
+    assert "lateness budget covered only" in str(run_job(False).verification.violations)
+
+
+def test_sender_that_is_omitted_too_often_is_found(monkeypatch):
+    monkeypatch.setattr(lateness, "SENDER_BURST_COUNT", 5)
+    assert "spent its own lateness budget" in run_job(False).verification.violations[0]
 
 
 def test_estimate_for_a_worker_that_contributed_is_found(monkeypatch):

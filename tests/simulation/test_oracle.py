@@ -95,7 +95,7 @@ def test_read_that_does_not_wait_for_the_private_stage_is_found(monkeypatch):
 def test_second_update_of_a_row_in_one_step_is_found(monkeypatch):
     monkeypatch.setattr(ShardRows, "find_private_rows", lambda *arguments: {})
     monkeypatch.setattr(Lookup, "find_private_rows", lambda self, ids: (ids + len(ids)) % 2 == 0)
-    assert_violation("which its first stage had changed")
+    assert_violation("which an earlier one had changed")
 
 
 def test_stale_dense_parameters_are_found(monkeypatch):

@@ -103,7 +103,7 @@ class ScriptedClient:
     def is_finish_requested(self, step):
         return False
 
-    def push_rows(self, tables):
+    def push_rows(self, tables, hyperparameters, is_flush):
         return True
 
     def push_gradient(self, gradient, hyperparameters, **_):

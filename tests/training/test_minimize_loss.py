@@ -53,7 +53,7 @@ class RecordingClient(ScriptedClient):
     def is_step_interrupted(self):
         return False
 
-    def push_rows(self, tables):
+    def push_rows(self, tables, hyperparameters, is_flush):
         assert not self._rows
         if not all(np.isfinite(values).all() for _, values in tables.values()):
             return False

@@ -16,7 +16,7 @@ from ltps.exchange.push.inbox import SealedMessage
 from ltps.exchange.push.step_sum import StepSum
 from ltps.exchange.service import Service
 from ltps.exchange.upstream import Upstream
-from ltps.exchange.wire.chunks import ALL_SHARDS, ChunkKind, MessageKey, concatenate_chunks
+from ltps.exchange.wire.chunks import ALL_SHARDS, ChunkKind, MessageKey, Stage, concatenate_chunks
 from ltps.exchange.wire.messages import (
     Computing,
     EndMarker,
@@ -34,7 +34,7 @@ from ltps.logs.exchange_events import DiscardReason, GradientForwarded, Hop
 FORWARDED_RANGE_CHUNK_COUNT = 128
 """Dense chunks are forwarded in ranges of this many, and when they complete a version."""
 MAX_PRIVATE_DELAY_S = 0.02
-"""How long after the next version the private message waits for that version's rows."""
+"""How long after the next version the private message waits for other critical traffic."""
 
 
 class Aggregator:
@@ -48,20 +48,20 @@ class Aggregator:
         """None until the first step is known, and after `retire_service`."""
         self.is_retired = False
         self._retirement_time = math.inf
-        """Finite while a retirement waits for the private stage."""
+        """Finite while a retirement waits for later stages."""
         self._clients: tuple[list[Peer], Container[PeerId]] = ([], ())
         self._early_subscriptions: list[Subscribe] = []
         self._unforwarded_dense: list[ChunkBatch] = []
         self._unforwarded_count = 0
         self._has_due_dense = False
-        self.published_version = -1
+        self.dense_version = -1
         self._empty_stop_step = 0
         """The steps below it get a message even if no worker is left."""
-        self._unsent_private: tuple[int, Callable[[], BlockTable]] | None = None
-        """A step and its private sum, until the next version has passed the link."""
+        self._unsent_private: tuple[EndMarker, Callable[[], BlockTable]] | None = None
+        """A marker and its private sum, until the next version has passed the link."""
         self._private_time = math.inf
-        self._markers: dict[int, EndMarker] = {}
-        """A relay's, for the recent steps."""
+        self._markers: dict[tuple[int, Stage], EndMarker] = {}
+        """A relay's, by recent step and stage."""
         self._start_service(0.0)
 
     def _start_service(self, now: float) -> None:
@@ -101,18 +101,18 @@ class Aggregator:
             self._start_service(now)
 
     def _allow_empty_steps(self, stop_step: int) -> None:
-        self._empty_stop_step = max(self._empty_stop_step, stop_step, self.published_version)
+        self._empty_stop_step = max(self._empty_stop_step, stop_step, self.dense_version)
         if service := self.service:
             receiver = service.receiver
-            receiver.rule.has_changed |= receiver.published_version != self.published_version
-            receiver.published_version = self.published_version
-            receiver.allow_empty_steps(min(self.published_version + 1, self._empty_stop_step))
+            receiver.rule.has_changed |= receiver.published_version != self.dense_version
+            receiver.published_version = self.dense_version
+            receiver.allow_empty_steps(min(self.dense_version + 1, self._empty_stop_step))
             service.clients.request_steps(self._empty_stop_step)
 
     def _report_idle_step(self, service: Service) -> None:
         """Shards request every step from aggregators, but relays are too many for that."""
         step, senders = service.receiver.open_step, service.receiver.senders.values()
-        if self._empty_stop_step <= step <= self.published_version and not any(
+        if self._empty_stop_step <= step <= self.dense_version and not any(
             sender.first_step <= step < sender.stop_step for sender in senders
         ):
             self.upstream.announce_idle_step(step)
@@ -141,14 +141,12 @@ class Aggregator:
 
     def _publish_dense(self) -> None:
         batches, self._unforwarded_dense, self._unforwarded_count = self._unforwarded_dense, [], 0
-        self._has_due_dense, self.published_version = (
+        self._has_due_dense, self.dense_version = (
             False,
             self.upstream.dense.get_oldest_version(),
         )
         if self.service:
-            self.service.publisher.publish_chunks(
-                self.published_version, concatenate_chunks(batches)
-            )
+            self.service.publisher.publish_chunks(self.dense_version, concatenate_chunks(batches))
             self._allow_empty_steps(0)
 
     def _has_backlog(self) -> bool:
@@ -158,8 +156,15 @@ class Aggregator:
             upstream.dense.get_oldest_version()
         )
 
-    def poll(self, now: float) -> float:
-        """Do at most one long task. Return `now` if more work may be pending."""
+    @property
+    def open_step(self) -> int:
+        return self.upstream.next_step or 0
+
+    def poll(self, now: float, is_idle: bool = True) -> float:
+        """Do at most one long task. Return `now` if more work may be pending.
+
+        `is_idle`: no other hop of this process waits for a version, so background work may run.
+        """
         if self._has_due_dense and not self._has_backlog():
             self._publish_dense()
         if self.service is None:
@@ -168,88 +173,105 @@ class Aggregator:
         if self._shard == ALL_SHARDS:
             self._report_idle_step(self.service)
         if closed := self.service.receiver.poll(now):
-            self._forward_step(closed, now)
-        if self._retirement_time <= now or (closed and self._retirement_time < math.inf):
+            self._forward_stage(closed, now)
+        is_between_steps = closed and not self.service.receiver.later_stages
+        if self._retirement_time <= now or (is_between_steps and self._retirement_time < math.inf):
             self.retire_service(now)
             return now
         if closed:
             return now
-        timer = min(self._rows.poll(now), self.service.receiver.get_timer())
-        if self._unsent_private and self.published_version > (step := self._unsent_private[0]):
+        timer = min(self._rows.poll(now, is_idle), self.service.receiver.get_timer())
+        if self._unsent_private and self.dense_version > (step := self._unsent_private[0].step):
             # The rows of a read that was not announced wait for the private message in turn.
-            delay_s = MAX_PRIVATE_DELAY_S if self._rows.has_pending_reads(step + 1) else 0
+            must_wait = self._rows.has_pending_reads(step + 1) or not is_idle
             if self._private_time <= now:
                 self.send_pending_private_message()
             else:  # The next poll follows the sending of the rows.
-                self._private_time = min(self._private_time, now + delay_s)
+                self._private_time = min(self._private_time, now + MAX_PRIVATE_DELAY_S * must_wait)
         return min(timer, self._private_time, self._retirement_time)
 
     def send_pending_private_message(self) -> None:
         unsent, self._unsent_private, self._private_time = self._unsent_private, None, math.inf
         if unsent:
-            step, get_sum = unsent
-            self.upstream.send_private_message(step, self.upstream.encoder.encode_sum(get_sum()))
+            marker, get_sum = unsent
+            self.upstream.send_message(marker, self.upstream.encoder.encode_sum(get_sum()))
 
-    def _forward_step(self, closed: ClosedStep, now: float) -> None:
+    def _forward_stage(self, closed: ClosedStep, now: float) -> None:
         context, upstream, marker = self._context, self.upstream, closed.marker
-        self.send_pending_private_message()
-        if marker.is_private:
-            self._unsent_private = marker.step, lambda: closed.gradient.blocks
+        if marker.stage == Stage.PRIVATE:
+            self._unsent_private = marker, lambda: closed.gradient.blocks
             return
-        self._rows.record_close(marker.step, now)
+        if marker.stage == Stage.FIRST:
+            self.send_pending_private_message()
+            self._rows.record_close(marker.step, now)
         parts = [upstream.encoder.encode_sum(closed.gradient.blocks)]
-        if self._shard == ALL_SHARDS and marker.has_private_message:
-            self._unsent_private = marker.step, closed.gradient.sum_private_rows
-        elif (private_rows := closed.gradient.sum_private_rows()).count:
-            parts.append(upstream.encoder.encode_sum(private_rows))
         if self._shard == ALL_SHARDS:
+            if marker.stage == Stage.FIRST and Stage.PRIVATE in marker.later_stages:
+                private_marker = EndMarker(0, marker.step, stage=Stage.PRIVATE)
+                self._unsent_private = private_marker, closed.gradient.sum_private_rows
+            elif (private_rows := closed.gradient.sum_private_rows()).count:
+                parts.append(upstream.encoder.encode_sum(private_rows))
             marker = msgspec.structs.replace(
                 marker, absent_workers=closed.absent_senders, omitted_count=0, missing_fraction=0.0
             )
-            self._markers[marker.step] = marker
-            self._markers.pop(marker.step - context.config.sync.staleness_bound - 1, None)
+            self._markers[marker.step, marker.stage] = marker
+            for stage in Stage:
+                self._markers.pop(
+                    (marker.step - context.config.sync.staleness_bound - 1, stage), None
+                )
         upstream.send_message(marker, *parts)
-        context.log_carried_blocks()
-        context.events.emit(
-            GradientForwarded(context.generation, self._shard, marker.step, upstream.copy_account())
-        )
+        if Stage.DENSE not in marker.later_stages:
+            context.log_carried_blocks()
+            account = upstream.copy_account()
+            context.events.emit(
+                GradientForwarded(context.generation, self._shard, marker.step, account)
+            )
 
     def _withdraw_departed_workers(self, service: Service) -> None:
         """Stop next hops from waiting for a relay's absent workers that have exited or left."""
-        for step, marker in self._markers.items():
+        for key, marker in self._markers.items():
             if not marker.absent_workers:
                 continue
             expected_names = {
                 client.peer.name
                 for client in service.receiver.senders.values()
-                if client.first_step <= step < client.stop_step
+                if client.first_step <= marker.step < client.stop_step
             }
             names = [name for name in marker.absent_workers if name in expected_names]
             if departed_count := len(marker.absent_workers) - len(names):
-                self._markers[step] = msgspec.structs.replace(
+                self._markers[key] = msgspec.structs.replace(
                     marker, absent_workers=names, worker_count=marker.worker_count - departed_count
                 )
                 for sender in self.upstream.senders:
-                    sender.amend_message(self._markers[step], [])
+                    sender.amend_message(self._markers[key], [])
 
     def _forward_late_message(self, message: SealedMessage) -> None:
         """Add a relay's late worker to its step's messages, since a next hop may wait for it."""
-        step = message.marker.step
-        marker = self._markers.get(step) or EndMarker(0, -1)
-        absent_workers = [name for name in marker.absent_workers if name != message.peer.name]
-        marker = msgspec.structs.replace(marker, absent_workers=absent_workers)
-        if step in self._markers:
-            self._markers[step] = marker
+        step, stage = message.marker.step, message.marker.stage
         gradient = StepSum(self._context, step, "aggregator")  # Private rows are not kept apart.
         for batch in message.batches:
             gradient.add_batch(batch)
-        batches = self.upstream.encoder.encode_sum(gradient.blocks)
-        for sender, batch in zip(self.upstream.senders, batches, strict=True):
-            sender.amend_message(marker, [batch])
+        self._amend_messages(
+            (step, stage), message.peer, self.upstream.encoder.encode_sum(gradient.blocks)
+        )
+        if stage == Stage.FIRST and Stage.DENSE not in message.marker.later_stages:
+            self._amend_messages((step, Stage.DENSE), message.peer, [])
+
+    def _amend_messages(
+        self, key: tuple[int, Stage], worker: Peer, batches: list[ChunkBatch]
+    ) -> None:
+        """`batches` are by shard, or empty."""
+        marker = self._markers.get(key) or EndMarker(0, -1)
+        absent_workers = [name for name in marker.absent_workers if name != worker.name]
+        marker = msgspec.structs.replace(marker, absent_workers=absent_workers)
+        if key in self._markers:
+            self._markers[key] = marker
+        for index, sender in enumerate(self.upstream.senders):
+            sender.amend_message(marker, batches[index : index + 1])
 
     def request_retirement(self, now: float) -> None:
-        """Retire after the private stage, or the shard would close it without this site's rows."""
-        if self.service and self.service.receiver.has_private_stage:
+        """Retire after a step's last stage, or the shard would close that without this site."""
+        if self.service and self.service.receiver.later_stages:
             self.service.clients.record_accepted_steps()  # Evictions no longer reach this hop.
             timeout_s = self._context.config.cluster.failure_timeout_s
             self._retirement_time = min(self._retirement_time, now + timeout_s)
@@ -265,22 +287,22 @@ class Aggregator:
         for request in self._early_subscriptions:
             self._context.outbox.add_message(request.client.peer_id, Unsubscribed(self._shard))
         if service:
-            if closed := service.receiver.close_private_stage([]):
-                self._forward_step(closed, now)
+            for closed in service.receiver.close_later_stages(now):
+                self._forward_stage(closed, now)
             self.send_pending_private_message()
             service.clients.record_accepted_steps()
             service.clients.unsubscribe_clients()
             if service.receiver.open_step < (self._context.config.job.step_count or math.inf):
-                self._forward_step(service.receiver.close_without_senders(now), now)
-            service.receiver.discard_late_messages("shutdown")  # They missed the last step.
+                self._forward_stage(service.receiver.close_without_senders(now), now)
+            service.receiver.discard_late_messages("shutdown", now)  # They missed the last step.
             self.upstream.announce_leave(service.receiver.open_step)
 
     @property
     def has_departed(self) -> bool:
         return self.is_retired and self.upstream.has_receipts(self.upstream.stop_step or 0)
 
-    def close_account(self, reason: DiscardReason) -> None:
+    def close_account(self, reason: DiscardReason, now: float) -> None:
         if self.service:
-            self.service.receiver.discard_late_messages(reason)
+            self.service.receiver.discard_late_messages(reason, now)
         self.send_pending_private_message()
         self.upstream.close_account(reason, self._shard)

@@ -14,6 +14,7 @@ from ltps.exchange.pull.dense_copy import DenseCopy
 from ltps.exchange.pull.dense_publisher import DensePublisher
 from ltps.exchange.push.gradient_receiver import GradientReceiver
 from ltps.exchange.push.inbox import Sender
+from ltps.exchange.wire.chunks import Stage
 from ltps.exchange.wire.messages import (
     Establish,
     Established,
@@ -59,7 +60,7 @@ class ClientTable:
         self.subscribers: set[PeerId] = set()
         self._routed: dict[PeerId, Peer] = {}
         self._deferred_clients: list[Peer] | None = None
-        """The argument of `set_clients`, while a private stage still needs previous clients."""
+        """The argument of `set_clients`, while a later stage still needs previous clients."""
         self._departing: set[PeerId] = set()
         """Aggregators that still deliver what they accepted before their route changed."""
         self._relays: dict[PeerId, Sender] = {}
@@ -71,7 +72,8 @@ class ClientTable:
         context, senders = self._context, self._receiver.senders
         previous, self._routed = self._routed, {peer.peer_id: peer for peer in peers}
         self._deferred_clients = None
-        if self._receiver.has_private_stage:  # Rerouted workers send its rows only to this hop.
+        # Rerouted workers send a later stage's messages only to this hop.
+        if self._receiver.later_stages and context.identity.role == "server":
             for worker in context.assignment.workers:
                 if worker.peer_id in previous and worker.peer_id not in self._routed:
                     self._routed[worker.peer_id], self._deferred_clients = worker, peers
@@ -120,7 +122,8 @@ class ClientTable:
     def _remove_sender(self, peer_id: PeerId) -> None:
         """Drop a client and its unsealed messages."""
         sender = self._receiver.senders.pop(peer_id)
-        sender.messages.clear()
+        for stream in sender.streams.values():
+            stream.messages.clear()
         self.subscribers.discard(peer_id)
         self._departing.discard(peer_id)
         self._idle_steps.pop(peer_id, None)
@@ -205,7 +208,8 @@ class ClientTable:
         sender.is_joining = request.next_step is None and not is_aggregator
         if request.next_step is not None:
             sender.first_step, sender.is_established = request.next_step, True
-            sender.min_step, sender.last_ended_step = request.next_step, request.next_step - 1
+            sender.streams[Stage.FIRST].min_step = request.next_step
+            sender.last_ended_step = request.next_step - 1
         elif is_aggregator or not context.config.sync.staleness_bound:
             # A late message would be refused, so steps wait for the client from first_step on.
             sender.first_step, sender.is_established = first_step, True

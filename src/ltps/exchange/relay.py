@@ -96,8 +96,9 @@ class RelayNode:
     def _close_aggregator(self, reason: DiscardReason) -> None:
         if self._aggregator:
             if (service := self._aggregator.service) and service.receiver.has_accepted_messages:
+                service.receiver.close_later_stages(self._now)
                 service.receiver.close_without_senders(self._now)  # Logs their receipts.
-            self._aggregator.close_account(reason)
+            self._aggregator.close_account(reason, self._now)
         self._aggregator, self._workers, self._held_requests = None, {}, []
 
     def _handle_assignment(self, source: PeerId, message: RelayAssignment, now: float) -> None:
@@ -184,11 +185,11 @@ class RelayNode:
         """Report for the late workers whose processes run. Return the time of the next check."""
         senders = aggregator.service.receiver.senders if aggregator.service else {}
         steps = {
-            peer_id: max(sender.first_step, sender.last_ended_step + 1, *sender.computing_times)
+            peer_id: max(sender.first_step, sender.next_step, *sender.computing_times)
             for peer_id, sender in senders.items()
             if sender.is_established
         }
-        version = aggregator.published_version
+        version = aggregator.dense_version
         late_ids = [
             key for key, step in steps.items() if step < min(version, senders[key].stop_step)
         ]

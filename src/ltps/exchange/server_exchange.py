@@ -14,7 +14,7 @@ from ltps.exchange.push.gradient_norms import GradientNorms
 from ltps.exchange.shard import FrozenShard, Shard, SnapshotCallback
 from ltps.exchange.update_log import UpdateLog, replay_updates
 from ltps.exchange.upstream import Upstream
-from ltps.exchange.wire.chunks import ChunkKind
+from ltps.exchange.wire.chunks import STAGES_BY_KIND, ChunkKind
 from ltps.exchange.wire.messages import (
     AnyMessage,
     Leave,
@@ -30,8 +30,6 @@ from ltps.link.interfaces import ChunkBatch, Message, NodeContext, Peer, PeerId
 from ltps.logs.exchange_events import DiscardReason
 from ltps.tensors.layout import Layout
 from ltps.tensors.shard_state import ShardState
-
-_CLIENT_CHUNK_KINDS = (ChunkKind.GRADIENT, ChunkKind.PRIVATE_GRADIENT)
 
 
 class ServerExchange:
@@ -141,11 +139,14 @@ class ServerExchange:
         return {index: shard.version for index, shard in self._shards.items()}
 
     def get_published_version(self, shard: int) -> int:
-        """Return the version of the dense and shared rows, which leads in a private stage."""
+        """Return the version of the shared rows, which leads between the stages of a step."""
         return self._shards[shard].published_version
 
     def lacks_batches(self, shard: int) -> bool:
         return self._shards[shard].lacks_batches
+
+    def get_dense_version(self, shard: int) -> int:
+        return self._shards[shard].dense_version
 
     def request_snapshot(self, step: int, on_reached: SnapshotCallback) -> bool:
         """Call `on_reached` as each shard reaches `step`. Return False if one is past it."""
@@ -222,7 +223,7 @@ class ServerExchange:
             if key.kind == ChunkKind.MESSAGE:
                 if message := self._context.assemble_message(source, key, run):
                     self._dispatch_message(source, message, now)
-            elif shard and key.kind in _CLIENT_CHUNK_KINDS:
+            elif shard and key.kind in STAGES_BY_KIND:
                 shard.service.handle_chunks(source, key, run, now)
             elif aggregator := self._aggregators.get(key.shard):
                 aggregator.handle_chunks(source, key, run, now)
@@ -240,24 +241,32 @@ class ServerExchange:
         except HyperparameterMismatchError as error:
             self.failure = str(error)
         for shard in [shard for shard, item in self._aggregators.items() if item.has_departed]:
-            self._aggregators.pop(shard).close_account("expired")
+            self._aggregators.pop(shard).close_account("expired", now)
             self._update_hops(frozenset())
         context.outbox.send_pending()
         return now if context.outbox.local_items else timer
 
     def _poll_hops(self, now: float) -> float:
         """Do at most one long task, because the pacer sends nothing meanwhile."""
-        timer = math.inf
+        timer, is_idle = math.inf, self._is_between_steps()
         for index, hop in enumerate(self._hops):
-            timer = min(timer, hop.poll(now))
+            timer = min(timer, hop.poll(now, is_idle))
             if timer <= now:
                 self._hops.append(self._hops.pop(index))  # Round-robin.
                 return now
-        return timer
+        return now if self._is_between_steps() > is_idle else timer
+
+    def _is_between_steps(self) -> bool:
+        """Return whether every hop has the version that follows the last stage that any closed.
+
+        Until then, background traffic would compete with other servers' critical traffic.
+        """
+        versions = [hop.dense_version for hop in self._hops if hop.service]
+        return min(versions, default=0) >= max([hop.open_step for hop in self._hops], default=0)
 
     def close(self, reason: DiscardReason) -> None:
         for shard in self._shards.values():
-            shard.service.receiver.discard_late_messages(reason)
+            shard.service.receiver.discard_late_messages(reason, self._now)
         for aggregator in self._aggregators.values():
-            aggregator.close_account(reason)
+            aggregator.close_account(reason, self._now)
         self._aggregators, self._hops = {}, []

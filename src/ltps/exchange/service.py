@@ -7,7 +7,7 @@ from ltps.exchange.context import DataContext
 from ltps.exchange.pull.dense_copy import DenseCopy
 from ltps.exchange.pull.dense_publisher import DensePublisher
 from ltps.exchange.push.gradient_receiver import GradientReceiver
-from ltps.exchange.wire.chunks import ChunkKind, MessageKey
+from ltps.exchange.wire.chunks import STAGES_BY_KIND, MessageKey, Stage
 from ltps.exchange.wire.messages import Computing, EndMarker, Join, Request, RowRequest, Subscribe
 from ltps.link.interfaces import ChunkBatch, PeerId
 from ltps.logs.exchange_events import Hop
@@ -43,7 +43,7 @@ class Service:
         elif isinstance(request, EndMarker):
             if source in self.clients.subscribers:
                 self.receiver.handle_marker(sender, request, now)
-                if request.worker_count and not request.is_private:
+                if request.worker_count and request.stage == Stage.FIRST:
                     self.clients.request_steps(max(request.step, self.receiver.open_step) + 1)
         elif isinstance(request, RowRequest):
             if source in self.clients.subscribers:
@@ -58,10 +58,6 @@ class Service:
     def handle_chunks(
         self, source: PeerId, key: MessageKey, chunks: ChunkBatch, now: float
     ) -> None:
-        if source not in self.clients.subscribers:
-            return
-        sender = self.receiver.senders[source]
-        if key.kind == ChunkKind.GRADIENT:
-            self.receiver.handle_chunks(sender, key.message_id, chunks, now)
-        elif key.kind == ChunkKind.PRIVATE_GRADIENT:
-            self.receiver.handle_private_chunks(sender, key.message_id, chunks, now)
+        if source in self.clients.subscribers and (stage := STAGES_BY_KIND.get(key.kind)):
+            sender = self.receiver.senders[source]
+            self.receiver.handle_chunks(sender, key.message_id, stage, chunks, now)

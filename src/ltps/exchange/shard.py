@@ -1,7 +1,8 @@
 """A shard: applies each closed step and serves the resulting parameters.
 
-A step with private rows has two stages. The first publishes the next version, and the second
-completes it. Snapshots and handovers take only complete versions.
+A step's first stage publishes the shared rows of the next version, its dense stage (or else the
+first) the dense parameters, and its last stage completes that version. Snapshots and handovers take
+only complete versions.
 """
 
 import math
@@ -16,13 +17,14 @@ from ltps.exchange.pull.dense_copy import DenseCopy
 from ltps.exchange.pull.shard_rows import ShardRows
 from ltps.exchange.push.closed_step import ClosedStep
 from ltps.exchange.push.gradient_norms import ClippingHistory, GradientNorms, compute_norm
-from ltps.exchange.push.late_estimate import NO_ROWS, add_estimate
+from ltps.exchange.push.late_estimate import NO_ROWS
 from ltps.exchange.push.step_sum import StepSum
 from ltps.exchange.service import Service
-from ltps.exchange.shard_update import Update, apply_update, average_rows
+from ltps.exchange.shard_update import Update, apply_update, average_rows, complete_rows
 from ltps.exchange.sparse_rows import SegmentRows, decode_rows, encode_rows
 from ltps.exchange.update_log import UpdateLog
-from ltps.exchange.wire.messages import PartialNorm, RowRequest
+from ltps.exchange.wire.chunks import Stage
+from ltps.exchange.wire.messages import EndMarker, PartialNorm, RowRequest
 from ltps.link.interfaces import Peer, PeerId
 from ltps.logs.exchange_events import ShardCaptured
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH
@@ -60,6 +62,9 @@ class Shard:
         self._state = state
         self._norms = norms
         self.version = frozen.version if frozen else context.first_step
+        self.published_version = self.version
+        """Of the shared rows."""
+        self._is_flush = False
         self._dense = DenseCopy(context, [shard])
         self.service = Service(context, shard, "shard", self.version, self._dense, self)
         self._hyperparameters = [group.options for group in context.layout.model.groups]
@@ -86,8 +91,12 @@ class Shard:
         self.update_log: UpdateLog | None = None
 
     @property
-    def published_version(self) -> int:
+    def dense_version(self) -> int:
         return self._dense.versions[self._shard]
+
+    @property
+    def open_step(self) -> int:
+        return self.service.receiver.open_step
 
     def handle_join(self, first_step: int) -> None:
         self.service.receiver.allow_empty_steps(first_step)
@@ -130,8 +139,8 @@ class Shard:
             )
             on_frozen(msgspec.msgpack.encode(frozen))
 
-    def poll(self, now: float) -> float:
-        """Apply one step or serve some rows. Return `now` if more work may be pending."""
+    def poll(self, now: float, is_idle: bool) -> float:
+        """Like `Aggregator.poll`: apply one stage or serve some rows."""
         receiver, timer = self.service.receiver, math.inf
         if self._on_frozen and not self._unapplied and receiver.rule.timer.is_overdue(now):
             self._serve_freeze_request()
@@ -141,29 +150,33 @@ class Shard:
             timer = min(
                 receiver.get_timer(), now + FREEZE_POLL_INTERVAL_S if self._on_frozen else timer
             )
-        if self._unapplied and self._apply_step(*self._unapplied):
-            timer = now
+        if self._unapplied and self._apply_stage(*self._unapplied):
+            timer, is_idle = now, False
         self._norms.report_unclipped_steps(self._shard, self.version)
-        if self._rows.has_work:
-            self._rows.serve_requests()
-        return now if self._rows.has_work else timer
+        return now if self._rows.serve_requests(is_idle) else timer
 
     def _prepare_update(self, closed: ClosedStep) -> None:
         marker = closed.marker
         if marker.hyperparameters:
             self._hyperparameters = msgspec.msgpack.decode(marker.hyperparameters)
         rows = average_rows(self._context, self._shard, closed)
-        update = Update(marker, self._hyperparameters, added_rows=self._withheld_rows)
-        if not marker.is_private:
-            self.lacks_batches = marker.omitted_count > 0
+        is_first = marker.stage == Stage.FIRST
+        self.lacks_batches = marker.omitted_count > 0 or (self.lacks_batches and not is_first)
+        update = Update(marker, self._hyperparameters)
+        for segment in list(self._withheld_rows):
+            if (segment == DENSE_SEGMENT) == (marker.stage == Stage.DENSE):
+                update.added_rows[segment] = self._withheld_rows.pop(segment)
+        if _updates_dense_rows(marker):
             update.correction, update.estimate_ratio = self._correction, closed.estimate_ratio
-            self._correction = add_estimate(rows, update.correction, update.estimate_ratio)
+            self._correction = complete_rows(rows, update)
+        else:
+            complete_rows(rows, update)
         self._unapplied = closed.gradient, update, rows
         if marker.norm_limit:
             norm = compute_norm([values for _, values in rows.values()], marker.norm_limit[1])
             self._norms.report_norm(PartialNorm(self._shard, marker.step, norm))
 
-    def _apply_step(self, gradient: StepSum, update: Update, rows: SegmentRows) -> bool:
+    def _apply_stage(self, gradient: StepSum, update: Update, rows: SegmentRows) -> bool:
         marker = update.marker
         if marker.norm_limit:
             max_norm, norm_type = marker.norm_limit
@@ -171,30 +184,40 @@ class Shard:
                 return False
             update.clipping_scale = min(max_norm / (norm + 1e-6), 1.0)  # As in `clip_grad_norm_`.
             self._dense.averaged_norm = marker.step, norm
-        if not marker.is_private:
+        if marker.stage == Stage.FIRST:
+            self.published_version, self._is_flush = marker.step + 1, marker.is_flush
             self._rows.set_hyperparameters(self._hyperparameters)
             self._rows.precision.sample_rows(rows)
-        if marker.has_private_message:
-            update.withheld_masks = self._rows.find_private_rows(rows)
+            if Stage.PRIVATE in marker.later_stages:
+                update.withheld_masks = self._rows.find_private_rows(rows)
+            if Stage.DENSE in marker.later_stages and DENSE_SEGMENT in rows:
+                update.withheld_masks[DENSE_SEGMENT] = np.ones(
+                    len(rows[DENSE_SEGMENT][0]), np.bool_
+                )
         if self.update_log:
             self.update_log.add_update(gradient, update)
-        self._unapplied, self._withheld_rows = None, apply_update(self._state, rows, update)
-        if not marker.is_private:
-            self._publish_version(update)
-        self.version += not marker.has_private_message
-        self._rows.record_update(rows, self.version, self.published_version, marker.is_flush)
-        if not marker.has_private_message:
+        self._unapplied = None
+        self._withheld_rows |= apply_update(self._state, rows, update)
+        if _updates_dense_rows(marker):
+            self._publish_dense_rows(update)
+        self.version += not marker.later_stages
+        self._rows.record_update(rows, self.version, self.published_version, self._is_flush)
+        if not marker.later_stages:
             self.service.clients.remove_departed_clients()
             self._serve_snapshot_request()
             self._serve_freeze_request()
         return True
 
-    def _publish_version(self, update: Update) -> None:
-        version, values = update.marker.step + 1, self._state.parameters[DENSE_SEGMENT]
+    def _publish_dense_rows(self, update: Update) -> None:
+        version, values = self.published_version, self._state.parameters[DENSE_SEGMENT]
         # A version that may be the last is exact, because scripts keep it.
-        chunks = self._dense.set_version(self._shard, version, values, update.marker.is_flush)
+        chunks = self._dense.set_version(self._shard, version, values, self._is_flush)
         self.service.publisher.publish_chunks(version, chunks)
         bound = self._context.config.sync.staleness_bound
         scales = self._clipping.record_step(update.clipping_scale, bound)
         self.service.receiver.set_scales(scales)
         self._correction = self._correction[0], self._correction[1] * scales[1]
+
+
+def _updates_dense_rows(marker: EndMarker) -> bool:
+    return marker.stage != Stage.PRIVATE and Stage.DENSE not in marker.later_stages

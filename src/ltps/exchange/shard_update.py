@@ -8,8 +8,9 @@ from ltps.exchange.context import DataContext
 from ltps.exchange.pull.row_plan import Mask
 from ltps.exchange.push.closed_step import ClosedStep
 from ltps.exchange.push.discards import log_discarded_blocks
-from ltps.exchange.push.late_estimate import NO_ROWS
+from ltps.exchange.push.late_estimate import NO_ROWS, add_estimate
 from ltps.exchange.sparse_rows import SegmentRows, SparseRows, add_rows
+from ltps.exchange.wire.chunks import Stage
 from ltps.exchange.wire.messages import EndMarker
 from ltps.tensors.codec import find_finite_rows
 from ltps.tensors.model import Hyperparameters
@@ -24,12 +25,12 @@ class Update:
     hyperparameters: Hyperparameters
     correction: SparseRows = NO_ROWS
     estimate_ratio: float = 0.0
-    """With `correction`, the arguments of `add_estimate`, which precedes `apply_update`."""
+    """With `correction`, the arguments of `add_estimate`."""
     clipping_scale: float = 1.0
     added_rows: SegmentRows = field(default_factory=dict)
-    """What the step's first stage has withheld."""
+    """What the step's first stage has withheld for this one."""
     withheld_masks: dict[int, Mask] = field(default_factory=dict)
-    """Private rows in a critical message. They wait for their stage, to get one update per step."""
+    """Rows in a first message that belong to a later stage. They wait, to get one update."""
 
 
 def average_rows(
@@ -51,13 +52,18 @@ def average_rows(
     return rows
 
 
+def complete_rows(rows: SegmentRows, update: Update) -> SparseRows:
+    """Add what earlier stages have left, and the estimate. Return the next step's correction."""
+    for segment, added in update.added_rows.items():
+        rows[segment] = add_rows(rows[segment], added) if segment in rows else added
+    return add_estimate(rows, update.correction, update.estimate_ratio)
+
+
 def apply_update(state: ShardState, rows: SegmentRows, update: Update) -> SegmentRows:
-    """Apply `rows`, which then holds what was applied. Return the withheld rows."""
+    """Apply the completed `rows`, which then holds what was applied. Return the withheld rows."""
     marker, withheld = update.marker, {}
     for _, gradient in rows.values() if update.clipping_scale < 1 else ():
         gradient *= np.float32(update.clipping_scale)
-    for segment, added in update.added_rows.items():
-        rows[segment] = add_rows(rows[segment], added) if segment in rows else added
     for segment, mask in update.withheld_masks.items():
         if mask.any():
             ids, gradient = rows[segment]
@@ -65,10 +71,11 @@ def apply_update(state: ShardState, rows: SegmentRows, update: Update) -> Segmen
                 (ids[mask], gradient[mask]),
                 (ids[~mask], gradient[~mask]),
             )
+    is_continuation = marker.stage == Stage.PRIVATE
     for segment, (ids, gradient) in rows.items():
         state.apply_rows(
-            segment, ids, gradient, update.hyperparameters, marker.step, marker.is_private
+            segment, ids, gradient, update.hyperparameters, marker.step, is_continuation
         )
-    if not marker.is_private:  # A table whose rows expire has no private stage.
+    if marker.stage == Stage.FIRST:  # A table whose rows expire has no private stage.
         state.end_step(marker.step)
     return withheld

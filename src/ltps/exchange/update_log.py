@@ -12,9 +12,8 @@ import numpy as np
 
 from ltps.exchange.context import DataContext
 from ltps.exchange.push.closed_step import ClosedStep
-from ltps.exchange.push.late_estimate import add_estimate
 from ltps.exchange.push.step_sum import StepSum
-from ltps.exchange.shard_update import Update, apply_update, average_rows
+from ltps.exchange.shard_update import Update, apply_update, average_rows, complete_rows
 from ltps.exchange.sparse_rows import decode_rows, encode_rows
 from ltps.exchange.wire.messages import EndMarker
 from ltps.link.interfaces import ChunkBatch
@@ -116,5 +115,5 @@ def replay_updates(
         closed = ClosedStep(header.marker, total, [])
         rows = average_rows(context, state.shard, closed, logs_discards=False)
         update = header.decode_update(context)
-        add_estimate(rows, update.correction, update.estimate_ratio)
+        complete_rows(rows, update)
         apply_update(state, rows, update)

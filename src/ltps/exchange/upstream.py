@@ -16,7 +16,7 @@ from ltps.exchange.pull.row_client import RowClient
 from ltps.exchange.push.gradient_encoder import GradientEncoder
 from ltps.exchange.push.gradient_sender import GradientSender
 from ltps.exchange.push.step_timer import get_report_interval
-from ltps.exchange.wire.chunks import ALL_SHARDS
+from ltps.exchange.wire.chunks import ALL_SHARDS, Stage
 from ltps.exchange.wire.messages import (
     Computing,
     EndMarker,
@@ -60,7 +60,7 @@ class Upstream:
         self._context = context
         self._shards = shards
         self.next_step = first_step
-        """The step of the next message; None until every next hop has answered."""
+        """The step of the next first message; None until every next hop has answered."""
         self.first_absent_step = context.first_step
         self.stop_step: int | None = None
         self.account = GradientAccount()
@@ -92,7 +92,9 @@ class Upstream:
             context.network.add_peer(server)
         connection.server_id, connection.subscription = server.peer_id, None
         markers = connection.sender.list_pending_markers()
-        pending_step = next((marker.step for marker in markers if not marker.is_private), None)
+        pending_step = next(
+            (marker.step for marker in markers if marker.stage == Stage.FIRST), None
+        )
         message = Subscribe(
             shard,
             context.identity,
@@ -235,15 +237,11 @@ class Upstream:
         return bool(senders) and not any(sender.list_pending_markers() for sender in senders)
 
     def send_message(self, marker: EndMarker, *parts: list[ChunkBatch]) -> None:
-        """Send a step's gradient. Each of `parts` has one batch per shard."""
-        self.next_step = marker.step + 1
+        """Send a stage of a step's gradient. Each of `parts` has one batch per shard."""
+        if marker.stage == Stage.FIRST:
+            self.next_step = marker.step + 1
         for index in self._send_order:
             self.senders[index].queue_message(marker, [part[index] for part in parts])
-
-    def send_private_message(self, step: int, batches: list[ChunkBatch]) -> None:
-        marker = EndMarker(0, step, is_private=True)
-        for index in self._send_order:
-            self.senders[index].queue_message(marker, [batches[index]])
 
     def report_computation(self, step: int, now: float) -> float:
         """Make the next hops wait for the gradient of `step`. Return when to call this again."""

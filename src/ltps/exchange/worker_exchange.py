@@ -19,12 +19,12 @@ from ltps.exchange.push.gradient_encoder import EncodedGradient, SliceCallback
 from ltps.exchange.push.skip_policy import SkipPolicy
 from ltps.exchange.push.worker_gradient import Gradient
 from ltps.exchange.upstream import Upstream
-from ltps.exchange.wire.chunks import ALL_SHARDS, ChunkKind
+from ltps.exchange.wire.chunks import ALL_SHARDS, ChunkKind, Stage
 from ltps.exchange.wire.messages import EndMarker, Reply
 from ltps.link.interfaces import ChunkBatch, Message, PeerId
 from ltps.logs.exchange_events import DiscardReason, GradientDiscarded, StepsSkipped, WorkerStep
 from ltps.logs.training_events import DataEnded
-from ltps.tensors.layout import Ids, Values
+from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
 from ltps.tensors.model import Hyperparameters
 from ltps.tensors.shard_state import can_split_step
 
@@ -42,13 +42,15 @@ class WorkerExchange:
         self._lookups: dict[str, Lookup] = {}
         """The first of each table in the step being computed."""
         self._early_rows: EncodedGradient | None = None
-        """The part of the current step's gradient that has left ahead of the push."""
+        """The current step's argument of `push_rows`."""
+        self._first_marker: EndMarker | None = None
+        """Set while the first message of the current step has left, and its dense one has not."""
         self._last_shard: int | None = None
         self._is_computing = False
         """Whether the script runs: from `start_step`, past the push, until `end_computation`."""
         self._skip_policy = SkipPolicy(context.config)
-        self._unsent_private: tuple[int, EncodedGradient] | None = None
-        """The last step and its gradient, until the private message is sent."""
+        self._unsent_private: tuple[int, list[EncodedGradient]] | None = None
+        """The last step and the parts of its gradient, until the private message is sent."""
         self._push_time: float | None = None
         self.wait_s = 0.0
         self.script_s: float | None = None
@@ -57,6 +59,8 @@ class WorkerExchange:
     @property
     def step(self) -> int:
         """The step being computed, or else the next one."""
+        if self._first_marker:
+            return self._first_marker.step
         return self._upstream.next_step or self.context.first_step
 
     @property
@@ -94,8 +98,9 @@ class WorkerExchange:
 
     def _send_private_message(self) -> None:
         if self._unsent_private:
-            (step, gradient), self._unsent_private = self._unsent_private, None
-            self._upstream.send_private_message(step, gradient.encode_private())
+            (step, parts), self._unsent_private = self._unsent_private, None
+            marker = EndMarker(0, step, stage=Stage.PRIVATE)
+            self._upstream.send_message(marker, *(part.encode_private() for part in parts))
 
     def handle_chunks(self, source: PeerId, chunks: ChunkBatch) -> None:
         for key, run in self.context.split_runs(chunks):
@@ -112,7 +117,8 @@ class WorkerExchange:
         upstream, timer = self._upstream, math.inf
         # Aggregators that have sealed the step idle until the next version.
         if self._unsent_private and (
-            upstream.has_aggregator_receipts() or self.get_oldest_version() >= self.step
+            (upstream.has_aggregator_receipts() and not self._first_marker)
+            or self.get_oldest_version() > self._unsent_private[0]
         ):
             self._send_private_message()
         self._rows.send_requests(self.step)
@@ -199,13 +205,59 @@ class WorkerExchange:
 
     def send_slice(self, batches: list[ChunkBatch]) -> None:
         """Send a slice of `encode_gradient` as the start of the current step's message."""
+        stage = Stage.DENSE if self._first_marker else Stage.FIRST
         for sender, chunks in zip(self._upstream.senders, batches, strict=True):
-            sender.send_slice(self.step, chunks)
+            sender.send_slice(self.step, stage, chunks)
 
-    def push_rows(self, rows: EncodedGradient) -> None:
-        """Send the finite gradients of some tables, once per step, ahead of `push_gradient`."""
+    def push_rows(
+        self, rows: EncodedGradient, hyperparameters: Hyperparameters, is_flush: bool
+    ) -> None:
+        """Take all tables' finite gradients, ahead of a `push_gradient` that does not clip.
+
+        They leave as a stage of their own, unless the step must be delivered whole.
+        """
         self._early_rows = rows
-        self.send_slice(rows.critical)
+        if self.is_established and not is_flush and self.step + 1 < self._stop_step:
+            marker = EndMarker(0, self.step, later_stages=[Stage.DENSE])
+            self._first_marker = self._send_first_message(marker, [rows], hyperparameters)
+
+    def _send_first_message(
+        self,
+        marker: EndMarker,
+        parts: list[EncodedGradient],
+        hyperparameters: Hyperparameters,
+    ) -> EndMarker:
+        context, segments = self.context, [item for part in parts for item in part.private_segments]
+        self._rows.send_requests(marker.step)
+        defers_rows = (
+            bool(segments)
+            and not (marker.is_flush or marker.norm_limit or self._is_late())
+            and self.is_established
+            and self._sync.staleness_bound > 0  # A late private message joins the next step.
+            and all(can_split_step(context.layout, item, hyperparameters) for item in segments)
+        )
+        marker = msgspec.structs.replace(
+            marker,
+            hyperparameters=msgspec.msgpack.encode(hyperparameters, order="sorted")
+            if hyperparameters
+            else b"",
+            segments=sorted(item for part in parts for item in part.segments),
+            later_stages=marker.later_stages + [Stage.PRIVATE] * defers_rows,
+        )
+        batches = [part.critical for part in parts]
+        if defers_rows and not context.relay:  # A relay separates the private rows itself.
+            self._unsent_private = marker.step, parts
+        else:
+            batches += [part.encode_private() for part in parts]
+        self._upstream.send_message(marker, *batches)
+        return marker
+
+    def _send_dense_message(self, segments: list[int], *parts: list[ChunkBatch]) -> None:
+        if set(segments) - {DENSE_SEGMENT}:
+            raise ValueError("a table has a gradient that was not passed to push_rows")
+        marker = EndMarker(0, self.step, segments=segments, stage=Stage.DENSE)
+        self._first_marker = None
+        self._upstream.send_message(marker, *parts)
 
     def push_gradient(
         self,
@@ -220,9 +272,6 @@ class WorkerExchange:
     ) -> None:
         """Send the current step's gradient, or an empty one if it is not finite."""
         context, upstream, step = self.context, self._upstream, self.step
-        if self._early_rows:
-            gradient, self._early_rows = gradient.include_rows(self._early_rows), None
-        self._rows.send_requests(step)
         is_late = self._is_late() or not self.is_established
         self._skip_policy.record_push(is_late, now - (self._push_time or now) - self.wait_s)
         is_last = is_last or step + 1 >= self._stop_step
@@ -232,35 +281,22 @@ class WorkerExchange:
             context.events.emit(
                 GradientDiscarded(context.generation, None, step, "non_finite", block_count, {})
             )
-        options = (
-            msgspec.msgpack.encode(hyperparameters, order="sorted") if hyperparameters else b""
-        )
-        segments = gradient.private_segments
-        has_private_message = (
-            bool(segments)
-            and not (is_flush or is_last or norm_limit or is_late)
-            and self._sync.staleness_bound > 0  # A late private message joins the next step.
-            and all(can_split_step(context.layout, item, hyperparameters) for item in segments)
-        )
-        marker = EndMarker(
-            shard=0,
-            step=step,
-            hyperparameters=options,
-            segments=gradient.segments,
+        parts, self._early_rows = list(filter(None, (self._early_rows, gradient))), None
+        marker = self._first_marker or EndMarker(
+            0,
+            step,
             is_flush=is_flush or is_last,
             awaits_all_workers=awaits_all_workers,
-            has_private_message=has_private_message,
             norm_limit=norm_limit,
         )
-        if has_private_message and not context.relay:  # A relay separates the private rows itself.
-            upstream.send_message(marker, gradient.critical)
-            self._unsent_private = step, gradient
+        if self._first_marker:
+            self._send_dense_message(gradient.segments, gradient.critical)
         else:
-            upstream.send_message(marker, gradient.critical, gradient.encode_private())
+            self._send_first_message(marker, parts, hyperparameters)
         upstream.establish_connections()
         if is_last:
             self.leave()
-        self._record_step(step, partition, marker.is_flush or awaits_all_workers, now)
+        self._record_step(step, partition, marker.is_flush or marker.awaits_all_workers, now)
 
     def _record_step(self, step: int, partition: int, is_flush: bool, now: float) -> None:
         context = self.context
@@ -286,6 +322,8 @@ class WorkerExchange:
     def leave(self) -> None:
         """Tell every hop that this worker pushes no further step."""
         if self._upstream.next_step is not None and self._upstream.stop_step is None:
+            if self._first_marker:
+                self._send_dense_message([])
             self._stop_step = self.step
             self.context.events.emit(DataEnded(self.context.generation, self.step))
             self._send_private_message()

@@ -129,7 +129,12 @@ class _DryRunClient(WorkerClient):
         segment = self._layout.segments[self._layout.table_segments[table]]
         return np.zeros((len(ids), segment.row_width), np.float32)
 
-    def push_rows(self, tables: dict[str, tuple[Ids, Values]]) -> bool:
+    def push_rows(
+        self,
+        tables: dict[str, tuple[Ids, Values]],
+        hyperparameters: Hyperparameters,
+        is_flush: bool,
+    ) -> bool:
         self._rows |= {self._layout.table_segments[name]: ids for name, (ids, _) in tables.items()}
         return True
 
@@ -143,7 +148,7 @@ class _DryRunClient(WorkerClient):
         awaits_all_workers: bool = False,
     ) -> bool:
         self.durations.append(self._read_clock() - self._start_time)
-        self.push_rows(gradient.tables)
+        self.push_rows(gradient.tables, hyperparameters, is_flush)
         rows, self._rows = self._rows, {}
         rows[DENSE_SEGMENT] = np.concatenate([ids for ids, _ in gradient.iterate_dense_parts()])
         for segment, ids in rows.items():

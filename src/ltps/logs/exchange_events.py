@@ -29,6 +29,8 @@ class MessageGroup(msgspec.Struct, omit_defaults=True):
 
     The key is that of earlier releases, whose logs stay in an output directory.
     """
+    is_dense: bool = False
+    """Whether these are late messages of a dense stage."""
 
 
 class SiteCounts(msgspec.Struct):
@@ -46,6 +48,8 @@ class SiteCounts(msgspec.Struct):
     absent_senders: list[str]
     omitted_worker_fraction: float = 0.0
     """The late workers that were not waited for until the step timer: spent lateness budget."""
+    omitted_senders: list[str] = []
+    """Those of `absent_senders` that make up that fraction."""
 
 
 class StepClosed(Event, tag="step_closed"):
@@ -86,6 +90,8 @@ class StepClosed(Event, tag="step_closed"):
     """A shard added this multiple of its dense sum, and subtracts it in the next step."""
     private_stage_ms: float | None = None
     """How long after the close the private stage ended, if the step had one."""
+    dense_stage_ms: float | None = None
+    """How long before the close the rows had closed, if the dense gradients followed them."""
 
 
 class StepDelayed(Event, tag="step_delayed"):

@@ -67,6 +67,7 @@ def generate_scenario(seed: int, has_relays: bool = False) -> Scenario:
         straggler_probability=rng.choice([0, 0, 0.05]),
         non_finite_probability=rng.choice([0, 0, 0, 0.03]),
         flush_probability=rng.choice([0, 0, 0.1]),
+        weight_gradient_fraction=random.Random(f"split {seed}").choice([0, 0.3]),
         reads_final_rows=rng.random() < 0.5,
         stop_steps=tuple(stop_steps) if stop_steps else None,
         breaks_loop=seed % 2 == 1,

@@ -118,7 +118,7 @@ class Oracle:
                 if worker.peer_id in plane.assignment.initial_workers:
                     generation.batches.record_due_worker(worker, plane.assignment.first_step)
             # A server cannot tell whether a relay holds the open step of an evicted worker.
-            # That step is the published version, which leads `get_steps` in a private stage.
+            # That step is the published version, which leads `get_steps` between its stages.
             relayed = set(workers or ()) if self._config.transport.host_relay else set()
             for worker in relayed.difference(plane.assignment.workers):
                 for shard in plane.get_steps():
@@ -133,9 +133,12 @@ class Oracle:
                 self.checkpoints.check_moved_state(number, version, plane.states[shard])
             if (previous_version := generation.versions.get(shard)) == version:
                 if plane.get_published_version(shard) > version:
-                    self._record_version(generation, plane.states[shard], version + 1)
+                    has_dense_rows = plane.get_dense_version(shard) > version
+                    self._record_version(
+                        generation, plane.states[shard], version + 1, has_dense_rows
+                    )
                 continue
-            self._record_version(generation, plane.states[shard], version)
+            self._record_version(generation, plane.states[shard], version, True)
             generation.versions[shard], state = version, plane.states[shard]
             if previous_version is None:
                 self.checkpoints.check_restored_state(number, version, state)
@@ -146,12 +149,16 @@ class Oracle:
             self.checkpoints.record_state(number, version, state)
             generation.counters.observe_state(state, generation.closed_steps.get(shard))
 
-    def _record_version(self, generation: _Generation, state: ShardState, version: int) -> None:
+    def _record_version(
+        self, generation: _Generation, state: ShardState, version: int, has_dense_rows: bool
+    ) -> None:
         for segment, history in generation.histories.items():
+            if segment == DENSE_SEGMENT and not has_dense_rows:
+                continue
             if rows := history.record_version(state, version):
                 self._report_violation(
-                    f"the private stage of step {version - 1} changed rows {rows} of segment "
-                    f"{segment}, which its first stage had changed or the next step had read"
+                    f"a later stage of step {version - 1} changed rows {rows} of segment "
+                    f"{segment}, which an earlier one had changed or the next step had read"
                 )
 
     def observe_process(self, process: SimulatedProcess) -> None:

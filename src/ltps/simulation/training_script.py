@@ -15,8 +15,6 @@ from ltps.simulation.workload import EMBEDDING_SEGMENT, EMBEDDINGS, ROW_COUNTERS
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
 from ltps.worker.node import StepStart, WorkerNode
 
-WEIGHT_GRADIENT_S = 0.002
-
 
 class TrainingScript:
     """`call_later(delay_s, callback)` calls `callback(now)` in the worker's process."""
@@ -110,33 +108,42 @@ class TrainingScript:
         options = self._workload.options
         max_factor = 10 if self._rng.random() < options.straggler_probability else 1.1
         lag_factor = options.lag_factors.get(self._identity.index, 1)
-        self._call_later(
-            options.compute_s * lag_factor * self._rng.uniform(0.9, max_factor),
-            functools.partial(self._push_gradient, start, ids),
-        )
+        duration_s = options.compute_s * lag_factor * self._rng.uniform(0.9, max_factor)
+        self._weight_s = 0.0
+        # As in `Trainer.minimize_loss`. In a quarter of the steps, every second worker splits.
+        if options.weight_gradient_fraction and start.step % 4 < 2 + self._identity.index % 2:
+            self._weight_s = duration_s * self._rng.uniform(0, 2 * options.weight_gradient_fraction)
+        push_gradient = functools.partial(self._push_gradient, start, ids)
+        self._call_later(duration_s - self._weight_s, push_gradient)
 
     def _push_gradient(self, start: StepStart, ids: Ids, now: float) -> None:
         workload = self._workload
         cells = workload.list_cells(self._identity.index, start.step)
         gradient = workload.compute_gradient(cells, ids, self._rng)
-        if self._rng.random() < workload.options.non_finite_probability:
-            gradient.dense_values[0, 0] = np.nan
-        else:
+        is_finite = self._rng.random() >= workload.options.non_finite_probability
+        is_flush = self._rng.random() < workload.options.flush_probability
+        if is_finite:
             self._oracle.record_push(self._identity, start, self._partition, cells)
-            if (self._identity.index + start.step) % 3 == 0:  # As in `Trainer.minimize_loss`.
-                rows = Gradient(ids[:0], gradient.dense_values[:0], gradient.tables)
-                self._node.push_rows(self._node.encode_gradient(rows))
-                dense = dataclasses.replace(gradient, tables={})
-                self._call_later(WEIGHT_GRADIENT_S, functools.partial(self._end_step, start, dense))
-                return
-        self._end_step(start, gradient, now)
+        else:
+            gradient.dense_values[0, 0] = np.nan
+        if is_finite and self._weight_s:
+            rows = self._node.encode_gradient(
+                Gradient(ids[:0], gradient.dense_values[:0], gradient.tables)
+            )
+            is_last = start.step + 1 >= self._stop_step and not workload.options.breaks_loop
+            self._node.push_rows(rows, workload.hyperparameters, is_flush or is_last)
+            dense = dataclasses.replace(gradient, tables={})
+            self._call_later(
+                self._weight_s, functools.partial(self._end_step, start, dense, is_flush)
+            )
+        else:
+            self._end_step(start, gradient, is_flush, now)
 
-    def _end_step(self, start: StepStart, gradient: Gradient, now: float) -> None:
+    def _end_step(self, start: StepStart, gradient: Gradient, is_flush: bool, now: float) -> None:
         workload = self._workload
         self._next_step = start.step + 1
         self._oracle.record_due_worker(self._identity, start.generation, self._next_step)
         is_last = self._next_step >= self._stop_step and not workload.options.breaks_loop
-        is_flush = self._rng.random() < workload.options.flush_probability
         encoded = self._node.encode_gradient(gradient)
         self._node.push_gradient(encoded, workload.hyperparameters, is_last, is_flush, now)
         self._begin_step()

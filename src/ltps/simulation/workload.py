@@ -40,6 +40,8 @@ class WorkloadOptions:
     non_finite_probability: float = 0.0
     flush_probability: float = 0.0
     """Of a step that is announced as possibly the last, as at the end of an epoch."""
+    weight_gradient_fraction: float = 0.0
+    """The mean part of the computation that follows the row gradients, in most steps."""
     reads_final_rows: bool = False
     stop_steps: tuple[int, ...] | None = None
     """For finite data: the step at which each worker's data ends."""

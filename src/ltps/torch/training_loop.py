@@ -61,6 +61,8 @@ class TrainingLoop:
         self._estimated_step_count = 0
         self._empty_loop_counter = itertools.count(1)
         self._is_step_open = False
+        self._data_end: DataEnd | None = None
+        """Set once the open step takes no more batches."""
         self._is_last_loop = False
         self._awaits_all_workers = False
         """Whether the next step follows a pause, in which other workers may have fallen behind."""
@@ -124,18 +126,28 @@ class TrainingLoop:
 
     def push_rows(self) -> None:
         """Send the tables' final gradients. If that is refused, `push_step` refuses them again."""
-        if self._is_step_open:
+        if self._is_step_open and self.state.source:
+            is_flush = self._is_final(self._end_step(self.state.source)) or self._awaits_all_workers
             with self._client.script_clock.exclude_time():
                 self._replica.check_unmodified()
                 tables = self._replica.collect_row_gradients()
-                if tables and self._client.push_rows(tables):
+                hyperparameters = self._schedule.get_hyperparameters()
+                if tables and self._client.push_rows(tables, hyperparameters, is_flush):
                     self._replica.pushed_tables.update(tables)
+
+    def _end_step(self, source: BatchSource) -> DataEnd:
+        if self._data_end is None:
+            self._data_end = source.end_step(self.step_index)
+        return self._data_end
+
+    def _is_final(self, end: DataEnd) -> bool:
+        return end is not DataEnd.NO or self._client.is_finish_requested(self.step_index + 1)
 
     def push_step(self, loss: float | None) -> None:
         state = self.state
         if not self._is_step_open or state.source is None:
             raise RuntimeError("call trainer.step() at most once per batch of iterate_batches")
-        end = state.source.end_step(self.step_index)
+        end = self._end_step(state.source)
         with self._client.script_clock.exclude_time():
             self._push_gradient(loss, end)
         self._is_step_open = self._awaits_all_workers = False
@@ -286,7 +298,7 @@ class TrainingLoop:
             self._submitted_revision = revision
         if start.needs_state:
             self._schedule.save_snapshot()
-        self._is_step_open = True
+        self._is_step_open, self._data_end = True, None
 
     def _offer_state(self, is_mid_iteration: bool = False) -> None:
         state = self.state
@@ -297,12 +309,11 @@ class TrainingLoop:
 
     def _push_gradient(self, loss: float | None, end: DataEnd) -> None:
         gradient = self._replica.collect_gradient()
-        is_final = end is not DataEnd.NO or self._client.is_finish_requested(self.step_index + 1)
         is_finite = self._client.push_gradient(
             gradient,
             self._schedule.get_hyperparameters(),
             is_last=end is DataEnd.CERTAIN and self._is_last_loop,
-            is_flush=is_final,
+            is_flush=self._is_final(end),
             norm_limit=self.norm_limit,
             awaits_all_workers=self._awaits_all_workers,
         )

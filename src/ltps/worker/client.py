@@ -183,15 +183,21 @@ class WorkerClient:
         return self._run_operation(functools.partial(self._node.pull_final_rows, table, ids))
 
     @script_clock.exclude_time()
-    def push_rows(self, tables: dict[str, tuple[Ids, Values]]) -> bool:
+    def push_rows(
+        self,
+        tables: dict[str, tuple[Ids, Values]],
+        hyperparameters: Hyperparameters,
+        is_flush: bool,
+    ) -> bool:
         """Send the final gradients of `tables`, which the step's `push_gradient` then omits.
 
         Call this at most once per step. Return False, and send nothing, if one is not finite.
+        `is_flush` is true if that `push_gradient` has `is_flush` or `awaits_all_workers`.
         """
         no_dense_rows = np.empty(0, np.int64), np.empty((0, DENSE_WIDTH), np.float32)
         encoded = self._early_rows = self._node.encode_gradient(Gradient(*no_dense_rows, tables))
         if encoded.is_finite:
-            self._loop.call_soon(lambda _: self._node.push_rows(encoded))
+            self._loop.call_soon(lambda _: self._node.push_rows(encoded, hyperparameters, is_flush))
         return encoded.is_finite
 
     @script_clock.exclude_time()

@@ -244,9 +244,14 @@ class WorkerNode:
         if plane := self._get_caller_data_plane():
             plane.send_slice(batches)
 
-    def push_rows(self, rows: EncodedGradient) -> None:
+    def push_rows(
+        self, rows: EncodedGradient, hyperparameters: Hyperparameters, is_flush: bool
+    ) -> None:
         if plane := self._get_caller_data_plane():
-            plane.push_rows(rows)
+            plane.push_rows(rows, hyperparameters, is_flush or self._is_flushed(plane))
+
+    def _is_flushed(self, plane: WorkerExchange) -> bool:
+        return plane.step + 1 == self.control.flushed_version
 
     def push_gradient(
         self,
@@ -266,7 +271,7 @@ class WorkerNode:
                 gradient,
                 hyperparameters,
                 is_last,
-                is_flush or plane.step + 1 == self.control.flushed_version,
+                is_flush or self._is_flushed(plane),
                 partition,
                 now,
                 norm_limit,

@@ -21,8 +21,6 @@ from ltps.logs.exchange_events import (
     WorkerStep,
 )
 
-_PRIVATE_SUFFIX = " (private)"
-"""Follows the sender's role in the key of a late private message."""
 _SETTLED_DISCARD_REASONS = ("expired", "non_finite", "uncompensated")
 """With any other reason, a message ended without a receipt or a step without a close."""
 
@@ -32,7 +30,7 @@ class _Receiver:
     """A shard or an aggregator in one generation. Sets of sender indices are bit masks."""
 
     accepted_senders: dict[tuple[int, str], int] = field(default_factory=dict)
-    """By message step and sender role, for the steps within the staleness bound."""
+    """By message step, and sender role with a later stage's name; within the staleness bound."""
     all_senders: Counter[str] = field(default_factory=Counter)
     """By sender role."""
     accepted_counts: Counter[tuple[str, str]] = field(default_factory=Counter)
@@ -53,7 +51,7 @@ class _Receiver:
     def iterate_shared_messages(self, other: "_Receiver") -> Iterator[tuple[str, int]]:
         """Yield the sender and step of each message that both accepted. All must be archived."""
         for kind in sorted(self.spans.keys() & other.spans.keys()):
-            role = kind.removesuffix(_PRIVATE_SUFFIX)
+            role = kind.partition(" ")[0]
             if not self.all_senders[role] & other.all_senders[role]:
                 continue
             ours, theirs = sorted(self.spans[kind]), sorted(other.spans[kind])
@@ -160,7 +158,8 @@ class AtMostOnceCheck(PromiseCheck):
     def _add_group(self, receiver: _Receiver, group: MessageGroup, step: int) -> str | None:
         """Record the group's senders, and describe what is wrong with it, if anything."""
         role, problem = group.sender_role, None
-        key = group.step, role + _PRIVATE_SUFFIX if group.is_private else role
+        stage = " private" if group.is_private else " dense" if group.is_dense else ""
+        key = group.step, role + stage
         accepted = receiver.accepted_senders.get(key, 0)
         for senders in group.senders:
             mask = create_mask([senders])

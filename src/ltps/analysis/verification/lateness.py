@@ -11,6 +11,7 @@ from ltps.logs.exchange_events import StepClosed
 
 BUDGET_FRACTION = 0.06
 WINDOW_STEP_COUNT = 16
+SENDER_BURST_COUNT = 3
 MIN_STALENESS_BOUND = 3
 
 
@@ -28,6 +29,8 @@ class LatenessAudit:
         self._history = history
         self._balances: dict[tuple[ProcessLog, int, str, int, str, int], float] = {}
         """By log, generation, hop, shard, source site and the log's missing event count."""
+        self._debts: dict[tuple[object, str], tuple[int, float]] = {}
+        """By key of `_balances` and sender: its last omitted step, and its debt after that."""
         self._absences: dict[tuple[int, int], _Absences] = defaultdict(_Absences)
         """By generation and step."""
         self._relay_size = 0
@@ -51,6 +54,12 @@ class LatenessAudit:
                     f"did not wait for {fraction:.1%} of the workers of site {site.site}, "
                     f"although the lateness budget covered only {balance:.1%}"
                 )
+            for name in site.omitted_senders:
+                step, debt = self._debts.get((key, name), (event.step, 0.0))
+                debt = max(debt - refill * (event.step - step), 0) + 1
+                self._debts[key, name] = event.step, debt
+                if debt > SENDER_BURST_COUNT + FRACTION_TOLERANCE:
+                    yield f"did not wait for {name}, although it had spent its own lateness budget"
             spent = max(fraction - FRACTION_TOLERANCE, 0)
             self._balances[key] = min(max(balance - spent, 0) + refill, capacity)
 

@@ -22,6 +22,9 @@ class _Step:
     clients: set[PeerId] = field(default_factory=set)
     request_time: float = math.inf
     is_prefetch: bool = True
+    final_count: int = -1
+    reply_count: int = 0
+    """Both are the plan's when `reads` were last served."""
 
 
 class RowForwarder:
@@ -57,6 +60,7 @@ class RowForwarder:
             item = self._steps[request.step] = _Step(plan)
         item.reads.append(Read(self._context, item.plan, client_id, request))
         item.clients.add(client_id)
+        item.final_count, item.reply_count = -1, 0
         item.is_prefetch &= request.is_prefetch
         is_merging = item.is_prefetch and len(item.clients) < client_count
         delay_s = MERGE_FRACTION * min(self._step_durations_s) if is_merging else 0
@@ -66,27 +70,29 @@ class RowForwarder:
         self._client.request_blocks(item.plan, item.is_prefetch)
         item.request_time = math.inf
 
-    def poll(self, now: float) -> float:
-        """Send the final replies that are ready, or else one early reply."""
-        timer, early_read, has_final_replies = math.inf, None, False
+    def poll(self, now: float, is_idle: bool) -> float:
+        """Send the final replies that are ready, or else one early reply if `is_idle`."""
+        timer, has_final_replies = math.inf, False
         for item in self._steps.values():
             if item.request_time <= now:
                 self._request_blocks(item)
-            timer, plan, reads, item.reads = (
-                min(timer, item.request_time),
-                item.plan,
-                item.reads,
-                [],
-            )
-            for read in reads:
-                if read.stop_position <= plan.final_count:
-                    read.send_reply(plan.version)
-                    has_final_replies = True
-                    continue
-                item.reads.append(read)
-                if self._forwards_early and max(read.revision, 0) < plan.reply_count:
-                    early_read = early_read or (read, plan.reply_count)
-        if early_read and not has_final_replies:
-            read, read.revision = early_read
-            read.send_reply(None)
-        return now if early_read else timer
+            timer, plan = min(timer, item.request_time), item.plan
+            if item.final_count != plan.final_count:
+                reads, item.reads, item.final_count = item.reads, [], plan.final_count
+                for read in reads:
+                    if read.stop_position <= plan.final_count:
+                        read.send_reply(plan.version)
+                        has_final_replies = True
+                    else:
+                        item.reads.append(read)
+        for item in self._steps.values() if self._forwards_early and is_idle else ():
+            if item.reply_count != (count := item.plan.reply_count):
+                if has_final_replies:
+                    return now
+                for read in item.reads:
+                    if read.revision < count:
+                        read.revision = count
+                        read.send_reply(None)
+                        return now
+                item.reply_count = count
+        return timer

@@ -8,7 +8,7 @@ Invariants:
 - A request's final reply leaves once its step's version is complete, or once it is published and
   the request has only shared rows. The private stage changes no shared row.
 
-Early replies are an optimization. They have the rows that no pending update is expected to change.
+An early reply is an optimization. It has the rows that the open step is not expected to change.
 """
 
 from dataclasses import dataclass, field
@@ -49,7 +49,7 @@ class ShardRows:
         self._context = context
         self._state = state
         self.precision = RowPrecision(context.stripes, state)
-        self.has_work = False
+        self._has_changed = False
         self._version = self._published_version = version
         self._is_exact = context.is_exact
         self._steps: dict[int, _Step] = {}
@@ -70,7 +70,7 @@ class ShardRows:
             item = self._steps[request.step] = _Step(plan)
         item.reads.append(Read(self._context, item.plan, client_id, request))
         item.has_prefetch |= request.is_prefetch
-        self.has_work = True
+        self._has_changed = True
 
     def set_hyperparameters(self, hyperparameters: Hyperparameters) -> None:
         for segment in range(DENSE_SEGMENT + 1, len(self._is_splittable)):
@@ -100,7 +100,7 @@ class ShardRows:
             self._is_exact = is_flush or self._context.is_exact
             if following := self._steps.get(published_version + 1):
                 following.shared_count = following.plan.count
-        self._version, self._published_version, self.has_work = version, published_version, True
+        self._version, self._published_version, self._has_changed = version, published_version, True
         self._steps = {
             key: item for key, item in self._steps.items() if key >= version or item.reads
         }
@@ -120,18 +120,25 @@ class ShardRows:
                 is_changed = self._state.read_rows(segment, plan.ids[positions]) != values
                 plan.locations[positions[is_changed.any(axis=1)]] = ABSENT
 
-    def serve_requests(self) -> None:
-        """Send the final replies that are ready, or else do one piece of background work."""
-        if any([self._send_final_replies(item) for item in self._steps.values()]):
-            return
-        if self.precision.sample and self._version == self._published_version:
+    def serve_requests(self, is_idle: bool) -> bool:
+        """Send the final replies that are ready, or else do one piece of background work.
+
+        Return whether anything was done.
+        """
+        if self._has_changed:
+            self._has_changed = False
+            if any([self._send_final_replies(item) for item in self._steps.values()]):
+                return True
+        if not is_idle or self._version < self._published_version:
+            return False
+        if self.precision.sample:
             self.precision.measure_updates()
-        item = self._steps.get(self._published_version + 1)
+        item = self._steps.get(self._version + 1)
         reads = item.reads if item and item.has_prefetch else []
-        read = next((read for read in reads if read.revision < self._version), None)
-        self.has_work = read is not None
-        if item and read:
+        if item and (read := next((read for read in reads if read.revision < self._version), None)):
             self._send_early_reply(item, read)
+            return True
+        return False
 
     def _send_final_replies(self, item: _Step) -> bool:
         plan, stop_position = item.plan, -1
@@ -162,9 +169,8 @@ class ShardRows:
         plan, read.revision = item.plan, self._version
         if (item.settled_version, len(item.is_settled)) != (self._version, plan.count):
             item.settled_version, item.is_settled = self._version, np.ones(plan.count, np.bool_)
-            for step in range(self._version, plan.step):  # A step changes the rows that it reads.
-                if writer := self._steps.get(step):
-                    item.is_settled &= writer.plan.find_positions(plan.ids, plan.groups) == ABSENT
+            if writer := self._steps.get(self._version):  # A step changes the rows that it reads.
+                item.is_settled = writer.plan.find_positions(plan.ids, plan.groups) == ABSENT
         self._encode_blocks(item, read.positions[item.is_settled[read.positions]])
         read.send_reply(None)
 

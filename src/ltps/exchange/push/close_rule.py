@@ -1,12 +1,13 @@
-"""When a hop may close its open step. `CloseRule._evaluate_site` is the rule."""
+"""When a hop may close a stage of a step. `CloseRule._evaluate_site` is the rule."""
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Collection
 
 from ltps.exchange.context import DataContext
 from ltps.exchange.push.inbox import Inbox, IncomingMessage, Sender
 from ltps.exchange.push.lateness import LatenessBudget
+from ltps.exchange.push.later_stages import LaterStages
 from ltps.exchange.push.loss_limit import (
     SiteStatus,
     enforce_loss_limit,
@@ -14,12 +15,15 @@ from ltps.exchange.push.loss_limit import (
     measure_site,
 )
 from ltps.exchange.push.step_timer import StepTimer
+from ltps.exchange.wire.chunks import Stage
 from ltps.logs.exchange_events import DelayCause, Hop, StepDelayed
 
 EVALUATION_INTERVAL_PER_SENDER_S = 4e-5
 """Bounds the share of time spent on evaluating a delayed step, which is linear in senders."""
 RELAY_GRACE_FRACTION = 0.05
 """Of the step timeout: how long a relay waits at least, once most of its workers have pushed."""
+PRIVATE_TIMEOUT_FRACTION = 0.5
+"""Of the step timeout. The rest of the computation is left for the prefetch that follows."""
 
 
 class CloseRule:
@@ -29,6 +33,9 @@ class CloseRule:
         self._shard = shard
         self._hop: Hop = hop
         self.step = first_step
+        """The step whose first stage is open."""
+        self.later_stages: LaterStages | None = None
+        """The unclosed stages of the previous step, which close first."""
         self.timer = StepTimer(context.config, hop != "relay" and first_step > context.first_step)
         self.has_changed = True
         """Set this when anything changes that the rule depends on."""
@@ -39,7 +46,7 @@ class CloseRule:
         self._next_time = math.inf
         """When a site that does not let the step close may do so without any further input."""
 
-    def select_expected_senders(self, senders: Iterable[Sender]) -> None:
+    def select_expected_senders(self, senders: Collection[Sender]) -> None:
         step = self.step
         active = [sender for sender in senders if sender.first_step <= step < sender.stop_step]
         established_sites = {sender.peer.site for sender in active if sender.is_established}
@@ -47,6 +54,8 @@ class CloseRule:
         self._pending: dict[str, set[Sender]] = defaultdict(set)
         """The expected senders that have delivered the previous step, but not this one."""
         self.is_flushing, self.has_changed = False, True
+        if self.later_stages:
+            self.later_stages.select_senders(set(senders))
         for sender in active:
             if sender.is_established or sender.peer.site not in established_sites:
                 self._expected[sender.peer.site].append(sender)
@@ -56,13 +65,16 @@ class CloseRule:
                     self._pending[sender.peer.site].add(sender)
 
     def record_message(self, message: IncomingMessage, now: float) -> None:
-        """Call this for an ended message of the open step."""
-        site = message.sender.peer.site
-        self._pending[site].discard(message.sender)
+        """Call this for an ended message of the open stage."""
+        site, self.has_changed = message.sender.peer.site, True
+        pending = self._get_pending_senders(site)
+        pending.discard(message.sender)
         self._record_flush(message)
-        sender_count = len(self._expected.get(site, ()))
-        if self._hop == "relay" and 2 * len(self._pending[site]) + 2 >= sender_count:
+        if self._hop == "relay" and 2 * len(pending) + 2 >= len(self._expected.get(site, ())):
             self.timer.postpone_expiry(now, RELAY_GRACE_FRACTION)
+
+    def _get_pending_senders(self, site: str) -> set[Sender]:
+        return (self.later_stages.pending if self.later_stages else self._pending).get(site, set())
 
     def _record_flush(self, message: IncomingMessage) -> None:
         """Wait for every sender in a worker's last step, and in its first after a pause."""
@@ -82,63 +94,83 @@ class CloseRule:
         if self.has_changed:
             interval_s = EVALUATION_INTERVAL_PER_SENDER_S * sum(map(len, self._expected.values()))
             return self._evaluation_time + (interval_s if self._delay_causes else 0)
-        expiry_time = self.timer.expiry_time
+        expiry_time = self._get_expiry_time()
         return min(
             self._next_time, expiry_time if self._evaluation_time < expiry_time else math.inf
         )
 
-    def measure_sites(self, now: float) -> list[SiteStatus]:
-        return [measure_site(*item, self.step, now) for item in self._expected.items()]
+    def _get_expiry_time(self) -> float:
+        if self.later_stages and self.later_stages.stage == Stage.PRIVATE:
+            return self.later_stages.close_time + PRIVATE_TIMEOUT_FRACTION * self.timer.timeout_s
+        return self.timer.expiry_time
 
-    def evaluate_step(self, inbox: Inbox, now: float) -> list[SiteStatus] | None:
-        """Return the status of every site, if all of them let the step close."""
+    def _list_sites(self) -> list[str]:
+        return list(self.later_stages.pending if self.later_stages else self._expected)
+
+    def _measure_site(self, site: str, now: float) -> SiteStatus:
+        if self.later_stages:
+            return self.later_stages.measure_site(site, now)
+        return measure_site(site, self._expected[site], self.step, now)
+
+    def measure_sites(self, now: float) -> list[SiteStatus]:
+        return [self._measure_site(site, now) for site in self._list_sites()]
+
+    def evaluate_stage(self, inbox: Inbox, now: float) -> list[SiteStatus] | None:
+        """Return the status of every site, if all of them let the open stage close."""
         self.has_changed, self._next_time, self._evaluation_time = False, math.inf, now
-        statuses = []
-        for site, senders in self._expected.items():
+        sites, statuses = self._list_sites(), []
+        for site in sites:
             # Measuring takes time, so it starts only when a quorum is possible.
-            is_near = len(self._pending[site]) <= self._sync.loss_limit * len(senders)
-            if is_near or now >= self.timer.expiry_time:
-                status = measure_site(site, senders, self.step, now)
+            max_count = self._sync.loss_limit * len(self._expected.get(site, ()))
+            if len(self._get_pending_senders(site)) <= max_count or now >= self._get_expiry_time():
+                status = self._measure_site(site, now)
                 close_time = self._evaluate_site(status, inbox, now)
                 if close_time <= now:
                     statuses.append(status)
                 else:
                     self._next_time = min(self._next_time, close_time)
-        return statuses if len(statuses) == len(self._expected) else None
+        return statuses if len(statuses) == len(sites) else None
 
     def _evaluate_site(self, status: SiteStatus, inbox: Inbox, now: float) -> float:
-        """Return the time from which a site lets the step close, unless its status changes.
+        """Return the time from which a site lets the stage close, unless its status changes.
 
-        1. A late worker is waited for until the step timer expires, or until shortly after a quorum
+        1. A late worker is waited for until the timer expires, or until shortly after a quorum
            if the lateness budget covers it. A silent one is not.
         2. A flush waits for every sender, as does every step at a staleness bound of 0.
         3. The site's missing fraction must be within the loss limit.
         4. A gradient that is still being computed is waited for in the last step that it may join.
         """
-        is_expired = now >= self.timer.expiry_time
-        if status.late_count and not is_expired:
-            close_time = min(self._get_quorum_close_time(status, now), self.timer.expiry_time)
+        expiry_time = self._get_expiry_time()
+        if status.late_count and status.is_awaited and now < expiry_time:
+            close_time = min(self._get_quorum_close_time(status, now), expiry_time)
             if now < close_time:
                 return close_time
-        if status.absent_senders and (self.is_flushing or not self._sync.staleness_bound):
-            self._log_delay(status, "absent_senders", self.step, is_expired)
+        is_flushing = self.later_stages.is_flushing if self.later_stages else self.is_flushing
+        if status.absent_senders and (is_flushing or not self._sync.staleness_bound):
+            self._log_delay(status, "absent_senders", now >= expiry_time)
             return math.inf
-        if not self.enforce_loss_limit(status, inbox, self.step, is_expired):
+        if cause := self._enforce_loss_limit(status, inbox):
+            self._log_delay(status, cause, now >= expiry_time or cause != "absent_senders")
             return math.inf
-        if times := self._find_computing_senders(status.absent_senders, now):
-            self._log_delay(status, "computing_workers", self.step, True, list(times))
+        if status.stage == Stage.FIRST and (
+            times := self._find_computing_senders(status.absent_senders, now)
+        ):
+            self._log_delay(status, "computing_workers", True, list(times))
             return min(times.values())
         return now
 
     def _get_quorum_close_time(self, status: SiteStatus, now: float) -> float:
         site, limit = status.counts.site, self._sync.loss_limit
         budget, late_fraction = self._budgets[site], status.late_count / status.worker_count
-        if status.counts.missing > limit * status.counts.expected or (
-            status.absent_count > limit * status.worker_count
+        if (
+            status.stage == Stage.PRIVATE  # It delays no step, so it spends no budget.
+            or status.counts.missing > limit * status.counts.expected
+            or status.absent_count > limit * status.worker_count
+            or not budget.covers(late_fraction, status.late_names)
         ):
             return math.inf
         if not status.absent_senders:  # The relays of the late workers have had their grace.
-            return now if budget.covers(late_fraction) else math.inf
+            return now
         grace_s = budget.compute_grace(late_fraction, self.timer.step_s)
         return self._quorum_times.setdefault(site, now) + grace_s
 
@@ -149,27 +181,18 @@ class CloseRule:
             sender.peer.name: sender.computing_times[step]
             for sender in senders
             if sender.computing_times.get(step, -math.inf) > now
-            and sender.last_ended_step < (step if sender.peer.role == "worker" else self.step)
+            and sender.next_step <= (step if sender.peer.role == "worker" else self.step)
         }
 
-    def enforce_loss_limit(
-        self, status: SiteStatus, inbox: Inbox, step: int, is_expired: bool
-    ) -> bool:
-        """Return whether a stage of `step` is within the limit, and log the delay if it is not."""
-        cause: DelayCause | None
+    def _enforce_loss_limit(self, status: SiteStatus, inbox: Inbox) -> DelayCause | None:
         if self._hop == "relay":
-            cause = None if has_enough_relayed_workers(status, self._sync) else "absent_senders"
-        else:
-            cause = enforce_loss_limit(status, self._sync, self._context.assignment, inbox)
-        if cause:
-            self._log_delay(status, cause, step, is_expired or cause != "absent_senders")
-        return cause is None
+            return None if has_enough_relayed_workers(status, self._sync) else "absent_senders"
+        return enforce_loss_limit(status, self._sync, self._context.assignment, inbox)
 
     def _log_delay(
         self,
         status: SiteStatus,
         cause: DelayCause,
-        step: int,
         is_overdue: bool,
         names: list[str] | None = None,
     ) -> None:
@@ -185,7 +208,7 @@ class CloseRule:
                     self._hop,
                     context.generation,
                     self._shard,
-                    step,
+                    self.step - (status.stage != Stage.FIRST),
                     counts.site,
                     fraction,
                     cause,
@@ -197,17 +220,26 @@ class CloseRule:
         causes, self._delay_causes = self._delay_causes, {}
         return min((cause for _, cause in causes), default=None)
 
+    def end_stage(self, statuses: list[SiteStatus], stage: Stage, now: float) -> None:
+        """A worker learns from this close that it is late, so it cannot have reported yet."""
+        step = self.step - (stage != Stage.FIRST)
+        for status in statuses if stage != Stage.PRIVATE else ():
+            for sender in status.absent_senders:
+                if sender.peer.role == "worker" and not sender.is_behind(step):
+                    self.record_computation(sender, step, now)
+        self.step, self._quorum_times, self.has_changed = step + 1, {}, True
+
     def record_close(self, statuses: list[SiteStatus], now: float) -> float | None:
-        """Open the next step. Return the milliseconds since the previous close, if there is one."""
+        """Follow a step's last critical stage. Return the milliseconds since the previous one."""
         is_undisturbed = now < self.timer.expiry_time or not any(s.absent_count for s in statuses)
         for status in statuses:
-            late_fraction = status.late_count / max(status.worker_count, 1)
-            self._budgets[status.counts.site].record_step(late_fraction)
+            site = status.counts.site
+            first = self.later_stages.first_statuses[site] if self.later_stages else status
+            # The stages have different parameters, so the larger fraction holds for each.
+            late_fraction = max(status.late_count, first.late_count) / max(status.worker_count, 1)
+            names = sorted({*status.late_names, *first.late_names})
+            self._budgets[site].record_step(late_fraction, names)
             if now < self.timer.expiry_time:
                 status.counts.omitted_worker_fraction = round(late_fraction, 5)
-            for sender in status.absent_senders:
-                # A worker learns from this close that it is late, so it cannot have reported.
-                if sender.peer.role == "worker" and not sender.is_behind(self.step):
-                    self.record_computation(sender, self.step, now)
-        self.step, self._quorum_times = self.step + 1, {}
+                status.counts.omitted_senders = names
         return self.timer.record_close(now, is_undisturbed)

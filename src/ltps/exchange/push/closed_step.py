@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from ltps.exchange.push.inbox import SealedMessage
 from ltps.exchange.push.loss_limit import SiteStatus
 from ltps.exchange.push.step_sum import StepSum
+from ltps.exchange.wire.chunks import Stage
 from ltps.exchange.wire.messages import EndMarker
 from ltps.logs.exchange_events import MessageGroup, StepClosed
 
@@ -66,7 +67,7 @@ def combine_markers(
         sorted({segment for message in messages for segment in message.marker.segments}),
         is_flush=all(marker.is_flush for marker in markers) if markers else not worker_count,
         awaits_all_workers=all(marker.is_flush or marker.awaits_all_workers for marker in markers),
-        has_private_message=any(marker.has_private_message for marker in markers),
+        later_stages=sorted({stage for marker in markers for stage in marker.later_stages}),
         norm_limit=norm_limits[-1] if norm_limits else None,
         worker_count=worker_count,
         omitted_count=sum(item.absent_count for item in statuses)
@@ -101,14 +102,15 @@ def group_messages(messages: list[SealedMessage]) -> list[MessageGroup]:
     groups = defaultdict(list)
     for message in messages:
         peer, marker = message.peer, message.marker
-        groups[peer.site, marker.step, peer.role, marker.is_private].append(message)
+        groups[peer.site, marker.step, peer.role, marker.stage].append(message)
     return [
         MessageGroup(
             *key[:3],
             _compress_indices(sorted(message.peer.index for message in members)),
             sum(message.marker.chunk_count for message in members),
             sum(message.accepted_count for message in members),
-            is_private=key[3],
+            is_private=key[3] == Stage.PRIVATE,
+            is_dense=key[3] == Stage.DENSE,
         )
         for key, members in groups.items()
     ]

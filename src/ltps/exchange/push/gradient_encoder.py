@@ -11,7 +11,7 @@ from ltps.exchange.pull.row_plan import Mask
 from ltps.exchange.push.step_sum import ORIGIN_FACTOR
 from ltps.exchange.push.worker_gradient import Gradient
 from ltps.exchange.wire.chunk_writer import Bucket, ChunkWriter
-from ltps.exchange.wire.chunks import PRIVATE, ChunkKind, concatenate_chunks
+from ltps.exchange.wire.chunks import PRIVATE, ChunkKind
 from ltps.exchange.wire.stripes import BlockTable
 from ltps.link.interfaces import ChunkBatch
 from ltps.tensors.codec import BF16, E4M3, FP32, find_finite_rows
@@ -41,19 +41,6 @@ class EncodedGradient:
         self.segments = segments
         self.private_segments = private_segments
         self.non_finite_block_count = non_finite_block_count
-
-    def include_rows(self, rows: "EncodedGradient") -> "EncodedGradient":
-        """Return this gradient with `rows`, whose critical chunks have been sent as a slice."""
-
-        def encode_private() -> list[ChunkBatch]:
-            parts = zip(self.encode_private(), rows.encode_private(), strict=True)
-            return [concatenate_chunks(list(batches)) for batches in parts]
-
-        segments = sorted(self.segments + rows.segments)
-        private_segments = self.private_segments + rows.private_segments
-        return EncodedGradient(
-            self.critical, encode_private, segments, private_segments, self.non_finite_block_count
-        )
 
     def encode_private(self) -> list[ChunkBatch]:
         """Safe on any thread. The first call reads the `Gradient`, so it precedes the next step."""

@@ -23,10 +23,11 @@ from ltps.exchange.push.closed_step import (
 from ltps.exchange.push.discards import log_discarded_chunks
 from ltps.exchange.push.inbox import Inbox, IncomingMessage, SealedMessage, Sender
 from ltps.exchange.push.late_estimate import compute_estimate_ratio
+from ltps.exchange.push.later_stages import LaterStages
 from ltps.exchange.push.link_monitor import LinkMonitor
 from ltps.exchange.push.loss_limit import SiteStatus
-from ltps.exchange.push.private_stage import TIMEOUT_FRACTION, PrivateStage
 from ltps.exchange.push.step_sum import StepSum
+from ltps.exchange.wire.chunks import Stage
 from ltps.exchange.wire.messages import EndMarker
 from ltps.link.interfaces import ChunkBatch, PeerId
 from ltps.logs.exchange_events import (
@@ -37,6 +38,8 @@ from ltps.logs.exchange_events import (
     StepClosed,
 )
 from ltps.tensors.layout import Values
+
+_RELAY_PRIVATE_STAGE = "relay", Stage.PRIVATE
 
 
 class GradientReceiver:
@@ -51,10 +54,9 @@ class GradientReceiver:
         """If set, it takes the chunks of late messages instead of the open step's sum."""
         self.senders: dict[PeerId, Sender] = {}
         self._inbox = Inbox(context, shard)
-        self._private_inbox = Inbox(context, shard, is_private=True)
-        self._private_stage: PrivateStage | None = None
-        self._previous_private_sum: StepSum | None = None
-        self._ended_private_messages: list[IncomingMessage] = []
+        self._ended_messages: list[IncomingMessage] = []
+        """They wait while a later stage is open, so that a step ends with nothing accepted."""
+        self._previous_sums: dict[Stage, StepSum] = {}
         self._link_monitors: dict[str, LinkMonitor] = defaultdict(
             lambda: LinkMonitor(context.config.sync.loss_limit)
         )
@@ -72,21 +74,19 @@ class GradientReceiver:
     def select_expected_senders(self) -> None:
         """Call this after any change of `senders`."""
         self.rule.select_expected_senders(self.senders.values())
-        if self._private_stage:
-            self._private_stage.has_changed = True
 
     @property
     def open_step(self) -> int:
         return self.rule.step
 
     @property
-    def has_accepted_messages(self) -> bool:
-        """Whether a late message has joined the open step, or a step is between its stages."""
-        return bool(self._joined_messages or self._private_stage)
+    def later_stages(self) -> LaterStages | None:
+        return self.rule.later_stages
 
     @property
-    def has_private_stage(self) -> bool:
-        return self._private_stage is not None
+    def has_accepted_messages(self) -> bool:
+        """Whether a late message has joined the open step, or a step is between its stages."""
+        return bool(self._joined_messages or self.later_stages)
 
     def allow_empty_steps(self, stop_step: int) -> None:
         """Let the steps below `stop_step` close even if no worker contributes to them."""
@@ -100,129 +100,145 @@ class GradientReceiver:
             self._sum = StepSum(self._context, self.open_step, self._hop, self._sum, scales)
 
     def handle_marker(self, sender: Sender, marker: EndMarker, now: float) -> None:
-        if marker.is_private:
-            step = self.open_step - self.has_private_stage
-            self._private_inbox.add_marker(sender.private, marker, step, now)
-        else:
-            self._inbox.add_marker(sender, marker, self.open_step, now)
+        later = self.later_stages
+        open_step = later.step if later and later.stage <= marker.stage else self.open_step
+        self._inbox.add_marker(sender, marker, open_step, now)
 
-    def handle_private_chunks(
-        self, sender: Sender, step: int, chunks: ChunkBatch, now: float
+    def handle_chunks(
+        self, sender: Sender, step: int, stage: Stage, chunks: ChunkBatch, now: float
     ) -> None:
-        new_chunks = self._private_inbox.add_chunks(sender.private, step, chunks, now)
-        if new_chunks and (stage := self._private_stage) and step == stage.event.step:
-            stage.has_changed |= sender.private.messages[step].end_time is not None
-            stage.gradient.add_batch(new_chunks)
-
-    def handle_chunks(self, sender: Sender, step: int, chunks: ChunkBatch, now: float) -> None:
-        if new_chunks := self._inbox.add_chunks(sender, step, chunks, now):
-            self.rule.has_changed |= sender.messages[step].end_time is not None
-            if step == self.open_step:
+        if new_chunks := self._inbox.add_chunks(sender, step, stage, chunks, now):
+            self.rule.has_changed |= sender.streams[stage].messages[step].end_time is not None
+            if (step, stage) == (self.open_step, Stage.FIRST):
                 self._sum.add_batch(new_chunks)
+            elif (later := self.later_stages) and (step, stage) == (later.step, later.stage):
+                later.gradient.add_batch(new_chunks)
+
+    def _collect_ended_messages(self, now: float) -> None:
+        later = self.later_stages
+        for message in self._inbox.pop_ended_messages(now):
+            sender = message.sender
+            self._ended_messages.append(message)
+            if later and (message.step, message.stage) == (later.step, later.stage):
+                self.rule.record_message(message, now)
+            self.rule.has_changed |= message.stage == Stage.FIRST  # It may announce no later one.
+            if message.stage == Stage.DENSE and sender.dense_pending_step == message.step:
+                sender.dense_pending_step = None
+        if self._ended_messages and not later:
+            messages, self._ended_messages = self._ended_messages, []
+            for message in sorted(messages, key=lambda message: message.stage):
+                if message.is_pending and message.is_ended:
+                    self._handle_ended_message(message, now)
 
     def _handle_ended_message(self, message: IncomingMessage, now: float) -> None:
-        sender = message.sender
-        if not message.is_ended:
-            return
-        sender.last_ended_step = max(sender.last_ended_step, message.step)
-        sender.silence_time = now + self.rule.timer.silence_timeout_s
-        self.rule.timer.record_message(now)
+        sender, is_late = message.sender, message.step < self.open_step
+        if message.stage != Stage.FIRST:
+            # Only a first message makes its batch count as trained, so no other may precede it.
+            if not is_late or sender.last_ended_step < message.step:
+                self._ended_messages.append(message)
+                return
+        else:
+            sender.last_ended_step = max(sender.last_ended_step, message.step)
+            if Stage.DENSE in message.marker.later_stages:
+                stream = sender.streams[Stage.DENSE]
+                is_ended = stream.is_sealed(message.step) or sender.get_ended_message(
+                    message.step, Stage.DENSE
+                )
+                sender.dense_pending_step = None if is_ended else message.step
+        if message.stage != Stage.PRIVATE:
+            sender.silence_time = now + self.rule.timer.silence_timeout_s
+        if message.stage == Stage.FIRST:
+            self.rule.timer.record_message(now)
         self.rule.has_changed = True
-        if message.step < self.open_step:
+        if is_late:
             self._joined_messages.append(self._inbox.seal_message(message, self.open_step))
             if self.forward_late_message:
                 self.forward_late_message(self._joined_messages[-1])
-        if message.step < self.open_step or not sender.is_established:
+        if message.stage != Stage.PRIVATE and (is_late or not sender.is_established):
             sender.is_established = True
             self.select_expected_senders()
         elif message.step == self.open_step:
             self.rule.record_message(message, now)
 
     def get_timer(self) -> float:
-        if self._private_stage:
-            return min(self._private_stage.get_timer(), self._private_inbox.get_timer())
-        return min(self.rule.get_timer(), self._inbox.get_timer(), self._private_inbox.get_timer())
+        return min(self.rule.get_timer(), self._inbox.get_timer())
 
     def poll(self, now: float) -> ClosedStep | None:
-        """Close the open step, or the previous step's private stage, if it is ready."""
-        stage = self._private_stage
-        for message in self._private_inbox.pop_ended_messages(now):
-            self._ended_private_messages.append(message)
-            if stage and message.step == stage.event.step:
-                stage.has_changed = True
-        if stage:
-            return self._poll_private_stage(stage, now) if stage.get_timer() <= now else None
-        if self._ended_private_messages:
-            self._join_late_private_messages()
-        for message in self._inbox.pop_ended_messages(now):
-            self._handle_ended_message(message, now)
+        """Close the open stage if it is ready."""
+        self._collect_ended_messages(now)
         if self.get_timer() > now:
             return None
-        is_open = self.open_step < (self._context.config.job.step_count or math.inf)
+        later = self.later_stages
+        step = later.step if later else self.open_step
+        is_open = step < (self._context.config.job.step_count or math.inf)
         # Every shard has closed the step, so a relay gains nothing by waiting.
-        if self._hop == "relay" and self.open_step < self.published_version and is_open:
-            return self._close_step(self.rule.measure_sites(now), now)
-        statuses = self.rule.evaluate_step(self._inbox, now)
-        if statuses is None or not is_open or (self.rule.is_flushing and self._has_late_messages()):
+        if self._hop == "relay" and step < self.published_version and is_open:
+            return self._close_stage(self.rule.measure_sites(now), now)
+        if (statuses := self.rule.evaluate_stage(self._inbox, now)) is None or not is_open:
             return None
+        return self._close_stage(statuses, now) if later or self._has_reason(statuses) else None
+
+    def _has_reason(self, statuses: list[SiteStatus]) -> bool:
+        """Return whether a worker has trained the open step, or a client needs it closed."""
+        if self.rule.is_flushing and self._has_late_messages():
+            return False
         markers = [message.marker for status in statuses for message in status.messages]
         if not any(status.absent_senders for status in statuses):
             if self.open_step < self._empty_step_limit:
-                return self._close_step(statuses, now)
+                return True
             markers += [message.marker for message in self._joined_messages]
-        if any(marker.worker_count and not marker.is_private for marker in markers):
-            return self._close_step(statuses, now)
-        return None
+        return any(marker.worker_count and marker.stage == Stage.FIRST for marker in markers)
 
-    def _join_late_private_messages(self) -> None:
-        messages = self._ended_private_messages
-        self._ended_private_messages = [item for item in messages if item.step >= self.open_step]
-        for message in messages:
-            sender, step = self.senders.get(message.sender.peer.peer_id), message.step
-            if (
-                sender
-                and step < self.open_step
-                and sender.private.get_ended_message(step) is message
-            ):
-                self._joined_messages.append(
-                    self._private_inbox.seal_message(message, self.open_step)
-                )
+    def _close_stage(self, statuses: list[SiteStatus], now: float) -> ClosedStep:
+        if later := self.later_stages:
+            closed = self._close_later_stage(later, statuses)
+        else:
+            later, closed = self._close_first_stage(statuses)
+        marker, event = closed.marker, later.event
+        self.rule.end_stage(statuses, marker.stage, now)
+        if marker.stage == Stage.PRIVATE:
+            event.private_stage_ms = round(1000 * (now - later.close_time), 3)
+        elif Stage.DENSE not in marker.later_stages:
+            event.interval_ms = self.rule.record_close(statuses, now)
+            add_arrival_times(event, statuses, now)
+            if self._hop == "shard" and marker.step + 1 != self.exact_version:
+                closed.estimate_ratio = event.estimate_ratio = compute_estimate_ratio(marker)
+        if marker.stage == Stage.DENSE:
+            event.dense_stage_ms = round(1000 * (now - later.close_time), 3)
+        # A relay's workers send their private rows with the others.
+        stages = [item for item in marker.later_stages if (self._hop, item) != _RELAY_PRIVATE_STAGE]
+        self.rule.later_stages = later if stages else None
+        if stages:
+            previous = self._previous_sums.get(stages[0])
+            gradient = StepSum(self._context, marker.step, self._hop, previous)
+            later.open_stage(stages[0], gradient, now)
+        else:
+            self._log_step(event, later.messages)
+        if marker.stage == Stage.FIRST:
+            self._start_step(self._sum)
+        else:
+            self.select_expected_senders()
+        return closed
 
-    def _poll_private_stage(self, stage: PrivateStage, now: float) -> ClosedStep | None:
-        stage.has_changed, is_expired = False, now >= stage.expiry_time
-        if is_expired:
-            stage.expiry_time = -math.inf
-        statuses = stage.measure_sites(self.senders, now)
-        if statuses is None or not all(
-            [
-                self.rule.enforce_loss_limit(
-                    item, self._private_inbox, stage.event.step, is_expired
-                )
-                for item in statuses
-            ]
-        ):
-            return None
-        stage.event.private_stage_ms = round(1000 * (now - stage.start_time), 3)
-        return self.close_private_stage(statuses)
-
-    def close_private_stage(self, statuses: list[SiteStatus]) -> ClosedStep | None:
-        """End the private stage, if there is one, with the messages of `statuses`."""
-        if (stage := self._private_stage) is None:
-            return None
-        messages, event = stage.seal_messages(statuses, self._private_inbox), stage.event
-        gradient = self._previous_private_sum = self._complete_sum(
-            stage.gradient, event.step, messages
-        )
+    def _close_later_stage(self, later: LaterStages, statuses: list[SiteStatus]) -> ClosedStep:
+        messages, event = later.seal_messages(statuses, self._inbox), later.event
+        gradient = self._complete_sum(later.gradient, later.step, messages)
+        self._previous_sums[later.stage] = gradient
         event.summed_chunk_count += sum(map(len, gradient.batches.values()))
         steps = event.oldest_origin_step, gradient.oldest_origin_step
         event.oldest_origin_step = min((step for step in steps if step is not None), default=None)
         expected_count = max(1, sum(site.expected for site in event.sites))
         fraction = round(sum(site.missing for site in event.sites) / expected_count, 5)
         event.end_to_end_missing_fraction = max(event.end_to_end_missing_fraction, fraction)
-        self._private_stage = None
-        self._log_step(event, stage.messages)
-        self._private_inbox.start_step()
-        return ClosedStep(EndMarker(0, event.step, is_private=True), gradient, [])
+        names = [sender.peer.name for status in statuses for sender in status.absent_senders]
+        return ClosedStep(later.create_marker(statuses, messages), gradient, names)
+
+    def close_later_stages(self, now: float) -> list[ClosedStep]:
+        """End the previous step's stages without their messages."""
+        closed = []
+        while self.later_stages:
+            closed.append(self._close_stage([], now))
+        return closed
 
     def _log_step(self, event: StepClosed, messages: list[SealedMessage]) -> None:
         event.delay_cause = self.rule.take_delay_cause()
@@ -233,16 +249,18 @@ class GradientReceiver:
     def _has_late_messages(self) -> bool:
         """Whether a worker that has left is still delivering its last message."""
         return any(
-            step < self.open_step for sender in self.senders.values() for step in sender.messages
+            step < self.open_step
+            for sender in self.senders.values()
+            for step in sender.streams[Stage.FIRST].messages
         )
 
-    def _close_step(self, statuses: list[SiteStatus], now: float) -> ClosedStep:
+    def _close_first_stage(self, statuses: list[SiteStatus]) -> tuple[LaterStages, ClosedStep]:
         context, step = self._context, self.open_step
         # A sender that has left may still deliver what was left over.
         messages = self._joined_messages + [
             self._inbox.seal_message(message, step)
             for sender in self.senders.values()
-            if (message := sender.messages.get(step)) and message.is_ended
+            if (message := sender.get_ended_message(step))
         ]
         forwarded_count = len(self._joined_messages) if self.forward_late_message else 0
         self._sum = self._complete_sum(self._sum, step, messages[forwarded_count:])
@@ -253,7 +271,7 @@ class GradientReceiver:
             context.generation,
             self._shard,
             step,
-            interval_ms=self.rule.record_close(statuses, now),
+            interval_ms=None,
             missing_fraction=0.0,
             end_to_end_missing_fraction=round(marker.missing_fraction, 5),
             delay_cause=None,
@@ -270,19 +288,9 @@ class GradientReceiver:
             ),
             divisor=context.config.cluster.worker_count,
         )
-        add_arrival_times(event, statuses, now)
-        if self._hop == "shard" and step + 1 != self.exact_version:
-            event.estimate_ratio = compute_estimate_ratio(marker)
-        if marker.has_private_message and self._hop != "relay":
-            gradient = StepSum(context, step, self._hop, self._previous_private_sum)
-            expiry_time = now + TIMEOUT_FRACTION * self.rule.timer.timeout_s
-            self._private_stage = PrivateStage(marker, event, messages, gradient, now, expiry_time)
-        else:
-            self._log_step(event, messages)
         names = [name for site in sites for name in site.absent_senders]
-        closed = ClosedStep(marker, self._sum, names, event.estimate_ratio)
-        self._start_step(self._sum)
-        return closed
+        later = LaterStages(marker, event, statuses, messages, self.rule.is_flushing)
+        return later, ClosedStep(marker, self._sum, names)
 
     def _complete_sum(self, total: StepSum, step: int, messages: list[SealedMessage]) -> StepSum:
         """Return the sum of `messages`, reusing `total` unless that has a part of any other."""
@@ -294,9 +302,9 @@ class GradientReceiver:
                 total.add_batch(batch)
         return total
 
-    def discard_late_messages(self, reason: DiscardReason) -> None:
+    def discard_late_messages(self, reason: DiscardReason, now: float) -> None:
         """Log the accepted late messages of an open step that will never close."""
-        self.close_private_stage([])
+        self.close_later_stages(now)
         for message in () if self.forward_late_message else self._joined_messages:
             for batch in message.batches:
                 log_discarded_chunks(self._context, self._shard, batch, reason, is_in_account=False)
@@ -305,7 +313,7 @@ class GradientReceiver:
     def close_without_senders(self, now: float) -> ClosedStep:
         """Close the open step with only the late messages that have joined it."""
         self.senders = {}
-        return self._close_step([], now)
+        return self._close_stage([], now)
 
     def _monitor_links(self, messages: list[SealedMessage]) -> None:
         messages_by_site = defaultdict(list)

@@ -1,6 +1,6 @@
 """The sending side of a gradient hop.
 
-The *residual* holds the chunks that a receipt lists as missing. It joins the next critical message:
+The *residual* holds the chunks that a receipt lists as missing. It joins the next first message:
 the marks of its step do not hold for a later one.
 
 Invariants:
@@ -31,8 +31,8 @@ from ltps.exchange.wire.chunks import (
     NO_STEP,
     ORIGIN_STEP,
     RETRANSMITTED,
-    ChunkKind,
     MessageKey,
+    Stage,
     concatenate_chunks,
     count_blocks,
     create_empty_chunk,
@@ -69,6 +69,10 @@ def _count_blocks_by_age(payloads: Bytes, step: int, counts: Ids) -> None:
         counts[min(max(age, 0), len(counts) - 1)] += read_integer(payloads[chunk], BLOCK_COUNT)
 
 
+def _get_priority(stage: Stage) -> Priority:
+    return Priority.PRIVATE_GRADIENTS if stage == Stage.PRIVATE else Priority.GRADIENTS
+
+
 @dataclass(slots=True)
 class _Message:
     marker: EndMarker
@@ -88,8 +92,8 @@ class GradientSender:
         self._account = account
         self._receiver: PeerId | None = None
         self._queued: deque[tuple[EndMarker, list[ChunkBatch]]] = deque()
-        self._sent: dict[tuple[int, bool], _Message] = {}
-        """By step and `is_private`."""
+        self._sent: dict[tuple[int, Stage], _Message] = {}
+        """By step and stage."""
         self._slices: list[ChunkBatch] = []
         """Of the next message to be queued."""
         self._residual: list[ChunkBatch] = []
@@ -119,8 +123,8 @@ class GradientSender:
 
     def has_unsent_chunks(self, stop_step: int) -> bool:
         """Return whether the network still holds a message that was due before `stop_step`."""
-        for (step, is_private), message in self._sent.items():
-            if step + is_private < stop_step and message.unsent_batch_count:
+        for (step, stage), message in self._sent.items():
+            if step + (stage == Stage.PRIVATE) < stop_step and message.unsent_batch_count:
                 return True
         return False
 
@@ -148,16 +152,17 @@ class GradientSender:
                 message.marker, batches, sum(map(len, batches)), is_partial=message.is_partial
             )
 
-    def send_slice(self, step: int, chunks: ChunkBatch) -> None:
+    def send_slice(self, step: int, stage: Stage, chunks: ChunkBatch) -> None:
         """Add `chunks` to the message of `step`, which the next `queue_message` completes."""
         self._slices += self._add_to_account([chunks])
         if self._receiver and not self._queued:
-            partial = _Message(EndMarker(self._shard, step, worker_count=0), is_partial=True)
+            marker = EndMarker(self._shard, step, stage=stage, worker_count=0)
+            partial = _Message(marker, is_partial=True)
             batches, self._slices = self._slices, []
-            self._send_batches(self._sent.setdefault((step, False), partial), batches)
+            self._send_batches(self._sent.setdefault((step, stage), partial), batches)
 
     def queue_message(self, marker: EndMarker, batches: list[ChunkBatch]) -> None:
-        decay = 1 if marker.is_private else 1 - 1 / DISCARD_WINDOW_STEP_COUNT
+        decay = 1 - (marker.stage == Stage.FIRST) / DISCARD_WINDOW_STEP_COUNT
         self._recent_computed_count *= decay
         self._recent_discarded_count *= decay
         self._queued.append((marker, self._slices + self._add_to_account(batches)))
@@ -168,10 +173,10 @@ class GradientSender:
         """Add `batches` to the step's message if it has no receipt, else to the residual."""
         batches = self._add_to_account(batches)
         for index, (queued_marker, queued_batches) in enumerate(self._queued):
-            if queued_marker.step == marker.step and not queued_marker.is_private:
+            if (queued_marker.step, queued_marker.stage) == (marker.step, marker.stage):
                 self._queued[index] = marker, queued_batches + batches
                 return
-        if message := self._sent.get((marker.step, False)):
+        if message := self._sent.get((marker.step, marker.stage)):
             message.marker = marker
             self._send_batches(message, batches)
             self._send_due_markers()
@@ -206,18 +211,17 @@ class GradientSender:
             ):
                 return
             marker, batches = self._queued.popleft()
-            message = self._sent.setdefault((marker.step, marker.is_private), _Message(marker))
+            message = self._sent.setdefault((marker.step, marker.stage), _Message(marker))
             message.marker, message.is_partial = marker, False
-            if not marker.is_private:
+            if marker.stage == Stage.FIRST:
                 batches = self._take_residual(marker.step) + batches
             self._send_batches(message, batches)
             if not batches:
                 self._send_due_markers()
 
     def _send_batches(self, message: _Message, batches: list[ChunkBatch]) -> None:
-        marker, kind, priority = message.marker, ChunkKind.GRADIENT, Priority.GRADIENTS
-        if marker.is_private:
-            kind, priority = ChunkKind.PRIVATE_GRADIENT, Priority.PRIVATE_GRADIENTS
+        marker = message.marker
+        kind, priority = int(marker.stage), _get_priority(marker.stage)
         present_count = marker.worker_count - len(marker.absent_workers)
         min_count = present_count if marker.absent_workers else min(present_count, 1)
         if (padding_count := min_count - message.chunk_count - sum(map(len, batches))) > 0:
@@ -226,7 +230,7 @@ class GradientSender:
             batches = [*batches, concatenate_chunks([create_empty_chunk(key)] * padding_count)]
         on_sent = functools.partial(self._handle_sent_batch, message)
         for batch in batches:
-            step = _number_chunks(batch.payloads, int(kind), marker.step, message.chunk_count)
+            step = _number_chunks(batch.payloads, kind, marker.step, message.chunk_count)
             message.oldest_step = min(message.oldest_step, step)
             message.batches.append(batch)
             message.chunk_count += len(batch.lengths)
@@ -256,16 +260,15 @@ class GradientSender:
                 self._context.outbox.add_message(self._receiver, marker)
 
     def handle_retransmit_request(self, request: RetransmitRequest) -> None:
-        if self._receiver and (message := self._sent.get((request.step, request.is_private))):
+        if self._receiver and (message := self._sent.get((request.step, request.stage))):
             chunks = concatenate_chunks(message.batches)[np.array(request.chunk_indices)]
             chunks.payloads[:, FLAGS[0]] |= RETRANSMITTED
             self._account.retransmitted_chunk_count += len(chunks)
-            priority = Priority.PRIVATE_GRADIENTS if request.is_private else Priority.GRADIENTS
-            self._context.outbox.add_chunks(self._receiver, chunks, priority)
+            self._context.outbox.add_chunks(self._receiver, chunks, _get_priority(request.stage))
 
     def handle_receipt(self, receipt: Receipt) -> None:
         context, account = self._context, self._account
-        message = self._sent.pop((receipt.step, receipt.is_private))
+        message = self._sent.pop((receipt.step, receipt.stage))
         accepted, accepted_count = (
             message.batches,
             receipt.chunk_count - len(receipt.missing_indices),

@@ -4,7 +4,6 @@ A message is *ended* when its end marker has arrived and either enough of its ch
 they had time to. A *sealed* message has a receipt and accepts nothing more.
 """
 
-import functools
 import heapq
 import itertools
 import math
@@ -17,6 +16,7 @@ from ltps.exchange.wire.chunk_collector import ChunkCollector
 from ltps.exchange.wire.chunks import (
     CHUNK_INDEX,
     ORIGIN_STEP,
+    Stage,
     concatenate_chunks,
     read_field,
 )
@@ -29,6 +29,30 @@ REORDER_WINDOW_DECAY = 0.9
 
 
 @dataclass(eq=False)
+class MessageStream:
+    """One sender's messages for one stage."""
+
+    messages: dict[int, "IncomingMessage"] = field(default_factory=dict)
+    """The unsealed ones, by step."""
+    min_step: int = 0
+    """Chunks of earlier steps are delayed datagrams for a previous receiver in this process."""
+    last_marked: "IncomingMessage | None" = None
+    recent_chunk_counts: tuple[int, ...] = ()
+    """Of its last SIZE_HISTORY_LENGTH messages that had any chunk, newest first."""
+
+    def is_sealed(self, step: int) -> bool:
+        """End markers arrive in order, so a step up to the last marked one has had its marker."""
+        stop_step = self.last_marked.step + 1 if self.last_marked else self.min_step
+        return step < stop_step and step not in self.messages
+
+    def record_marker(self, message: "IncomingMessage", chunk_count: int) -> None:
+        self.last_marked = message
+        if chunk_count:
+            counts = (chunk_count, *self.recent_chunk_counts)
+            self.recent_chunk_counts = counts[:SIZE_HISTORY_LENGTH]
+
+
+@dataclass(eq=False)
 class Sender:
     peer: Peer
     first_step: float
@@ -37,48 +61,44 @@ class Sender:
     """False while no step waits for a rejoining worker, because its first message may be late."""
     is_joining: bool = False
     """Whether its next `Join` sets `first_step`."""
-    min_step: int = 0
-    """Chunks of earlier steps are delayed datagrams for a previous receiver in this process."""
     stop_step: float = math.inf
     last_ended_step: int = -1
+    """Of a first stage."""
+    dense_pending_step: int | None = None
+    """A step whose dense message is announced, and has not ended."""
     worker_count: int = 1
     """Of a relay's subscription, until an end marker states it."""
-    last_marked: "IncomingMessage | None" = None
-    recent_chunk_counts: tuple[int, ...] = ()
-    """Of its last SIZE_HISTORY_LENGTH messages that had any chunk, newest first."""
-    messages: dict[int, "IncomingMessage"] = field(default_factory=dict)
+    streams: dict[Stage, MessageStream] = field(
+        default_factory=lambda: {stage: MessageStream() for stage in Stage}
+    )
     computing_times: dict[int, float] = field(default_factory=dict)
     """By step: until when it, or one of its workers, counts as computing that step's gradient."""
     silence_time: float = -math.inf
     """When it counts as silent, if it is behind, unless a message or a report arrives first."""
 
+    @property
+    def next_step(self) -> int:
+        """The lowest step of which a critical message may follow."""
+        return self.last_ended_step + (self.dense_pending_step != self.last_ended_step)
+
     def is_behind(self, open_step: int) -> bool:
         """Return whether it has yet to deliver the step before `open_step`."""
-        return self.last_ended_step < open_step - 1 and self.first_step != open_step
+        return self.next_step < open_step and self.first_step != open_step
 
     def get_worker_count(self) -> int:
-        return self.last_marked.marker.worker_count if self.last_marked else self.worker_count
+        last_marked = self.streams[Stage.FIRST].last_marked
+        return last_marked.marker.worker_count if last_marked else self.worker_count
 
-    def record_marker(self, message: "IncomingMessage", chunk_count: int) -> None:
-        self.last_marked = message
-        if chunk_count:
-            counts = (chunk_count, *self.recent_chunk_counts)
-            self.recent_chunk_counts = counts[:SIZE_HISTORY_LENGTH]
-
-    def get_ended_message(self, step: int) -> "IncomingMessage | None":
-        message = self.messages.get(step)
+    def get_ended_message(self, step: int, stage: Stage = Stage.FIRST) -> "IncomingMessage | None":
+        message = self.streams[stage].messages.get(step)
         return message if message and message.is_ended else None
-
-    @functools.cached_property
-    def private(self) -> "Sender":
-        """The same client, as the sender of private messages."""
-        return Sender(self.peer, 0, True)
 
 
 @dataclass(eq=False)
 class IncomingMessage:
     sender: Sender
     step: int
+    stage: Stage = Stage.FIRST
     collector: ChunkCollector = field(default_factory=ChunkCollector)
     marker: EndMarker = field(init=False)
     marker_time: float | None = None
@@ -91,6 +111,11 @@ class IncomingMessage:
     def is_ended(self) -> bool:
         """A chunk beyond the end marker's count shows that another marker is on its way."""
         return self.end_time is not None and self.collector.stop_index <= self.marker.chunk_count
+
+    @property
+    def is_pending(self) -> bool:
+        """False once it is sealed, or its sender is removed."""
+        return self.sender.streams[self.stage].messages.get(self.step) is self
 
     @property
     def missing_count(self) -> int:
@@ -110,17 +135,16 @@ class SealedMessage:
     lost_count: int
     """Chunks whose first transmission did not arrive."""
 
-    def add_counts(self, private: "SealedMessage") -> None:
-        """Count the sender's private message of the same step as a part of this one."""
-        chunk_count = self.marker.chunk_count + private.marker.chunk_count
+    def add_counts(self, later: "SealedMessage") -> None:
+        """Count the sender's message for a later stage of the same step as a part of this one."""
+        chunk_count = self.marker.chunk_count + later.marker.chunk_count
         self.marker = msgspec.structs.replace(self.marker, chunk_count=chunk_count)
-        self.accepted_count += private.accepted_count
-        self.lost_count += private.lost_count
+        self.accepted_count += later.accepted_count
+        self.lost_count += later.lost_count
 
 
 class Inbox:
-    def __init__(self, context: DataContext, shard: int, is_private: bool = False) -> None:
-        self._is_private = is_private
+    def __init__(self, context: DataContext, shard: int) -> None:
         self._context = context
         self._shard = shard
         self.duplicate_count = 0
@@ -130,31 +154,27 @@ class Inbox:
         self._timer_ids = itertools.count()
 
     def add_chunks(
-        self, sender: Sender, step: int, chunks: ChunkBatch, now: float
+        self, sender: Sender, step: int, stage: Stage, chunks: ChunkBatch, now: float
     ) -> ChunkBatch | None:
         """Store and return those of `chunks` that are new, unless their message is sealed."""
-        if self._is_sealed(sender, step):
+        if (message := self._get_message(sender, step, stage)) is None:
             self.refused_count += len(chunks)
-            if (last_marked := sender.last_marked) and step == last_marked.step:
+            if (last_marked := sender.streams[stage].last_marked) and step == last_marked.step:
                 self._collect_chunks(last_marked, chunks, now)
                 last_marked.collector.batches = []
             return None
-        message = self._get_message(sender, step)
         new_chunks = self._collect_chunks(message, chunks, now)
         self.duplicate_count += len(chunks) - len(new_chunks)
         if message.marker_time is not None and not message.is_ended and not message.missing_count:
             self._schedule_end(message, now)
         return new_chunks
 
-    def _is_sealed(self, sender: Sender, step: int) -> bool:
-        """End markers arrive in order, so a step up to the last marked one has had its marker."""
-        stop_step = sender.last_marked.step + 1 if sender.last_marked else sender.min_step
-        return step < stop_step and step not in sender.messages
-
-    def _get_message(self, sender: Sender, step: int) -> IncomingMessage:
-        if step not in sender.messages:
-            sender.messages[step] = IncomingMessage(sender, step)
-        return sender.messages[step]
+    def _get_message(self, sender: Sender, step: int, stage: Stage) -> IncomingMessage | None:
+        """Return None if the message is sealed."""
+        stream = sender.streams[stage]
+        if step not in stream.messages and not stream.is_sealed(step):
+            stream.messages[step] = IncomingMessage(sender, step, stage)
+        return stream.messages.get(step)
 
     def _collect_chunks(
         self, message: IncomingMessage, chunks: ChunkBatch, now: float
@@ -170,11 +190,10 @@ class Inbox:
 
     def add_marker(self, sender: Sender, marker: EndMarker, open_step: int, now: float) -> None:
         """`open_step` is the earliest that the message can join."""
-        if self._is_sealed(sender, marker.step):
+        if (message := self._get_message(sender, marker.step, marker.stage)) is None:
             return
-        message = self._get_message(sender, marker.step)
         if message.marker_time is None:
-            sender.record_marker(message, marker.chunk_count)
+            sender.streams[marker.stage].record_marker(message, marker.chunk_count)
         message.marker, message.marker_time, message.end_time = marker, now, None
         sync = self._context.config.sync
         message.needs_all_chunks = (
@@ -196,7 +215,7 @@ class Inbox:
         ended = []
         while self.get_timer() <= now:
             message = heapq.heappop(self._end_timers)[2]
-            if message.end_time is not None or message.step not in message.sender.messages:
+            if message.end_time is not None or not message.is_pending:
                 continue
             if message.needs_all_chunks and message.missing_count > 0:
                 self.request_chunks(message, message.missing_count)
@@ -212,14 +231,14 @@ class Inbox:
             message.requested_indices.update(indices)
             self._context.outbox.add_message(
                 message.sender.peer.peer_id,
-                RetransmitRequest(self._shard, message.step, indices, self._is_private),
+                RetransmitRequest(self._shard, message.step, indices, message.stage),
             )
         return len(indices)
 
     def seal_message(self, message: IncomingMessage, open_step: int) -> SealedMessage:
         """Accept the chunks that are fresh enough for `open_step`, and send the receipt."""
         context, collector, marker = self._context, message.collector, message.marker
-        del message.sender.messages[message.step]
+        del message.sender.streams[message.stage].messages[message.step]
         batches, collector.batches = collector.batches, []
         oldest_step = open_step - context.config.sync.staleness_bound
         missing_indices: list[int] = []
@@ -242,7 +261,7 @@ class Inbox:
             missing_indices,
             repaired_count,
             open_step,
-            self._is_private,
+            message.stage,
         )
         context.outbox.add_message(peer.peer_id, receipt)
         return SealedMessage(

@@ -1,13 +1,14 @@
 """How much of a site's gradient a hop may leave for the next step, instead of waiting for it."""
 
-import math
-
 from ltps.config.schema import SyncSection
 
 BUDGET_FRACTION = 0.06
 """Of a site's workers, in the mean step. journal/quorum-close.md has the model quality."""
 WINDOW_STEP_COUNT = 16
 """The most steps whose unused budget accumulates."""
+SENDER_BURST_COUNT = 3
+"""Each sender has the same budget, and saves this many omissions of it. It may be the only writer
+of some parameters, for which no estimate can stand in."""
 GRACE_FRACTION = 0.02
 """Of a step: how long a hop with a full budget waits for the other senders of a quorum."""
 MIN_GRACE_S = 0.002
@@ -22,17 +23,24 @@ class LatenessBudget:
         has_slack = sync.staleness_bound >= MIN_STALENESS_BOUND
         self._refill = min(BUDGET_FRACTION, sync.loss_limit) if has_slack else 0.0
         self._balance = 0.0
+        self._debts: dict[str, float] = {}
+        """By sender: its recent omissions, less the budget of the steps since."""
 
-    def covers(self, late_fraction: float) -> bool:
-        return late_fraction < self._balance
+    def covers(self, late_fraction: float, late_names: list[str]) -> bool:
+        debts = (self._debts.get(name, 0) for name in late_names)
+        return late_fraction < self._balance and max(debts, default=0) + 1 <= SENDER_BURST_COUNT
 
     def compute_grace(self, late_fraction: float, step_s: float) -> float:
-        """Return the seconds between the quorum and a close without `late_fraction`."""
-        if not self.covers(late_fraction):
-            return math.inf
+        """Return the seconds between the quorum and a close without the covered `late_fraction`."""
         scarcity = WINDOW_STEP_COUNT * self._refill / (self._balance - late_fraction)
         return max(GRACE_FRACTION * step_s, MIN_GRACE_S) * scarcity
 
-    def record_step(self, late_fraction: float) -> None:
+    def record_step(self, late_fraction: float, late_names: list[str]) -> None:
         balance = max(self._balance - late_fraction, 0) + self._refill
         self._balance = min(balance, WINDOW_STEP_COUNT * self._refill)
+        debts = self._debts
+        for name in late_names:
+            debts[name] = min(debts.get(name, 0) + 1, SENDER_BURST_COUNT)
+        self._debts = {
+            name: debt - self._refill for name, debt in debts.items() if debt > self._refill
+        }

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from ltps.config.schema import SyncSection
 from ltps.exchange.assignment import Assignment
 from ltps.exchange.push.inbox import Inbox, IncomingMessage, Sender
+from ltps.exchange.wire.chunks import Stage
 from ltps.logs.exchange_events import DelayCause, SiteCounts
 
 RETRANSMISSION_MARGIN = 1.5
@@ -23,42 +24,52 @@ class SiteStatus:
     """Of workers. With few chunks per message, `counts.absent` is rounded down much further."""
     silent_count: int
     """The absent workers that are behind, and have not been heard from."""
+    late_names: list[str]
+    """The absent senders, and the absent workers of relays, that are not silent."""
+    stage: Stage = Stage.FIRST
+    """`counts` includes the step's earlier stages."""
+    is_awaited: bool = True
+    """False if every late sender has missed the first stage too."""
 
     @property
     def late_count(self) -> int:
         return self.absent_count - self.silent_count
 
 
-def _estimate_size(sender: Sender, announced: int, worker_count: int) -> int:
+def _estimate_size(sender: Sender, stage: Stage, announced: int, worker_count: int) -> int:
     """Return an absent sender's chunk count, given what `worker_count` others have announced.
 
     Its smallest recent message is the one with the fewest residuals, which do not recur. That alone
     would understate its share when the others' messages have grown by residuals.
     """
-    own_count = min(sender.recent_chunk_counts, default=1)
+    own_count = min(sender.streams[stage].recent_chunk_counts, default=1)
     return max(own_count, announced * sender.get_worker_count() // max(1, worker_count))
 
 
-def measure_site(site: str, senders: list[Sender], step: int, now: float) -> SiteStatus:
+def measure_site(
+    site: str, senders: list[Sender], step: int, now: float, stage: Stage = Stage.FIRST
+) -> SiteStatus:
     """Count the chunks of `senders`. One without an ended message counts by its usual size."""
     messages, absent_senders = [], []
     for sender in senders:
-        message = sender.messages.get(step)
-        if message is not None and message.is_ended:
+        if message := sender.get_ended_message(step, stage):
             messages.append(message)
         else:
             absent_senders.append(sender)
     announced = sum(message.marker.chunk_count for message in messages)
     worker_count = sum(item.marker.worker_count for item in messages)
-    absent = sum(_estimate_size(sender, announced, worker_count) for sender in absent_senders)
+    absent = sum(
+        _estimate_size(sender, stage, announced, worker_count) for sender in absent_senders
+    )
     absent_names = [sender.peer.name for sender in absent_senders]
     absent_worker_count = sum(sender.get_worker_count() for sender in absent_senders)
     worker_count += absent_worker_count
-    silent_count = sum(
-        sender.get_worker_count()
-        for sender in absent_senders
-        if sender.is_behind(step) and now >= sender.silence_time
-    )
+    silent_count, late_names = 0, []
+    for sender in absent_senders:
+        if sender.is_behind(step) and now >= sender.silence_time:
+            silent_count += sender.get_worker_count()
+        else:
+            late_names.append(sender.peer.name)
     # By the site's mean: a relay's own message is larger when it holds a late worker's gradient.
     present_count = sum(
         item.marker.worker_count - len(item.marker.absent_workers) for item in messages
@@ -69,6 +80,7 @@ def measure_site(site: str, senders: list[Sender], step: int, now: float) -> Sit
             absent_names += names
             absent_worker_count += len(names)
             silent_count += min(message.marker.silent_count, len(names))
+            late_names += names if message.marker.silent_count < len(names) else []
     counts = SiteCounts(
         site,
         expected=announced + absent,
@@ -78,15 +90,21 @@ def measure_site(site: str, senders: list[Sender], step: int, now: float) -> Sit
         absent_senders=absent_names,
     )
     return SiteStatus(
-        counts, messages, absent_senders, worker_count, absent_worker_count, silent_count
+        counts,
+        messages,
+        absent_senders,
+        worker_count,
+        absent_worker_count,
+        silent_count,
+        late_names,
+        stage,
     )
 
 
 def has_enough_relayed_workers(status: SiteStatus, sync: SyncSection) -> bool:
     """A relay waits for half of its workers, since it forwards each late one in its own chunks."""
-    absent_count, present_count = len(status.absent_senders), len(status.messages)
-    allowed_count = max(0.5, sync.loss_limit) * (absent_count + present_count)
-    return present_count > 0 and absent_count <= allowed_count
+    max_count = min(max(0.5, sync.loss_limit) * status.worker_count, status.worker_count - 1)
+    return not status.absent_senders or status.absent_count <= max_count
 
 
 def compute_absence_limit(loss_limit: float, assignment: Assignment) -> float:
@@ -103,8 +121,10 @@ def enforce_loss_limit(
     allowed_count = math.floor(sync.loss_limit * status.counts.expected)
     absence_limit = compute_absence_limit(sync.loss_limit, assignment)
     lacks_workers = status.absent_count / max(1, status.worker_count) > absence_limit
-    if lacks_workers or status.counts.absent > allowed_count or not status.messages:
+    if lacks_workers or status.counts.absent > allowed_count:
         return "absent_senders"
+    if status.stage != Stage.FIRST:
+        return "loss" if request_excess(status, allowed_count, inbox) else None
     # A retired aggregator's last message has only residuals, so it cannot stand for its site.
     if status.absent_senders and not any(item.marker.worker_count for item in status.messages):
         return "absent_senders"

@@ -38,6 +38,7 @@ class StepTimer:
         if has_moved:  # The first message follows the computation, which has used the other half.
             self._first_step_timeout_s = self.timeout_s / 2
         self._close_time: float | None = None
+        self._has_message = False
         self._deadline_s = (deadline_ms or 0) / 1000
         self.step_s = math.inf
         """The shorter of the last two intervals between closes."""
@@ -45,9 +46,17 @@ class StepTimer:
         self._intervals_s: deque[float] = deque(maxlen=WARM_UP_STEP_COUNT)
 
     def record_message(self, now: float) -> None:
-        """Start the first step's timer, which is longer because workers start unevenly."""
+        """Start the first step's timer, which is longer because workers start unevenly.
+
+        Restart that of a step whose workers have all waited, usually for another shard.
+        """
         if self._close_time is None:
             self.expiry_time = min(self.expiry_time, now + self._first_step_timeout_s)
+        elif not self._has_message and now > self._close_time + max(
+            self._deadline_s, self.timeout_s
+        ):
+            self.expiry_time = now + max(self.timeout_s - self.step_s, 0)
+        self._has_message = True
 
     def postpone_expiry(self, now: float, timeout_fraction: float) -> None:
         if self._close_time is not None:
@@ -77,6 +86,6 @@ class StepTimer:
                 self.timeout_s = max(WARM_UP_MEDIAN_FACTOR * median_s, MIN_AUTOMATIC_TIMEOUT_S)
         if interval_s is not None:
             self.step_s, self._last_interval_s = min(interval_s, self._last_interval_s), interval_s
-        self._close_time = now
+        self._close_time, self._has_message = now, False
         self.expiry_time = now + self.timeout_s
         return None if interval_s is None else round(interval_s * 1000, 3)

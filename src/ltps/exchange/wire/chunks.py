@@ -53,10 +53,24 @@ NO_SCALES: Values = np.empty(0, np.float32)
 
 class ChunkKind(enum.IntEnum):
     GRADIENT = 1
-    DENSE_VALUES = 2
-    DENSE_DELTAS = 3
-    PRIVATE_GRADIENT = 4
-    MESSAGE = 5
+    DENSE_GRADIENT = 2
+    PRIVATE_GRADIENT = 3
+    DENSE_VALUES = 4
+    DENSE_DELTAS = 5
+    MESSAGE = 6
+
+
+class Stage(enum.IntEnum):
+    """The parts of a step that close in turn. A value is the kind of that part's chunks."""
+
+    FIRST = ChunkKind.GRADIENT
+    """The shared rows, and whatever no later stage takes."""
+    DENSE = ChunkKind.DENSE_GRADIENT
+    """The dense parameters, if their gradients are computed after the rows have left."""
+    PRIVATE = ChunkKind.PRIVATE_GRADIENT
+
+
+STAGES_BY_KIND = {int(stage): stage for stage in Stage}
 
 
 class MessageKey(NamedTuple):

@@ -6,6 +6,7 @@ Those about rows travel as chunks, in any order. The others travel in order, in 
 import msgspec
 
 from ltps.exchange.assignment import Assignment
+from ltps.exchange.wire.chunks import Stage
 from ltps.link.interfaces import DataPlaneMessage, Message, Peer, PeerId
 from ltps.tensors.model import ModelSpec
 
@@ -71,9 +72,9 @@ class EndMarker(ShardMessage, frozen=True, tag=7):
     """No message follows to carry a residual, so the receiver must obtain every chunk."""
     awaits_all_workers: bool = False
     """The step follows a pause, so it waits for every worker, as a flush does."""
-    has_private_message: bool = False
-    """A second message of this step follows, with the gradients of private rows."""
-    is_private: bool = False
+    stage: Stage = Stage.FIRST
+    later_stages: list[Stage] = []
+    """Those of this step for which a message follows."""
     norm_limit: tuple[float, float] | None = None
     """The `max_norm` and `norm_type` with which to clip the step's averaged gradient."""
     worker_count: int = 1
@@ -95,7 +96,7 @@ class EndMarker(ShardMessage, frozen=True, tag=7):
 class RetransmitRequest(ShardMessage, frozen=True, tag=8):
     step: int
     chunk_indices: list[int]
-    is_private: bool = False
+    stage: Stage = Stage.FIRST
 
 
 class Receipt(ShardMessage, frozen=True, tag=9):
@@ -108,7 +109,7 @@ class Receipt(ShardMessage, frozen=True, tag=9):
     repaired_count: int
     joined_step: int
     """Above `step` for a late message."""
-    is_private: bool = False
+    stage: Stage = Stage.FIRST
 
 
 class PartialNorm(ShardMessage, frozen=True, tag=10):

@@ -1,0 +1,125 @@
+"""The stages of a step that follow its first.
+
+A sender announces their messages in its first one. A stage waits only for the senders whose first
+message was on time, but takes those of the others too, and counts them toward the loss limit. A
+message that misses its stage joins the first stage of the next step.
+"""
+
+import math
+from collections.abc import Container
+
+import msgspec
+
+from ltps.exchange.push.closed_step import combine_markers
+from ltps.exchange.push.inbox import Inbox, SealedMessage, Sender
+from ltps.exchange.push.loss_limit import SiteStatus, measure_site
+from ltps.exchange.push.step_sum import StepSum
+from ltps.exchange.wire.chunks import Stage
+from ltps.exchange.wire.messages import EndMarker
+from ltps.logs.exchange_events import StepClosed
+
+
+class LaterStages:
+    def __init__(
+        self,
+        marker: EndMarker,
+        event: StepClosed,
+        statuses: list[SiteStatus],
+        messages: list[SealedMessage],
+        is_flushing: bool,
+    ) -> None:
+        """The arguments describe the first stage. `event` and `messages` gain the later ones."""
+        self.step = marker.step
+        self.event = event
+        self.messages = messages
+        self.first_statuses = {status.counts.site: status for status in statuses}
+        self._first_marker = marker
+        self._is_flushing = is_flushing
+        self.stage = Stage.FIRST
+        self.gradient: StepSum
+        self.close_time = math.inf
+        """Of the last stage that has closed."""
+        self._announcers: dict[str, list[Sender]] = {}
+        self._late_senders: dict[str, list[Sender]] = {}
+        """Both are by site: the senders that were on time in the first stage, and the others."""
+        self.pending: dict[str, set[Sender]] = {}
+        """The announcers whose message for the open stage has not ended."""
+
+    @property
+    def is_flushing(self) -> bool:
+        return self._is_flushing and self.stage == Stage.DENSE
+
+    def open_stage(self, stage: Stage, gradient: StepSum, now: float) -> None:
+        self.stage, self.gradient, self.close_time = stage, gradient, now
+        for site, status in self.first_statuses.items():
+            messages, self._late_senders[site] = status.messages, status.absent_senders.copy()
+            self._announcers[site] = [
+                item.sender for item in messages if stage in item.marker.later_stages
+            ]
+
+    def select_senders(self, senders: Container[Sender]) -> None:
+        """Expect only those of `senders`."""
+        for members in [*self._announcers.values(), *self._late_senders.values()]:
+            members[:] = filter(senders.__contains__, members)
+        self.pending = {
+            site: {item for item in members if not item.get_ended_message(self.step, self.stage)}
+            for site, members in self._announcers.items()
+        }
+
+    def _may_send(self, sender: Sender) -> bool:
+        message = sender.get_ended_message(self.step)
+        return (
+            self.stage in message.marker.later_stages if message else self.step < sender.stop_step
+        )
+
+    def measure_site(self, site: str, now: float) -> SiteStatus:
+        senders = self._announcers[site] + list(filter(self._may_send, self._late_senders[site]))
+        status = measure_site(site, senders, self.step, now, self.stage)
+        counts, earlier = (
+            status.counts,
+            next(item for item in self.event.sites if item.site == site),
+        )
+        status.counts = msgspec.structs.replace(
+            earlier,
+            expected=earlier.expected + counts.expected,
+            absent=earlier.absent + counts.absent,
+            lost=earlier.lost + counts.lost,
+            missing=earlier.missing + counts.missing,
+            absent_senders=sorted({*earlier.absent_senders, *counts.absent_senders}),
+        )
+        first = self.first_statuses[site]
+        status.worker_count = first.worker_count
+        status.is_awaited = not set(status.late_names) <= set(first.counts.absent_senders)
+        return status
+
+    def seal_messages(self, statuses: list[SiteStatus], inbox: Inbox) -> list[SealedMessage]:
+        """Seal the open stage's messages, and count each as a part of its sender's first one."""
+        firsts = {
+            item.peer: item
+            for item in self.messages
+            if (item.marker.step, item.marker.stage) == (self.step, Stage.FIRST)
+        }
+        sealed = []
+        for message in [message for status in statuses for message in status.messages]:
+            sender = message.sender
+            sender.last_ended_step = max(sender.last_ended_step, self.step)  # It counts as trained.
+            sealed.append(inbox.seal_message(message, self.step))
+            if first := firsts.get(sender.peer):
+                first.add_counts(sealed[-1])
+            else:
+                self.messages.append(sealed[-1])
+        self.event.sites = [status.counts for status in statuses] or self.event.sites
+        return sealed
+
+    def create_marker(self, statuses: list[SiteStatus], messages: list[SealedMessage]) -> EndMarker:
+        first, marker = self._first_marker, combine_markers(self.step, statuses, messages)
+        return EndMarker(
+            0,
+            self.step,
+            segments=marker.segments,
+            stage=self.stage,
+            later_stages=[stage for stage in first.later_stages if stage > self.stage],
+            worker_count=first.worker_count,
+            omitted_count=marker.omitted_count,
+            silent_count=marker.silent_count,
+        )
