@@ -204,7 +204,7 @@ class Aggregator:
         if marker.stage == Stage.FIRST:
             self.send_pending_private_message()
             self._rows.record_close(marker.step, now)
-        parts = [upstream.encoder.encode_sum(closed.gradient.blocks)]
+        parts = [upstream.encoder.encode_sum(closed.gradient.blocks, marker.step)]
         if self._shard == ALL_SHARDS:
             if marker.stage == Stage.FIRST and Stage.PRIVATE in marker.later_stages:
                 private_marker = EndMarker(0, marker.step, stage=Stage.PRIVATE)

@@ -16,7 +16,12 @@ from ltps.exchange.context import DataContext
 from ltps.exchange.pull.dense_copy import DenseCopy
 from ltps.exchange.pull.shard_rows import ShardRows
 from ltps.exchange.push.closed_step import ClosedStep
-from ltps.exchange.push.gradient_norms import ClippingHistory, GradientNorms, compute_norm
+from ltps.exchange.push.gradient_norms import (
+    ClippingHistory,
+    GradientNorms,
+    compute_clipping_scale,
+    compute_norm,
+)
 from ltps.exchange.push.late_estimate import NO_ROWS
 from ltps.exchange.push.step_sum import StepSum
 from ltps.exchange.service import Service
@@ -182,7 +187,7 @@ class Shard:
             max_norm, norm_type = marker.norm_limit
             if (norm := self._norms.get_norm(self._shard, marker.step, norm_type)) is None:
                 return False
-            update.clipping_scale = min(max_norm / (norm + 1e-6), 1.0)  # As in `clip_grad_norm_`.
+            update.clipping_scale = compute_clipping_scale(max_norm, norm)
             self._dense.averaged_norm = marker.step, norm
         if marker.stage == Stage.FIRST:
             self.published_version, self._is_flush = marker.step + 1, marker.is_flush

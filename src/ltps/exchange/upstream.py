@@ -64,9 +64,9 @@ class Upstream:
         self.first_absent_step = context.first_step
         self.stop_step: int | None = None
         self.account = GradientAccount()
-        self.encoder = GradientEncoder(context, shards)
         every_shard = list(range(context.layout.shard_count))
         self.dense = DenseCopy(context, every_shard if shards == [ALL_SHARDS] else shards)
+        self.encoder = GradientEncoder(context, shards, lambda: self.dense.averaged_norm)
         self.senders = [GradientSender(context, shard, self.account) for shard in shards]
         self._connections = {
             shard: _Connection(shard, sender)
@@ -239,7 +239,7 @@ class Upstream:
     def send_message(self, marker: EndMarker, *parts: list[ChunkBatch]) -> None:
         """Send a stage of a step's gradient. Each of `parts` has one batch per shard."""
         if marker.stage == Stage.FIRST:
-            self.next_step = marker.step + 1
+            self.next_step, self.encoder.errors.norm_limit = marker.step + 1, marker.norm_limit
         for index in self._send_order:
             self.senders[index].queue_message(marker, [part[index] for part in parts])
 

@@ -8,9 +8,10 @@ import numpy as np
 
 from ltps.exchange.context import DataContext
 from ltps.exchange.pull.row_plan import Mask
+from ltps.exchange.push.rounding_errors import AveragedNormGetter, RoundingErrors
 from ltps.exchange.push.step_sum import ORIGIN_FACTOR
 from ltps.exchange.push.worker_gradient import Gradient
-from ltps.exchange.wire.chunk_writer import Bucket, ChunkWriter
+from ltps.exchange.wire.chunk_writer import NO_FEEDBACK, Bucket, ChunkWriter, Feedback
 from ltps.exchange.wire.chunks import PRIVATE, ChunkKind
 from ltps.exchange.wire.stripes import BlockTable
 from ltps.link.interfaces import ChunkBatch
@@ -55,11 +56,14 @@ class EncodedGradient:
 class GradientEncoder:
     """`shards` is one shard, every shard in order, or ALL_SHARDS alone."""
 
-    def __init__(self, context: DataContext, shards: list[int]) -> None:
+    def __init__(
+        self, context: DataContext, shards: list[int], get_norm: AveragedNormGetter = lambda: None
+    ) -> None:
         self._context = context
         self._shards = shards
         self._slice_row_count = RELAY_SLICE_ROW_COUNT if context.relay else SLICE_ROW_COUNT
         self._encoding = FP32 if context.is_exact else BF16 if context.relay else E4M3
+        self.errors = RoundingErrors(context.layout, len(shards) > 1, get_norm)
         identity = context.identity
         self._generator = np.random.default_rng(
             (context.config.job.seed, context.generation, *identity.name.encode(), shards[0] + 1)
@@ -73,8 +77,16 @@ class GradientEncoder:
         seed = 0 if self._context.relay else 1 + int(self._generator.random() * 2**32)
         return ChunkWriter(self._context, ChunkKind.GRADIENT, self._encoding, buckets, seed)
 
-    def encode_sum(self, table: BlockTable) -> list[ChunkBatch]:
-        """Encode a table of `StepSum`. Blocks of different origin steps share no chunk."""
+    def _locate_errors(self, step: int | None, stripes: Ids, ids: Ids) -> Feedback:
+        if step is None or self._encoding != E4M3:
+            return NO_FEEDBACK
+        return self.errors.locate_errors(step, stripes, ids)
+
+    def encode_sum(self, table: BlockTable, step: int | None = None) -> list[ChunkBatch]:
+        """Encode a table of `StepSum`. Blocks of different origin steps share no chunk.
+
+        Those of `step` get error feedback. Omit it for private rows, which the next step lacks.
+        """
         origins, stripes = table.groups // ORIGIN_FACTOR, table.groups & ORIGIN_FACTOR - 1
         steps = range(origins.min(), origins.max() + 1) if table.count else range(1)
         writer = self._create_writer(steps, 0)
@@ -82,7 +94,8 @@ class GradientEncoder:
         shards = locate_shards(self._context, self._shards, ids)
         buckets = shards if len(steps) == 1 else shards * len(steps) + origins - steps.start
         positions = np.arange(table.count)
-        writer.add_blocks(stripes, ids, buckets, table.values, positions)
+        feedback = self._locate_errors(step, table.groups - (step or 0) * ORIGIN_FACTOR, ids)
+        writer.add_blocks(stripes, ids, buckets, table.values, positions, feedback=feedback)
         return writer.build_messages(len(steps))
 
     def encode_gradient(
@@ -115,15 +128,16 @@ class GradientEncoder:
         private_indices = {}
         for segment, (ids, values) in rows.items():
             if segment == DENSE_SEGMENT:
-                self._add_dense_rows(critical, ids, values)
+                self._add_dense_rows(critical, ids, values, step)
             else:
                 is_private = find_private_rows(layout.segments[segment].name, ids)
-                self._add_table_rows(critical, segment, ids, values, (~is_private).nonzero()[0])
+                indices = (~is_private).nonzero()[0]
+                self._add_table_rows(critical, segment, ids, values, indices, step)
                 private_indices[segment] = is_private.nonzero()[0]
 
         def encode_private() -> list[ChunkBatch]:
             for segment, indices in private_indices.items():
-                self._add_table_rows(private, segment, *rows[segment], indices)
+                self._add_table_rows(private, segment, *rows[segment], indices, None)
             return private.build_messages()
 
         segments = [key for key, indices in private_indices.items() if len(indices)]
@@ -150,26 +164,35 @@ class GradientEncoder:
             if key not in self._view_shards:
                 shards = locate_shards(self._context, self._shards, ids)
                 self._view_shards[key] = shards.astype(np.uint16)
-            buckets = self._view_shards[key].astype(np.int64)
-            writer.add_blocks(np.zeros_like(ids), ids, buckets, values, indices)
+            buckets, stripes = self._view_shards[key].astype(np.int64), np.zeros_like(ids)
+            feedback = self._locate_errors(step, stripes, ids)
+            writer.add_blocks(stripes, ids, buckets, values, indices, feedback=feedback)
             row_count += len(ids)
         return writer
 
-    def _add_dense_rows(self, writer: ChunkWriter, ids: Ids, values: Values) -> None:
+    def _add_dense_rows(self, writer: ChunkWriter, ids: Ids, values: Values, step: int) -> None:
         if not np.array_equal(ids, self._dense_keys[1]):
             buckets = locate_shards(self._context, self._shards, ids)
             self._dense_keys = np.zeros_like(ids), ids.copy(), buckets, np.arange(len(ids))
         stripes, ids, buckets, indices = self._dense_keys
-        writer.add_blocks(stripes, ids, buckets, values, indices)
+        feedback = self._locate_errors(step, stripes, ids)
+        writer.add_blocks(stripes, ids, buckets, values, indices, feedback=feedback)
 
     def _add_table_rows(
-        self, writer: ChunkWriter, segment: int, ids: Ids, values: Values, indices: Ids
+        self,
+        writer: ChunkWriter,
+        segment: int,
+        ids: Ids,
+        values: Values,
+        indices: Ids,
+        step: int | None,
     ) -> None:
         if len(indices):
             stripes, indices = self._context.stripes.list_keys(segment, indices)
             ids = ids.take(indices)
             buckets = locate_shards(self._context, self._shards, ids)
-            writer.add_blocks(stripes, ids, buckets, values, indices)
+            feedback = self._locate_errors(step, stripes, ids)
+            writer.add_blocks(stripes, ids, buckets, values, indices, feedback=feedback)
 
 
 def locate_shards(context: DataContext, shards: list[int], ids: Ids) -> Ids:

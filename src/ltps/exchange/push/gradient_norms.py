@@ -23,6 +23,11 @@ def compute_norm(arrays: list[Values], norm_type: float) -> float:
     return float(np.linalg.norm(np.append(norms, 0.0), norm_type))
 
 
+def compute_clipping_scale(max_norm: float, norm: float) -> float:
+    """Return the factor of `clip_grad_norm_`."""
+    return min(max_norm / (norm + 1e-6), 1.0)
+
+
 class ClippingHistory(msgspec.Struct):
     """Scales what a clipped step carries into later ones, as if its norm had been typical.
 

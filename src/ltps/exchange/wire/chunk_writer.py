@@ -25,7 +25,16 @@ from ltps.exchange.wire.chunks import (
 )
 from ltps.link.interfaces import ChunkBatch
 from ltps.tensors.alignment import allocate_rows
-from ltps.tensors.codec import FP32, INLINED, Bytes, add_block, encode_block, get_encoded_size
+from ltps.tensors.codec import (
+    BF16,
+    E4M3,
+    FP32,
+    INLINED,
+    Bytes,
+    add_block,
+    encode_block,
+    get_encoded_size,
+)
 from ltps.tensors.layout import DENSE_WIDTH, MAX_BLOCK_WIDTH, Ids, Values
 from ltps.tensors.memory import (
     NO_ALLOCATION,
@@ -51,6 +60,22 @@ class Bucket(NamedTuple):
     origin_step: int
 
 
+class Feedback(NamedTuple):
+    """Block i gets `scale * errors[sources[i]]` added, and leaves its error in row `targets[i]`.
+
+    A negative index omits that part. A `scale` below 1 means that clipping is active. It scales an
+    error and its compensation differently, so the blocks with a source are then encoded as bf16.
+    """
+
+    errors: Values
+    sources: Ids
+    targets: Ids
+    scale: float
+
+
+NO_FEEDBACK = Feedback(NO_VALUES, np.empty(0, np.int64), np.empty(0, np.int64), 1.0)
+
+
 @njit(**INLINED)
 def _write_key(data: Bytes, offset: int, state: Ids, stripe: int, block_id: int) -> int:
     """Write a record's tag without its encoding, and its key. Return the offset of its values."""
@@ -68,9 +93,28 @@ def _write_key(data: Bytes, offset: int, state: Ids, stripe: int, block_id: int)
     return offset + 1 + id_size
 
 
+@njit(**INLINED)
+def _add_error(block: Values, error: Values, scale: np.float32, total: Values) -> None:
+    """A zero stays zero: ever smaller errors would soon exceed the range of E4M3."""
+    for column in range(len(block)):
+        value = block[column] + scale * error[column]
+        total[column] = value if block[column] else np.float32(0)
+
+
+@njit(**INLINED)
+def _store_error(block: Values, encoded: Bytes, encoding: int, error: Values) -> None:
+    """Other encodings leave no error, so that a non-finite value cannot persist."""
+    for column in range(len(block)):
+        value = block[column]
+        error[column] = value if encoding == E4M3 else np.float32(0)
+    if encoding == E4M3:
+        add_block(encoded, E4M3, np.float32(-1), error)
+
+
 @njit(
     "UniTuple(i8, 2)(u1[:, ::1], i8[:, ::1], i8, i8[:, ::1], i8, i8[::1], i8[::1], i8[::1],"
-    " f4[:, ::1], i8[::1], i8[::1], i8[::1], f4[:, ::1], f4[::1], i8, i8)",
+    " f4[:, ::1], i8[::1], i8[::1], i8[::1], f4[:, ::1], f4[:, ::1], i8[::1], i8[::1], f4,"
+    " f4[::1], i8, i8)",
     cache=True,
     nogil=True,
     **NO_ALLOCATION,
@@ -89,6 +133,10 @@ def _write_records(
     columns: Ids,
     widths: Ids,
     reference: Values,
+    errors: Values,
+    sources: Ids,
+    targets: Ids,
+    error_scale: np.float32,
     scratch: Values,
     requested_encoding: int,
     seed: int,
@@ -101,6 +149,11 @@ def _write_records(
         prefetch_later_row(values, rows, index)
         if len(reference):
             prefetch_later_row(reference, rows, index)
+        source_row = target_row = -1
+        if len(targets):
+            source_row, target_row = sources[index], targets[index]
+            prefetch_later_row(errors, sources, index)
+            prefetch_later_row(errors, targets, index)
         bucket, stripe, block_id = buckets[index], stripes[index], ids[index]
         state, width = bucket_states[bucket], widths[stripe]
         # A bucket's first record is written to the spare chunk, as if that were full.
@@ -113,11 +166,16 @@ def _write_records(
         if len(reference):
             for column in range(DENSE_WIDTH):
                 scratch[column] = block[column] - reference_row[column]
-        source = scratch if len(reference) else block
+        elif source_row >= 0:
+            _add_error(block, errors[source_row], error_scale, scratch)
+        source = view_elements(scratch, 0, width) if len(reference) or source_row >= 0 else block
+        encoding = BF16 if source_row >= 0 and error_scale < 1 else requested_encoding
         phase = seed + index * MAX_BLOCK_WIDTH if seed else 0
-        encoding = encode_block(source, requested_encoding, phase, encoded)
+        encoding = encode_block(source, encoding, phase, encoded)
         if len(reference):
             add_block(encoded, encoding, np.float32(1), reference_row)
+        elif target_row >= 0:
+            _store_error(source, encoded, encoding, view_elements(errors[target_row], 0, width))
         size = get_encoded_size(encoding, width)
         if offset + size > chunk_size:  # Move the record to a new chunk.
             chunk = chunk_count
@@ -208,6 +266,7 @@ class ChunkWriter:
         values: Values,
         rows: Ids,
         reference: Values = NO_VALUES,
+        feedback: Feedback = NO_FEEDBACK,
     ) -> None:
         """Encode `values[rows[i]]` for `buckets[i]`. `values` holds blocks, or whole rows.
 
@@ -221,7 +280,7 @@ class ChunkWriter:
             self._reserve_chunks(len(ids) - start)
             state = self._pool, self._chunk_states, self._chunk_count, self._bucket_states
             start, self._chunk_count = _write_records(
-                *state, start, *source, scratch, self._encoding, self._seed
+                *state, start, *source, *feedback, scratch, self._encoding, self._seed
             )
         self._seed += self._seed and len(ids) * MAX_BLOCK_WIDTH
 

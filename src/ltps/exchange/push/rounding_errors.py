@@ -1,0 +1,64 @@
+"""Error feedback: a sender adds each block's rounding error to that block of its next step.
+
+Otherwise the errors are a random walk in the directions of low curvature, as with uncentered
+features (journal/number-formats.md). The error of a value that the next step lacks is dropped,
+which is unbiased, because the rounding is stochastic.
+"""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from ltps.exchange.push.gradient_norms import compute_clipping_scale
+from ltps.exchange.wire.chunk_writer import Feedback
+from ltps.exchange.wire.stripes import DENSE_STRIPE
+from ltps.tensors.alignment import allocate_rows
+from ltps.tensors.id_index import IdIndex
+from ltps.tensors.id_probe import ABSENT
+from ltps.tensors.layout import DENSE_SEGMENT, MAX_BLOCK_WIDTH, Ids, Layout, Values
+
+AveragedNormGetter = Callable[[], tuple[int, float] | None]
+
+
+class RoundingErrors:
+    def __init__(self, layout: Layout, has_all_shards: bool, get_norm: AveragedNormGetter) -> None:
+        """`get_norm` returns `DenseCopy.averaged_norm`."""
+        self.norm_limit: tuple[float, float] | None = None
+        """Of the latest step that was sent."""
+        self._get_norm = get_norm
+        self._id_divisor = 1 if has_all_shards else layout.shard_count
+        row_count = -(-layout.segments[DENSE_SEGMENT].row_count // self._id_divisor)
+        self._dense_steps = np.full(row_count, -2, np.int32)
+        self._values: Values = allocate_rows(row_count, MAX_BLOCK_WIDTH)
+        """The dense blocks, and then those of tables by position, alternating between two steps."""
+        self._keys, self._previous_keys = IdIndex(), IdIndex()
+        self._step, self._scale = -2, 1.0
+
+    def locate_errors(self, step: int, stripes: Ids, ids: Ids) -> Feedback:
+        """Return the feedback for blocks of `step`. One with a negative stripe gets none."""
+        if step != self._step:
+            self._begin_step(step)
+        sources, targets = np.full((2, len(ids)), ABSENT)
+        if len(indices := (stripes == DENSE_STRIPE).nonzero()[0]):
+            rows = targets[indices] = ids[indices] // self._id_divisor
+            sources[indices] = np.where(self._dense_steps[rows] >= step - 1, rows, ABSENT)
+            self._dense_steps[rows] = step
+        if len(indices := (stripes > DENSE_STRIPE).nonzero()[0]):
+            keys, start = (ids[indices], stripes[indices]), len(self._dense_steps)
+            positions = self._previous_keys.find_positions(*keys)
+            rows = start + 2 * positions + (step - 1) % 2
+            sources[indices] = np.where(positions == ABSENT, ABSENT, rows)
+            targets[indices] = start + 2 * self._keys.insert_keys(*keys) + step % 2
+            if start + 2 * self._keys.count > len(self._values):
+                stored = self._values
+                self._values = allocate_rows(start + 3 * self._keys.count, MAX_BLOCK_WIDTH)
+                self._values[: len(stored)] = stored
+        return Feedback(self._values, sources, targets, self._scale)
+
+    def _begin_step(self, step: int) -> None:
+        self._previous_keys = self._keys if step == self._step + 1 else IdIndex()
+        self._step, self._keys, self._scale = step, IdIndex(), 1.0
+        if self.norm_limit:  # Clipping has scaled the previous step's errors with its gradient.
+            norm_step, norm = self._get_norm() or (None, 0.0)
+            is_known = norm_step == step - 1
+            self._scale = compute_clipping_scale(self.norm_limit[0], norm) if is_known else 0.0

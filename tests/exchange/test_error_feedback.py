@@ -1,0 +1,87 @@
+"""The rounding errors of a block that recurs must not accumulate."""
+
+import numpy as np
+import pytest
+
+from ltps.exchange.push.gradient_encoder import GradientEncoder
+from ltps.exchange.push.step_sum import StepSum
+from ltps.exchange.push.worker_gradient import Gradient
+from ltps.exchange.wire.chunks import concatenate_chunks
+from tests.exchange.support import create_context, decode_chunks
+
+DENSE_ROW_COUNT, ROW_COUNT, HOT_IDS = 40, 5000, np.arange(0, 60, 3)
+
+
+def mark_no_rows(table, ids):
+    return np.zeros(len(ids), np.bool_)
+
+
+def draw_gradient(generator, width, cold_count=10, scale=1.0):
+    ids = np.union1d(HOT_IDS, generator.integers(100, ROW_COUNT, cold_count))
+    dense, rows = (
+        (scale * generator.uniform(0.5, 1, shape) * generator.choice((-1, 1))).astype(np.float32)
+        for shape in ((DENSE_ROW_COUNT, 64), (len(ids), width))
+    )
+    return Gradient(np.arange(10), dense[:10], {"table": (ids, rows)}, [(10, dense[10:])])
+
+
+def flatten_gradient(gradient):
+    """Return the values that every step has."""
+    dense = np.concatenate([values for _, values in gradient.iterate_dense_parts()])
+    return np.append(dense, gradient.tables["table"][1][: len(HOT_IDS)]).astype(np.float64)
+
+
+def flatten_chunks(context, batches):
+    totals = np.zeros((len(context.stripes.widths), ROW_COUNT, 64))
+    stripes, ids, values = decode_chunks(context, concatenate_chunks(batches))
+    np.add.at(totals, (stripes, ids), values)
+    widths = enumerate(context.stripes.widths[1:], 1)
+    rows = np.hstack([totals[stripe, HOT_IDS, :width] for stripe, width in widths])
+    return np.append(totals[0, :DENSE_ROW_COUNT], rows)
+
+
+@pytest.mark.parametrize("width", [5, 64, 100])
+@pytest.mark.parametrize("has_aggregators", [False, True])
+def test_total_error_stays_that_of_one_step_per_hop(width, has_aggregators):
+    context = create_context(width=width, dense_row_count=DENSE_ROW_COUNT, shard_count=3)
+    worker, generator, error = GradientEncoder(context, [0, 1, 2]), np.random.default_rng(0), 0
+    aggregators = [GradientEncoder(context, [shard]) for shard in range(3)]
+    for step in range(100):
+        gradient = draw_gradient(generator, width, cold_count=10 + 5 * step)
+        batches = worker.encode_gradient(gradient, step, mark_no_rows).critical
+        for shard, aggregator in enumerate(aggregators if has_aggregators else ()):
+            total = StepSum(context, step, "aggregator")
+            total.add_batch(batches[shard])
+            total.blocks.values[: total.blocks.count] *= 1.1  # Or no rounding would be left to do.
+            (batches[shard],) = aggregator.encode_sum(total.blocks, step)
+        scale = 1.1 if has_aggregators else 1
+        error += flatten_chunks(context, batches) / scale - flatten_gradient(gradient)
+    assert abs(error).max() < 0.126 * (1 + has_aggregators)  # About 1 without feedback.
+
+
+@pytest.mark.parametrize("is_norm_known", [False, True])
+def test_error_of_a_clipped_outlier_is_clipped_too(is_norm_known):
+    context, generator = create_context(dense_row_count=DENSE_ROW_COUNT), np.random.default_rng(0)
+    encoder = GradientEncoder(context, [0], lambda: (0, 1e6) if is_norm_known else None)
+    encoder.errors.norm_limit, errors = (1.0, 2.0), []
+    for step, scale in enumerate((1e6, 1)):
+        gradient = draw_gradient(generator, 8, scale=scale)
+        batches = encoder.encode_gradient(gradient, step, mark_no_rows).critical
+        errors.append((flatten_chunks(context, batches) - flatten_gradient(gradient)) / scale)
+    assert abs(errors[0]).max() > 0.03
+    assert abs(errors[1] + is_norm_known * errors[0]).max() < 2**-7
+
+
+def test_zeros_skipped_steps_and_late_blocks_get_no_error():
+    context, generator = create_context(dense_row_count=DENSE_ROW_COUNT), np.random.default_rng(0)
+    encoder = GradientEncoder(context, [0])
+    for step, later_step, scale in (0, 1, 0.0), (10, 12, 1.0):
+        encoder.encode_gradient(draw_gradient(generator, 8, scale=1e6), step, mark_no_rows)
+        gradient = draw_gradient(generator, 8, scale=scale)
+        batches = encoder.encode_gradient(gradient, later_step, mark_no_rows).critical
+        assert flatten_chunks(context, batches) == pytest.approx(flatten_gradient(gradient), 0.13)
+    encoder.encode_gradient(draw_gradient(generator, 8, scale=1e6), 13, mark_no_rows)
+    total = StepSum(context, 14, "aggregator")
+    total.add_batch(batches[0])
+    forwarded = encoder.encode_sum(total.blocks, 14)
+    assert np.array_equal(flatten_chunks(context, forwarded), flatten_chunks(context, batches))
