@@ -28,18 +28,33 @@ WORKERS_PER_HOST = _FULL_CLUSTER.worker_count // _FULL_CLUSTER.shard_count
 ROWS_PER_SHARD = PRESETS["full"].segment_count // _FULL_CLUSTER.shard_count
 
 
-def start_hosts(jobs: JobRunner, testbed: Testbed, server_count: int, settings: list[str]) -> Job:
-    """Start the servers' hosts, then the workers', and return the coordinator's."""
+def start_hosts(
+    jobs: JobRunner,
+    testbed: Testbed,
+    server_count: int,
+    settings: list[str],
+    job_file: Path | str = "full",
+    workers_per_host: int = WORKERS_PER_HOST,
+) -> Job:
+    """Start the servers' hosts, then a host of workers per shard, and return the coordinator's."""
     last_host = testbed.host_count - 1
+    shard_count = last_host - server_count
+    settings = [
+        f"cluster.sites={json.dumps(SITES)}",
+        f"cluster.shard_count={shard_count}",
+        f"cluster.server_count={server_count}",
+        f"cluster.worker_count={workers_per_host * shard_count}",
+        *settings,
+    ]
     jobs.coordinator = f"{testbed.get_address(last_host)}:7000"
     hosts = [
         jobs.start_node(
-            "full",
+            job_file,
             f"host-{host}",
             *(f"--set={assignment}" for assignment in settings),
             site=SITES[host % len(SITES)],
             server_count=int(host < server_count),
-            worker_count=WORKERS_PER_HOST * (server_count <= host < last_host),
+            worker_count=workers_per_host * (server_count <= host < last_host),
             run_coordinator=host == last_host,
             command_prefix=testbed.build_command(host, []),
         )
@@ -83,10 +98,6 @@ def run_benchmark(
         "job.step_count=1000000",
         "checkpoint.interval_s=20",
         f"job.arguments={json.dumps(['full', *arguments])}",
-        f"cluster.sites={json.dumps(SITES)}",
-        f"cluster.shard_count={shard_count}",
-        f"cluster.server_count={server_count}",
-        f"cluster.worker_count={WORKERS_PER_HOST * shard_count}",
         *(settings or []),
     ]
     testbed = Testbed(f"slice{os.getpid()}", last_host + 1, len(SITES), host_mbit=host_mbit)
