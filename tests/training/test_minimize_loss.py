@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import dataclasses
 import functools
 from types import SimpleNamespace
 
@@ -36,8 +37,9 @@ class RecordingClient(ScriptedClient):
         """What the script's hooks saw."""
         self.late_names = []
         """By step: the parameters that got their gradient after the rows had left."""
+        self.slice_counts = STEP_COUNT * [0]
         self.model = None
-        self._rows, self._missing_names = {}, []
+        self._rows, self._views, self._missing_names = {}, [], []
 
     def get_dense(self):
         dense = super().get_dense()
@@ -60,13 +62,22 @@ class RecordingClient(ScriptedClient):
         self._rows, self._missing_names = copy.deepcopy(tables), self._list_missing_gradients()
         return True
 
+    def push_dense_views(self, views):
+        assert self._rows
+        if is_finite := all(np.isfinite(values).all() for _, values in views):
+            self._views += copy.deepcopy(views)
+            self.slice_counts[self._step] += 1
+        return is_finite
+
     def push_gradient(self, gradient, hyperparameters, **options):
         assert not self._rows.keys() & gradient.tables.keys()
-        parts = {**self._rows, **gradient.tables, **dict(enumerate(gradient.iterate_dense_parts()))}
+        whole = dataclasses.replace(gradient, dense_views=gradient.dense_views + self._views)
+        ids, values = map(np.concatenate, zip(*whole.iterate_dense_parts(), strict=True))
+        parts = {**self._rows, **gradient.tables, 0: (np.sort(ids), values[ids.argsort()])}
         bits = {key: (ids.tobytes(), values.tobytes()) for key, (ids, values) in parts.items()}
         self.next_record = bits, options
         self.late_names.append(set(self._missing_names) - set(self._list_missing_gradients()))
-        self._rows, self._missing_names = {}, []
+        self._rows, self._views, self._missing_names = {}, [], []
         return super().push_gradient(gradient, hyperparameters, **options)
 
     def _list_missing_gradients(self):
@@ -299,6 +310,7 @@ def ignore_costs():
     with pytest.MonkeyPatch.context() as patch:
         for name in ("SPLIT", "PRODUCT", "NODE"):
             patch.setattr(graph, f"{name}_COST_S", 0)
+        patch.setattr(splitter, "MIN_SLICE_VALUE_COUNT", 1)
         patch.setattr(splitter.SplitTrial, "should_split", lambda *_: True)
         yield
 
@@ -323,6 +335,7 @@ def test_any_script_equals_the_separate_calls(kinds, any_kinds, script, is_dynam
 def test_weights_follow_the_rows(kind):
     client = check_equality([kind])
     assert client.late_names == STEP_COUNT * [{"blocks.0.linear.weight", "head.weight"}]
+    assert client.slice_counts == STEP_COUNT * [1]
     assert not client.describe_obstacles()
 
 
@@ -394,6 +407,27 @@ def test_clipped_rows_wait_for_the_whole_gradient(script):
 def test_non_finite_rows_stay_in_the_whole_gradient():
     client = check_equality(["linear"], overflow_once)
     assert list(map(bool, client.late_names)) == [True, False, True, True]
+
+
+@ignore_costs()
+def test_weights_of_any_size_are_pushed_once():
+    def replace_head(model):
+        model.head = nn.Sequential(nn.Linear(WIDTH, 13), nn.Linear(13, 7), nn.Linear(7, 1))
+
+    assert check_equality(["linear"], prepare=replace_head).slice_counts == STEP_COUNT * [3]
+
+
+@ignore_costs()
+def test_no_slice_follows_a_non_finite_weight_gradient():
+    def replace_head(model):
+        model.head = nn.Sequential(nn.Linear(WIDTH, 16), nn.Linear(16, 1))
+        model.extra = nn.Linear(10, 10, bias=False)
+
+    def run_step(script, ids):
+        inputs = torch.full((2, 10), torch.inf if script.trainer.step_index == 1 else 1.0)
+        script.minimize_loss(script.model(ids) + script.model.extra(inputs).sum())
+
+    assert check_equality(["linear"], run_step, prepare=replace_head).slice_counts == [3, 1, 3, 3]
 
 
 @pytest.mark.parametrize(

@@ -16,7 +16,7 @@ import ltps
 torch.manual_seed(0)
 table, shared = nn.EmbeddingBag(4000, 64, sparse=True), nn.Linear(256, 256)
 model = nn.Sequential(
-    table, nn.Linear(64, 512), nn.Tanh(), nn.Linear(512, 256), shared, nn.Tanh(), shared
+    table, nn.Linear(64, 515), nn.Tanh(), nn.Linear(515, 256), shared, nn.Tanh(), shared
 )
 optimizers = [torch.optim.SparseAdam(table.parameters()), torch.optim.AdamW(model[1:].parameters())]
 

@@ -138,6 +138,9 @@ class _DryRunClient(WorkerClient):
         self._rows |= {self._layout.table_segments[name]: ids for name, (ids, _) in tables.items()}
         return True
 
+    def push_dense_views(self, views: list[tuple[int, Values]]) -> bool:
+        return False  # So that `push_gradient` counts them.
+
     def push_gradient(
         self,
         gradient: Gradient,

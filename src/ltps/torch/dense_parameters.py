@@ -1,6 +1,7 @@
 """Dense parameters as views of the worker's snapshot, and the packing of their gradients."""
 
 import itertools
+from collections.abc import Collection
 
 import numpy as np
 import torch
@@ -24,6 +25,7 @@ class DenseParameters:
         One whose storage the script also holds, as in an earlier `state_dict()`, gets copies.
         """
         self._parameters = parameters
+        self._names = {parameter: name for name, parameter in parameters.items()}
         self._rows = layout.dense_rows
         self._copied_values: dict[str, Tensor] = {}
         for name, parameter in parameters.items():
@@ -77,19 +79,33 @@ class DenseParameters:
         actual, expected = self._parameters[name].data, self._copied_values[name]
         return actual.view(torch.int32).equal(expected.view(torch.int32))
 
-    def pack_gradients(self) -> tuple[Ids, Values, list[tuple[int, Values]]]:
-        """Return the `dense_rows`, `dense_values` and `dense_views` of a `Gradient`."""
+    def view_gradients(self, parameters: Collection[Tensor]) -> list[tuple[int, Values]]:
+        """Return the whole rows of the gradients of `parameters`, as `Gradient.dense_views`."""
+        return [
+            (self._rows[self._names[item]].start, _view_rows(item.grad))
+            for item in parameters
+            if item.grad is not None and item.numel() >= DENSE_WIDTH
+        ]
+
+    def pack_gradients(
+        self, pushed: Collection[Tensor]
+    ) -> tuple[Ids, Values, list[tuple[int, Values]]]:
+        """Return the `dense_rows`, `dense_values` and `dense_views` of a `Gradient`.
+
+        They omit the result of `view_gradients(pushed)`.
+        """
         self._gradient_count += 1
         views, packed_gradients = [], {}
         for name, parameter in self._parameters.items():
             if parameter.grad is None:
                 continue
             gradient, rows = parameter.grad.detach().to_dense(), self._rows[name]
-            if len(rows) >= MIN_VIEW_ROW_COUNT:
-                row_count, flat = gradient.numel() // DENSE_WIDTH, gradient.contiguous().view(-1)
-                values = flat[: row_count * DENSE_WIDTH].float().numpy()
-                views.append((rows.start, values.reshape(row_count, DENSE_WIDTH)))
-                gradient, rows = flat[values.size :], rows[row_count:]
+            if parameter in pushed or len(rows) >= MIN_VIEW_ROW_COUNT:
+                if parameter not in pushed:
+                    views.append((rows.start, _view_rows(gradient)))
+                row_count = gradient.numel() // DENSE_WIDTH
+                if rows := rows[row_count:]:
+                    gradient = gradient.reshape(-1)[row_count * DENSE_WIDTH :]
             if rows:
                 packed_gradients[rows] = gradient
         if packed_gradients.keys() != self._packed_views.keys():
@@ -114,6 +130,11 @@ def create_modification_error(name: str) -> RuntimeError:
         "it. Use torch.nn.utils.parametrize for a constraint, keep a moving average in a buffer "
         "or in `state`, and undo a temporary change with parameter.data.copy_()"
     )
+
+
+def _view_rows(gradient: Tensor) -> Values:
+    values = gradient.detach().to_dense().contiguous().view(-1).float().numpy()
+    return values[: len(values) - len(values) % DENSE_WIDTH].reshape(-1, DENSE_WIDTH)
 
 
 def _has_alias(parameter: Tensor) -> bool:

@@ -30,6 +30,8 @@ class ModelReplica:
         self.tables: dict[str, RemoteTable] = {}
         self.pushed_tables: set[str] = set()
         """Those whose gradient of this step has left before the others."""
+        self.pushed_weights: set[Tensor] = set()
+        """Those whose `view_dense_gradients` have followed these tables' gradients."""
         self.on_reset: Callable[[], None] = lambda: None
         self._parameters = list(model.parameters())
         self._dense_parameters: dict[str, Tensor] = {}
@@ -86,6 +88,7 @@ class ModelReplica:
     def reset_step(self) -> None:
         self.on_reset()
         self.pushed_tables.clear()
+        self.pushed_weights.clear()
         torch.clear_autocast_cache()
         self.predictor.release_batch()
         self.clear_gradients()
@@ -102,9 +105,13 @@ class ModelReplica:
         """Return the accumulated gradient. Its arrays are valid until the next backward pass."""
         if self._dense is None:
             raise RuntimeError("no step has started")
-        self.check_unmodified()
-        rows, values, views = self._dense.pack_gradients()
+        if not self.pushed_tables:  # No code of the script has run since the check before that.
+            self.check_unmodified()
+        rows, values, views = self._dense.pack_gradients(self.pushed_weights)
         return Gradient(rows, values, self.collect_row_gradients(), views)
+
+    def view_dense_gradients(self, weights: list[Tensor]) -> list[tuple[int, Values]]:
+        return self._dense.view_gradients(weights) if self._dense else []
 
     def collect_row_gradients(self) -> dict[str, tuple[Ids, Values]]:
         return {

@@ -218,11 +218,13 @@ class Trainer:
         self._check_rows_unsent()
         if self._replica.tables and not self.is_skipping:
             is_clipped = max_norm is not None or self._loop.norm_limit is not None
-            self._splitter.run_backward(loss, self.step_index, self._push_rows, is_clipped)
+            self._splitter.run_backward(
+                loss, self.step_index, self._push_rows, self._loop.push_weights, is_clipped
+            )
         else:
             loss.backward()
         if max_norm is not None:
-            self.clip_gradient_norm(max_norm)
+            self._set_norm_limit(max_norm, 2.0)
         self._finish_step(loss)
 
     @torch.compiler.disable
@@ -254,7 +256,8 @@ class Trainer:
             self._reset_checks()
             self._loop.end_repetition()
             return
-        self._audit.check_registration()
+        if not self._replica.pushed_tables:  # No code of the script has run since `_push_rows`.
+            self._audit.check_registration()
         self._audit.check_gradients()
         if loss is not None:
             loss = _convert_scalar(loss)
@@ -272,17 +275,24 @@ class Trainer:
         Returns that norm before clipping. The average does not exist yet, so the tensor holds an
         estimate from this worker's gradient until `step` receives the step's result.
         """
-        if not (max_norm > 0 and float(norm_type) > 0):
-            raise ValueError(f"max_norm={max_norm} and norm_type={norm_type} must be positive")
-        self._audit.check_clipping()
+        earlier_limit = self._set_norm_limit(max_norm, norm_type)
         own_norm = self._replica.compute_gradient_norm(float(norm_type))
         if self.is_skipping:
             return torch.tensor(own_norm)
+        return self._loop.norm_results.create_result(self.step_index, own_norm, earlier_limit)
+
+    def _set_norm_limit(self, max_norm: float, norm_type: float) -> float:
+        """Return the step's earlier limit."""
+        if not (max_norm > 0 and float(norm_type) > 0):
+            raise ValueError(f"max_norm={max_norm} and norm_type={norm_type} must be positive")
+        self._audit.check_clipping()
+        if self.is_skipping:
+            return math.inf
         earlier_limit, earlier_type = self._loop.norm_limit or (math.inf, float(norm_type))
         if earlier_type != float(norm_type):
             raise ValueError(f"a step has one norm_type, got {earlier_type} and then {norm_type}")
         self._loop.norm_limit = (min(earlier_limit, float(max_norm)), earlier_type)
-        return self._loop.norm_results.create_result(self.step_index, own_norm, earlier_limit)
+        return earlier_limit
 
     def log_metrics(self, values: Mapping[str, SupportsFloat]) -> None:
         """Record scalars for the current step. Name a slice "metric/slice"."""

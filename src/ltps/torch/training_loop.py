@@ -135,6 +135,16 @@ class TrainingLoop:
                 if tables and self._client.push_rows(tables, hyperparameters, is_flush):
                     self._replica.pushed_tables.update(tables)
 
+    def push_weights(self, weights: list[torch.Tensor]) -> bool:
+        """After the rows, send the final gradients of `weights`. Return whether that was done."""
+        with self._client.script_clock.exclude_time():
+            replica = self._replica
+            is_sent = bool(replica.pushed_tables) and self._client.push_dense_views(
+                replica.view_dense_gradients(weights)
+            )
+            replica.pushed_weights.update(weights if is_sent else ())
+        return is_sent
+
     def _end_step(self, source: BatchSource) -> DataEnd:
         if self._data_end is None:
             self._data_end = source.end_step(self.step_index)

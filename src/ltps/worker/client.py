@@ -13,9 +13,10 @@ from ltps.config.schema import DataScope
 from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
 from ltps.exchange.pull.step_rows import Lookup
 from ltps.exchange.push.gradient_encoder import EncodedGradient
+from ltps.exchange.push.late_estimate import NO_ROWS
 from ltps.exchange.push.worker_gradient import Gradient
-from ltps.link.interfaces import Peer
-from ltps.tensors.layout import DENSE_WIDTH, Ids, Layout, Values
+from ltps.link.interfaces import ChunkBatch, Peer
+from ltps.tensors.layout import Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, ModelSpec
 from ltps.worker.array_spool import ArraySpool
 from ltps.worker.child_processes import configure_child_processes
@@ -194,11 +195,20 @@ class WorkerClient:
         Call this at most once per step. Return False, and send nothing, if one is not finite.
         `is_flush` is true if that `push_gradient` has `is_flush` or `awaits_all_workers`.
         """
-        no_dense_rows = np.empty(0, np.int64), np.empty((0, DENSE_WIDTH), np.float32)
-        encoded = self._early_rows = self._node.encode_gradient(Gradient(*no_dense_rows, tables))
+        encoded = self._early_rows = self._node.encode_gradient(Gradient(*NO_ROWS, tables))
         if encoded.is_finite:
             self._loop.call_soon(lambda _: self._node.push_rows(encoded, hyperparameters, is_flush))
         return encoded.is_finite
+
+    def push_dense_views(self, views: list[tuple[int, Values]]) -> bool:
+        """Like `push_rows`, after it and any number of times, for `Gradient.dense_views`."""
+        encoded = self._node.encode_gradient(Gradient(*NO_ROWS, {}, views), self._send_slice)
+        if encoded.is_finite:
+            self._send_slice(encoded.critical)
+        return encoded.is_finite
+
+    def _send_slice(self, batches: list[ChunkBatch]) -> None:
+        self._loop.call_soon(lambda _: self._node.send_slice(batches))
 
     @script_clock.exclude_time()
     def push_gradient(
@@ -216,9 +226,7 @@ class WorkerClient:
         `norm_limit` is the `max_norm` and `norm_type` with which to clip the averaged gradient.
         `awaits_all_workers` makes the step wait for every worker, as a flush does.
         """
-        encoded = self._node.encode_gradient(
-            gradient, lambda batches: self._loop.call_soon(lambda _: self._node.send_slice(batches))
-        )
+        encoded = self._node.encode_gradient(gradient, self._send_slice)
         self._loop.call_soon(
             functools.partial(
                 self._node.push_gradient,

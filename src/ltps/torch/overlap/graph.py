@@ -28,6 +28,7 @@ class SplitPlan:
     obstacles: list[str]
     """Why weight gradients keep the ordinary order."""
     products: list[WeightProduct] = field(default_factory=list)
+    """In ascending order of their weights' sizes."""
     inputs: list[GradientEdge] = field(default_factory=list)
     """For `backward(inputs=...)`: selects everything except the weights of `products`."""
 
@@ -42,7 +43,7 @@ def plan_split(root: Node, names: Mapping[Tensor, str], row_value_count: int) ->
     obstacles: list[tuple[int, str]] = []
     for node, weight in leaves.items():
         if weight in names and weight.ndim > 1:
-            match _find_product(node, consumers):
+            match _find_product(node, weight, consumers):
                 case str(reason):
                     obstacles.append((weight.numel(), f"{names[weight]!r} {reason}"))
                 case WeightProduct() as item if item.multiply_count * _MULTIPLY_S > PRODUCT_COST_S:
@@ -56,7 +57,7 @@ def plan_split(root: Node, names: Mapping[Tensor, str], row_value_count: int) ->
     elif _ROW_VALUE_S * row_value_count <= cost_s:
         plan.obstacles.append("the rows take less time than a split would")
     else:
-        plan.products = list(products.values())
+        plan.products = sorted(products.values(), key=lambda item: item.weight.numel())
         # A product's node is selected too, since it may lead to no other leaf.
         nodes = [products[node].node if node in products else node for node in leaves]
         plan.inputs = [GradientEdge(node, 0) for node in nodes]
@@ -78,7 +79,9 @@ def _map_consumers(root: Node) -> dict[Any, list[Node]]:
     return consumers
 
 
-def _find_product(node: Node, consumers: Mapping[Node, list[Node]]) -> WeightProduct | str | None:
+def _find_product(
+    node: Node, weight: Tensor, consumers: Mapping[Node, list[Node]]
+) -> WeightProduct | str | None:
     """Return the product that is a leaf's only use, or else a reason, or None for an embedding."""
     while not any("Embedding" in item.name() or is_lookup_node(item) for item in consumers[node]):
         if len(consumers[node]) != 1:
@@ -90,7 +93,7 @@ def _find_product(node: Node, consumers: Mapping[Node, list[Node]]) -> WeightPro
             return f"is not a linear layer's weight ({node.name()})"
         if may_recompute_input(node):
             return "is checkpointed or has saved tensor hooks"
-        product = WeightProduct(node)
+        product = WeightProduct(node, weight)
         return product if product.has_plain_input else "has a sparse, complex or subclass input"
     return None
 

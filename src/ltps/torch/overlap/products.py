@@ -31,8 +31,9 @@ def may_recompute_input(node: Node) -> bool:
 class WeightProduct:
     """Keeps the operands of `input.T @ output_gradient`, which `node` is made to omit."""
 
-    def __init__(self, node: Any) -> None:
+    def __init__(self, node: Any, weight: Tensor) -> None:
         self.node: Node = node
+        self.weight = weight
         self._weight_edge = GradientEdge(*node.next_functions[-1])
         self._input: Tensor = getattr(node, f"_saved_{_INPUT_NAMES[node.name()]}")
         self._output_gradient: Tensor | None = None

@@ -9,11 +9,14 @@ from torch.utils.hooks import RemovableHandle
 
 from ltps.logs.training_events import OverlapMeasured
 from ltps.torch.overlap.graph import SplitPlan, plan_split
+from ltps.torch.overlap.products import WeightProduct
 from ltps.torch.overlap.trial import SplitTrial
 from ltps.torch.remote_table import RemoteTable
 
 MIN_TORCH_VERSION, MAX_TORCH_VERSION = (2, 6), (2, 13)
 """The split reads attributes of autograd nodes, which PyTorch does not promise to keep."""
+MIN_SLICE_VALUE_COUNT = 1 << 16
+"""Fewer values take less time to encode and sum than a push of their own."""
 _MAX_EVENT_STEP_COUNT = 32
 
 
@@ -34,9 +37,17 @@ class BackwardSplitter:
         self._step_obstacles: list[str] | None = None
 
     def run_backward(
-        self, loss: Tensor, step: int, push_rows: Callable[[], None], is_clipped: bool
+        self,
+        loss: Tensor,
+        step: int,
+        push_rows: Callable[[], None],
+        push_weights: Callable[[list[Tensor]], bool],
+        is_clipped: bool,
     ) -> None:
-        """Run `loss.backward()`. If it is split, call `push_rows` between the two parts."""
+        """Run `loss.backward()`. If it is split, call `push_rows` between the two parts.
+
+        `push_weights` gets weights whose gradient is final, while it returns True.
+        """
         self._trial.begin_step(step, time.monotonic())
         if not self._trial.should_split(step):
             has_lost = self._trial.gain_s is not None and not self._trial.is_beneficial
@@ -54,8 +65,7 @@ class BackwardSplitter:
         if plan.products:
             push_rows()
             start_time = time.monotonic()
-            while plan.products:  # Releases each product's operands before the next one.
-                plan.products.pop().backpropagate()
+            _compute_products(plan.products, push_weights)
             self._event.split_step_count += 1
             self._event.overlap_ms += 1000 * (time.monotonic() - start_time)
 
@@ -87,3 +97,15 @@ class BackwardSplitter:
             return SplitPlan([])
         row_value_count = sum(table.count_trained_values() for table in self._tables)
         return plan_split(loss.grad_fn, self._names, row_value_count)
+
+
+def _compute_products(
+    products: list[WeightProduct], push_weights: Callable[[list[Tensor]], bool]
+) -> None:
+    """The largest come first, since the last push is the only one that no computation hides."""
+    weights, may_push = [], True
+    while products:  # Releases each product's operands before the next one.
+        weights.append(products[-1].weight)
+        products.pop().backpropagate()
+        if products and may_push and sum(map(Tensor.numel, weights)) >= MIN_SLICE_VALUE_COUNT:
+            weights, may_push = [], push_weights(weights)
