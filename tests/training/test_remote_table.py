@@ -193,3 +193,22 @@ def test_tracing_is_refused():
     remote, _, _ = convert_module(nn.Embedding(9, 3, sparse=True))
     with pytest.raises(RuntimeError, match=r"items\.weight"):
         torch.jit.trace(lambda ids: remote(ids), torch.tensor([1]))
+
+
+def test_prepared_lookups_serve_only_equal_ids():
+    module = nn.Embedding(50, 3, sparse=True)
+    remote, table, pulls = convert_module(module)
+    ids, invalid_ids = torch.arange(40) % 30, torch.tensor([1, 50])
+    table.prepare_ids(
+        unique_ids := table.get_valid_ids([ids, invalid_ids]), [ids, ids[:20], invalid_ids]
+    )
+    table.announce_ids(unique_ids)
+    ids[-1] = 45  # The script may change its batch.
+    for lookup in ids[:20], ids, ids[:20], ids[:17], torch.arange(40) % 30:
+        torch.testing.assert_close(remote(lookup), module(lookup))
+    assert pulls == [list(range(30)), [45]]
+    with pytest.raises(IndexError):
+        remote(invalid_ids)
+    table.reset_rows()
+    remote(torch.tensor([49]))
+    torch.testing.assert_close(remote(ids[:20]), module(ids[:20]))

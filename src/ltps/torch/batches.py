@@ -5,7 +5,7 @@ import enum
 import os
 import zlib
 from collections.abc import Callable, Hashable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Protocol
 
 from torch import Tensor
@@ -33,6 +33,8 @@ class Batch:
     partition: int
     ids: dict[str, Ids] | None = None
     """The sorted unique ids by table, once they are computed."""
+    id_tensors: dict[str, list[Any]] = field(default_factory=dict)
+    """What `get_ids` returned, by table."""
     prefetched_step: int | None = None
     prediction: tuple[int, dict[str, Ids]] | None = None
     """The step for which predicted rows are requested, and their ids by table."""
@@ -197,9 +199,10 @@ class RowPrefetcher:
     def load_batches(self, source: BatchSource, step: int) -> None:
         """Do the local work of `request_rows` early, while parameters are in transit."""
         for offset in self._offsets:
-            for name, ids in self._collect_ids(source.peek_batches(step, offset)).items():
-                if offset == 0:
-                    self._tables[name].prepare_ids(ids)
+            batches = source.peek_batches(step, offset)
+            for name, ids in self._collect_ids(batches).items():
+                if offset == 0 and len(batches) == 1:  # Merged ids are a new array in each call.
+                    self._tables[name].prepare_ids(ids, batches[0].id_tensors[name])
 
     def request_rows(self, source: BatchSource, step: int) -> None:
         """Request the rows of `step` and of the following `sync.prefetch_depth` steps."""
@@ -220,12 +223,18 @@ class RowPrefetcher:
         ids_by_batch = []
         for batch in batches:
             if batch.ids is None:
-                batch.ids = self._merge_ids([self._get_ids(batch.value)])
+                batch.id_tensors = self._group_tensors([self._get_ids(batch.value)])
+                batch.ids = self._merge_ids(batch.id_tensors)
             ids_by_batch.append(batch.ids)
-        return ids_by_batch[0] if len(batches) == 1 else self._merge_ids(ids_by_batch)
+        if len(batches) == 1:
+            return ids_by_batch[0]
+        return self._merge_ids(self._group_tensors(ids_by_batch))
 
-    def _merge_ids(self, mappings: list[Any]) -> dict[str, Ids]:
-        tensors: dict[RemoteTable, list[Any]] = {}
+    def _merge_ids(self, tensors: dict[str, list[Any]]) -> dict[str, Ids]:
+        return {name: self._tables[name].get_valid_ids(items) for name, items in tensors.items()}
+
+    def _group_tensors(self, mappings: list[Any]) -> dict[str, list[Any]]:
+        tensors: dict[str, list[Any]] = {}
         for mapping in mappings:
             for key, ids in mapping.items():
                 if (name := get_plain_name(key)) not in self._tables:
@@ -233,5 +242,5 @@ class RowPrefetcher:
                         f"get_ids returned {name!r}, but the tables are {sorted(self._tables)}"
                     )
                 items = ids if isinstance(ids, list | tuple) else [ids]
-                tensors.setdefault(self._tables[name], []).extend(items)
-        return {table.name: table.get_valid_ids(items) for table, items in tensors.items()}
+                tensors.setdefault(self._tables[name].name, []).extend(items)
+        return tensors

@@ -161,9 +161,9 @@ class RemoteTable:
         if self._copy and _compute_checksum(self._copy[0].numpy()) != self._copy[1]:
             raise create_modification_error(self.name)
 
-    def prepare_ids(self, ids: Ids) -> None:
-        """Shorten the first lookup of the step that announces `ids`."""
-        self._cache.prepare_index(ids)
+    def prepare_ids(self, ids: Ids, tensors: Sequence[Any]) -> None:
+        """Shorten the lookups of `tensors` in the step that announces their `ids`."""
+        self._cache.prepare_index(ids, map(_flatten_ids, tensors))
 
     def announce_ids(self, ids: Ids) -> None:
         """Make the next lookup pull `ids` (sorted, unique), so that later lookups pull nothing."""
@@ -173,7 +173,7 @@ class RemoteTable:
 
     def get_valid_ids(self, tensors: Sequence[Any]) -> Ids:
         """Return the sorted unique ids in `tensors` that are in range."""
-        arrays = [np.asarray(tensor, np.int64).ravel() for tensor in tensors]
+        arrays = list(map(_flatten_ids, tensors))
         ids = get_unique_ids(np.concatenate(arrays or [np.empty(0, np.int64)]))
         if self.is_dynamic:
             return ids
@@ -354,6 +354,10 @@ class RemoteTable:
         if self._sparse_gradient is not None:
             gradient = (gradient + self._sparse_gradient).coalesce()
         self.set_sparse_gradient(gradient)
+
+
+def _flatten_ids(tensor: Any) -> Ids:
+    return np.asarray(tensor, np.int64).ravel()
 
 
 def _compute_checksum(values: Values) -> int:

@@ -4,7 +4,7 @@ Rows have consecutive *positions*, found through an IdIndex. Each row is pulled 
 all lookups of a step read the same values. The gradient's buffer is reused across steps.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import numba
 import numpy as np
@@ -14,6 +14,9 @@ from ltps.tensors.alignment import allocate_rows
 from ltps.tensors.id_index import IdIndex
 from ltps.tensors.id_probe import ABSENT
 from ltps.tensors.layout import Ids, Values
+
+_Lookups = dict[bytes, tuple[Ids, Ids]]
+"""The ids and positions of expected lookups, by `_get_prefix` of the ids."""
 
 
 def get_unique_ids(ids: Ids) -> Ids:
@@ -28,7 +31,8 @@ class RowCache:
     def __init__(self, width: int, pull_rows: Callable[[Ids], Values]) -> None:
         self._pull_rows = pull_rows
         self._index = IdIndex()
-        self._prepared: tuple[Ids, IdIndex] | None = None
+        self._lookups: _Lookups = {}
+        self._prepared: tuple[Ids, IdIndex, _Lookups] | None = None
         self._has_gradient: NDArray[np.bool_] = np.zeros(1, np.bool_)
         self._gradient: Values = np.zeros((1, width), np.float32)
         self.values: Values = np.zeros((1, width), np.float32)
@@ -39,6 +43,7 @@ class RowCache:
 
     def clear(self) -> None:
         self._index = IdIndex(self._index.count + self._index.count // 4)
+        self._lookups = {}
         self.clear_gradient()
 
     def clear_gradient(self) -> None:
@@ -53,16 +58,24 @@ class RowCache:
 
     def load_rows(self, ids: Ids) -> Ids:
         """Pull the rows among `ids` that are absent, and return the position of each id."""
+        if (lookup := self._lookups.get(_get_prefix(ids))) and np.array_equal(lookup[0], ids):
+            return lookup[1]
         positions = self.find_positions(ids)
         if (is_absent := positions == ABSENT).any():
             self.append_rows(get_unique_ids(ids[is_absent]))
             positions = self.find_positions(ids)
         return positions
 
-    def prepare_index(self, ids: Ids) -> None:
-        """Index `ids` now, for a later step whose first `append_rows` gets the same array."""
-        self._prepared = ids, IdIndex(2 * len(ids))
-        self._prepared[1].insert_keys(ids)
+    def prepare_index(self, ids: Ids, lookups: Iterable[Ids]) -> None:
+        """Index `ids` now, for a later step whose first `append_rows` gets the same array.
+
+        `lookups` are that step's likely arguments of `load_rows`.
+        """
+        self._prepared = _, index, prepared_lookups = ids, IdIndex(2 * len(ids)), {}
+        index.insert_keys(ids)
+        for item in lookups:
+            if ABSENT not in (positions := index.find_positions(item)):
+                prepared_lookups[_get_prefix(item)] = item.copy(), positions
 
     def append_rows(self, ids: Ids) -> None:
         """Pull `ids`, which are sorted, unique, absent and not empty."""
@@ -80,7 +93,7 @@ class RowCache:
         else:  # Most steps pull once. The array is full, so it is never written.
             self.values = values
         if not start and self._prepared and self._prepared[0] is ids:
-            self._index, self._prepared = self._prepared[1], None
+            (_, self._index, self._lookups), self._prepared = self._prepared, None
         else:
             self._index.insert_keys(ids)
 
@@ -103,6 +116,10 @@ class RowCache:
             return ids, self._gradient[: len(ids)]
         positions = positions[np.argsort(ids[positions], kind="stable")]
         return ids[positions], self._gradient.take(positions, axis=0)
+
+
+def _get_prefix(ids: Ids) -> bytes:
+    return ids[:16].tobytes()
 
 
 def _extend_rows(values: Values, row_count: int) -> Values:
