@@ -94,7 +94,7 @@ def _write_key(data: Bytes, offset: int, state: Ids, stripe: int, block_id: int)
 
 
 @njit(**INLINED)
-def _add_error(block: Values, error: Values, scale: np.float32, total: Values) -> None:
+def _add_error(block: Values, error: Values, scale: float, total: Values) -> None:
     """A zero stays zero: ever smaller errors would soon exceed the range of E4M3."""
     for column in range(len(block)):
         value = block[column] + scale * error[column]
@@ -136,7 +136,7 @@ def _write_records(
     errors: Values,
     sources: Ids,
     targets: Ids,
-    error_scale: np.float32,
+    error_scale: float,
     scratch: Values,
     requested_encoding: int,
     seed: int,
