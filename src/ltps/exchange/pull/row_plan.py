@@ -103,7 +103,7 @@ def _encode_blocks(
     for index, position in enumerate(positions):
         stripe = keys[position, 1]
         block, encoding = rows[index][columns[stripe] : columns[stripe] + widths[stripe]], FP32
-        if len(max_errors):
+        if max_errors[stripe] >= 0:
             encoding = select_integer_encoding(block, max_errors[stripe])
         encoding = encode_block(block, encoding, np.int64(0), data[offset:])
         locations[position] = offset << _LOCATION_SHIFT | encoding
@@ -169,7 +169,7 @@ class RowPlan(IdIndex):
         _locate_blocks(*arrays, positions, np.array(tags, np.uint8), start)
 
     def encode_blocks(self, positions: Ids, rows: Values, max_errors: Values) -> None:
-        """Store each block's part of its row. `max_errors` is by stripe, or empty for fp32."""
+        """Store each block's part of its row. `max_errors` is by stripe; negative means fp32."""
         self._reserve_data(_MAX_BLOCK_SIZE * len(positions))
         arrays, columns = self._get_arrays(self._data), self._stripes.columns
         self._data_size = _encode_blocks(

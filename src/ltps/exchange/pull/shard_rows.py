@@ -175,10 +175,11 @@ class ShardRows:
         read.send_reply(None)
 
     def _encode_blocks(self, item: _Step, positions: Ids) -> None:
-        plan, max_errors = item.plan, self.precision.max_errors
+        plan = item.plan
         positions = positions[plan.locations[positions] == ABSENT]
         for segment, indices in self._context.stripes.group_blocks(plan.groups[positions]):
             part = positions[indices]
             rows = self._state.read_rows(segment, plan.ids[part])
-            plan.encode_blocks(part, rows, max_errors[:0] if self._is_exact else max_errors)
+            max_errors = self.precision.get_max_errors(segment, rows, self._is_exact)
+            plan.encode_blocks(part, rows, max_errors)
             item.values.append((segment, part, rows))
