@@ -15,6 +15,9 @@ pytestmark = pytest.mark.usefixtures("frozen_heap")
 
 
 class ClippingClient(RecordingClient):
+    def request_current_rows(self, step, ids_by_table):
+        """`pull_rows` needs no request."""
+
     def push_gradient(self, gradient, hyperparameters, **options):
         self.norm_limit = options["norm_limit"]
         return super().push_gradient(gradient, hyperparameters, **options)
@@ -149,3 +152,15 @@ def test_compiled_edit_is_checked_too(unedited):
     assert actual == (unedited[0] / 2, unedited[1], None)
     with pytest.raises(RuntimeError, match="or after clamp"):
         train_edited(torch.compile(clip_copy, backend="aot_eager"))
+
+
+@pytest.mark.parametrize("set_to_none", [False, True])
+@pytest.mark.parametrize("worker_count", [1, 2])
+def test_script_may_discard_a_clipped_gradient_and_compute_another(set_to_none, worker_count):
+    def edit_gradients(model):
+        clip_all_gradients(model)
+        model.zero_grad(set_to_none)
+        model(torch.tensor([0])).sum().backward()
+        clip_all_gradients(model)
+
+    assert train_edited(edit_gradients, worker_count)[2] == (0.01, 1)

@@ -21,6 +21,8 @@ from ltps.torch.serialization import decode_value, encode_value
 from tests.training.scripted_client import ScriptedClient
 
 EPOCH_COUNT, EPOCH_LENGTH = 4, 3
+rate = 1
+"""A script's global variable, which has the name of an attribute too."""
 
 
 class RecordingClient(ScriptedClient):
@@ -385,13 +387,17 @@ def test_table_in_an_earlier_state_dict_is_refused(tmp_path):
         torch.save(earlier, tmp_path / "model.pt")
 
 
-@pytest.mark.parametrize("source", ["state", "epoch", "closure", "attribute", "item", "unset"])
-def test_variable_of_a_lambda_scheduler_is_restored_or_refused(source):
+@pytest.mark.parametrize(
+    "source", ["state", "epoch", "closure", "attribute", "item", "unset", "global", "product"]
+)
+def test_variable_of_a_lambda_scheduler_is_restored_or_refused(source, monkeypatch):
     def run_script():
         epoch, factor, start_step = 0, 1, None
         state, options, factors = {"factor": 1}, SimpleNamespace(factor=1, rate=1, loss=0), [1]
         function = {
             "state": lambda _: state["factor"],
+            "product": lambda _: state["factor"],
+            "global": lambda _: rate,
             "epoch": lambda _: options.rate * 0.5**epoch,
             "closure": lambda _: factor,
             "attribute": lambda _: options.factor,
@@ -399,9 +405,8 @@ def test_variable_of_a_lambda_scheduler_is_restored_or_refused(source):
             "unset": lambda step: 1 if start_step is None else 0.5,
         }[source]
         optimizer = optim.SGD((model := nn.Linear(1, 1)).parameters(), 1)
-        with Trainer(
-            model, optimizer, lr_scheduler.LambdaLR(optimizer, function), state
-        ) as trainer:
+        kind = lr_scheduler.MultiplicativeLR if source == "product" else lr_scheduler.LambdaLR
+        with Trainer(model, optimizer, kind(optimizer, function), state) as trainer:
             for epoch in range(3):
                 for _ in trainer.iterate_batches(range(2)):
                     trainer.step()
@@ -409,6 +414,7 @@ def test_variable_of_a_lambda_scheduler_is_restored_or_refused(source):
                 if not trainer.is_skipping:
                     state["factor"] = options.factor = factors[0] = factor = 0.5 ** (epoch + 1)
                     start_step = trainer.step_index
+                    monkeypatch.setitem(globals(), "rate", factor)
 
     client = RecordingClient({3: "preemption"})
     if source in ("state", "epoch"):

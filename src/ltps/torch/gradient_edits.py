@@ -18,7 +18,7 @@ from torch.utils._pytree import tree_leaves
 _IGNORED_NAMES = {
     *("data_ptr", "dim", "element_size", "hash", "indices", "is_coalesced", "is_contiguous", "len"),
     *("dense_dim", "sparse_dim", "is_complex", "is_floating_point", "coalesced"),
-    *("nnz", "numel", "size", "stride", "zero"),
+    *("nnz", "numel", "size", "stride"),
     *("isfinite", "isinf", "isnan"),  # The Trainer would discard a non-finite gradient anyway.
 }
 _LINEAR_NAMES = {
@@ -49,7 +49,7 @@ class GradientMonitor:
         self.is_averaged = worker_count > 1
         self.clip_gradient_norm = clip_gradient_norm
         self.nonlinear_name: str | None = None
-        """The first function of this step whose result is not linear in a gradient."""
+        """The first function that was not linear in a gradient, since gradients were cleared."""
         self.storages: set[torch.UntypedStorage] = set()
         """Of the gradients that the script has read in this step."""
         _install_wrappers()
@@ -95,7 +95,9 @@ class _WorkerGradient(Tensor):
         is_ignored = name in _IGNORED_NAMES or name.startswith("new_") or name.endswith("_like")
         if _monitor is None or is_ignored or _is_compiling():
             return result
-        if (
+        if name == "zero":
+            _monitor.nonlinear_name = None if is_edit else _monitor.nonlinear_name
+        elif (
             (name in _LINEAR_NAMES and function is not Tensor.__float__)
             or (name in _PRODUCT_NAMES and sum(map(bool, arguments)) == 1)
             or (name in _QUOTIENT_NAMES and not any(arguments[1:]))
@@ -135,14 +137,17 @@ def monitor_gradient_property(original: Any) -> property:
         if type(gradient) not in (Tensor, _WorkerGradient) or _is_compiling():
             return gradient
         _set_classes([gradient], Tensor)
-        if monitor := _find_monitor(parameter):
+        monitor = _find_monitor(parameter)
+        if monitor and (monitor.is_averaged or monitor.nonlinear_name):
             monitor.storages.add(_get_storage(gradient))
             _set_classes([gradient], _WorkerGradient)
         return gradient
 
     @torch.compiler.disable
     def set_gradient(parameter: Tensor, gradient: Tensor | None) -> None:
-        if gradient is not None and (monitor := _find_monitor(parameter)):
+        if monitor := _find_monitor(parameter):
+            if gradient is None:
+                monitor.nonlinear_name = None
             monitor.check_edit()
         original.__set__(parameter, gradient)
 
@@ -154,7 +159,7 @@ def _find_monitor(parameter: Tensor) -> GradientMonitor | None:
     module = sys._getframe(3).f_globals.get("__name__", "")  # Beyond `torch.compiler.disable`.
     if module.startswith("ltps.") or torch._C._current_graph_task_id() >= 0:
         return None
-    return _monitor if _monitor and _monitor.is_averaged and id(parameter) in _monitor.ids else None
+    return _monitor if _monitor and id(parameter) in _monitor.ids else None
 
 
 @functools.cache
