@@ -113,6 +113,15 @@ def test_job_that_failed_without_a_checkpoint_does_not_blame_the_threshold():
     assert "best_threshold" not in " ".join(verdict.problems)
 
 
+def test_preempted_job_may_yet_reach_the_threshold():
+    summary = summarize_records(SyntheticJob(step_count=40).generate_records())
+    summary.config["checkpoint"] |= {"best_metric": "ndcg", "best_mode": "max", "best_threshold": 1}
+    summary.ended = JobEnded(143, "received SIGTERM", 40)
+    best = BestCheckpointReport(40, {"ndcg": 40 / 90}, "best")
+    verdict = build_report(summary, False, best=best).verdict
+    assert (verdict.title, verdict.problems) == ("Warning: the job stopped before its end", [])
+
+
 def test_status_lists_the_nodes(tmp_path):
     write_logs(tmp_path, SyntheticJob(step_count=40).generate_records())
     status = json.loads(run_ltps("status", tmp_path, "--json").stdout)

@@ -83,6 +83,25 @@ def test_failed_jobs_start_no_other_job(jobs):
     assert "low AUC" in output
 
 
+def test_arguments_of_the_workers_hosts_are_compared(jobs):
+    job_file = jobs.write_job(SCRIPT, SETTINGS)
+
+    def run_hosts(argument, step_count, expected_exit_code):
+        overrides = {"job.step_count": step_count}
+        options = {"server_count": 2, "run_coordinator": True, "overrides": overrides}
+        job = jobs.start_node(job_file, "output", **options)
+        overrides = overrides | {"job.arguments": [argument]}
+        worker = jobs.start_node(job_file, "worker", worker_count=1, overrides=overrides)
+        job.wait_for_exit(expected_exit_code)
+        worker.wait_for_exit(expected_exit_code)
+        return job
+
+    assert_weight(run_hosts("300", 2, 0), 302)
+    output = run_hosts("400", 4, ExitCode.INVALID_INPUT).read_output()
+    assert re.search("job.arguments on host .* changed since step 2 .* --resume", output)
+    assert_weight(run_hosts("300", 4, 0), 304)
+
+
 def test_requeued_restart_resumes(jobs):
     job_file = jobs.write_job(SCRIPT, SETTINGS)
     jobs.run_job(job_file)

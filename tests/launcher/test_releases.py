@@ -3,6 +3,7 @@
 Both jobs finished at step 3 of `releases/train.py`. The second has a dynamic table (format 2).
 """
 
+import json
 import shutil
 from pathlib import Path
 
@@ -12,6 +13,8 @@ import torch
 from safetensors.numpy import load_file
 
 from ltps.checkpoint.records import StopRequest
+from ltps.checkpoint.warm_start.checkpoint_source import CheckpointSource
+from ltps.checkpoint.warm_start.state_source import StateSource
 from ltps.config.loading import load_config
 from ltps.coordinator.run_request import RunRequest
 from ltps.exchange.assignment import ExitCode
@@ -71,6 +74,38 @@ def test_run_starts_another_job_and_resumes(jobs, release):
     job = run_old(0, {"job.step_count": 6})
     assert job.read_events("generation_started")[-1]["first_step"] == 3
     assert_equals_pytorch(job.load_model(), release, train.IDS)
+
+
+def create_ending(exit_code):
+    return {"event": "job_ended", "exit_code": exit_code, "reason": "low AUC", "saved_step": 3}
+
+
+@pytest.mark.parametrize("release", TABLE_KINDS)
+@pytest.mark.parametrize(
+    ("events", "has_failed"),
+    [
+        ([create_ending(0)], False),
+        ([create_ending(143)], False),
+        ([create_ending(4)], True),
+        ([create_ending(0), {"event": "script_failed", "reason": "low AUC"}], True),
+        ([create_ending(1), {"event": "job_started"}, create_ending(0)], False),
+        ([create_ending(0), {"event": "job_started"}, create_ending(2)], False),
+    ],
+)
+def test_failed_run_starts_no_other_job(tmp_path, release, events, has_failed):
+    directory = shutil.copytree(RELEASES / release, tmp_path / "old")
+    [path] = directory.glob("logs/coordinator-*/*")
+    records = list(map(json.loads, path.read_text().splitlines()))
+    index = [record["event"] for record in records].index("job_ended")
+    for offset, event in enumerate(events):
+        header = {"time": records[index]["time"] + offset, "sequence": index + offset}
+        records[index + offset :] = [event | header]
+    path.write_text("".join(json.dumps(item, separators=(",", ":")) + "\n" for item in records))
+    export_from_directory(directory, tmp_path / "export")
+    sources = [CheckpointSource(directory / name) for name in ("", "hosts", "collected-checkpoint")]
+    sources += map(StateSource, (directory / "model.safetensors", tmp_path / "export"))
+    for source in sources:
+        assert "low AUC" in source.defect if has_failed else source.defect is None
 
 
 def test_stop_job_of_release_0_2_is_read_from_its_logs(jobs):

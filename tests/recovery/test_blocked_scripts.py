@@ -69,7 +69,9 @@ with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), lr=0.01)) as 
             model(batch).sum().backward()
             trainer.step()
         if (epoch, trainer.worker_index) == (0, 0):
-            validate(35)
+            end_time = time.monotonic() + 35
+            while time.monotonic() < end_time:
+                torch.nn.functional.linear(torch.ones(4), model[0].weight)
         while epoch == 1:
             sum(range(1000))
             time.sleep(0.01)

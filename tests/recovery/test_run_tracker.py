@@ -58,10 +58,12 @@ class Hosts:
         self.catalog.add_manifest(msgspec.structs.replace(manifest, history_id=history_id))
         self._commit_run()
 
-    def end_job(self, exit_code, is_exported=None, reason="received SIGTERM"):
+    def end_job(self, exit_code, is_exported=None, is_interactive=False):
         step = self.catalog.saved.checkpoint_id.step
         outcome = (
-            Outcome(exit_code, reason) if exit_code else self.tracker.create_finished_outcome(step)
+            Outcome(exit_code, "reason", is_interactive)
+            if exit_code
+            else self.tracker.create_finished_outcome(step)
         )
         is_exported = outcome.exit_code == 0 if is_exported is None else is_exported
         self.tracker.record_ending(outcome, is_exported)
@@ -146,7 +148,7 @@ def test_ended_run_whose_directory_was_deleted_is_refused(hosts, exit_code):
 
 
 def test_run_that_a_user_interrupted_and_deleted_is_refused(hosts):
-    hosts.run_job(ExitCode.TERMINATED, reason="received SIGINT")
+    hosts.run_job(ExitCode.TERMINATED, is_interactive=True)
     hosts.metadata = JobMetadata()
     with pytest.raises(JobError, match="no trace"):
         hosts.launch()

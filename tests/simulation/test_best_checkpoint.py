@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from ltps.checkpoint.store import StoreReader
+from ltps.coordinator.checkpoints import CheckpointScheduler
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Fault
 from tests.simulation.validation import ValidatedSimulation
@@ -17,7 +18,7 @@ SETTINGS = {
 }
 
 
-def check_best(simulation, expected_step):
+def check_best(simulation, expected_step, expected_score=None):
     """A majority of the stores name it, and two hold each part, beside a later checkpoint."""
     result = simulation.run()
     assert result.violations == []
@@ -27,7 +28,7 @@ def check_best(simulation, expected_step):
     assert all(record == records[0] for record in records)
     manifest, metrics = records[0].manifest, records[0].metrics
     assert manifest.checkpoint_id.step == expected_step
-    assert metrics == {"score": simulation.scores[expected_step]}
+    assert metrics == {"score": expected_score or simulation.scores[expected_step]}
     for part, info in manifest.parts.items():
         assert sum(store.verify_part(manifest.checkpoint_id, part, info) for store in stores) >= 2
     assert len({key for store in stores for key in store.list_checkpoints()}) == 2
@@ -93,3 +94,33 @@ def test_workers_continue_while_no_checkpoint_gets_its_second_replica(monkeypatc
     simulation = ValidatedSimulation(monkeypatch, scores, SETTINGS, faults=faults)
     check_best(simulation, 12)
     assert max(map(max, simulation.wait_times.values())) < 0.1
+
+
+@pytest.mark.parametrize("delay_s", [0, 0.002, 0.005])
+def test_best_checkpoint_survives_a_power_loss_just_after_its_save(monkeypatch, delay_s):
+    settings = SETTINGS | {"checkpoint.interval_s": 100}
+    simulation = ValidatedSimulation(monkeypatch, {5: 1, 10: 3}, settings, task_duration_s=0.01)
+    acknowledge = CheckpointScheduler._acknowledge_checkpoint
+
+    def cut_power(scheduler, pending, manifest):
+        acknowledge(scheduler, pending, manifest)
+        if manifest.checkpoint_id.step == 10:
+            simulation.scores = {5: 1}  # A resumed script has passed its validation.
+            fault = Fault("power_loss", "*")
+            simulation.scheduler.call_later(delay_s, simulation.faults.inject_fault, fault)
+
+    monkeypatch.setattr(CheckpointScheduler, "_acknowledge_checkpoint", cut_power)
+    check_best(simulation, 10, expected_score=3)
+    assert simulation.faults.injected_faults
+
+
+def test_mean_without_a_lost_worker_selects_no_checkpoint(monkeypatch):
+    simulation = ValidatedSimulation(monkeypatch, {5: 1, 10: 9}, SETTINGS)
+
+    def kill_worker(step, index):
+        if (step, index) == (10, 0):
+            simulation.faults.inject_fault(Fault("kill", "worker:2", duration_s=3))
+
+    simulation.on_offer = kill_worker
+    result = check_best(simulation, 5)
+    assert [item["values"]["score"] for item in result.get_records("metrics")] == [1, 8.5]

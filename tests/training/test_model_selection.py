@@ -8,6 +8,7 @@ import pytest
 from safetensors.numpy import load_file
 
 from ltps.checkpoint.warm_start.checkpoint_source import CheckpointSource
+from ltps.checkpoint.warm_start.state_source import StateSource
 from ltps.exchange.assignment import ExitCode
 from tests.support.jobs import run_ltps, wait_until
 from tests.training.settings import EXACT_MODE
@@ -194,3 +195,4 @@ def test_job_below_the_threshold_fails_and_starts_no_other_job(jobs):
     assert result.stdout.startswith("failed: ") and reason in result.stdout
     for directory in (job.output_directory, job.output_directory / "best"):
         assert reason in CheckpointSource(directory).defect
+        assert reason in StateSource(directory).defect

@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 from ltps.analysis.bias import BiasFinding
 from ltps.analysis.step_breakdown import StepBreakdown
+from ltps.exchange.assignment import ExitCode
 
 MIN_ADVISED_FRACTION = 0.2
 """Of the step time: a smaller part is not worth a change."""
@@ -51,6 +52,12 @@ STEP_PARTS = {
         "The optimizer runs, and the parameters and rows reach the worker.",
         "pass get_ids to the Trainer, or raise cluster.shard_count",
     ),
+}
+FAILURE_ACTIONS: dict[int, str] = {
+    ExitCode.FAILED: "Correct the script and run the same command, or the data and add --restart",
+    ExitCode.DIVERGED: "Correct the data or lower the learning rate, and rerun with --restart",
+    ExitCode.STALLED: "Restore the nodes that the message names, and run the same command",
+    ExitCode.CHECKPOINT_LOST: "Restore the data directories, or rerun with --restart",
 }
 _FINDING_ACTIONS = {
     "network_loss": "Check the links and network interfaces of {}",

@@ -70,7 +70,7 @@ class JobMonitor:
         self._observe_records(self._follower.iterate_to_end())
         self._on_traceback = on_traceback
         self._summary.begin_run()
-        self._summary.config = config.model_dump(mode="json")
+        self._summary.config = self._summary.config or config.model_dump(mode="json")
         self._first_generation = self._summary.generation + 1
         self._reported_incident_count = self._summary.incident_count
         self._reported_saved_step = self._summary.saved_step
@@ -191,7 +191,8 @@ class JobMonitor:
                 self._print_line(notice.message)
         if new_count := summary.incident_count - self._reported_incident_count:
             self._reported_incident_count = summary.incident_count
-            descriptions = [incident.description for incident in summary.incidents[-new_count:]]
+            is_refused = summary.ended and summary.ended.refusal  # Its incidents are removed.
+            descriptions = [i.description for i in summary.incidents[-new_count:] if not is_refused]
             for description in terminal.truncate_items(descriptions):
                 self._print_line(description)
         if summary.saved_step != self._reported_saved_step:

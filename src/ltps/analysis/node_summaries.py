@@ -32,6 +32,12 @@ class ProcessSummary(msgspec.Struct):
     counters: TransportCounters | None = None
     counters_step: int = 0
     """The first step that the next `counters` cover."""
+    has_gap: bool = False
+    """Whether events before `header` are missing."""
+
+    @property
+    def is_complete(self) -> bool:
+        return not self.has_gap and self.header.event in ("log_closed", "process_stopped")
 
 
 class ShardSummary(msgspec.Struct):

@@ -90,7 +90,7 @@ def has_live_process(summary: JobSummary) -> bool:
 
 
 def get_job_state(summary: JobSummary, is_alive: bool) -> JobState:
-    if summary.ended:
+    if summary.ended and (is_alive or not summary.ended.is_provisional):
         if summary.ended.exit_code == ExitCode.FINISHED:
             return "finished"
         is_stopped = summary.ended.exit_code in (ExitCode.STOP_TIME, ExitCode.TERMINATED)

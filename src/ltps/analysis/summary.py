@@ -22,8 +22,8 @@ from ltps.analysis.delivery import (
     create_recent_delivery,
     format_link,
 )
-from ltps.analysis.incidents import Incident, StepHistory, describe_incident
-from ltps.analysis.metric_summary import MetricSummary
+from ltps.analysis.incidents import StepHistory, describe_incident
+from ltps.analysis.launches import LaunchSummary
 from ltps.analysis.node_summaries import ProcessSummary, ShardSummary
 from ltps.analysis.overlap import OverlapSummary
 from ltps.analysis.pauses import Pauses, SlowStep
@@ -51,17 +51,12 @@ from ltps.logs.training_events import (
     StepCountEstimated,
 )
 
-MAX_INCIDENT_COUNT = 1000
 MAX_SLOW_STEP_COUNT = 20_000
 MIN_SLOW_STEP_MS = 500
 """Without a deadline, a shorter step time is counted without looking for a pause in it."""
 
 
-class JobSummary(MetricSummary, msgspec.Struct):
-    config: dict[str, Any] = {}
-    ended: control_events.JobEnded | None = None
-    outcomes: list[tuple[float, int]] = []
-    """The time and the exit code of each run's end."""
+class JobSummary(LaunchSummary, msgspec.Struct):
     generation: int = -1
     generation_count: int = 0
     first_step: int = 0
@@ -70,13 +65,12 @@ class JobSummary(MetricSummary, msgspec.Struct):
     saved_step: int | None = None
     saved_time: float | None = None
     checkpoint_count: int = 0
-    restore_steps: list[int] = []
     processes: dict[str, ProcessSummary] = {}
+    earlier_problems: list[str] = []
+    """`list_script_problems` before the current launch."""
     lost_nodes: set[str] = set()
     relayed_ranges: set[tuple[int, int]] = set()
     """Inclusive index ranges of the workers that push through a relay."""
-    incidents: list[Incident] = []
-    incident_count: int = 0
     shards: dict[int, ShardSummary] = {}
     degraded_links: dict[str, DegradedLink] = {}
 
@@ -179,9 +173,18 @@ class JobSummary(MetricSummary, msgspec.Struct):
     def begin_run(self) -> None:
         """Forget the previous run's outcome, and its processes until they log again."""
         self.count_slow_steps()
+        self.earlier_problems = self.list_script_problems()
         self.ended, self.notices = None, []
         for process in self.processes.values():
             process.is_from_earlier_run = True
+
+    def list_script_problems(self) -> list[str]:
+        """Return the last exception and the harmful notices of the last accepted launch."""
+        if self.ended and self.ended.refusal and self.earlier_problems:
+            return self.earlier_problems
+        processes = [p for p in self.processes.values() if not p.is_from_earlier_run]
+        failures = [p.script_failure for p in processes if p.script_failure]
+        return failures[-1:] + [item.message for item in self.notices if item.may_harm_model]
 
     def observe(self, record: Mapping[str, Any]) -> None:
         """Add one log record. A record that was already observed is ignored."""
@@ -193,8 +196,10 @@ class JobSummary(MetricSummary, msgspec.Struct):
         process = self.processes.get(header.incarnation)
         if process is None:
             process = self.processes[header.incarnation] = ProcessSummary(header, header.time)
+            process.has_gap = header.sequence > 0
         elif header.sequence <= process.header.sequence:
             return
+        process.has_gap |= header.sequence > process.header.sequence + 1
         process.header = header
         process.is_from_earlier_run = False
 
@@ -260,12 +265,13 @@ class JobSummary(MetricSummary, msgspec.Struct):
     def _add_control_event(self, header: Header, event: object) -> None:
         match event:
             case control_events.JobStarted():
+                self.add_start(event, header.time)
                 if self.generation_count:
-                    self._add_incident(header, f"{header.node} became the leader")
-                self.config, self.ended = event.config, None
+                    self.add_incident(header.time, f"{header.node} became the leader")
+            case control_events.OutcomeConfirmed():
+                self.add_confirmation(event, header.time)
             case control_events.JobEnded():
-                self.ended = event
-                self.outcomes.append((header.time, event.exit_code))
+                self.add_end(event, header.time)
                 if event.saved_step is not None:
                     self.saved_step = max(self.saved_step or 0, event.saved_step)
             case control_events.CheckpointSaved():
@@ -278,14 +284,14 @@ class JobSummary(MetricSummary, msgspec.Struct):
                 self.lost_nodes.add(event.name)
             case control_events.NodeJoined() if event.name in self.lost_nodes:
                 self.lost_nodes.remove(event.name)
-                self._add_incident(header, f"{event.name} rejoined")
+                self.add_incident(header.time, f"{event.name} rejoined")
             case ReadersChanged():
                 was_waiting = self.describe_wait()
                 self.data.add_readers(event)
                 if not was_waiting and (reason := self.describe_wait()):
-                    self._add_incident(header, reason)
+                    self.add_incident(header.time, reason)
         if description := describe_incident(event, header.node):
-            self._add_incident(header, description)
+            self.add_incident(header.time, description)
 
     def _add_generation(self, header: Header, event: control_events.GenerationStarted) -> None:
         self._advance_generation(event.generation)
@@ -300,8 +306,8 @@ class JobSummary(MetricSummary, msgspec.Struct):
         self.generation_count += 1
         if event.restored_generation is not None or self.generation_count > 1:
             self.restore_steps.append(event.first_step)
-            self._add_incident(
-                header,
+            self.add_incident(
+                header.time,
                 f"generation {event.generation} resumed from step {event.first_step}: "
                 f"{event.reason}",
                 event.generation,
@@ -313,13 +319,6 @@ class JobSummary(MetricSummary, msgspec.Struct):
             self.recent_delivery = create_recent_delivery()
             self.recent_step_times.buckets.clear()
             self.latest_training_metrics.clear()
-
-    def _add_incident(
-        self, header: Header, description: str, generation: int | None = None
-    ) -> None:
-        self.incident_count += 1
-        self.incidents.append(Incident(header.time, description, generation))
-        del self.incidents[:-MAX_INCIDENT_COUNT]
 
     def _get_shard(self, index: int) -> ShardSummary:
         return self.shards.get(index) or self.shards.setdefault(index, ShardSummary())

@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-from ltps.analysis.advice import describe_finding_action
+from ltps.analysis.advice import FAILURE_ACTIONS, describe_finding_action
 from ltps.analysis.bias import BiasFinding
 from ltps.analysis.data_coverage import describe_uneven_data
 from ltps.analysis.deadline_advice import describe_deadline
@@ -14,6 +14,7 @@ from ltps.analysis.degraded_links import (
     describe_degraded_links,
 )
 from ltps.analysis.delivery import format_link
+from ltps.analysis.missing_logs import describe_missing_steps
 from ltps.analysis.records import parse_node_index
 from ltps.analysis.series import divide_or_zero
 from ltps.analysis.status import (
@@ -27,6 +28,7 @@ from ltps.analysis.text import format_names
 from ltps.analysis.verification import VerificationExitCode, VerificationResult
 from ltps.checkpoint.score import Score, describe_missed_threshold
 from ltps.config.schema import CheckpointSection
+from ltps.exchange.assignment import ExitCode
 
 MAX_HEALTHY_DISCARDED_FRACTION = 0.01
 MAX_HARMLESS_DISCARDED_FRACTION = 0.0005
@@ -69,8 +71,7 @@ def build_verdict(
     cluster_problems = _describe_links(findings, faulty_links) + _list_delays(summary)
     problems = _list_training_problems(summary)
     if state != "failed":
-        processes = [p for p in summary.processes.values() if not p.is_from_earlier_run]
-        problems += [p.script_failure for p in processes if p.script_failure][-1:]
+        problems += summary.list_script_problems()
     step = summary.get_step()
     saved = "nothing is" if summary.saved_step is None else f"step {summary.saved_step} is"
     # A script's failure has a traceback as its reason; the last line names the exception.
@@ -88,13 +89,18 @@ def build_verdict(
         for promise in (verification.promises if verification else ())
         if promise.violations
     ]
+    config = CheckpointSection.model_construct(**summary.config.get("checkpoint", {}))
     if state in ("finished", "stopped", "failed"):
-        config = CheckpointSection.model_construct(**summary.config.get("checkpoint", {}))
         problems += _list_selection_problems(summary, config, best)
-        if state != "failed" or summary.saved_step is not None:  # Or it hides the cause.
-            failures += filter(None, [describe_missed_threshold(best, config)])
-    if state == "finished" and (problem := _find_missing_training(summary)):
-        problems.insert(0, problem)
+    if state == "finished":
+        failures += filter(None, [describe_missed_threshold(best, config)])
+        problems[:0] = filter(None, [_find_missing_training(summary)])
+        if summary.ended and summary.ended.is_provisional:
+            problems.append("the scripts or the last evaluation are still running")
+        elif problem := describe_missing_steps(summary, MAX_HEALTHY_DISCARDED_FRACTION):
+            problems.append(problem)
+        if summary.model_step not in (None, summary.saved_step):
+            headline += f"; the model is the best checkpoint, step {summary.model_step}"
     if state == "running" and (wait_reason := summary.describe_wait()):
         problems.insert(0, wait_reason)
     if verification and verification.exit_code == VerificationExitCode.INSUFFICIENT_LOGS:
@@ -142,6 +148,8 @@ def _list_actions(
         )
     if state in ("stopped", "interrupted") and summary.saved_step is not None:
         actions.insert(0, f"Run the same command to resume from step {summary.saved_step}")
+    elif state == "failed" and summary.ended:
+        actions[:0] = filter(None, [FAILURE_ACTIONS.get(summary.ended.exit_code)])
     return actions
 
 
@@ -196,15 +204,19 @@ def _list_selection_problems(
     if top and top.improves_on(best, config):
         return [
             f"step {top.step} had the best {name} ({top.metrics[name]:.4g}), but is not the best "
-            "checkpoint: training had passed it, or the job ended before it was saved"
+            "checkpoint: a lost worker's values were missing, training had passed it, or the job "
+            "ended before it was saved"
         ]
     last = next((score for score in reversed(scores) if name in score.metrics), None)
-    is_reached_only_at_start = best and not (best.step or describe_missed_threshold(best, config))
-    if is_reached_only_at_start and last and describe_missed_threshold(last, config):
+    if best is None or describe_missed_threshold(best, config):
+        return []
+    if last and describe_missed_threshold(last, config):
         return [
             f"training took {name} past checkpoint.best_threshold: step {last.step} misses it, "
-            "and the best checkpoint is the model that the job started from"
+            f"and the best checkpoint is step {best.step}"
         ]
+    if summary.model_step == 0:
+        return ["only the model that the job started from is known to reach the threshold"]
     return []
 
 
@@ -215,7 +227,8 @@ def _find_missing_training(summary: JobSummary) -> str | None:
     last_time = max(
         (span.last_time for span in summary.step_history.generations.values()), default=0
     )
-    for end_time, exit_code in sorted(summary.outcomes)[-2:-1]:
+    outcomes = [item for item in summary.outcomes if item[1] != ExitCode.INVALID_INPUT]
+    for end_time, exit_code in sorted(outcomes)[-2:-1]:
         if exit_code == 0 and last_time < end_time:
             return "the last run trained nothing: an earlier run had finished the job"
     sites = {

@@ -12,6 +12,7 @@ from ltps.checkpoint.store import CHECKPOINTS_DIRECTORY, GRANT_FILE, StoreReader
 
 BEST_DIRECTORY_PREFIX = "best-step-"
 """Of temporary copies of the best checkpoint, and of those of releases up to 0.2."""
+COLLECTED_STORE_NAME = "collected-checkpoint"
 OUTDATED_STORE_NAME = "outdated-checkpoint"
 """Of a collected checkpoint after its run has saved a newer one."""
 _OMITTED_PREFIXES = (BEST_DIRECTORY_PREFIX, OUTDATED_STORE_NAME)
@@ -36,6 +37,19 @@ def find_stores(directories: Iterable[Path]) -> list[StoreReader]:
                 store_directories.add(Path(parent).resolve())
                 children.remove(CHECKPOINTS_DIRECTORY)
     return [StoreReader(LocalFileSystem(), path) for path in sorted(store_directories)]
+
+
+def read_history_ids(directories: Iterable[Path]) -> set[str]:
+    """Return the ids of the runs that have a checkpoint in or below `directories`."""
+    stores = find_stores(directories)
+    return {manifest.history_id for store in stores for manifest in store.list_manifests()}
+
+
+def get_output_directory(store: StoreReader) -> Path | None:
+    """Return the directory in which a launcher has put `store`; None for any other copy."""
+    if store.directory.match("hosts/*/server-*"):
+        return store.directory.parents[2]
+    return store.directory.parent if store.directory.name == COLLECTED_STORE_NAME else None
 
 
 def _is_best_directory(path: Path) -> bool:

@@ -6,13 +6,18 @@ import math
 import os
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
-from ltps.checkpoint.discovery import find_stores, is_best_reference, select_run
+from ltps.checkpoint.discovery import (
+    find_stores,
+    get_output_directory,
+    is_best_reference,
+    select_run,
+)
 from ltps.checkpoint.file_system import Buffer, LocalFileSystem
 from ltps.checkpoint.format import (
     WORKERS_PART,
@@ -22,18 +27,21 @@ from ltps.checkpoint.format import (
     Manifest,
     get_shard_part_name,
 )
+from ltps.checkpoint.legacy_outcome import read_legacy_outcome
 from ltps.checkpoint.mapped_checkpoint import MappedCheckpoint
 from ltps.checkpoint.parts import decode_buffers, decode_workers_part
-from ltps.checkpoint.records import GenerationRecord
-from ltps.checkpoint.score import read_score
+from ltps.checkpoint.records import GenerationRecord, describe_failed_job
+from ltps.checkpoint.score import BEST_DIRECTORY_NAME, read_score
 from ltps.checkpoint.store import StoreReader
 from ltps.checkpoint.tensor_stream import LazyTensor
-from ltps.exchange.assignment import WorkerState
+from ltps.exchange.assignment import Outcome, WorkerState
 from ltps.tensors.layout import Layout, Values
 from ltps.tensors.model import ParameterSpec, SeededInitializer, get_sibling_name
 from ltps.tensors.safetensors_header import create_entry, encode_header, read_header
 from ltps.tensors.shard_state import PARAMETERS, get_parameter_rows
 
+FAILURE_KEY = "ltps_failure"
+NOT_TRAINED = "its job has trained nothing"
 _THREAD_COUNT = 4
 _WINDOW_SIZE = 16 << 20
 _VALUE_SIZE = 4
@@ -49,6 +57,40 @@ class SavedCheckpoint:
     stores: list[StoreReader]
     record: GenerationRecord | None = None
     is_newest: bool = True
+    """The outcome of the job does not apply to an older checkpoint, such as the best one."""
+
+    def find_outcome(self) -> Outcome | None:
+        """Return how the job ended at this checkpoint. If its records differ, a failure counts."""
+        key, records = self.manifest.checkpoint_id, [self.record, *self._read_records()]
+        if not self.is_newest:
+            return None
+        # A failure that followed the servers' exit is recorded only in the collected copy.
+        runs = [
+            item.run for item in records if item and (item is self.record or not item.voter_sets)
+        ]
+        outcomes = [ending.outcome for run in runs if (ending := run.get_ending(key))]
+        if not any(run.inputs for run in runs):
+            directories = set(filter(None, map(get_output_directory, self.stores)))
+            outcomes += filter(None, (read_legacy_outcome(path, key.step) for path in directories))
+        return min(outcomes, key=lambda item: not describe_failed_job(item), default=None)
+
+    def describe_failure(self) -> str | None:
+        """Return why this checkpoint must start no other job."""
+        if (failure := describe_failed_job(self.find_outcome())) or self.record is None:
+            return failure
+        if self.is_newest and self.manifest.checkpoint_id.step == 0:
+            return NOT_TRAINED
+        return self.record.run.describe_missed_threshold(self.manifest.checkpoint_id)
+
+    def select_result(self, output_directory: Path) -> "SavedCheckpoint":
+        """Return the best checkpoint instead if only that reaches `checkpoint.best_threshold`."""
+        run, key = self.record and self.record.run, self.manifest.checkpoint_id
+        if not (run and run.best) or run.select_result(key) in (None, key):
+            return self
+        if describe_failed_job(self.find_outcome()):
+            return self
+        stores = self.stores + find_stores([output_directory / BEST_DIRECTORY_NAME])
+        return replace(self, manifest=run.best.manifest, stores=stores, is_newest=False)
 
     def describe_missing_stores(self) -> str | None:
         """Return why other stores may hold a newer checkpoint, or None if they cannot."""
@@ -78,9 +120,6 @@ class SavedCheckpoint:
         records = [record for record in self._read_records() if record.voter_sets]
         record = max(records, key=GenerationRecord.get_order, default=None)
         return bool(record and record.intersects_every_quorum(self._read_store_ids()))
-
-    def list_copy_records(self) -> list[GenerationRecord]:
-        return [record for record in self._read_records() if not record.voter_sets]
 
     def _read_records(self) -> list[GenerationRecord]:
         history_id = self.record.history_id if self.record else None
@@ -136,7 +175,8 @@ def _find_best_checkpoint(directory: Path) -> SavedCheckpoint:
     output_directory = directory.resolve().parent
     record, score = select_run(find_stores([output_directory]))[1], read_score(directory)
     steps = [record.run.best.manifest.checkpoint_id.step] if record and record.run.best else []
-    return find_checkpoint_at_step([output_directory], max([*steps, score.step if score else 0]))
+    step = max([*steps, score.step if score else 0])
+    return replace(find_checkpoint_at_step([output_directory], step), record=record)
 
 
 def find_newest_checkpoint(directories: Iterable[Path]) -> SavedCheckpoint:
@@ -170,8 +210,13 @@ def find_newest_local_checkpoint(directories: Iterable[Path]) -> SavedCheckpoint
     return SavedCheckpoint(manifest, stores, record)
 
 
-def export_checkpoint(checkpoint: SavedCheckpoint, output_path: Path) -> None:
-    """Atomically write the parameters, their aliases and the first worker's buffers."""
+def export_checkpoint(
+    checkpoint: SavedCheckpoint, output_path: Path, failure: str | None = None
+) -> None:
+    """Atomically write the parameters, their aliases and the first worker's buffers.
+
+    `job.initial_state` refuses a file that was written with a `failure`.
+    """
     manifest = checkpoint.manifest
     layout = Layout(manifest.model, manifest.shard_count)
     states = checkpoint.read_worker_states()
@@ -192,7 +237,7 @@ def export_checkpoint(checkpoint: SavedCheckpoint, output_path: Path) -> None:
         entries, key=lambda key: -entries[key].size / (math.prod(entries[key].shape) or 1)
     )
     metadata = {"format": "pt", "step": str(manifest.checkpoint_id.step)}
-    metadata["run_id"] = manifest.history_id
+    metadata |= {"run_id": manifest.history_id} | ({FAILURE_KEY: failure} if failure else {})
     if parent := manifest.parent:
         metadata |= {"parent_run_id": parent.history_id, "parent_step": str(parent.step)}
     encoded_header = encode_header({name: entries[name] for name in order}, metadata)

@@ -63,6 +63,8 @@ class Manifest(msgspec.Struct, frozen=True):
     history_id: str = ""
     """Shared by all checkpoints that descend from one start from initial values."""
     parent: ParentRun | None = None
+    metrics: dict[str, float | None] | None = None
+    """Of a version that was saved because they were the best so far."""
 
     def __post_init__(self) -> None:
         if set(self.parts) != set(get_part_names(self.shard_count)):

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from ltps.checkpoint.format import CheckpointId, Manifest, ParentRun
-from ltps.exchange.assignment import Outcome
+from ltps.exchange.assignment import USABLE_EXIT_CODES, Outcome
 from ltps.link.interfaces import Role
 
 
@@ -47,11 +47,28 @@ class RunEnding(msgspec.Struct, frozen=True):
     """Whether a coordinator's host has written the model."""
 
 
+class ThresholdResult(msgspec.Struct, frozen=True):
+    """How the run compares with `checkpoint.best_threshold`."""
+
+    threshold: float
+    best_failure: str | None
+    """None if the best checkpoint reaches the threshold."""
+    passed_version: CheckpointId | None
+    """The latest validated version, if it reaches the threshold."""
+
+    def has_passed(self, checkpoint_id: CheckpointId) -> bool:
+        """A checkpoint of a later generation has other values than the validated version."""
+        passed = self.passed_version
+        return passed is not None and passed.step == checkpoint_id.step and checkpoint_id <= passed
+
+
 class RunRecord(msgspec.Struct, frozen=True):
     """A run's inputs and outcome. It is empty in the stores of releases up to 0.2."""
 
     inputs: dict[str, Any] = {}
     """The settings and script digests with which the run was last launched."""
+    argument_digests: list[str] = []
+    """Of the workers' `job.arguments`, which may differ between hosts."""
     output_directory: str = ""
     step_count: int | None = None
     parent: ParentRun | None = None
@@ -63,9 +80,26 @@ class RunRecord(msgspec.Struct, frozen=True):
     ending: RunEnding | None = None
     best: BestRecord | None = None
     """The stores retain this checkpoint."""
+    threshold_result: ThresholdResult | None = None
 
     def get_ending(self, checkpoint_id: CheckpointId) -> RunEnding | None:
         return self.ending if self.ending and self.ending.checkpoint_id == checkpoint_id else None
+
+    def describe_missed_threshold(self, checkpoint_id: CheckpointId) -> str | None:
+        """Return None if that checkpoint is known to reach the threshold, or if there is none."""
+        if (result := self.threshold_result) is None or result.has_passed(checkpoint_id):
+            return None
+        if result.best_failure or (self.best and self.best.manifest.checkpoint_id == checkpoint_id):
+            return result.best_failure
+        return (
+            f"step {checkpoint_id.step} has no metric that reaches checkpoint.best_threshold = "
+            f"{result.threshold:g}"
+        )
+
+    def select_result(self, newest_id: CheckpointId) -> CheckpointId | None:
+        """Return the newest checkpoint, or else the best one, if it reaches the threshold."""
+        candidates = [newest_id, *([self.best.manifest.checkpoint_id] if self.best else [])]
+        return next((key for key in candidates if not self.describe_missed_threshold(key)), None)
 
 
 class GenerationRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -99,6 +133,12 @@ class GenerationRecord(msgspec.Struct, frozen=True, kw_only=True):
         return bool(self.voter_sets) and all(
             2 * len(voters.keys() & store_ids) >= len(voters) > 0 for voters in self.voter_sets
         )
+
+
+def describe_failed_job(outcome: Outcome | None) -> str | None:
+    if outcome is None or outcome.exit_code in USABLE_EXIT_CODES:
+        return None
+    return f"its job failed with exit code {outcome.exit_code:d} ({outcome.reason})"
 
 
 def decode_grant_data(data: bytes) -> GenerationRecord | None:

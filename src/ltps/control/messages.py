@@ -10,7 +10,7 @@ import msgspec
 
 from ltps import __version__
 from ltps.checkpoint.format import CheckpointId, Manifest, PartInfo
-from ltps.checkpoint.records import GenerationRecord, Slot
+from ltps.checkpoint.records import GenerationRecord, RunRecord, Slot
 from ltps.checkpoint.replication import PartLocation
 from ltps.checkpoint.score import Score
 from ltps.config.schema import DataScope, JobConfig
@@ -183,6 +183,8 @@ class Register(Message, frozen=True):
     server_status: ServerStatus | None
     source_digests: dict[str, str] = msgspec.field(default_factory=dict)
     """Of a worker's script and its modules, which must be equal on all hosts."""
+    argument_digest: str = ""
+    """Of `job.arguments` on the sender's host."""
 
 
 class Registered(Message, frozen=True):
@@ -405,7 +407,16 @@ class EndJob(Message, frozen=True):
 
 
 class EndAcknowledged(Message, frozen=True):
-    """The sender no longer needs any other node."""
+    """The sender no longer needs any other node; see coordinator/shutdown.py."""
 
+    failure: Outcome | None = None
+    """Of a script or of the export, after the job's end."""
+    awaits_result: bool = False
+    """Whether the sender, a launcher, acknowledges again after a ResultDecided."""
     has_exported: bool = False
     """Whether the sender has written the final model."""
+
+
+class ResultDecided(Message, frozen=True):
+    outcome: Outcome
+    run: RunRecord

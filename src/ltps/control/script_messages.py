@@ -11,7 +11,7 @@ class FinishRequested(Message, frozen=True):
 
 
 class ScriptActive(Message, frozen=True):
-    """The sender stays in one step, but its script has run forward passes since the last report."""
+    """The sender stays in one step, but its script has been computing since the last report."""
 
 
 class MetricsOffered(Message, frozen=True):

@@ -4,6 +4,7 @@ import math
 from collections import deque
 
 from ltps import __version__
+from ltps.checkpoint.format import compute_checksum
 from ltps.control import messages
 from ltps.control.clock import HEARTBEATS_PER_TIMEOUT, ActiveClock
 from ltps.control.load_sampler import LoadSampler
@@ -11,12 +12,10 @@ from ltps.control.path_probing import probe_server_paths
 from ltps.control.peer_list import AssignmentDecoder, PeerList, apply_delta
 from ltps.control.probing import get_probe_count
 from ltps.control.reachability import ReachabilityMonitor
-from ltps.exchange.assignment import ExitCode, Outcome
+from ltps.exchange.assignment import EXPORTING_EXIT_CODES, ExitCode, Outcome
 from ltps.link.interfaces import ChunkBatch, Message, NodeContext, Peer, PeerId, Role
 
 MAX_FENCED_COUNT = 4096
-EXPORTING_EXIT_CODES = (ExitCode.FINISHED, ExitCode.STOP_TIME)
-"""The outcomes after which a coordinator's host writes the final model."""
 _DISCOVERY_THRESHOLD = 3
 """After this many unanswered heartbeats, a node looks for another leader."""
 _DISCOVERY_BUDGET = 64
@@ -64,7 +63,10 @@ class SessionNode:
 
     def request_stop(self, exit_code: ExitCode, reason: str, save: bool = True) -> None:
         """End the whole job, after a checkpoint if `save` is set."""
-        self._send_persistent(messages.StopRequested(Outcome(ExitCode(exit_code), reason), save))
+        self.request_outcome(Outcome(ExitCode(exit_code), reason), save)
+
+    def request_outcome(self, outcome: Outcome, save: bool = True) -> None:
+        self._send_persistent(messages.StopRequested(outcome, save))
 
     def handle_message(self, source: PeerId, message: Message, now: float) -> None:
         self._clock.advance(now)
@@ -162,6 +164,7 @@ class SessionNode:
             is_collector=self._is_collector,
             server_status=server_status,
             source_digests=self.source_digests,
+            argument_digest=compute_checksum([repr(self._context.config.job.arguments).encode()]),
         )
         if self._leader is not None:
             self._network.send_message(self._leader, registration)

@@ -2,14 +2,14 @@
 
 The run's record names it, and the stores retain it. Until then, its score is held by the servers
 that have taken its snapshot or by the launcher that has evaluated it, and both repeat it to a new
-leader.
+leader. The manifest of a validated version has it too, in case all of them lose power.
 """
 
 from typing import NamedTuple
 
 from ltps.checkpoint.format import CheckpointId, Manifest
-from ltps.checkpoint.records import BestRecord
-from ltps.checkpoint.score import Score
+from ltps.checkpoint.records import BestRecord, ThresholdResult
+from ltps.checkpoint.score import Score, describe_missed_threshold
 from ltps.control import best_messages as messages
 from ltps.coordinator.checkpoints import CheckpointScheduler
 from ltps.coordinator.cluster import Cluster
@@ -37,6 +37,8 @@ class BestCheckpointSelector:
         """Of the saved checkpoints that may be retained, by step."""
         self._pins: dict[Member, messages.CheckpointsPinned] = {}
         self._announced_scores: dict[Member, Score] = {}
+        self._latest: tuple[CheckpointId, Score] | None = None
+        """The score of the highest step, whether or not it is the best."""
 
     @property
     def is_saving(self) -> bool:
@@ -71,14 +73,23 @@ class BestCheckpointSelector:
     def update_selection(self, checkpoints: CheckpointScheduler | None) -> None:
         """`checkpoints` is None while no generation runs."""
         if self._config.best_metric is None:
+            self._update_threshold_result()
             return
         if checkpoints is None:
             self._awaited = None
         self._update_pins()
         if self._catalog.has_committed:
-            self._candidates = [
-                item for item in self._candidates if self._advance_candidate(item, checkpoints)
+            saved = [
+                _Candidate(Score(step, manifest.metrics), manifest.checkpoint_id.generation)
+                for step, manifest in sorted(self._manifests.items())
+                if manifest.metrics
             ]
+            self._candidates = [
+                item
+                for item in (*saved, *self._candidates)
+                if self._advance_candidate(item, checkpoints)
+            ]
+        self._update_threshold_result()
         if (best := self._get_best_score()) and (record := self._catalog.record):
             change = messages.BestChanged(best, record.history_id)
             for member in self._cluster.membership.get_members("launcher"):
@@ -86,8 +97,33 @@ class BestCheckpointSelector:
                     self._announced_scores[member] = best
                     self._cluster.membership.send_message(member, change)
 
+    def _update_threshold_result(self) -> None:
+        result, record = None, self._catalog.record
+        if (threshold := self._config.best_threshold) is not None:
+            recorded = record and record.run.threshold_result
+            passed = (
+                recorded.passed_version if recorded and recorded.threshold == threshold else None
+            )
+            if self._latest:
+                version, score = self._latest
+                passed = None if describe_missed_threshold(score, self._config) else version
+            failure = describe_missed_threshold(self._get_best_score(), self._config)
+            result = ThresholdResult(threshold, failure, passed)
+        if result != self._catalog.run.threshold_result:
+            self._catalog.update_run(threshold_result=result)
+
     def _add_candidate(self, candidate: _Candidate) -> None:
         """Candidates of the running generation improve in order, so few versions are saved."""
+        version = CheckpointId(
+            candidate.generation or self._catalog.generation, candidate.score.step
+        )
+        is_latest = self._latest is None or version >= self._latest[0]
+        if (
+            is_latest
+            and not candidate.history_id
+            and self._config.best_metric in candidate.score.metrics
+        ):
+            self._latest = version, candidate.score
         is_excelled = any(
             other.generation == self._catalog.generation
             and not candidate.score.improves_on(other.score, self._config)

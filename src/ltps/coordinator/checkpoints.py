@@ -335,6 +335,7 @@ class CheckpointScheduler:
                 history_id=self._catalog.record.history_id,
                 is_final=pending.announcement.is_final,
                 parent=self._catalog.run.parent,
+                metrics=score.metrics if (score := pending.announcement.score) else None,
             )
             self._catalog.add_manifest(pending.manifest)
         if self._clock.has_elapsed(pending.warning_time, _DELAY_TIMEOUT_COUNT):

@@ -1,6 +1,7 @@
 """Conditions that interrupt the coordinator's state machines."""
 
 from collections.abc import Iterable
+from typing import Self
 
 from ltps.exchange.assignment import ExitCode, Outcome
 
@@ -14,6 +15,12 @@ class JobError(Exception):
         super().__init__(reason)
         self.outcome = Outcome(exit_code, reason)
         self.should_save = should_save
+
+    @classmethod
+    def from_outcome(cls, outcome: Outcome) -> Self:
+        error = cls(outcome.exit_code, outcome.reason)
+        error.outcome = outcome
+        return error
 
 
 class RecoveryBlockedError(Exception):

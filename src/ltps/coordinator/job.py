@@ -134,7 +134,9 @@ class JobController:
             self._best.update_selection(None if self.job_outcome else self._checkpoints)
             if not self._scripts.has_requests():
                 return
-            self._scripts.serve_requests(*self._list_script_workers())
+            self._scripts.serve_requests(
+                *self._list_script_workers(), self._shutdown.acknowledgments
+            )
 
     def _handle_member_message(self, member: Member, message: Message) -> None:
         match message:
@@ -179,7 +181,7 @@ class JobController:
             case messages.StopRequested():
                 self.request_stop(message.outcome, message.should_save)
             case messages.EndAcknowledged():
-                self._shutdown.handle_acknowledgment(member, message)
+                self._shutdown.acknowledgments[member] = message
             case messages.RestartExpected():
                 self.cluster.run.restarting_hosts.add(member.slot.host_id)
             case _ if isinstance(message, BestMessage):
@@ -192,9 +194,9 @@ class JobController:
     def _list_script_workers(self) -> tuple[list[Member], bool]:
         """Also return whether that list is complete, which it is not yet for a new leader."""
         if self.job_outcome:
-            workers, ended = self._membership.get_members("worker"), self._shutdown.acknowledged
+            workers, ended = self._membership.get_members("worker"), self._shutdown.acknowledgments
             has_all = len(workers) == self.cluster.config.cluster.worker_count
-            running = [member for member in workers if member.peer.peer_id not in ended]
+            running = [member for member in workers if member not in ended]
             return running, has_all or not self._membership.is_incomplete()
         if (generation := self._generation) is None:
             return [], False
@@ -431,7 +433,7 @@ class JobController:
             if is_copying and self._checkpoints:
                 cause = self._checkpoints.describe_wait()
             reason = f"{outcome.reason}; no further checkpoint was saved: {cause}"
-            self._end_job(Outcome(outcome.exit_code, reason))
+            self._end_job(msgspec.structs.replace(outcome, reason=reason))
 
     def _end_after_late_batches(self, outcome: Outcome, saved_step: int) -> None:
         """A resume would skip the batches that the saved checkpoint lacks."""

@@ -46,7 +46,10 @@ class _CheckpointDownload:
 
 
 class CoordinatorClient(SessionNode):
-    """`outcome` is the job's. Servers and the coordinator outlive a collector until `release`."""
+    """`outcome` is the job's."""
+
+    has_scripts = False
+    """If set, the servers and the coordinator run until the owner calls `acknowledge_end`."""
 
     def __init__(self, context: NodeContext, is_collector: bool = False) -> None:
         super().__init__(context, "launcher", is_collector)
@@ -56,6 +59,7 @@ class CoordinatorClient(SessionNode):
         self.blocked_processes: list[PeerId] = []
         """Set by the owner: the processes that are running, although their event loops are not."""
         self.best_change: BestChanged | None = None
+        self.result: messages.ResultDecided | None = None
         self.located_record: GenerationRecord | None = None
         """The run's record at the start of the latest download."""
         self._warm_start = WarmStartProvider(context.config)
@@ -116,16 +120,17 @@ class CoordinatorClient(SessionNode):
         if len(self._downloads) == 1:
             self._locate_checkpoint()
 
-    def release(self, has_exported: bool = False) -> None:
-        """Let the servers and the coordinator exit once the job has ended."""
-        self._send_persistent(messages.EndAcknowledged(has_exported))
+    def acknowledge_end(self, message: messages.EndAcknowledged) -> None:
+        self._send_persistent(message)
 
     def _handle_leader_message(self, message: Message) -> None:
         match message:
             case messages.EndJob():
                 self._set_outcome(message.outcome)
-                if not self._is_collector:
-                    self.release()
+                if not self.has_scripts:
+                    self.acknowledge_end(messages.EndAcknowledged())
+            case messages.ResultDecided():
+                self.result = self.result or message
             case InspectWarmStart(generation, model):
                 self._context.executor.submit(
                     lambda: WarmStartInspected(generation, self._warm_start.inspect_source(model)),

@@ -33,6 +33,8 @@ class Membership:
         """Whether any process of this launch has taken part in a generation."""
         self.server_change_time = clock.now
         self.data_scope = context.config.data.scope
+        self.argument_digests: list[str] = []
+        """Unless it is empty, a worker's `job.arguments` must have one of them."""
         self._context = context
         self._network = context.network
         self._clock = clock
@@ -76,12 +78,17 @@ class Membership:
         elif self._contact_since is None:
             self._contact_since = self._clock.now
 
+    def accepts_arguments(self, registration: messages.Register) -> bool:
+        return not self.argument_digests or registration.argument_digest in self.argument_digests
+
     def _describe_mismatch(self, registration: messages.Register) -> str | None:
         host = f"host {registration.slot.host_id}"
         for key, value in self._settings.items():
             if (actual := registration.settings.get(key)) != value:
                 actual_text = "unknown" if key not in registration.settings else repr(actual)
                 return f"{key} is {actual_text} on {host}, but {value!r} on the coordinator"
+        if registration.slot.role == "worker" and not self.accepts_arguments(registration):
+            return f"job.arguments on {host} changed since the resumed checkpoint was saved"
         for name, digest in registration.source_digests.items():
             first = self._first_worker = self._first_worker or registration
             if first.source_digests.get(name, digest) != digest:

@@ -12,20 +12,15 @@ from ltps.checkpoint.format import CheckpointId
 from ltps.checkpoint.records import RunEnding, RunRecord, StopRequest
 from ltps.control import messages
 from ltps.control.script_messages import FinishRequested
-from ltps.control.session import EXPORTING_EXIT_CODES
 from ltps.coordinator.catalog import Catalog
 from ltps.coordinator.errors import JobError, format_names
 from ltps.coordinator.member import Member
 from ltps.coordinator.membership import Membership
 from ltps.coordinator.run_request import DATA_KEYS, RunRequest
-from ltps.exchange.assignment import ExitCode, Outcome
+from ltps.exchange.assignment import EXPORTING_EXIT_CODES, ExitCode, Outcome
 from ltps.logs.control_events import JobEnded
 
 _NO_DATA = "no worker had a batch"
-_CHOICES = (
-    "pass --resume to continue that run, pass --restart to discard it, or use a new "
-    "--output-directory on every host"
-)
 
 
 class RunTracker:
@@ -58,12 +53,15 @@ class RunTracker:
         catalog.check_quorum(servers)
         if (manifest := catalog.manifest) is None:
             catalog.update_run(inputs=inputs, parent=None, stop_request=None, ending=None)
+            catalog.update_run(argument_digests=[])
         else:
             run = self._read_earlier_run(manifest.checkpoint_id)
             changed_keys = _list_changed_keys(run.inputs, inputs)
             if not self._request.is_resume_forced:
                 self._earlier_ending = run.get_ending(manifest.checkpoint_id)
                 self._check_earlier_run(run, manifest.checkpoint_id.step, changed_keys)
+            else:
+                catalog.update_run(argument_digests=[])
             stop = run.stop_request
             if self._request.is_resume_forced or (stop and stop.step > manifest.checkpoint_id.step):
                 stop = None
@@ -72,7 +70,7 @@ class RunTracker:
             if stop:  # Only the export is missing.
                 self._is_accepted = True
                 outcome = self.create_finished_outcome(manifest.checkpoint_id.step)
-                raise JobError(outcome.exit_code, outcome.reason)
+                raise JobError.from_outcome(outcome)
         request = self._request
         catalog.update_run(output_directory=request.output_directory, step_count=request.step_count)
         self._is_accepted = True
@@ -87,6 +85,8 @@ class RunTracker:
         if request and self._is_accepted and catalog.run.stop_request is None:
             # An evaluation script's request has no step.
             catalog.update_run(stop_request=StopRequest(request.step or step or 0, request.reason))
+        if self._is_accepted:
+            self._record_arguments()
         if self._is_accepted and catalog.has_committed:
             for member in self._membership.get_members("launcher"):
                 if member not in self._announced:
@@ -102,38 +102,48 @@ class RunTracker:
                 ExitCode.FAILED, f"nothing was trained: {stop.reason if stop else _NO_DATA}"
             )
         if ending and _is_delivered(ending) and ending.checkpoint_id.step == step:
-            reason = (
+            return _create_refusal(
                 "nothing was trained, and an earlier launch has delivered this model "
-                f"({ending.outcome.reason}); {_CHOICES}"
+                f"({ending.outcome.reason})"
             )
-            return Outcome(ExitCode.INVALID_INPUT, reason)
         suffix = f": {stop.reason}" if stop else ""
         return Outcome(ExitCode.FINISHED, f"finished at step {step}{suffix}")
 
     def create_end_event(self, outcome: Outcome) -> JobEnded:
         """The logs describe the run, which a refused launch has not changed."""
         saved, ending = self._catalog.saved, self._earlier_ending
+        refusal = outcome.reason if outcome.is_refusal else None
         if not (self._is_known or self._is_accepted or self._membership.has_job_started):
             saved = None
-        elif ending and ending.is_exported and outcome.reason.endswith(_CHOICES):
-            return JobEnded(
-                ending.outcome.exit_code, ending.outcome.reason, ending.checkpoint_id.step
-            )
+        elif refusal and ending and ending.is_exported:
+            earlier, step = ending.outcome, ending.checkpoint_id.step
+            return JobEnded(earlier.exit_code, earlier.reason, step, refusal=refusal)
         elif outcome.exit_code == ExitCode.FINISHED and not self._catalog.has_committed:
             saved = self._catalog.manifest
         saved_step = saved.checkpoint_id.step if saved else None
-        return JobEnded(outcome.exit_code, outcome.reason, saved_step)
+        is_provisional = outcome.exit_code in EXPORTING_EXIT_CODES
+        return JobEnded(outcome.exit_code, outcome.reason, saved_step, is_provisional, refusal)
 
-    def record_ending(self, outcome: Outcome, is_exported: bool) -> None:
+    def record_ending(self, outcome: Outcome, is_exported: bool, is_result: bool = False) -> None:
+        """`is_result` is set if this launch has reached the export, and so judged the model."""
         manifest = self._catalog.manifest
         if manifest is None or not (self._is_accepted or self._membership.has_job_started):
             return
         previous = self._catalog.run.get_ending(manifest.checkpoint_id)
-        if previous and previous.outcome.exit_code in EXPORTING_EXIT_CODES:
+        is_rejected = is_result and outcome.exit_code == ExitCode.FAILED
+        if previous and previous.outcome.exit_code in EXPORTING_EXIT_CODES and not is_rejected:
             # A launch that has saved nothing does not undo an earlier one's result.
             outcome = outcome if outcome.exit_code == ExitCode.FINISHED else previous.outcome
             is_exported |= previous.is_exported
         self._catalog.update_run(ending=RunEnding(outcome, manifest.checkpoint_id, is_exported))
+
+    def _record_arguments(self) -> None:
+        """Hosts may have their own `job.arguments`, and may join after the start."""
+        recorded = self._catalog.run.argument_digests
+        workers = self._membership.get_members("worker")
+        digests = {member.registration.argument_digest for member in workers}
+        if not digests.issubset(recorded):
+            self._catalog.update_run(argument_digests=sorted(digests.union(recorded)))
 
     def _apply_restart(self, servers: list[Member]) -> None:
         catalog, restart_id = self._catalog, self._request.restart_id
@@ -164,6 +174,8 @@ class RunTracker:
                 "--restart found the earlier job still running on other hosts, and has stopped "
                 "it: start all hosts again",
             )
+        if self._request.logged_saved_step is not None and not self._request.is_resume_forced:
+            self._membership.argument_digests = run.argument_digests
         self._is_accepted = True
 
     def _collect_inputs(self) -> dict[str, Any]:
@@ -193,6 +205,12 @@ class RunTracker:
             run.step_count == step < (request.step_count or 0)
             and run.output_directory != request.output_directory
         )
+        self._membership.argument_digests = run.argument_digests
+        changed_keys = changed_keys or [
+            f"job.arguments on host {member.slot.host_id}"
+            for member in self._membership.get_members("worker")
+            if not self._membership.accepts_arguments(member.registration)
+        ]
         if changed_keys:
             problem = f"{format_names(changed_keys)} changed since step {step} was saved"
         elif not (self._is_known or was_interrupted or is_moved_extension):
@@ -200,13 +218,22 @@ class RunTracker:
             problem += "the coordinator has no trace of"
         else:
             return
-        raise JobError(ExitCode.INVALID_INPUT, f"{problem}; {_CHOICES}")
+        self._membership.argument_digests = []  # Or a host would not learn of the refusal.
+        raise JobError.from_outcome(_create_refusal(problem))
+
+
+def _create_refusal(problem: str) -> Outcome:
+    reason = (
+        f"{problem}; pass --resume to continue that run, pass --restart to discard it, or use a "
+        "new --output-directory on every host"
+    )
+    return Outcome(ExitCode.INVALID_INPUT, reason, is_refusal=True)
 
 
 def _may_lose_directory(ending: RunEnding | None) -> bool:
     """A crash, a stall or a preemption may cost a disk. After other endings, a user deleted it."""
     if ending and ending.outcome.exit_code == ExitCode.TERMINATED:
-        return "SIGINT" not in ending.outcome.reason
+        return not ending.outcome.is_interactive
     return ending is None or ending.outcome.exit_code == ExitCode.STALLED
 
 

@@ -1,6 +1,7 @@
 """Serves the calls of scripts that concern all workers (journal/model-selection.md)."""
 
 import math
+from collections.abc import Collection
 from dataclasses import dataclass, field
 
 from ltps.checkpoint.score import Score
@@ -34,6 +35,8 @@ class ScriptRequests:
         self._finish_recipients: set[Member] = set()
         self._offers: dict[Member, messages.MetricsOffered] = {}
         self._averaging: _Averaging | None = None
+        self._validator_indexes: set[int] = set()
+        """The workers that have contributed to any mean."""
         self._inherited_results: list[messages.MetricsAveraged] = []
         """Those of earlier leaders, which may have reached only some of the workers."""
 
@@ -61,8 +64,13 @@ class ScriptRequests:
     def has_requests(self) -> bool:
         return bool(self.finish_request or self._offers)
 
-    def serve_requests(self, workers: list[Member], are_workers_known: bool) -> None:
-        """`workers` are the registered ones of those whose scripts take part in the job."""
+    def serve_requests(
+        self, workers: list[Member], are_workers_known: bool, exited: Collection[Member]
+    ) -> None:
+        """`workers` are the registered ones of those whose scripts take part in the job.
+
+        `exited` has the members that have left a finished job.
+        """
         if self.finish_request:
             self._send_once(self.finish_request, workers, self._finish_recipients)
         for result in self._inherited_results:
@@ -79,20 +87,20 @@ class ScriptRequests:
         if self._averaging is None:
             first = min(self._offers.values(), key=lambda offer: offer.step)
             self._averaging = _Averaging(messages.AveragingStarted(first.generation, first.step))
-        self._advance_averaging(self._averaging, workers)
-
-    def _advance_averaging(self, averaging: _Averaging, workers: list[Member]) -> None:
+        averaging = self._averaging
         if averaging.result is None:
             others = [member for member in workers if member not in self._offers]
             self._send_once(averaging.announcement, others, averaging.asked)
             if not all(member in averaging.declines for member in others):
                 return
-            averaging.result = self._compute_result(averaging)
+            averaging.result = self._compute_result(averaging, exited)
         if not self._best.is_awaiting_snapshot:
             self._send_result(averaging.result)
             self._averaging = None
 
-    def _compute_result(self, averaging: _Averaging) -> messages.MetricsAveraged:
+    def _compute_result(
+        self, averaging: _Averaging, exited: Collection[Member]
+    ) -> messages.MetricsAveraged:
         offers = {
             member.peer.index: offer
             for member, offer in self._offers.items()
@@ -103,22 +111,30 @@ class ScriptRequests:
         # The call that precedes a restarted script's loops covers only that worker's data.
         if values and not all(offer.is_rejoining for offer in offers.values()):
             self._cluster.events.emit(MetricsLogged(step, "evaluation", dict(values)))
-            generation = averaging.announcement.generation
-            self._best.offer_version(generation, Score.from_values(step, values))
-            declines = averaging.declines.items()
-            present = {
-                *offers,
-                *(key.peer.index for key, item in declines if not item.is_rejoining),
+            declined = [key for key, item in averaging.declines.items() if not item.is_rejoining]
+            passive = {
+                item.peer.index for item in (*declined, *exited) if item.peer.role == "worker"
             }
-            self._report_absent_workers(step, present)
+            if lost := self._find_lost_workers(set(offers), passive):
+                message = (
+                    f"average_metrics at step {step} has no values of "
+                    f"{format_names(f'worker:{index}' for index in lost)}, which was lost; these "
+                    "means select no best checkpoint and reach no threshold"
+                )
+                self._cluster.events.emit(ModelNotice(message, is_warning=True))
+            else:
+                generation = averaging.announcement.generation
+                self._best.offer_version(generation, Score.from_values(step, values))
         offer_ids = frozenset(offer.offer_id for offer in offers.values())
         return messages.MetricsAveraged(offer_ids, values)
 
-    def _report_absent_workers(self, step: int, present: set[int]) -> None:
+    def _find_lost_workers(self, offering: set[int], passive: set[int]) -> list[int]:
+        """Return those whose values are missing. `passive` ones are running, but offer none."""
+        self._validator_indexes |= offering
+        # If only some workers validate, the loss of another one does not change the mean.
+        is_subset = passive - self._validator_indexes
         indexes = range(self._cluster.config.cluster.worker_count)
-        if names := format_names(f"worker:{index}" for index in indexes if index not in present):
-            message = f"average_metrics at step {step} has no values of {names}: lost or exited"
-            self._cluster.events.emit(ModelNotice(message, is_warning=True))
+        return sorted(set(self._validator_indexes if is_subset else indexes) - offering - passive)
 
     def _send_result(self, result: messages.MetricsAveraged) -> None:
         for member, offer in list(self._offers.items()):

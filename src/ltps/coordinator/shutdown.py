@@ -1,14 +1,22 @@
-"""Ends a job: workers and launchers first, and servers once nobody reads from them."""
+"""Ends a job: workers and launchers first, and servers once nobody reads from them.
+
+An outcome with a model is provisional, since the scripts and the last evaluation still run:
+1. Each launcher acknowledges it when they have exited, with their failure if any.
+2. The coordinator applies `checkpoint.best_threshold`, and sends the result to all launchers.
+3. They write the model and acknowledge again. The outcome is then logged and recorded.
+"""
 
 import contextlib
 
+import msgspec
+
+from ltps.checkpoint.records import RunEnding
 from ltps.control import messages
-from ltps.control.session import EXPORTING_EXIT_CODES
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.errors import JobError
 from ltps.coordinator.member import Member
-from ltps.exchange.assignment import ExitCode, Outcome
-from ltps.link.interfaces import PeerId
+from ltps.exchange.assignment import EXPORTING_EXIT_CODES, ExitCode, Outcome
+from ltps.logs.control_events import OutcomeConfirmed
 
 _COMMIT_TIMEOUT_COUNT = 5
 """How many failure timeouts the servers stay for a change of the run's record."""
@@ -16,16 +24,14 @@ _COMMIT_TIMEOUT_COUNT = 5
 
 class Shutdown:
     def __init__(self, cluster: Cluster) -> None:
-        self.acknowledged: set[PeerId] = set()
-        self._is_exported = False
+        self.acknowledgments: dict[Member, messages.EndAcknowledged] = {}
         self._cluster = cluster
         self._sent: dict[Member, bool] = {}
         """`may_exit` of the last message to each member."""
         self._uncommitted_time: float | None = None
-
-    def handle_acknowledgment(self, member: Member, message: messages.EndAcknowledged) -> None:
-        self.acknowledged.add(member.peer.peer_id)
-        self._is_exported |= message.has_exported
+        self._result_recipients: set[Member] = set()
+        self._is_decided = False
+        self._confirmed: Outcome | None = None
 
     def announce_outcome(self, outcome: Outcome) -> bool:
         """Announce `outcome`, and return whether the coordinator may exit."""
@@ -37,15 +43,19 @@ class Shutdown:
         remaining = [
             member
             for member in membership.members.values()
-            if member.peer.peer_id not in self.acknowledged
+            if (member not in self.acknowledgments or self.acknowledgments[member].awaits_result)
             and (member.is_responsive or member in awaited_collectors)
         ]
+        clients = [member for member in remaining if member.peer.role != "server"]
         # After a failover, the collector and the workers may still be looking for this leader.
-        may_servers_exit = (
-            is_run_recorded
-            and not membership.is_incomplete()
-            and all(member.peer.role == "server" for member in remaining)
-        )
+        is_complete = is_run_recorded and not membership.is_incomplete()
+        self._is_decided |= is_complete and all(map(self.acknowledgments.__contains__, clients))
+        if self._is_decided and outcome.exit_code in EXPORTING_EXIT_CODES:
+            self._send_result(outcome, clients)
+            if not (clients or self._confirmed):
+                self._confirm_result(outcome)
+                is_complete &= self._replicate_run(outcome)
+        may_servers_exit = is_complete and not clients
         if catalog.is_committed:
             servers = membership.get_members("server")
             catalog.update_stores([member for member in servers if not self._sent.get(member)])
@@ -58,6 +68,35 @@ class Shutdown:
                 membership.send_message(member, messages.EndJob(outcome, saved_step, may_exit))
         return may_servers_exit and not remaining
 
+    def _decide_result(self, outcome: Outcome) -> Outcome:
+        failures = (item.failure for item in self.acknowledgments.values())
+        if failure := next(filter(None, failures), None):
+            return failure
+        run, manifest = self._cluster.catalog.run, self._cluster.catalog.manifest
+        if (result := run.threshold_result) and result.best_failure:
+            has_passed = manifest and result.has_passed(manifest.checkpoint_id)
+            return outcome if has_passed else Outcome(ExitCode.FAILED, result.best_failure)
+        return outcome
+
+    def _send_result(self, outcome: Outcome, clients: list[Member]) -> None:
+        catalog = self._cluster.catalog
+        for member in clients:
+            if member in self.acknowledgments and member not in self._result_recipients:
+                self._result_recipients.add(member)
+                result, run = self._confirmed or self._decide_result(outcome), catalog.run
+                if manifest := catalog.manifest:
+                    is_exported = result.exit_code in EXPORTING_EXIT_CODES
+                    ending = RunEnding(result, manifest.checkpoint_id, is_exported)
+                    run = msgspec.structs.replace(run, ending=ending)
+                self._cluster.membership.send_message(member, messages.ResultDecided(result, run))
+
+    def _confirm_result(self, outcome: Outcome) -> None:
+        catalog = self._cluster.catalog
+        self._confirmed = result = self._decide_result(outcome)
+        key = catalog.manifest and catalog.run.select_result(catalog.manifest.checkpoint_id)
+        event = OutcomeConfirmed(result.exit_code, result.reason, key.step if key else None)
+        self._cluster.events.emit(event)
+
     def _replicate_run(self, outcome: Outcome) -> bool:
         """Return whether the run's record is committed, or cannot be."""
         membership, catalog = self._cluster.membership, self._cluster.catalog
@@ -67,7 +106,11 @@ class Shutdown:
         servers, clock = membership.get_members("server"), self._cluster.clock
         with contextlib.suppress(JobError):
             catalog.merge_reports(servers)
-            self._cluster.run.record_ending(outcome, self._is_exported)
+            if self._confirmed:
+                has_exported = any(item.has_exported for item in self.acknowledgments.values())
+                self._cluster.run.record_ending(self._confirmed, has_exported, is_result=True)
+            elif outcome.exit_code not in EXPORTING_EXIT_CODES:
+                self._cluster.run.record_ending(outcome, is_exported=False)
             if catalog.has_base and catalog.has_majority(servers):
                 catalog.update_voters(servers, [])
                 catalog.replicate_state(servers)
@@ -85,8 +128,11 @@ class Shutdown:
         cluster = self._cluster
         members = cluster.membership.members.values()
         collectors = [member for member in members if member.registration.is_collector]
-        is_collected = any(member.peer.peer_id in self.acknowledged for member in collectors)
+        acknowledgments = filter(None, map(self.acknowledgments.get, collectors))
+        is_collected = any(not item.awaits_result for item in acknowledgments)
         if is_collected or outcome.exit_code not in EXPORTING_EXIT_CODES:
             return []
         min_time = cluster.clock.now - cluster.config.cluster.stall_timeout_s
+        if any(member.is_responsive and member in self.acknowledgments for member in collectors):
+            return []
         return [member for member in collectors if member.last_echo > min_time]

@@ -125,8 +125,8 @@ class Aggregator:
         elif self.service:
             self.service.handle_chunks(source, key, chunks, now)
 
-    def handle_join(self, first_step: int) -> None:
-        self.upstream.announce_join(first_step)
+    def handle_join(self, empty_stop_step: int) -> None:
+        self.upstream.announce_join(empty_stop_step)
 
     def handle_row_request(self, client_id: PeerId, request: RowRequest, now: float) -> None:
         if service := self.service:

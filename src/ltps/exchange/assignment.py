@@ -83,8 +83,18 @@ class ExitCode(enum.IntEnum):
     TERMINATED = 143
 
 
+EXPORTING_EXIT_CODES = (ExitCode.FINISHED, ExitCode.STOP_TIME)
+"""The outcomes after which a coordinator's host writes the final model."""
+USABLE_EXIT_CODES = (*EXPORTING_EXIT_CODES, ExitCode.TERMINATED)
+"""The outcomes after which the newest checkpoint may start another job."""
+
+
 class Outcome(msgspec.Struct, frozen=True):
     """Why a process ends."""
 
     exit_code: ExitCode
     reason: str
+    is_interactive: bool = False
+    """Whether a user stopped the job with SIGINT."""
+    is_refusal: bool = False
+    """Whether the launch was refused because of the run that the stores hold."""

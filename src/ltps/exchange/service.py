@@ -14,8 +14,8 @@ from ltps.logs.exchange_events import Hop
 
 
 class ServiceOwner(Protocol):
-    def handle_join(self, first_step: int) -> None:
-        """Let the shard reach `first_step` even if no worker contributes before it."""
+    def handle_join(self, empty_stop_step: int) -> None:
+        """Let the shard reach `empty_stop_step` even if no worker contributes before it."""
 
     def handle_row_request(self, client_id: PeerId, request: RowRequest, now: float) -> None: ...
 

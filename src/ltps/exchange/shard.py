@@ -103,9 +103,9 @@ class Shard:
     def open_step(self) -> int:
         return self.service.receiver.open_step
 
-    def handle_join(self, first_step: int) -> None:
-        self.service.receiver.allow_empty_steps(first_step)
-        self.service.clients.request_steps(first_step)
+    def handle_join(self, empty_stop_step: int) -> None:
+        self.service.receiver.allow_empty_steps(empty_stop_step)
+        self.service.clients.request_steps(empty_stop_step)
 
     def handle_row_request(self, client_id: PeerId, request: RowRequest, now: float) -> None:
         self._rows.add_request(client_id, request)

@@ -11,10 +11,14 @@ from pathlib import Path
 
 import msgspec
 
-from ltps.checkpoint.discovery import BEST_DIRECTORY_PREFIX, find_stores
-from ltps.checkpoint.export import export_checkpoint, find_checkpoint_at_step
+from ltps.checkpoint.discovery import BEST_DIRECTORY_PREFIX, find_stores, read_history_ids
+from ltps.checkpoint.export import (
+    export_checkpoint,
+    find_checkpoint_at_step,
+    find_newest_local_checkpoint,
+)
 from ltps.checkpoint.file_system import LocalFileSystem
-from ltps.checkpoint.format import CheckpointError
+from ltps.checkpoint.format import CheckpointError, Manifest
 from ltps.checkpoint.records import GenerationRecord, RunEnding, RunRecord
 from ltps.checkpoint.score import (
     BEST_DIRECTORY_NAME,
@@ -81,7 +85,7 @@ class BestDirectory:
         self._is_evaluated_step_unknown = False
         self.follow_record()
         if (score := read_score(self._evaluation_directory)) is not None:
-            if score.improves_on(self._reported_score, self._config):
+            if has_job_ended or score.improves_on(self._reported_score, self._config):
                 self._report_score(score, None)
             if has_job_ended and score.improves_on(self.score, self._config):
                 self._replace_score(score)
@@ -107,44 +111,46 @@ class BestDirectory:
             self._remove_copy()
         if (score := self.score) is None:
             return
+        missed = describe_missed_threshold(score, self._config)
         if read_score(self._path) != score or not self._read_history_id():
             sources = [self._launch.store_root, self._download_path]
             checkpoint = find_checkpoint_at_step(sources, score.step)
             self._remove_copy()
             write_score(self._path, score)
+            self._record_failure(checkpoint.manifest, missed)
             link_checkpoint(checkpoint, self._path)
-        if not (model_path := self._path / MODEL_FILE_NAME).exists():
-            export_checkpoint(find_checkpoint_at_step([self._path], score.step), model_path)
+        checkpoint = find_newest_local_checkpoint([self._path])
+        model_path = self._path / MODEL_FILE_NAME
+        if bool(missed) != bool(checkpoint.describe_failure()):  # The threshold has changed.
+            model_path.unlink(missing_ok=True)
+            self._record_failure(checkpoint.manifest, missed)
+        if not model_path.exists():
+            export_checkpoint(checkpoint, model_path, missed)
         shutil.rmtree(self._download_path, ignore_errors=True)
 
-    def check_threshold(self) -> Outcome | None:
-        """Return the job's failure, and record it so that the best checkpoint starts no job."""
-        reason = describe_missed_threshold(self.score, self._config)
-        failure = Outcome(ExitCode.FAILED, reason) if reason else None
-        if self.score:
-            manifest = find_checkpoint_at_step([self._path], self.score.step).manifest
-            key = manifest.checkpoint_id
-            record = GenerationRecord(
-                history_id=manifest.history_id,
-                generation=key.generation,
-                voter_sets=[],
-                base_generation=0,
-                base=None,
-                run=RunRecord(ending=RunEnding(failure, key) if failure else None),
-            )
-            store = CheckpointStore(LocalFileSystem(), self._path)
-            store.grant_generation(key.generation, msgspec.json.encode(record) if failure else b"")
-        return failure
+    def _record_failure(self, manifest: Manifest, reason: str | None) -> None:
+        """Keep every copy of the directory from starting a job, unless `reason` is None."""
+        key = manifest.checkpoint_id
+        record = GenerationRecord(
+            history_id=manifest.history_id,
+            generation=key.generation,
+            voter_sets=[],
+            base_generation=0,
+            base=None,
+            run=RunRecord(ending=RunEnding(Outcome(ExitCode.FAILED, reason or ""), key)),
+        )
+        store = CheckpointStore(LocalFileSystem(), self._path)
+        store.grant_generation(key.generation, msgspec.json.encode(record) if reason else b"")
 
     def _is_copy_of_another_run(self) -> bool:
         if self.score is None or (history_id := self._read_history_id()) is None:
             return False
-        run_ids = _read_history_ids(self._launch.store_root)
+        run_ids = read_history_ids([self._launch.store_root])
         return bool(run_ids) and history_id not in run_ids
 
     def _read_history_id(self) -> str | None:
         """Return None unless the directory holds a checkpoint."""
-        return min(_read_history_ids(self._path), default=None)
+        return min(read_history_ids([self._path]), default=None)
 
     def _replace_score(self, score: Score) -> None:
         self.score = score
@@ -169,8 +175,3 @@ class BestDirectory:
 
     def _pin_checkpoints(self, first_step: int, stop_step: int | None) -> None:
         self._loop.call_soon(lambda _: self._client.pin_checkpoints(first_step, stop_step))
-
-
-def _read_history_ids(directory: Path) -> set[str]:
-    stores = find_stores([directory])
-    return {manifest.history_id for store in stores for manifest in store.list_manifests()}

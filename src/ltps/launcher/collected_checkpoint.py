@@ -7,14 +7,13 @@ from pathlib import Path
 
 import msgspec
 
-from ltps.checkpoint.discovery import OUTDATED_STORE_NAME
+from ltps.checkpoint.discovery import COLLECTED_STORE_NAME, OUTDATED_STORE_NAME
 from ltps.checkpoint.export import find_newest_local_checkpoint
 from ltps.checkpoint.file_system import LocalFileSystem
 from ltps.checkpoint.format import CheckpointError
-from ltps.checkpoint.records import GenerationRecord, RunEnding
+from ltps.checkpoint.records import GenerationRecord, RunEnding, RunRecord
 from ltps.checkpoint.store import CheckpointStore, StoreReader
 from ltps.exchange.assignment import Outcome
-from ltps.launcher.directories import COLLECTED_STORE_NAME
 
 
 class CollectedCheckpoint:
@@ -46,16 +45,18 @@ class CollectedCheckpoint:
         shutil.rmtree(self._outdated_path, ignore_errors=True)
 
 
-def record_late_failure(store_root: Path, outcome: Outcome) -> None:
-    """Record a failure that followed the job's end, such as the last evaluation's.
+def record_result(store_root: Path, outcome: Outcome, run: RunRecord | None) -> None:
+    """Write the ending into local stores that no server has open.
 
-    `store_root` holds the collected checkpoint or all stores, and no server may be running.
+    The coordinator does not reach the collected checkpoint, nor the stores of lost servers.
     """
     with contextlib.suppress(CheckpointError, OSError):  # A warm start cannot read it either.
         checkpoint = find_newest_local_checkpoint([store_root])
         if record := checkpoint.record:
-            ending = RunEnding(outcome, checkpoint.manifest.checkpoint_id)
-            run = msgspec.structs.replace(record.run, ending=ending)
+            run = run or record.run
+            if not (run.ending and run.ending.outcome == outcome):
+                ending = RunEnding(outcome, checkpoint.manifest.checkpoint_id)
+                run = msgspec.structs.replace(run, ending=ending)
             record = msgspec.structs.replace(record, revision=record.revision + 1, run=run)
             for reader in checkpoint.stores:
                 store = CheckpointStore(LocalFileSystem(), reader.directory)

@@ -16,12 +16,14 @@ from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import quote
 
+from ltps.checkpoint.discovery import COLLECTED_STORE_NAME, read_history_ids
 from ltps.checkpoint.file_system import LocalFileSystem
 from ltps.checkpoint.store import StoreReader
 from ltps.config.loading import ConfigError
 
 MODEL_FILE_NAME = "model.safetensors"
-COLLECTED_STORE_NAME = "collected-checkpoint"
+PENDING_DIRECTORY_NAME = "pending-model"
+"""Holds the final model until the job's outcome is decided."""
 LOCK_TIMEOUT_S = 3.0
 """Covers the time that the processes of a killed launcher need to exit."""
 ADOPTION_DELAY_S = 5.0
@@ -83,12 +85,6 @@ def _list_stores(host_directory: Path) -> list[Path]:
     return sorted(host_directory.glob("server-*"))
 
 
-def _read_history_ids(stores: list[Path]) -> set[str]:
-    readers = [StoreReader(LocalFileSystem(), store) for store in stores]
-    manifests = [manifest for reader in readers for manifest in reader.read_manifests().values()]
-    return {manifest.history_id for manifest in manifests if manifest}
-
-
 def _get_owner_path(host_directory: Path) -> Path:
     return host_directory.parents[1] / "owners" / host_directory.name
 
@@ -109,12 +105,12 @@ def _select_run_directories(
 ) -> list[Path]:
     """Omit the host directories that belong to the run of another output directory."""
     owner = bytes(output_directory.resolve())
-    stores = [store for path in paths if _read_owner(path) == owner for store in _list_stores(path)]
+    own_paths = [path for path in paths if _read_owner(path) == owner]
     # The hosts of one run may have different output directories.
-    history_ids = _read_history_ids([*stores, output_directory / COLLECTED_STORE_NAME])
+    history_ids = read_history_ids([*own_paths, output_directory / COLLECTED_STORE_NAME])
 
     def belongs_to_run(path: Path) -> bool:
-        if _read_owner(path) == owner or history_ids & _read_history_ids(_list_stores(path)):
+        if _read_owner(path) == owner or history_ids & read_history_ids([path]):
             return True
         # A directory without an owner was copied here, or is that of any run of release 0.1.
         is_adoptable = _has_run_record(path) or (may_adopt_legacy and not history_ids)

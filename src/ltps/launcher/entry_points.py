@@ -221,7 +221,7 @@ class ProcessMain:
         launch, job = self._launch, self._config.job
         if job.evaluation_script is None:
             raise ValueError("job.evaluation_script is not set")
-        step, path = self._spec.exported_step, launch.output_directory / MODEL_FILE_NAME
+        step, path = self._spec.exported_step, launch.pending_model_path
         if step is None:
             os.nice(EVALUATION_NICENESS)
             shutil.rmtree(self._directory, ignore_errors=True)

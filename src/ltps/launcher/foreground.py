@@ -7,50 +7,27 @@ import atexit
 import contextlib
 import os
 import pickle
-import shutil
 import subprocess
 import sys
-import tempfile
 import threading
 import time
 from concurrent.futures import Future
 from pathlib import Path
 
-from safetensors import SafetensorError, safe_open
-
-from ltps.checkpoint.evaluated_checkpoint import Checkpoint
-from ltps.config.loading import ConfigError, build_config, load_config
 from ltps.config.schema import JobConfig, MetadataSection
+from ltps.config.script_config import load_script_config
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.launcher.addresses import LOOPBACK_HOST, find_free_port
-from ltps.launcher.connection import Connection, NullSink
-from ltps.launcher.directories import MODEL_FILE_NAME
-from ltps.launcher.launch_record import LaunchRecord, read_launch_record
-from ltps.launcher.model_export import export_from_directory
+from ltps.launcher.connection import Connection
+from ltps.launcher.launch_record import LaunchRecord
 from ltps.launcher.output import print_error
 from ltps.launcher.scripts import describe_exception, set_rank_variables
-from ltps.logs.base import Event
 from ltps.logs.event_log import EventWriter
-from ltps.logs.training_events import MetricsLogged
 from ltps.worker.client import WorkerClient
 from ltps.worker.node import WorkerNode
 
 DEBUGGER_TIMEOUT_S = 1e6
 """Replaces every timeout that a script at a breakpoint would exceed."""
-
-
-def _load_script_config(key: str) -> JobConfig:
-    """Load LTPS_JOB, or the job.toml beside the script if `job.KEY` names it, or the defaults."""
-    script = Path(sys.argv[0]).absolute()
-    overrides = os.environ.get("LTPS_SET", "").split()
-    if job := os.environ.get("LTPS_JOB"):
-        return load_config(job, overrides)
-    if (path := script.with_name("job.toml")).is_file():
-        named_script = getattr(load_config(path, overrides, required_paths=()).job, key)
-        if named_script and named_script.resolve() == script.resolve():
-            return load_config(path, overrides)
-    document = {"job": {"script": str(script)}, "cluster": {"worker_count": 1, "shard_count": 1}}
-    return build_config(document, "LTPS_SET", script.parent, overrides, required_paths=())
 
 
 def _reduce_to_one_worker(config: JobConfig) -> JobConfig:
@@ -75,7 +52,7 @@ class ForegroundJob:
                 f"WORLD_SIZE={os.environ['WORLD_SIZE']}, but this process is no ltps worker: "
                 "start a job of several workers with `ltps run` or `ltps node`"
             )
-        config = _reduce_to_one_worker(_load_script_config("script"))
+        config = _reduce_to_one_worker(load_script_config("script"))
         name = f"{config.job.script.stem}-{time.strftime('%Y%m%d-%H%M%S')}-{os.getpid()}"
         directory = Path(os.environ.get("LTPS_OUTPUT_DIRECTORY") or f"runs/{name}").absolute()
         print_error(f"running as a job with one worker; output directory: {directory}")
@@ -138,31 +115,3 @@ class ForegroundJob:
         if return_code and outcome and outcome.exit_code == ExitCode.FINISHED:
             sys.stdout.flush()
             os._exit(return_code)  # The export or the evaluation failed.
-
-
-class _MetricPrinter(NullSink):
-    def emit(self, event: Event) -> None:
-        if isinstance(event, MetricsLogged):
-            values = ", ".join(f"{name} {value:.6g}" for name, value in event.values.items())
-            print(f"held-out at step {event.step}: {values}")
-
-
-def open_given_checkpoint() -> Checkpoint:
-    """Open LTPS_CHECKPOINT, which is an exported model or an output directory."""
-    text = os.environ.get("LTPS_CHECKPOINT") or os.environ.get("LTPS_OUTPUT_DIRECTORY")
-    if not text or not (path := Path(text)).exists():
-        raise ConfigError(
-            f"LTPS_CHECKPOINT: expected an output directory or an exported model, got {text!r}"
-        )
-    record = read_launch_record(path if path.is_dir() else path.parent)
-    if path.is_dir():
-        temporary_directory = Path(tempfile.mkdtemp(prefix="ltps-evaluation-"))
-        atexit.register(shutil.rmtree, temporary_directory, ignore_errors=True)
-        export_from_directory(path, path := temporary_directory / MODEL_FILE_NAME)
-    try:
-        with safe_open(path, "numpy") as file:
-            step = int((file.metadata() or {}).get("step", 0))
-    except SafetensorError as error:
-        raise ConfigError(f"LTPS_CHECKPOINT: {path} is no safetensors file: {error}") from None
-    config = record.config if record else _load_script_config("evaluation_script")
-    return Checkpoint(step, path, config, _MetricPrinter())

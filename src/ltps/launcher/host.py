@@ -10,21 +10,20 @@ from collections.abc import Callable
 from functools import partial
 from importlib.util import find_spec
 
-from ltps.checkpoint.export import NoCheckpointError
+from ltps.checkpoint.export import NoCheckpointError, export_checkpoint, find_newest_checkpoint
 from ltps.checkpoint.format import CheckpointError
 from ltps.config.schema import parse_stop_time
-from ltps.control.session import EXPORTING_EXIT_CODES
-from ltps.exchange.assignment import ExitCode, Outcome
+from ltps.control.messages import EndAcknowledged
+from ltps.exchange.assignment import EXPORTING_EXIT_CODES, ExitCode, Outcome
 from ltps.launcher.best_checkpoint import BestDirectory
-from ltps.launcher.collected_checkpoint import CollectedCheckpoint, record_late_failure
+from ltps.launcher.collected_checkpoint import CollectedCheckpoint, record_result
 from ltps.launcher.connection import run_in_background
-from ltps.launcher.directories import MODEL_FILE_NAME
 from ltps.launcher.entry_points import ProcessMain
 from ltps.launcher.fork_server import ForkServer
 from ltps.launcher.launch import Launch
 from ltps.launcher.launcher_node import LauncherNode
 from ltps.launcher.log_service import LogService
-from ltps.launcher.model_export import export_from_stores, start_download
+from ltps.launcher.model_export import publish_model, start_download
 from ltps.launcher.output import TracebackPrinter, print_error, print_in_background, run_monitor
 from ltps.launcher.process_messages import ProcessRole, ProcessSpec
 from ltps.launcher.signals import record_stop_signals
@@ -122,9 +121,7 @@ class HostLauncher:
                 if time.monotonic() >= self._local_outcome_time or self._can_depart():
                     return self._local_outcome
             elif self._signals:
-                self._request_stop(
-                    Outcome(ExitCode.TERMINATED, f"received {self._signals[0].name}")
-                )
+                self._request_stop(self._describe_signal())
             elif self._client.worker_requests:
                 self._start_additional_worker(self._client.worker_requests.popleft().partition)
             elif time.time() >= self._stop_time and self._client.is_run_accepted:
@@ -132,6 +129,10 @@ class HostLauncher:
                 self._request_stop(Outcome(ExitCode.STOP_TIME, reason))
             elif self._has_coordinator:
                 self._evaluate_new_checkpoint()
+
+    def _describe_signal(self) -> Outcome:
+        number = self._signals[0]
+        return Outcome(ExitCode.TERMINATED, f"received {number.name}", number == signal.SIGINT)
 
     def _start_additional_worker(self, partition: int) -> None:
         if (index := next(self._unused_worker_indexes, None)) is None:
@@ -146,9 +147,7 @@ class HostLauncher:
         print_error(f"{outcome.reason}: saving a checkpoint before exiting")
         self._set_local_outcome(outcome, self._config.cluster.stall_timeout_s)
         if self._has_coordinator:
-            self._loop.call_soon(
-                lambda _: self._client.request_stop(outcome.exit_code, outcome.reason)
-            )
+            self._loop.call_soon(lambda _: self._client.request_outcome(outcome))
         else:
             self._departure_step = self._client.saved_step or 0
             self._loop.call_soon(lambda _: self._client.request_checkpoint())
@@ -191,7 +190,7 @@ class HostLauncher:
             if stop_reason := process.job_stop_reason:
                 self._loop.call_soon(lambda _: self._client.request_finish(stop_reason))
             if outcome.exit_code and spec.exported_step is not None:
-                self._script_failure = outcome
+                self._script_failure = self._describe_signal() if process.was_stopped else outcome
             elif outcome.exit_code and not self._has_ended:
                 print_error(f"warning: {outcome.reason}")
         elif not process.needs_restart:
@@ -219,9 +218,7 @@ class HostLauncher:
                     self._abort_job(failure)
 
     def _abort_job(self, outcome: Outcome) -> None:
-        self._loop.call_soon(
-            lambda _: self._client.request_stop(outcome.exit_code, outcome.reason, save=False)
-        )
+        self._loop.call_soon(lambda _: self._client.request_outcome(outcome, save=False))
 
     def _wait_until(self, condition: Callable[[], bool], timeout_s: float = math.inf) -> None:
         deadline = time.monotonic() + timeout_s
@@ -268,78 +265,112 @@ class HostLauncher:
         self._stop_processes("evaluation", timeout_s=0)
         shutil.rmtree(self._evaluation_directory, ignore_errors=True)
         failure = self._collect_model(outcome)
-        self._supervisor.cancel_starts("coordinator", "server")
+        self._supervisor.cancel_starts("server")
         exit_timeout_s = PROCESS_EXIT_TIMEOUT_S if self._client.job_outcome else 0
-        if outcome.exit_code in EXPORTING_EXIT_CODES:
-            self._wait_for_final_reads()
+        if has_result := outcome.exit_code in EXPORTING_EXIT_CODES:
+            outcome = self._wait_for_result(outcome, failure, exit_timeout_s)
+            outcome = self._write_results(outcome)
+        has_failed = has_result and outcome.exit_code not in EXPORTING_EXIT_CODES
+        has_exported = self._has_exported and not has_failed
+        self._acknowledge_end(EndAcknowledged(outcome if has_failed else None, False, has_exported))
+        self._supervisor.cancel_starts("coordinator")
         self._stop_processes("coordinator", "server", timeout_s=exit_timeout_s)
-        # After a finished job, scripts run to their end.
-        self._stop_processes("worker", timeout_s=exit_timeout_s if outcome.exit_code else math.inf)
+        self._stop_processes("worker", timeout_s=exit_timeout_s)
         self._stop_processes("relay", timeout_s=OUTCOME_TIMEOUT_S)
         self._logs.drain_logs()
         self._wait_until(lambda: self._logs.is_drained, LOG_DRAIN_TIMEOUT_S)
-        self._stop_processes("evaluation", timeout_s=math.inf)
-        failure = failure or self._complete_best(outcome)
+        if not has_result:
+            return self._write_results(outcome)
+        if self._has_exported and outcome.exit_code == ExitCode.FAILED:
+            record_result(self._launch.store_root, outcome, None)
+        return outcome
+
+    def _acknowledge_end(self, message: EndAcknowledged) -> None:
+        self._loop.call_soon(lambda _: self._client.acknowledge_end(message))
+
+    def _wait_for_result(
+        self, outcome: Outcome, failure: Outcome | None, exit_timeout_s: float
+    ) -> Outcome:
+        """Let the scripts of all hosts run to their end; see coordinator/shutdown.py."""
+        client, signal_count = self._client, len(self._signals)
+        self._stop_processes("worker", timeout_s=exit_timeout_s if outcome.exit_code else math.inf)
+        is_interrupted = len(self._signals) > signal_count
+        self._stop_processes("evaluation", timeout_s=0 if is_interrupted else math.inf)
         failure = failure or (None if outcome.exit_code else self._script_failure)
-        if failure and self._has_exported:
-            record_late_failure(self._launch.store_root, failure)
-        return failure or outcome
-
-    def _complete_best(self, outcome: Outcome) -> Outcome | None:
-        """Return a failure that replaces `outcome`."""
-        shutil.rmtree(self._evaluation_directory, ignore_errors=True)
-        has_model = self._has_coordinator and outcome.exit_code in EXPORTING_EXIT_CODES
-        try:
-            self._best.complete_directory()
-            if has_model and (failure := self._best.check_threshold()):
-                return self._script_failure or failure
-        except (CheckpointError, OSError) as error:
-            reason = f"cannot collect the best checkpoint: {error}"
-            if has_model:
-                return Outcome(ExitCode.FAILED, reason)
-            print_error(f"warning: {reason}")
-        return None
-
-    def _wait_for_final_reads(self) -> None:
-        """Servers run until every script has left its Trainer and a collector has the model."""
-        signal_count = len(self._signals)
+        if client.job_outcome is None:
+            return failure or outcome
+        self._acknowledge_end(EndAcknowledged(failure, awaits_result=True))
 
         def is_done() -> bool:
-            is_interrupted = len(self._signals) > signal_count
-            return is_interrupted or not self._supervisor.has_processes("coordinator", "server")
+            has_processes = self._supervisor.has_processes("coordinator", "server")
+            is_lost = client.is_leader_silent(3) and not has_processes
+            return bool(client.result) or is_lost or len(self._signals) > signal_count
 
-        self._wait_until(lambda: is_done() or not self._client.is_leader_running)
+        self._wait_until(lambda: is_done() or client.is_leader_silent())
         if not self._has_coordinator and not is_done():
             timeout_s = self._config.cluster.stall_timeout_s
             print_error(
                 f"waiting up to cluster.stall_timeout_s={timeout_s:g} for a coordinator's host "
                 "to collect the final model"
             )
-            self._wait_until(is_done)
+        self._wait_until(is_done)
         if len(self._signals) > signal_count:
-            self._supervisor.kill_processes("coordinator", "server", "worker")
+            self._wait_until(lambda: bool(client.result), OUTCOME_TIMEOUT_S)
+        if client.result:
+            return client.result.outcome
+        self._supervisor.cancel_starts("coordinator")
+        self._supervisor.kill_processes("coordinator", "server")
+        if failure or not self._has_coordinator:
+            return failure or outcome
+        unconfirmed = Outcome(ExitCode.STALLED, "no coordinator has confirmed the job's outcome")
+        return self._describe_signal() if len(self._signals) > signal_count else unconfirmed
+
+    def _write_results(self, outcome: Outcome) -> Outcome:
+        """Complete the output directory; return `outcome`, or the failure to do so."""
+        launch, run = self._launch, self._client.result.run if self._client.result else None
+        is_success = outcome.exit_code in EXPORTING_EXIT_CODES
+        try:
+            if self._has_exported and run and launch.is_collector:
+                record_result(launch.store_root, outcome, run)
+            self._best.complete_directory()
+            # An interrupted launch leaves the model to the next one.
+            if self._has_exported and (
+                is_success or (run and outcome.exit_code == ExitCode.FAILED)
+            ):
+                publish_model(launch, run)
+        except (CheckpointError, OSError) as error:
+            reason = f"cannot write the best checkpoint or the model: {error}"
+            if self._has_exported and is_success:
+                return Outcome(ExitCode.FAILED, reason)
+            print_error(f"warning: {reason}")
+        finally:
+            shutil.rmtree(self._evaluation_directory, ignore_errors=True)
+            if self._has_coordinator:
+                shutil.rmtree(launch.pending_model_path.parent, ignore_errors=True)
+        return outcome
 
     def _collect_model(self, outcome: Outcome) -> Outcome | None:
         """Download, export and start evaluating; return a failure that replaces `outcome`."""
+        launch = self._launch
         has_model = self._has_coordinator and outcome.exit_code in EXPORTING_EXIT_CODES
         try:
             has_checkpoint = self._client.job_outcome and self._client.saved_step is not None
             # A refused launch collects nothing, since the stores may hold another run.
             is_refused = outcome.exit_code == ExitCode.INVALID_INPUT
             is_collected = is_refused or self._collected.step == self._client.saved_step
-            if self._launch.is_collector and (has_model or (has_checkpoint and not is_collected)):
+            if launch.is_collector and (has_model or (has_checkpoint and not is_collected)):
                 self._download_checkpoint()
                 self._best.download_checkpoint(self._wait_until)
             if has_model:
-                self._export_model()
+                checkpoint = find_newest_checkpoint([launch.store_root])
+                export_checkpoint(checkpoint, launch.pending_model_path)
                 self._has_exported = True
+                self._start_evaluation(checkpoint.manifest.checkpoint_id.step)
         except (CheckpointError, OSError) as error:
             reason = f"cannot collect the final model: {error}"
             if has_model and not (isinstance(error, NoCheckpointError) and outcome.exit_code):
                 return Outcome(ExitCode.FAILED, reason)
             print_error(f"warning: {reason}")
-        finally:
-            self._loop.call_soon(lambda _: self._client.release(self._has_exported))
         return None
 
     def _download_checkpoint(self) -> None:
@@ -353,7 +384,3 @@ class HostLauncher:
             self._collected.replace_store(partial_directory, self._client.located_record)
         finally:
             shutil.rmtree(partial_directory, ignore_errors=True)
-
-    def _export_model(self) -> None:
-        path = self._launch.output_directory / MODEL_FILE_NAME
-        self._start_evaluation(export_from_stores([self._launch.store_root], path))

@@ -6,9 +6,10 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import get_args
 
+from ltps.checkpoint.discovery import COLLECTED_STORE_NAME
 from ltps.coordinator.run_request import RunRequest
 from ltps.launcher.connection import Connection
-from ltps.launcher.directories import COLLECTED_STORE_NAME, HostDirectory
+from ltps.launcher.directories import MODEL_FILE_NAME, PENDING_DIRECTORY_NAME, HostDirectory
 from ltps.launcher.fault_state import FaultState
 from ltps.launcher.process_messages import ProcessRole, ProcessSpec, ReportChannel
 from ltps.launcher.restart import EarlierFiles
@@ -91,6 +92,10 @@ class Launch:
         if self.is_whole_cluster:
             return self.host_directory.path.parent
         return self.output_directory / COLLECTED_STORE_NAME
+
+    @property
+    def pending_model_path(self) -> Path:
+        return self.output_directory / PENDING_DIRECTORY_NAME / MODEL_FILE_NAME
 
     def plan_processes(self) -> list[ProcessSpec]:
         specs = []

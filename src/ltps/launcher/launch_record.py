@@ -9,11 +9,11 @@ from pydantic import BaseModel, Field
 from ltps.analysis.summary_file import replace_file
 from ltps.config.loading import ConfigError
 from ltps.config.schema import JobConfig
+from ltps.config.script_config import LAUNCH_RECORD_NAME
 from ltps.launcher.directories import is_job_running
 from ltps.link.interfaces import Address
 
 MIN_SECRET_BYTES = 16
-LAUNCH_RECORD_NAME = "launch.json"
 LOCAL_SECRET_NAME = "launch.secret"
 
 

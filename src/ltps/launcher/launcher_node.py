@@ -9,7 +9,7 @@ from ltps.control.messages import RestartExpected, RunAnnounced
 from ltps.coordinator.launcher_session import CoordinatorClient
 from ltps.launcher.collected_checkpoint import CollectedCheckpoint
 from ltps.launcher.launch import Launch
-from ltps.launcher.log_service import LogService
+from ltps.launcher.log_service import POLL_INTERVAL_S, LogService
 from ltps.launcher.log_shipping import LogAcknowledgment, LogBatch
 from ltps.launcher.output import print_error
 from ltps.link.interfaces import Message, NodeContext, Peer, PeerId
@@ -19,6 +19,8 @@ RESOLUTION_INTERVAL_S = 1.0
 
 
 class LauncherNode(CoordinatorClient):
+    has_scripts = True
+
     def __init__(
         self, context: NodeContext, launch: Launch, logs: LogService, collected: CollectedCheckpoint
     ) -> None:
@@ -41,9 +43,8 @@ class LauncherNode(CoordinatorClient):
             )
         super()._complete_registration(identity)
 
-    @property
-    def is_leader_running(self) -> bool:
-        return not self._clock.has_elapsed(self._reply_time)
+    def is_leader_silent(self, timeout_count: float = 1) -> bool:
+        return self._clock.has_elapsed(self._reply_time, timeout_count)
 
     def handle_message(self, source: PeerId, message: Message, now: float) -> None:
         if isinstance(message, LogBatch | LogAcknowledgment):
@@ -64,9 +65,9 @@ class LauncherNode(CoordinatorClient):
         self._resolution_time = time.monotonic() + RESOLUTION_INTERVAL_S
 
     def poll(self, now: float) -> float:
-        launch, timer = self._launch, super().poll(now)
+        launch, timer = self._launch, min(super().poll(now), now + POLL_INTERVAL_S)
         collectors = [] if launch.is_whole_cluster else self.collectors
-        self._logs.update_session([peer.peer_id for peer in collectors], bool(self.job_outcome))
+        self._logs.poll_logs([peer.peer_id for peer in collectors], bool(self.job_outcome))
         if (step := self.saved_step) != self._followed_step and step and launch.coordinator_address:
             self._followed_step = step
             self._logs.submit_task(functools.partial(self._collected.follow_saved_step, step))
@@ -78,7 +79,7 @@ class LauncherNode(CoordinatorClient):
                 f"{host}:{port}" for host, port in self._context.coordinator_addresses
             )
             print_error(f"waiting for a coordinator with the same secret at {addresses} (UDP)")
-        if not self.is_leader_running and now >= self._resolution_time:
+        if self.is_leader_silent() and now >= self._resolution_time:
             self._resolution_time = math.inf
             threading.Thread(target=self._resolve_coordinators, daemon=True).start()
         return timer

@@ -1,15 +1,15 @@
 """The launcher's thread for log files, so that neither of its loops waits for a disk."""
 
-import contextlib
 import functools
-import queue
+import math
+import threading
 import time
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 
 from ltps.launcher.launch import Launch
 from ltps.launcher.log_shipping import LogAcknowledgment, LogBatch, LogCollector, LogShipper
 from ltps.launcher.process_messages import ProcessSpec
+from ltps.launcher.task_queue import TaskQueue
 from ltps.link.interfaces import Message, PeerId, Priority
 from ltps.link.transport.event_loop import EventLoop
 from ltps.logs.event_log import complete_log, get_log_root
@@ -30,54 +30,45 @@ class LogService:
         self._max_bytes = launch.connection.config.logs.get_max_bytes()
         self._collector = LogCollector(launch.output_directory, self._max_bytes, launch.faults)
         self._shippers: dict[PeerId, LogShipper] = {}
-        self._tasks: queue.Queue[Callable[[], None] | None] = queue.Queue()
-        self._is_draining = False
-        self._collector_ids: Sequence[PeerId] = ()
-        self._has_job_ended = False
-        self.is_drained = False
-        self._pool = ThreadPoolExecutor(1, thread_name_prefix="ltps-logs")
-        self._result = self._pool.submit(self._run_tasks)
+        self._tasks: TaskQueue | None = TaskQueue()
+        self._lock = threading.Lock()
+        self._poll_time = 0.0
+        self._is_draining = self.is_drained = False
 
-    def update_session(self, collector_ids: Sequence[PeerId], has_job_ended: bool) -> None:
-        """Also raises the thread's exception, if any."""
-        self._collector_ids, self._has_job_ended = collector_ids, has_job_ended
-        if self._result.done():
-            self._result.result()
+    def poll_logs(self, collector_ids: Sequence[PeerId], has_job_ended: bool) -> None:
+        """Call it from one thread, every POLL_INTERVAL_S. It raises the exceptions of all tasks."""
+        if tasks := self._tasks:
+            tasks.is_idle()
+        if time.monotonic() >= self._poll_time:
+            self._poll_time = math.inf
+            self.submit_task(functools.partial(self._poll_files, collector_ids, has_job_ended))
 
     def handle_message(self, source: PeerId, message: LogBatch | LogAcknowledgment) -> None:
-        self._tasks.put(functools.partial(self._process_message, source, message))
+        self.submit_task(functools.partial(self._process_message, source, message))
 
     def recover_lines(self, spec: ProcessSpec, was_stopped: bool) -> None:
         """Write what an exited process has left in its buffer. Call this before its restart."""
         name, lines = self._launch.get_line_buffer(spec).recover_lines()
         directory = get_log_root(self._launch.get_log_directory(spec)) / name
         if name and (lines or was_stopped):
-            self._tasks.put(lambda: complete_log(directory, lines, self._max_bytes, was_stopped))
+            self.submit_task(lambda: complete_log(directory, lines, self._max_bytes, was_stopped))
 
     def submit_task(self, task: Callable[[], None]) -> None:
         """Run other file operations of the launcher, in order with the shipping."""
-        self._tasks.put(task)
+        with self._lock:
+            if self._tasks:
+                self._tasks.submit_task(task)
 
     def drain_logs(self) -> None:
         """Ship the remaining lines; all of this host's nodes have exited."""
-        self._tasks.put(lambda: setattr(self, "_is_draining", True))
+        self.submit_task(lambda: setattr(self, "_is_draining", True))
 
     def close(self) -> None:
-        self._tasks.put(None)
-        self._pool.shutdown()
-
-    def _run_tasks(self) -> None:
-        poll_time = 0.0
-        while True:
-            with contextlib.suppress(queue.Empty):
-                if (task := self._tasks.get(timeout=POLL_INTERVAL_S)) is None:
-                    return
-                task()
-            now = time.monotonic()
-            self._poll_shippers(now)
-            if self._launch.coordinator_address and now >= poll_time:
-                poll_time = now + POLL_INTERVAL_S
-                self._launch.faults.follow_file(self._launch.output_directory)
+        """Wait for the submitted tasks, and drop later ones."""
+        with self._lock:
+            tasks, self._tasks = self._tasks, None
+        if tasks:
+            tasks.stop_thread()
 
     def _process_message(self, source: PeerId, message: Message) -> None:
         now = time.monotonic()
@@ -95,9 +86,12 @@ class LogService:
                 lambda _: network.send_message(destination, message, Priority.BULK)
             )
 
-    def _poll_shippers(self, now: float) -> None:
-        launch = self._launch
-        for peer_id in (*self._collector_ids, *[self._peer_id] * launch.is_collector):
+    def _poll_files(self, collector_ids: Sequence[PeerId], has_job_ended: bool) -> None:
+        launch, now = self._launch, time.monotonic()
+        self._poll_time = now + POLL_INTERVAL_S / 2
+        if launch.coordinator_address:
+            launch.faults.follow_file(launch.output_directory)
+        for peer_id in (*collector_ids, *[self._peer_id] * launch.is_collector):
             if peer_id not in self._shippers:
                 send_batch = functools.partial(self._send_message, peer_id)
                 shipper = LogShipper(launch.log_directory, launch.faults, send_batch, now)
@@ -106,5 +100,5 @@ class LogService:
             shipper.poll(now, self._is_draining, launch.earlier_files.withheld_logs)
         self.is_drained = self._is_draining and not (
             any(shipper.is_active(now) for shipper in self._shippers.values())
-            or (self._has_job_ended and self._collector.is_active(now))
+            or (has_job_ended and self._collector.is_active(now))
         )

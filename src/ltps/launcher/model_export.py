@@ -1,11 +1,14 @@
 """Exports the newest saved checkpoint from local stores or from a running job's servers."""
 
+import dataclasses
 import os
 import shutil
 import tempfile
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from concurrent.futures import Future
 from pathlib import Path
+
+import msgspec
 
 from ltps.checkpoint.discovery import is_best_reference
 from ltps.checkpoint.export import (
@@ -16,17 +19,45 @@ from ltps.checkpoint.export import (
 )
 from ltps.checkpoint.file_system import LocalFileSystem
 from ltps.checkpoint.format import CheckpointError, Manifest
+from ltps.checkpoint.records import RunRecord
 from ltps.checkpoint.score import read_score
 from ltps.checkpoint.store import CheckpointStore
 from ltps.coordinator.launcher_session import CoordinatorClient
+from ltps.file_sync import sync_path
 from ltps.launcher.connection import Connection
+from ltps.launcher.directories import MODEL_FILE_NAME
+from ltps.launcher.launch import Launch
 from ltps.launcher.launch_record import find_running_job
 from ltps.link.transport.event_loop import EventLoop
 
 
 def export_from_stores(directories: Sequence[Path], output_path: Path) -> int:
     """Export from the stores below `directories` and return the checkpoint's step."""
-    return _read_newest(directories, lambda checkpoint: export_checkpoint(checkpoint, output_path))
+    checkpoint = find_newest_checkpoint(directories)
+    while True:
+        checkpoint_id = checkpoint.manifest.checkpoint_id
+        try:
+            export_checkpoint(checkpoint, output_path, checkpoint.describe_failure())
+        except (CheckpointError, FileNotFoundError):
+            # A running job removes a checkpoint once it has saved newer ones.
+            checkpoint = find_newest_checkpoint(directories)
+            if checkpoint.manifest.checkpoint_id <= checkpoint_id:
+                raise
+        else:
+            return checkpoint_id.step
+
+
+def publish_model(launch: Launch, run: RunRecord | None) -> None:
+    """Move the pending model into place, or export the result that `run` has instead of it."""
+    checkpoint, path = find_newest_checkpoint([launch.store_root]), launch.pending_model_path
+    if run and checkpoint.record:
+        record = msgspec.structs.replace(checkpoint.record, run=run)
+        checkpoint = dataclasses.replace(checkpoint, record=record)
+    result = checkpoint.select_result(launch.output_directory)
+    if (failure := result.describe_failure()) or result is not checkpoint:
+        export_checkpoint(result, path, failure)
+    path.replace(launch.output_directory / MODEL_FILE_NAME)
+    sync_path(launch.output_directory)
 
 
 def link_checkpoint(checkpoint: SavedCheckpoint, directory: Path) -> None:
@@ -44,25 +75,7 @@ def _link_file(source: Path, destination: Path) -> None:
     try:
         os.link(source, destination)
     except OSError:
-        with source.open("rb") as reader, destination.open("wb") as writer:
-            shutil.copyfileobj(reader, writer)
-            writer.flush()
-            os.fsync(writer.fileno())
-
-
-def _read_newest(directories: Sequence[Path], read: Callable[[SavedCheckpoint], None]) -> int:
-    checkpoint = find_newest_checkpoint(directories)
-    while True:
-        checkpoint_id = checkpoint.manifest.checkpoint_id
-        try:
-            read(checkpoint)
-        except (CheckpointError, FileNotFoundError):
-            # A running job removes a checkpoint once it has saved newer ones.
-            checkpoint = find_newest_checkpoint(directories)
-            if checkpoint.manifest.checkpoint_id <= checkpoint_id:
-                raise
-        else:
-            return checkpoint_id.step
+        sync_path(shutil.copyfile(source, destination))
 
 
 def export_from_directory(directory: Path, output_path: Path) -> int:

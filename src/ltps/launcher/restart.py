@@ -12,10 +12,14 @@ from typing import NoReturn
 
 from ltps.analysis.status import STATUS_FILE_NAME
 from ltps.analysis.summary_file import SUMMARY_FILE_NAME, replace_file
-from ltps.checkpoint.discovery import BEST_DIRECTORY_PREFIX, OUTDATED_STORE_NAME
+from ltps.checkpoint.discovery import (
+    BEST_DIRECTORY_PREFIX,
+    COLLECTED_STORE_NAME,
+    OUTDATED_STORE_NAME,
+)
 from ltps.checkpoint.score import BEST_DIRECTORY_NAME
 from ltps.config.loading import ConfigError
-from ltps.launcher.directories import COLLECTED_STORE_NAME, MODEL_FILE_NAME
+from ltps.launcher.directories import MODEL_FILE_NAME, PENDING_DIRECTORY_NAME
 from ltps.launcher.output import print_error
 from ltps.launcher.run_inputs import LEGACY_INPUTS_NAME
 from ltps.logs.event_log import get_log_root, list_logs
@@ -25,6 +29,7 @@ _PENDING_ID = ""
 """The output directory is cleared, but the stores may still hold the earlier run."""
 _RESULT_PATTERNS = (
     MODEL_FILE_NAME,
+    PENDING_DIRECTORY_NAME,
     BEST_DIRECTORY_NAME,
     f"{BEST_DIRECTORY_PREFIX}*",
     COLLECTED_STORE_NAME,

@@ -7,15 +7,15 @@ from typing import Any
 import msgspec
 
 from ltps.analysis.summary_file import load_summary, replace_file
-from ltps.checkpoint.discovery import find_stores, select_run
+from ltps.checkpoint.discovery import COLLECTED_STORE_NAME, find_stores, select_run
 from ltps.checkpoint.format import CheckpointId
 from ltps.checkpoint.records import RunEnding, RunRecord, StopRequest
 from ltps.config.loading import ConfigError
 from ltps.config.schema import JobConfig
+from ltps.config.script_config import LAUNCH_RECORD_NAME
 from ltps.coordinator.run_request import DATA_KEYS, RunRequest
 from ltps.exchange.assignment import ExitCode, Outcome
-from ltps.launcher.directories import COLLECTED_STORE_NAME, MODEL_FILE_NAME
-from ltps.launcher.launch_record import LAUNCH_RECORD_NAME
+from ltps.launcher.directories import MODEL_FILE_NAME
 from ltps.launcher.sources import SourceSnapshot
 from ltps.logs.control_events import JobEnded
 from ltps.logs.event_log import list_logs

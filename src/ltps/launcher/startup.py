@@ -7,7 +7,7 @@ from importlib.util import find_spec
 from pathlib import Path
 from typing import NamedTuple
 
-from ltps.checkpoint.discovery import find_stores
+from ltps.checkpoint.discovery import COLLECTED_STORE_NAME, find_stores
 from ltps.checkpoint.format import CheckpointError
 from ltps.config.loading import ConfigError
 from ltps.coordinator.errors import format_names
@@ -88,7 +88,7 @@ def launch_host(record: LaunchRecord, options: HostOptions) -> int:
         )
     if coordinator_address and server_count:
         with print_if_slow("copying the collected checkpoint to the data directory"):
-            host_directory.import_store(output_directory / directories.COLLECTED_STORE_NAME)
+            host_directory.import_store(output_directory / COLLECTED_STORE_NAME)
 
     # These imports load or compile every Numba kernel, so they follow the validation.
     with print_if_slow("loading kernels; the first run after an installation compiles them"):

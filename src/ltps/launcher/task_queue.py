@@ -1,4 +1,4 @@
-"""Runs the supervisor's file operations on a thread, so that a stalled disk delays no restart."""
+"""Runs file operations on a thread, so that a stalled disk delays no loop of the launcher."""
 
 from collections import deque
 from collections.abc import Callable
@@ -6,7 +6,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 
 
 class TaskQueue:
-    """Tasks run in submission order. Their exceptions are raised in the submitting thread."""
+    """Tasks run in submission order. `is_idle` raises their exceptions."""
 
     def __init__(self) -> None:
         self._pool: ThreadPoolExecutor | None = ThreadPoolExecutor(1, "ltps-files")

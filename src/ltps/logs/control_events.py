@@ -15,6 +15,19 @@ class JobEnded(Event, tag="job_ended"):
     exit_code: int
     reason: str
     saved_step: int | None
+    is_provisional: bool = False
+    """Whether the outcome may change until an OutcomeConfirmed."""
+    refusal: str | None = None
+    """Why this launch was refused. The other fields then repeat the run's outcome, if any."""
+
+
+class OutcomeConfirmed(Event, tag="outcome_confirmed"):
+    """The scripts and the last evaluation have ended, and the model is written."""
+
+    exit_code: int
+    reason: str
+    model_step: int | None
+    """Of the job's result: the saved step, or the best one if only that reaches the threshold."""
 
 
 class ProcessStarted(Event, tag="process_started"):

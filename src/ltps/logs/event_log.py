@@ -6,7 +6,7 @@ import os
 import re
 import threading
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -16,7 +16,7 @@ from ltps.config.schema import LogsSection
 from ltps.logs.base import Event
 from ltps.logs.exchange_events import GradientDiscarded, StepsSkipped, WorkerStep
 from ltps.logs.line_buffer import LineBuffer
-from ltps.logs.segments import SegmentReader, SegmentWriter, is_per_step, sync_log
+from ltps.logs.segments import SegmentReader, SegmentWriter, find_tail_start, is_per_step, sync_log
 
 LOG_NAME_PATTERN = re.compile(r"[a-z]+-[^/]+")
 FLUSH_INTERVAL_S = 0.2
@@ -190,11 +190,12 @@ class EventFollower:
         """Yield the records of one `poll`. Those that die young cost no garbage collection."""
         for name in list_logs(self._output_directory):
             if name not in self._readers:
-                self._readers[name] = SegmentReader(
-                    get_log_root(self._output_directory) / name,
-                    self._after.get(name.partition("-")[2], -1),
-                )
-                self._last_times[name] = 0.0
+                directory = get_log_root(self._output_directory) / name
+                last_sequence = self._after.get(name.partition("-")[2], -1)
+                self._readers[name] = SegmentReader(directory, last_sequence)
+                # A later launch's outcome replaces an earlier one's, so their order matters.
+                lines = SegmentReader(directory).read_lines() if _is_coordinator(name) else []
+                self._last_times[name] = sum(r.get("time", 0.0) for r in _decode_lines(lines[:1]))
         record_count = 0
         for name in sorted(self._readers, key=self._get_priority):
             while record_count < MAX_BATCH_RECORD_COUNT:
@@ -203,7 +204,7 @@ class EventFollower:
                     self._last_times[name] = new_records[-1].get("time", 0.0)
                     record_count += len(new_records)
                     yield from new_records
-                if not lines or (new_records and not name.startswith("coordinator")):
+                if not lines or (new_records and not _is_coordinator(name)):
                     break
 
     def iterate_to_end(self) -> Iterator[Record]:
@@ -215,7 +216,11 @@ class EventFollower:
                 yield record
 
     def _get_priority(self, name: str) -> tuple[bool, float]:
-        return not name.startswith("coordinator"), self._last_times[name]
+        return not _is_coordinator(name), self._last_times[name]
+
+
+def _is_coordinator(log_name: str) -> bool:
+    return log_name.startswith("coordinator")
 
 
 def _decode_lines(lines: list[bytes]) -> list[Record]:
@@ -226,6 +231,17 @@ def _decode_lines(lines: list[bytes]) -> list[Record]:
         except (msgspec.DecodeError, UnicodeDecodeError):
             continue  # A corrupt line appears as a gap in `sequence`.
     return records
+
+
+def read_last_events(output_directory: Path, tags: Iterable[str]) -> list[Record]:
+    """Return the events with `tags` in about the last MiB of each log, by time."""
+    prefixes, records = tuple(b'{"event":"%s"' % tag.encode() for tag in tags), []
+    for name in list_logs(output_directory):
+        directory = get_log_root(output_directory) / name
+        reader = SegmentReader(directory, find_tail_start(directory) - 1)
+        while lines := reader.read_lines():
+            records += _decode_lines([line for line in lines if line.startswith(prefixes)])
+    return sorted(records, key=lambda record: record["time"])
 
 
 def read_events(output_directory: Path, after: Mapping[str, int] | None = None) -> Iterator[Record]:

@@ -84,6 +84,11 @@ def _read_tail(path: Path, offset: int) -> bytes:
         os.close(descriptor)
 
 
+def find_tail_start(directory: Path) -> int:
+    """Return the first sequence number of the last two segments."""
+    return min((start for start, _ in _list_segments(directory)[-2:]), default=0)
+
+
 def sync_log(directory: Path) -> None:
     """Make the written lines survive a power loss. Safe while another thread appends or rotates."""
     with contextlib.suppress(OSError):

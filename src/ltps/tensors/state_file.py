@@ -91,6 +91,15 @@ def compute_fingerprint(state_dict: dict[str, MappedTensor]) -> str:
     return digest.hexdigest()
 
 
+def read_state_metadata(path: Path) -> dict[str, str]:
+    """Return the safetensors metadata of a `path` that `map_state_dict` has accepted."""
+    metadata: dict[str, str] = {}
+    for file_path in _list_files(path):
+        with file_path.open("rb") as file:
+            metadata |= read_header(file.read).metadata
+    return metadata
+
+
 def _list_files(path: Path) -> Mapping[Path, list[str] | None]:
     """Return the safetensors files, each with its keys, or None for all of its keys."""
     if path.is_dir():

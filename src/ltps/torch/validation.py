@@ -34,6 +34,7 @@ class ValidationMonitor:
         self._pause_start: float | None = None
         self._step_end: float | None = None
         """When the previous step returned, until the next one's first forward pass."""
+        client.script_clock.watch_thread(lambda: not (is_step_open() and model.training))
         self.remove_hook()
         warnings.filterwarnings("ignore", r"Using `torch.compile\(module\)` when there are global")
         ValidationMonitor._hook = register_module_forward_pre_hook(

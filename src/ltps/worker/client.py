@@ -58,7 +58,7 @@ class WorkerClient:
         self._node = node
         self._loop = loop
         self._control = node.control
-        node.control.get_forward_pass_count = lambda: self.script_clock.forward_pass_count
+        node.control.poll_activity = self.script_clock.poll_activity
         self._identity: Peer | None = None
         self._process_id = os.getpid()
         self._repeats_start = False

@@ -1,8 +1,12 @@
 """Separates the user's time from that of ltps, so that only the former explains a slow step."""
 
 import contextlib
+import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+
+MIN_ACTIVE_CPU_SHARE = 0.05
+"""A loop that polls for something takes less."""
 
 
 class ScriptClock:
@@ -10,10 +14,28 @@ class ScriptClock:
 
     def __init__(self) -> None:
         self.forward_pass_count = 0
-        """Of all modules. It shows that a script which pushes no step is not hung."""
+        """Of all modules."""
+        self._is_validating: Callable[[], bool] = lambda: False
+        self._cpu_clock_id = time.CLOCK_PROCESS_CPUTIME_ID
+        self._sample = (0, 0.0, 0.0)
+        """The forward pass count, the CPU time and the time of the latest `poll_activity`."""
         self._elapsed_s = 0.0
         self._resume_time: float | None = None
         self._pause_depth = 0
+
+    def watch_thread(self, is_validating: Callable[[], bool]) -> None:
+        """Count the calling thread's CPU time as activity while `is_validating()`."""
+        self._cpu_clock_id = time.pthread_getcpuclockid(threading.get_ident())
+        self._is_validating = is_validating
+
+    def poll_activity(self) -> bool:
+        """Return whether the script has computed since the last call, and so is not hung."""
+        pass_count, cpu_s, now = self._sample
+        with contextlib.suppress(OSError):  # The thread has exited.
+            cpu_time_s = time.clock_gettime(self._cpu_clock_id)
+            self._sample = (self.forward_pass_count, cpu_time_s, time.monotonic())
+        is_busy = self._sample[1] - cpu_s > MIN_ACTIVE_CPU_SHARE * (self._sample[2] - now)
+        return self.forward_pass_count != pass_count or (is_busy and self._is_validating())
 
     @contextlib.contextmanager
     def exclude_time(self) -> Iterator[None]:

@@ -21,11 +21,10 @@ class ScriptSession(SessionNode):
         """The first step that a script has asked all workers not to start."""
         self.has_passed_step: Callable[[int], bool] = lambda step: False
         """Set by the owner: whether the script cannot offer metrics for that version any more."""
-        self.get_forward_pass_count: Callable[[], int] = lambda: 0
+        self.poll_activity: Callable[[], bool] = lambda: False
         self._activity_interval_s = get_hang_timeout(context.config) / _ACTIVITY_REPORTS_PER_TIMEOUT
         self._activity_time = self._step_time = 0.0
         self._checked_version: object = None
-        self._checked_pass_count = 0
         self._first_step: int | None = None
         """The step at which this process has joined a running generation, if it has."""
         self._offer_ids = itertools.count(int.from_bytes(context.network.peer_id[:7]))
@@ -70,13 +69,13 @@ class ScriptSession(SessionNode):
         return super().poll(now)
 
     def _report_activity(self, now: float) -> None:
-        version, pass_count = (self._generation, self._get_steps()), self.get_forward_pass_count()
+        version, is_active = (self._generation, self._get_steps()), self.poll_activity()
         max_duration_s = MAX_ACTIVE_TIMEOUT_COUNT * self._context.config.cluster.stall_timeout_s
         if version != self._checked_version:
             self._checked_version, self._step_time = version, now
-        elif pass_count != self._checked_pass_count and now - self._step_time < max_duration_s:
+        elif is_active and now - self._step_time < max_duration_s:
             self._send_to_leader(messages.ScriptActive())
-        self._activity_time, self._checked_pass_count = now, pass_count
+        self._activity_time = now
 
     def _is_rejoining(self, step: int) -> bool:
         return self._first_step is not None and self._first_step >= step

@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from ltps.checkpoint.export import find_newest_local_checkpoint
+from ltps.checkpoint.export import SavedCheckpoint, find_newest_local_checkpoint
 from ltps.checkpoint.format import ParentRun
 from ltps.checkpoint.mapped_checkpoint import ColumnReaders, KeyedRows, MappedCheckpoint
 from ltps.checkpoint.parts import decode_buffers
@@ -28,64 +28,50 @@ from ltps.tensors.state_file import InitialStateError, take_rows
 
 _ADAM_KINDS = {"adam", "adamw"}
 """Their state is interchangeable."""
-_USABLE_EXIT_CODES = (ExitCode.FINISHED, ExitCode.STOP_TIME, ExitCode.TERMINATED)
 
 
 class CheckpointSource:
     def __init__(self, directory: Path) -> None:
-        self._checkpoint = checkpoint = find_newest_local_checkpoint([directory])
-        self._manifest = manifest = checkpoint.manifest
+        newest = find_newest_local_checkpoint([directory])
+        self._checkpoint = newest.select_result(directory)
+        self._manifest = manifest = self._checkpoint.manifest
         self.fingerprint = manifest.history_id
-        self.version = manifest.checkpoint_id
-        self.parent = ParentRun(manifest.history_id, self.version.step)
-        # A failure after the export is recorded only in the collected copy.
-        records = [checkpoint.record, *checkpoint.list_copy_records()]
-        endings = [record.run.get_ending(self.version) for record in records if record]
-        outcomes = [ending.outcome for ending in endings if ending]
-        failures = [item for item in outcomes if item.exit_code not in _USABLE_EXIT_CODES]
-        self._outcome = next(iter(failures + outcomes), None)
-        self.has_failed = bool(failures)
-        self._is_complete = manifest.is_final or (directory / SCORE_FILE_NAME).exists()
-        if self._outcome or self._is_unfinished():
-            self._is_complete = not self._is_unfinished()
-        self.defect = self._find_defect()
+        self.version = newest.manifest.checkpoint_id
+        self.parent = ParentRun(manifest.history_id, manifest.checkpoint_id.step)
+        self._failure = self._checkpoint.describe_failure()
+        self.has_failed = self._failure is not None
+        outcome = newest.find_outcome()
+        # A best checkpoint has no inputs, like the stores of releases up to 0.2.
+        has_inputs = newest.is_newest and newest.record and newest.record.run.inputs
+        is_stopped = outcome is None or outcome.exit_code == ExitCode.TERMINATED
+        is_final = manifest.is_final or (directory / SCORE_FILE_NAME).exists()
+        self._is_complete = not is_stopped or (is_final and not has_inputs)
+        self.defect = self._find_defect(newest, is_unfinished=bool(has_inputs and is_stopped))
         """Why this host cannot serve the checkpoint, although another one may."""
 
-    def _is_unfinished(self) -> bool:
-        """A best checkpoint has no record, and the stores of releases up to 0.2 have no ending."""
-        record, outcome = self._checkpoint.record, self._outcome
-        if record is None or not record.run.inputs:
-            return False
-        return outcome is None or outcome.exit_code == ExitCode.TERMINATED
-
-    def _find_defect(self) -> str | None:
-        checkpoint, outcome = self._checkpoint, self._outcome
-        if outcome and self.has_failed:
-            return (
-                f"its job failed with exit code {outcome.exit_code:d} ({outcome.reason}); correct "
-                "and rerun that job, or start from an earlier one"
-            )
-        stored_parts = (store.list_parts().get(self.version, ()) for store in checkpoint.stores)
+    def _find_defect(self, newest: SavedCheckpoint, is_unfinished: bool) -> str | None:
+        if self._failure:
+            return f"{self._failure}; correct and rerun that job, or start from an earlier one"
+        key = self._manifest.checkpoint_id
+        stored_parts = (store.list_parts().get(key, ()) for store in self._checkpoint.stores)
         if missing := set(self._manifest.parts).difference(*stored_parts):
             return (
-                f"the checkpoint at {self.version} lacks the parts {format_keys(missing)}; use the "
+                f"the checkpoint at {key} lacks the parts {format_keys(missing)}; use the "
                 "output directory of a host that ran a coordinator"
             )
-        if checkpoint.record and self.version.step == 0:
-            return "its job has trained nothing"
-        if self._is_unfinished() and not checkpoint.has_quorum():
+        if is_unfinished and not newest.has_quorum():
             return (
                 f"this copy of an unfinished job ends at {self.version}, and other hosts may have "
                 "continued the job; use the output directory of the host that finished it, or "
                 "copy at least half of its stores into one directory"
             )
-        return checkpoint.describe_missing_stores()
+        return newest.describe_missing_stores()
 
     def create_plan(self, layout: Layout, description: str) -> WarmStartPlan:
         """Verify all parts and match their parameters to those of `layout`, by name."""
         manifest = self._manifest
         suffix = "" if self._is_complete else " of an unfinished job"
-        plan = WarmStartPlan(layout, f"{description} (step {self.version.step}{suffix})", False)
+        plan = WarmStartPlan(layout, f"{description} (step {self.parent.step}{suffix})", False)
         saved_layout = Layout(manifest.model, manifest.shard_count)
         mapped = MappedCheckpoint(saved_layout, self._checkpoint.find_shard_parts())
         unused = {saved.name: saved for saved in manifest.model.parameters}
@@ -164,7 +150,7 @@ class CheckpointSource:
         """The checkpoint's step becomes step 0, so that expiry continues across jobs."""
 
         def read_last_steps(rows: Ids) -> np.ndarray:
-            steps = columns[LAST_STEPS](rows).astype(np.int64) - self.version.step
+            steps = columns[LAST_STEPS](rows).astype(np.int64) - self.parent.step
             return steps.clip(MIN_STEP).astype(np.int32)
 
         return columns | {LAST_STEPS: read_last_steps}

@@ -8,42 +8,43 @@ from pathlib import Path
 
 import numpy as np
 
+from ltps.checkpoint.export import FAILURE_KEY, NOT_TRAINED
 from ltps.checkpoint.format import CheckpointId, ParentRun
+from ltps.checkpoint.legacy_outcome import read_legacy_outcome
 from ltps.checkpoint.mapped_checkpoint import ColumnReaders, KeyedRows
+from ltps.checkpoint.records import describe_failed_job
 from ltps.checkpoint.warm_start.plan import WarmStartPlan, check_shape, format_keys
 from ltps.tensors.layout import Ids, Layout
 from ltps.tensors.model import ParameterSpec, get_sibling_name
-from ltps.tensors.safetensors_header import read_header
 from ltps.tensors.shard_state import PARAMETERS, get_parameter_rows
 from ltps.tensors.state_file import (
     FLOAT_DTYPES,
     InitialStateError,
     compute_fingerprint,
     map_state_dict,
+    read_state_metadata,
 )
 
 _MAX_BUFFER_BYTES = 64 << 20
 """Twice a worker's limit, because the file's dtypes may be wider than the model's."""
 
 
-def _read_exporting_run(path: Path) -> ParentRun | None:
-    if path.is_dir() or path.suffix == ".json":
-        return None
-    with path.open("rb") as file:
-        metadata = read_header(file.read).metadata
-    run_id, step = metadata.get("run_id"), metadata.get("step", "")
-    return ParentRun(run_id, int(step)) if run_id and step.isdecimal() else None
-
-
 class StateSource:
     version = CheckpointId(0, 0)
-    defect: str | None = None
-    has_failed = False
 
     def __init__(self, path: Path) -> None:
         self._tensors = map_state_dict(path)
         self.fingerprint = compute_fingerprint(self._tensors)
-        self.parent = _read_exporting_run(path)
+        metadata = read_state_metadata(path)
+        run_id, step = metadata.get("run_id"), metadata.get("step", "")
+        self.parent = ParentRun(run_id, int(step)) if run_id and step.isdecimal() else None
+        failure = metadata.get(FAILURE_KEY)
+        if step.isdecimal() and not (run_id or failure):
+            directory = path if path.is_dir() else path.resolve().parent
+            failure = describe_failed_job(outcome := read_legacy_outcome(directory, int(step)))
+            failure = failure or (NOT_TRAINED if outcome and not int(step) else None)
+        self.has_failed = failure is not None
+        self.defect = failure and f"{failure}; start from the export of an earlier job"
 
     def create_plan(self, layout: Layout, description: str) -> WarmStartPlan:
         plan = WarmStartPlan(layout, description, is_strict=True)

@@ -1,0 +1,52 @@
+"""The outcomes of a run's launches, as one part of the job summary."""
+
+from typing import Any
+
+import msgspec
+
+from ltps.analysis.incidents import Incident
+from ltps.analysis.metric_summary import MetricSummary
+from ltps.exchange.assignment import ExitCode
+from ltps.logs.control_events import JobEnded, JobStarted, OutcomeConfirmed
+
+MAX_INCIDENT_COUNT = 1000
+
+
+class LaunchSummary(MetricSummary, msgspec.Struct):
+    config: dict[str, Any] = {}
+    ended: JobEnded | None = None
+    outcomes: list[tuple[float, int]] = []
+    """The time and the exit code of each launch's end."""
+    model_step: int | None = None
+    """Of the model that the last launch has written."""
+    incidents: list[Incident] = []
+    incident_count: int = 0
+    restore_steps: list[int] = []
+    before_launch: tuple[dict[str, Any], float, int] | None = None
+    """The config, the time and the number of restores at the latest `job_started`."""
+
+    def add_incident(self, time: float, description: str, generation: int | None = None) -> None:
+        self.incident_count += 1
+        self.incidents.append(Incident(time, description, generation))
+        del self.incidents[:-MAX_INCIDENT_COUNT]
+
+    def add_start(self, event: JobStarted, time: float) -> None:
+        self.before_launch = (self.config or event.config, time, len(self.restore_steps))
+        self.config, self.ended = event.config, None
+
+    def add_end(self, event: JobEnded, time: float) -> None:
+        self.ended = event
+        if not event.is_provisional:
+            self.outcomes.append(
+                (time, ExitCode.INVALID_INPUT if event.refusal else event.exit_code)
+            )
+        if event.refusal and self.before_launch:  # The launch has not changed the run.
+            self.config, start_time, restore_count = self.before_launch
+            self.incidents = [item for item in self.incidents if item.time < start_time]
+            del self.restore_steps[restore_count:]
+
+    def add_confirmation(self, event: OutcomeConfirmed, time: float) -> None:
+        """A standby that takes the lease after the job's end may repeat it."""
+        if self.ended and self.ended.is_provisional:
+            self.model_step = event.model_step
+            self.add_end(JobEnded(event.exit_code, event.reason, self.ended.saved_step), time)

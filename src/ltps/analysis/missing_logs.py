@@ -1,0 +1,38 @@
+"""Finds the steps that were trained, but are in no log, as after the loss of a host."""
+
+from ltps.analysis.status import count_batches, count_recomputed_steps
+from ltps.analysis.summary import JobSummary
+from ltps.analysis.text import format_names
+
+
+def describe_missing_steps(summary: JobSummary, max_fraction: float) -> str | None:
+    """Name the workers and shards of whose steps more than `max_fraction` are missing."""
+    processes = sorted(summary.processes.values(), key=lambda item: (item.generation, item.step))
+    last_processes = {process.header.node: process for process in processes}
+    # Complete logs also lack steps, such as those before a resume with more workers.
+    damaged_nodes = {process.header.node for process in processes if not process.is_complete}
+    offset = count_recomputed_steps(summary) - (summary.initial_step or 0)
+    logged_counts = {
+        f"worker:{item.partition}": item.trained_count + item.skipped_count
+        for item in count_batches(summary)
+    }
+    fractions = {}
+    for index in range(summary.get_setting("cluster", "worker_count") or 0):
+        last = last_processes.get(name := f"worker:{index}")
+        if last is None or name in damaged_nodes:
+            step_count = offset + (
+                last.step + 1 if last and last.is_flushed else summary.get_step()
+            )
+            fractions[name] = 1 - logged_counts.get(name, 0) / step_count if step_count > 0 else 0
+    has_damaged_server = any(name.startswith("server") for name in damaged_nodes)
+    step_count = offset + summary.get_step()
+    for index in range(summary.get_setting("cluster", "shard_count") or 0):
+        shard = summary.shards.get(index)
+        if step_count > 0 and (shard is None or has_damaged_server):
+            fractions[f"shard {index}"] = 1 - (shard.closed_step_count if shard else 0) / step_count
+    if not (names := [name for name, fraction in fractions.items() if fraction > max_fraction]):
+        return None
+    return (
+        f"the logs lack up to {max(fractions.values()):.1%} of the steps of {format_names(names)}, "
+        "whose host or log disk failed: any loss in those steps is unknown"
+    )

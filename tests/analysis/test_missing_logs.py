@@ -1,0 +1,55 @@
+"""No verdict is good because events are missing."""
+
+import pytest
+
+from ltps.analysis.report import build_report
+from ltps.analysis.summary_file import load_summary
+from ltps.logs.control_events import JobEnded, JobStarted, OutcomeConfirmed
+from tests.analysis.editable_log import EditableLog
+from tests.analysis.synthetic_job import summarize_records, write_logs
+
+
+def get_verdict(records, is_alive=False):
+    return build_report(summarize_records(records), is_alive).verdict
+
+
+@pytest.mark.parametrize(("node", "subject"), [("worker:3", "worker:3"), ("server:2", "shard 2")])
+@pytest.mark.parametrize(
+    "lost_steps", [range(170, 201), range(40, 70), range(201), range(199, 201)]
+)
+def test_steps_that_no_log_has_are_named(node, subject, lost_steps):
+    records, step = [], 0
+    for record in EditableLog(step_count=200).records:
+        step = 200 if record["event"] == "job_ended" else record.get("step", step)
+        if record["node"] != node or step not in lost_steps:
+            records.append(record)
+    verdict = get_verdict(records)
+    if len(lost_steps) == 2:
+        assert verdict.level == "good"
+    else:
+        assert verdict.title == "Warning: check the model"
+        assert f"of the steps of {subject}, whose host" in " ".join(verdict.problems)
+
+
+@pytest.mark.parametrize(
+    ("exit_code", "is_alive", "level"),
+    [(None, True, "warning"), (None, False, "failed"), (1, False, "failed"), (0, False, "good")],
+)
+def test_provisional_outcome_needs_its_confirmation(exit_code, is_alive, level):
+    log = EditableLog()
+    log.find_record("job_ended")["is_provisional"] = True
+    if exit_code is not None:
+        closed = log.find_record("log_closed", node="coordinator:0")
+        log.insert_event(closed, OutcomeConfirmed(exit_code, "reason", 45))
+    assert get_verdict(log.records, is_alive).level == level
+
+
+@pytest.mark.parametrize("incarnation", ["a", "z"])
+def test_last_launch_counts_although_the_summary_is_lost(tmp_path, incarnation):
+    log = EditableLog()
+    config = log.find_record("job_started")["config"]
+    log.add_process("coordinator:0", JobStarted(config), JobEnded(4, "diverged", 50))
+    for record in log.records[-2:]:
+        record |= {"incarnation": incarnation, "time": log.records[-3]["time"] + 100}
+    write_logs(tmp_path, log.records)
+    assert load_summary(tmp_path).ended.reason == "diverged"
