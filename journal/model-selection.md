@@ -25,7 +25,10 @@ Numbering the rounds would be smaller, but a restarted worker does not know the 
 phases fails too: a waiting worker cannot be told from one that has been released and offers again at the same step.
 
 A worker that is lost during its validation skips it after its restart, so the mean lacks its values. Only a
-rollback of the whole job could repeat it, which one lost worker of 512 does not justify. A warning names it.
+rollback of the whole job could repeat it, which one lost worker of 512 does not justify. At first a warning
+named it, but the mean of other data could still become the best checkpoint, or pass the threshold. Such a mean now
+does neither. Estimating the missing values from that worker's earlier ones was rejected: the gate would pass a
+number that nobody measured. The cost is that a job with a lost worker selects nothing until it is replaced.
 
 ## The best checkpoint
 
@@ -41,8 +44,10 @@ needs the checksums to repair replicas, and the stores report only their four ne
 | Who remembers a candidate whose leader dies? | The workers: they hold only their latest result, which need not be the best | The servers repeat their acceptance, and the parts that they have written |
 | What is in `DIR/best` during the job? | A background copy: 4.8 GB over the training links per improvement, and stale while it runs | Only the score. Readers resolve it through the record |
 
-The evaluation script scores checkpoints that are saved already, so its launcher pins the evaluated one. Its
-last run follows the servers' exit; that score goes into `DIR/best`, and reaches the record if the job resumes.
+The record names the best one round trip after its manifest is saved. A power loss in between lost the score, and the
+resumed script did not validate again. The manifest now holds the metrics, so every retained one is a candidate.
+
+The evaluation script scores checkpoints that are saved already, so its launcher pins the evaluated one.
 
 Random faults around the validations, in the simulator, found a deadlock that the directed tests had missed: a
 handover waits for an announced checkpoint of a later step, announcements waited for handovers, and the workers
@@ -54,7 +59,7 @@ A script that validates and one that hangs both push nothing. The signals that w
 
 | Signal | Result |
 |---|---|
-| CPU time | A busy loop would count as alive |
+| CPU time | A busy loop would count as alive. Added later for validations that call no module: 5% of a core in the script's thread counts, but only outside a training step or in `eval()` mode |
 | Table lookups | Dense models have none, and cached rows need none |
 | Samples of the script's stack | They miss a short forward pass between slow reads |
 | A hook on the model | It is copied, pickled and scripted with the model, and misses calls of submodules |

@@ -30,8 +30,7 @@ step: recording it at the end would let a crash after the last checkpoint train 
 `is_final` cannot stand in for it, because a checkpoint for a validation may already exist at that step.
 That is why finished jobs were called unfinished.
 
-A failure after the job's end, such as the last evaluation's, is known only after the servers have exited.
-The launcher writes it into the stores that a warm start reads.
+A failure after the last step is in [job-result.md](job-result.md).
 
 ## What a launch may change
 
@@ -40,6 +39,10 @@ The launcher writes it into the stores that a warm start reads.
 | Start again at step 0 | Rejected: raising an epoch count through `job.arguments` would discard a night |
 | Resume with a warning | The first release's choice. Nobody reads a scheduler's output, and the run is then a mixture of two |
 | Refuse, and name `--resume` and `--restart` | Chosen. The exception is a script that is corrected after it raised an exception |
+
+Hosts may have their own `job.arguments`, such as a site's data path, so equality between hosts cannot be required,
+and a host has no stable identity to compare by. The record holds the set of the workers' argument digests, and a
+resume accepts only members of it. Two hosts that swap their arguments go unnoticed.
 
 Changed data files cannot be detected. Comparing the modification times of paths in the arguments was
 considered, but scripts also name their output paths there. Two rules cover most cases. Each checkpoint
