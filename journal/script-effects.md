@@ -70,7 +70,7 @@ A LambdaLR whose function read `factor`, which the script lowered after a valida
 | **`grad` is a property that marks what the script reads** | A change is refused if the step has applied a nonlinear function to a gradient. Scripts that never read `grad` run no marked operation |
 
 The price is that logging a norm and then scaling by a constant is refused; the other order works. Writes through
-NumPy are not seen. `clip_grad_norm_` calls `clip_gradient_norm`. The shards have one clipping scale per step, which
+NumPy cannot be seen, so that array is read-only. `clip_grad_norm_` calls `clip_gradient_norm`. The shards have one clipping scale per step, which
 also applies to all that they carry forward, so clipping a subset is refused.
 
 ## Aliases

@@ -164,3 +164,8 @@ def test_script_may_discard_a_clipped_gradient_and_compute_another(set_to_none, 
         clip_all_gradients(model)
 
     assert train_edited(edit_gradients, worker_count)[2] == (0.01, 1)
+
+
+def test_numpy_cannot_change_a_gradient():
+    with pytest.raises(ValueError, match="read-only"):
+        train_edited(lambda model: model[1].weight.grad.numpy().fill(0))

@@ -11,6 +11,7 @@ import sys
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any
 
+import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.utils._pytree import tree_leaves
@@ -107,6 +108,8 @@ class _WorkerGradient(Tensor):
             _monitor.nonlinear_name = _monitor.nonlinear_name or function.__name__
         if is_edit:
             _monitor.check_edit()
+        if versions and isinstance(result, np.ndarray) and _is_script_call(depth=2):
+            result.flags.writeable = False  # NumPy's writes would not be seen.
         return result
 
 
@@ -155,11 +158,17 @@ def monitor_gradient_property(original: Any) -> property:
 
 
 def _find_monitor(parameter: Tensor) -> GradientMonitor | None:
-    """Return None unless DistributedDataParallel would give the property's caller the average."""
-    module = sys._getframe(3).f_globals.get("__name__", "")  # Beyond `torch.compiler.disable`.
-    if module.startswith("ltps.") or torch._C._current_graph_task_id() >= 0:
-        return None
-    return _monitor if _monitor and id(parameter) in _monitor.ids else None
+    is_monitored = _monitor and id(parameter) in _monitor.ids and _is_script_call(depth=3)
+    return _monitor if is_monitored else None
+
+
+def _is_script_call(depth: int) -> bool:
+    """Return whether DistributedDataParallel would give the average to the code `depth` frames up.
+
+    `torch.compiler.disable` adds one frame.
+    """
+    module = sys._getframe(depth + 1).f_globals.get("__name__", "")
+    return not module.startswith("ltps.") and torch._C._current_graph_task_id() < 0
 
 
 @functools.cache
