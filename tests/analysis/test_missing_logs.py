@@ -44,6 +44,17 @@ def test_provisional_outcome_needs_its_confirmation(exit_code, is_alive, level):
     assert get_verdict(log.records, is_alive).level == level
 
 
+@pytest.mark.parametrize("has_leaders_end", [True, False])
+def test_standby_confirms_the_outcome_of_a_lost_leader(has_leaders_end):
+    log = EditableLog()
+    ended = log.find_record("job_ended") | {"is_provisional": True}
+    log.omit_event(log.find_record("job_ended"))
+    log.add_process("coordinator:1", OutcomeConfirmed(0, "finished", 45))
+    log.records[-1]["time"] = ended["time"] + 5
+    log.records += [ended | {"sequence": 10**6}] * has_leaders_end
+    assert get_verdict(log.records).level == "good"
+
+
 @pytest.mark.parametrize("incarnation", ["a", "z"])
 def test_last_launch_counts_although_the_summary_is_lost(tmp_path, incarnation):
     log = EditableLog()

@@ -58,7 +58,10 @@ def list_defects(jobs, *directories):
 
 
 def test_missed_threshold_fails_every_host_and_starts_no_other_job(jobs):
-    hosts = start_hosts(jobs, write_job(jobs, create_script()), environment={"AUC": "0.25"})
+    environment = {"AUC": "0.25", "DELAY_S": "1"}
+    hosts = start_hosts(jobs, write_job(jobs, create_script()), environment=environment)
+    wait_until(lambda: "evaluating" in hosts[0].read_output())
+    hosts[0].signal_node("coordinator:0")  # Its successor decides the result.
     reason = "no checkpoint reached checkpoint.best_threshold = 0.8: the best auc is 0.25"
     for host in hosts:
         host.wait_for_exit(ExitCode.FAILED)

@@ -35,6 +35,8 @@ class LaunchSummary(MetricSummary, msgspec.Struct):
         self.config, self.ended = event.config, None
 
     def add_end(self, event: JobEnded, time: float) -> None:
+        if event.is_provisional and self.ended and self.outcomes and time < self.outcomes[-1][0]:
+            return  # A standby has confirmed it, and its log was read first.
         self.ended = event
         if not event.is_provisional:
             self.outcomes.append(
@@ -46,7 +48,9 @@ class LaunchSummary(MetricSummary, msgspec.Struct):
             del self.restore_steps[restore_count:]
 
     def add_confirmation(self, event: OutcomeConfirmed, time: float) -> None:
-        """A standby that takes the lease after the job's end may repeat it."""
-        if self.ended and self.ended.is_provisional:
+        """A standby may repeat it, or log it for a lost leader whose last events are missing."""
+        is_current = self.before_launch is not None and time >= self.before_launch[1]
+        if self.ended.is_provisional if self.ended else is_current:
             self.model_step = event.model_step
-            self.add_end(JobEnded(event.exit_code, event.reason, self.ended.saved_step), time)
+            saved_step = self.ended.saved_step if self.ended else None
+            self.add_end(JobEnded(event.exit_code, event.reason, saved_step), time)

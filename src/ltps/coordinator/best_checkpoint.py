@@ -104,7 +104,7 @@ class BestCheckpointSelector:
             passed = (
                 recorded.passed_version if recorded and recorded.threshold == threshold else None
             )
-            if self._latest:
+            if self._latest and (passed is None or self._latest[0] >= passed):
                 version, score = self._latest
                 passed = None if describe_missed_threshold(score, self._config) else version
             failure = describe_missed_threshold(self._get_best_score(), self._config)

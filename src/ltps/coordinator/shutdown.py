@@ -73,9 +73,8 @@ class Shutdown:
         if failure := next(filter(None, failures), None):
             return failure
         run, manifest = self._cluster.catalog.run, self._cluster.catalog.manifest
-        if (result := run.threshold_result) and result.best_failure:
-            has_passed = manifest and result.has_passed(manifest.checkpoint_id)
-            return outcome if has_passed else Outcome(ExitCode.FAILED, result.best_failure)
+        if manifest and run.select_result(key := manifest.checkpoint_id) is None:
+            return Outcome(ExitCode.FAILED, run.describe_missed_threshold(key) or "")
         return outcome
 
     def _send_result(self, outcome: Outcome, clients: list[Member]) -> None:
@@ -128,11 +127,12 @@ class Shutdown:
         cluster = self._cluster
         members = cluster.membership.members.values()
         collectors = [member for member in members if member.registration.is_collector]
-        acknowledgments = filter(None, map(self.acknowledgments.get, collectors))
-        is_collected = any(not item.awaits_result for item in acknowledgments)
+        is_collected = any(
+            (item := self.acknowledgments.get(member))
+            and (member.is_responsive or not item.awaits_result)
+            for member in collectors
+        )
         if is_collected or outcome.exit_code not in EXPORTING_EXIT_CODES:
             return []
         min_time = cluster.clock.now - cluster.config.cluster.stall_timeout_s
-        if any(member.is_responsive and member in self.acknowledgments for member in collectors):
-            return []
         return [member for member in collectors if member.last_echo > min_time]
