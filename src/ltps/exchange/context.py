@@ -42,6 +42,8 @@ class DataContext:
         self.request_ids = itertools.count()
         self.fence_steps: dict[int, int] = {}
         """By worker index: follows the last step that a removed worker may have delivered here."""
+        self.stale_relay_ids: set[PeerId] = set()
+        """Relays that still name an evicted worker. A new version would let it train on."""
         self.outbox = Outbox(
             self.network, self.generation, self.chunk_size, config.transport.error_correction
         )

@@ -66,14 +66,14 @@ class RelayNode:
             self._remove_evicted_workers()
 
     def _remove_evicted_workers(self) -> None:
-        """A server announces no removal that precedes the relay's subscription."""
+        """An assignment can show a removal before any server has answered the subscription."""
         for peer_id in sorted(self._workers.keys() - self._connected_workers - self._members):
             self._remove_member(peer_id)
 
     def _remove_member(self, peer_id: PeerId) -> None:
         self._connected_workers.discard(peer_id)
         if self._workers.pop(peer_id, None) and self._aggregator:
-            self._update_clients(self._aggregator)
+            self._announce_workers(self._aggregator)
             self._exit_without_workers(self._connected_workers)
 
     def _exit_without_workers(self, worker_ids: set[PeerId]) -> None:
@@ -89,8 +89,11 @@ class RelayNode:
             self._close_aggregator("shutdown")
             self.outcome = Outcome(ExitCode.EVICTED, "its workers have exited")
 
-    def _update_clients(self, aggregator: Aggregator) -> None:
+    def _announce_workers(self, aggregator: Aggregator) -> None:
         workers = self._workers
+        aggregator.upstream.announce_workers(list(workers))
+        if self._held_requests:
+            aggregator.upstream.establish_connections()
         aggregator.set_clients(list(workers.values()), workers.keys() - self._initial_workers)
 
     def _close_aggregator(self, reason: DiscardReason) -> None:
@@ -122,10 +125,7 @@ class RelayNode:
             self._context.assignment = msgspec.structs.replace(
                 self._context.assignment, fence_steps=assignment.fence_steps
             )
-            aggregator.upstream.announce_workers(list(self._workers))
-            if self._held_requests:
-                aggregator.upstream.establish_connections()
-            self._update_clients(aggregator)
+            self._announce_workers(aggregator)
         if assignment.epoch > self._context.assignment.epoch:
             self._context.set_assignment(assignment)
             for server_id, bundle in self._context.take_held_bundles():

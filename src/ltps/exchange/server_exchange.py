@@ -54,6 +54,7 @@ class ServerExchange:
         self._worker_ids = assignment.initial_workers
         if assignment.epoch:
             self._worker_ids = frozenset(worker.peer_id for worker in assignment.workers)
+        self._removed_ids: set[PeerId] = set()
         self._relayed_workers: dict[PeerId, list[PeerId]] = {}
         self._now = 0.0
         self.update_assignment(assignment)
@@ -76,14 +77,15 @@ class ServerExchange:
             frozenset(worker.peer_id for worker in assignment.workers),
         )
         removed_ids = known_ids - self._worker_ids
+        self._removed_ids |= removed_ids
         for peer_id in sorted(removed_ids):
             context.network.remove_peer(peer_id)
         for relay_id, worker_ids in list(self._relayed_workers.items()):
             if self._worker_ids.isdisjoint(worker_ids) and not known_ids.isdisjoint(worker_ids):
                 context.network.remove_peer(relay_id)
                 del self._relayed_workers[relay_id]
-            for peer_id in filter(removed_ids.__contains__, worker_ids):
-                context.outbox.add_message(relay_id, WorkerRemoved(0, peer_id))
+            elif not removed_ids.isdisjoint(worker_ids):
+                self._check_relay(relay_id)
         if assignment.shard_servers != previous.shard_servers:
             self._move_shards()
         for shard, aggregator in self._aggregators.items():
@@ -93,6 +95,18 @@ class ServerExchange:
         self._update_hops(self._worker_ids - known_ids)
         for source, bundle in context.take_held_bundles():
             self.handle_message(source, bundle, self._now)
+
+    def _check_relay(self, relay_id: PeerId) -> None:
+        """Withhold versions from a relay until it has confirmed the removal of evicted workers."""
+        context = self._context
+        if removed_ids := sorted(self._removed_ids.intersection(self._relayed_workers[relay_id])):
+            context.stale_relay_ids.add(relay_id)
+            for peer_id in removed_ids:
+                context.outbox.add_message(relay_id, WorkerRemoved(0, peer_id))
+        elif relay_id in context.stale_relay_ids:
+            context.stale_relay_ids.remove(relay_id)
+            for service in filter(None, (hop.service for hop in self._hops)):
+                service.publisher.resume_subscriber(relay_id)
 
     def _move_shards(self) -> None:
         context = self._context
@@ -193,6 +207,7 @@ class ServerExchange:
         context, aggregator = self._context, self._aggregators.get(message.shard)
         if isinstance(message, Subscribe | WorkersRelayed) and message.relayed_workers:
             self._relayed_workers[source] = message.relayed_workers
+            self._check_relay(source)
         if isinstance(message, PartialNorm):
             self._norms.add_report(message)
         elif isinstance(message, Reply):

@@ -1,7 +1,7 @@
 """Sends the chunks of dense versions to subscribers.
 
 A subscriber whose link is too slow gets no further deltas until its queue is empty, and then whole
-values, so its queue is bounded.
+values, so its queue is bounded. Neither does a relay until it has removed its evicted workers.
 """
 
 import functools
@@ -25,6 +25,7 @@ class DensePublisher:
         self._outbox = context.outbox
         self._max_queued_version_count = context.config.sync.staleness_bound + 2
         self._copy = copy
+        self._stale_relay_ids = context.stale_relay_ids
         self._subscribers: dict[PeerId, _Subscriber] = {}
 
     def add_subscriber(self, peer: Peer, known_version: int) -> None:
@@ -52,13 +53,19 @@ class DensePublisher:
                 self._send_chunks(subscriber, version, chunks)
 
     def _send_chunks(self, subscriber: _Subscriber, version: int, chunks: ChunkBatch) -> None:
+        if subscriber.peer.peer_id in self._stale_relay_ids:
+            subscriber.is_lagging = True
+            return
         subscriber.unsent_versions.append(version)
         on_sent = functools.partial(self._handle_sent_chunks, subscriber)
         self._outbox.add_chunks(subscriber.peer.peer_id, chunks, Priority.PARAMETERS, True, on_sent)
 
     def _handle_sent_chunks(self, subscriber: _Subscriber) -> None:
         subscriber.unsent_versions.popleft()
-        if subscriber.is_lagging and not subscriber.unsent_versions:
+        self.resume_subscriber(subscriber.peer.peer_id)
+
+    def resume_subscriber(self, peer_id: PeerId) -> None:
+        subscriber = self._subscribers.get(peer_id)
+        if subscriber and subscriber.is_lagging and not subscriber.unsent_versions:
             subscriber.is_lagging = False
-            if self._subscribers.get(subscriber.peer.peer_id) is subscriber:
-                self._send_state(subscriber, -1)
+            self._send_state(subscriber, -1)
