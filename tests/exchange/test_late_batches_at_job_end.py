@@ -7,6 +7,7 @@ import pytest
 from ltps.exchange.assignment import ExitCode
 from ltps.simulation import Fault, Scenario, create_config
 from ltps.simulation.runner import Simulation
+from ltps.simulation.training_script import TrainingScript
 from tests.exchange.test_late_workers import (
     SETTINGS,
     SLOW_STEP,
@@ -17,26 +18,42 @@ from tests.exchange.test_late_workers import (
 )
 
 
-def run_job(settings, faults=(), **workload_options):
+def run_job(settings, faults=(), hosts_per_site=4, **workload_options):
     config = create_config(SETTINGS | settings)
     workload = dataclasses.replace(WORKLOAD, **workload_options)
-    result = Simulation(Scenario(0, config, workload, [], list(faults), hosts_per_site=4)).run()
+    scenario = Scenario(0, config, workload, [], list(faults), hosts_per_site=hosts_per_site)
+    result = Simulation(scenario).run()
     assert result.violations == []
     assert result.outcome.exit_code == ExitCode.FINISHED
     return result
 
 
-@pytest.mark.parametrize(("step_distance", "delay_s"), [(1, 0.13), (1, 1), (3, 1)])
+@pytest.mark.parametrize(("step_distance", "delay_s"), [(1, 0.13), (1, 1), (2, 0.5)])
 @pytest.mark.parametrize("topology", TOPOLOGIES)
 def test_late_batch_before_a_break_is_applied(monkeypatch, topology, step_distance, delay_s):
     delay_method(
         monkeypatch, "_push_gradient", lambda script: script._next_step == SLOW_STEP, delay_s
     )
     stop_steps = (SLOW_STEP + step_distance,) * WORKER_COUNT
-    result = run_job(TOPOLOGIES[topology], stop_steps=stop_steps, breaks_loop=True)
+    result = run_job(TOPOLOGIES[topology], [], 1, stop_steps=stop_steps, breaks_loop=True)
     assert result.get_records("gradient_discarded") == []
     assert result.counts["counted_cells"] == result.counts["pushed_cells"]
     assert result.counts["trained_batches"] == sum(stop_steps)
+
+
+def test_late_batch_is_applied_although_the_next_one_reaches_the_last_step(monkeypatch):
+    """Site b keeps the last step open, so that it omits nobody."""
+    push_gradient = TrainingScript._push_gradient
+    delays_s = {(3, SLOW_STEP): 0.5} | {(index, SLOW_STEP + 1): 1 for index in range(8, 12)}
+
+    def push_after_delay(script, *arguments):
+        delay_s = delays_s.get((script._identity.index, script._next_step), 0)
+        script._call_later(delay_s, lambda now: push_gradient(script, *arguments[:-1], now))
+
+    monkeypatch.setattr(TrainingScript, "_push_gradient", push_after_delay)
+    stop_steps = (SLOW_STEP + 2,) * WORKER_COUNT
+    result = run_job(TOPOLOGIES["relays"], stop_steps=stop_steps, breaks_loop=True)
+    assert result.counts["counted_cells"] == result.counts["pushed_cells"]
 
 
 @pytest.mark.parametrize("topology", TOPOLOGIES)

@@ -56,7 +56,7 @@ def test_empty_late_message_in_a_step_that_never_closes_is_logged():
     workload = WorkloadOptions(compute_s=0.1, lag_factors={2: 2.5}, non_finite_probability=1)
     discards = []
     for delay_s in 0.1, 0.2, 0.3, 0.4:
-        faults = [Fault("terminate", delay_s=delay_s)]
+        faults = [Fault("kill", "server:0", delay_s=delay_s)]
         result = run_scenario(Scenario(config=config, workload=workload, faults=faults))
         assert not result.violations
         discards += result.get_records("gradient_discarded")

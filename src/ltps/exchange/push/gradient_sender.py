@@ -178,6 +178,8 @@ class GradientSender:
                 return
         if message := self._sent.get((marker.step, marker.stage)):
             message.marker = marker
+            if batches and marker.stage == Stage.FIRST:  # It may be the job's last message.
+                batches = self._take_residual(marker.step) + batches
             self._send_batches(message, batches)
             self._send_due_markers()
             return
