@@ -60,6 +60,9 @@ class Aggregator:
         self._unsent_private: tuple[EndMarker, Callable[[], BlockTable]] | None = None
         """A marker and its private sum, until the next version has passed the link."""
         self._private_time = math.inf
+        """At the latest, the expiry of its step's timer: a read that needs it then has no slack."""
+        self._expiry_time = math.inf
+        """Of the timer of the step that closed last."""
         self._markers: dict[tuple[int, Stage], EndMarker] = {}
         """A relay's, by recent step and stage."""
         self._start_service(0.0)
@@ -172,7 +175,10 @@ class Aggregator:
         self._withdraw_departed_workers(self.service)
         if self._shard == ALL_SHARDS:
             self._report_idle_step(self.service)
+        expiry_time = self.service.receiver.rule.timer.expiry_time
         if closed := self.service.receiver.poll(now):
+            if closed.marker.stage != Stage.PRIVATE:
+                self._expiry_time = expiry_time
             self._forward_stage(closed, now)
         is_between_steps = closed and not self.service.receiver.later_stages
         if self._retirement_time <= now or (is_between_steps and self._retirement_time < math.inf):
@@ -181,13 +187,15 @@ class Aggregator:
         if closed:
             return now
         timer = min(self._rows.poll(now, is_idle), self.service.receiver.get_timer())
-        if self._unsent_private and self.dense_version > (step := self._unsent_private[0].step):
+        if self._unsent_private and not self.service.receiver.later_stages:
+            self._private_time = min(self._private_time, self._expiry_time)
+        if self._private_time <= now:
+            self.send_pending_private_message()
+        elif self._unsent_private and self.dense_version > (step := self._unsent_private[0].step):
             # The rows of a read that was not announced wait for the private message in turn.
             must_wait = self._rows.has_pending_reads(step + 1) or not is_idle
-            if self._private_time <= now:
-                self.send_pending_private_message()
-            else:  # The next poll follows the sending of the rows.
-                self._private_time = min(self._private_time, now + MAX_PRIVATE_DELAY_S * must_wait)
+            # The next poll follows the sending of the rows.
+            self._private_time = min(self._private_time, now + MAX_PRIVATE_DELAY_S * must_wait)
         return min(timer, self._private_time, self._retirement_time)
 
     def send_pending_private_message(self) -> None:

@@ -154,6 +154,8 @@ class GradientReceiver:
             self._joined_messages.append(self._inbox.seal_message(message, self.open_step))
             if self.forward_late_message:
                 self.forward_late_message(self._joined_messages[-1])
+                if message.step + self._context.config.sync.staleness_bound == self.open_step:
+                    self.rule.timer.force_expiry(now)  # Next hops wait for the open step's message.
         if message.stage != Stage.PRIVATE and (is_late or not sender.is_established):
             sender.is_established = True
             self.select_expected_senders()

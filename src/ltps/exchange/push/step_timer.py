@@ -58,6 +58,9 @@ class StepTimer:
             self.expiry_time = now + max(self.timeout_s - self.step_s, 0)
         self._has_message = True
 
+    def force_expiry(self, now: float) -> None:
+        self.expiry_time = min(self.expiry_time, now)
+
     def postpone_expiry(self, now: float, timeout_fraction: float) -> None:
         if self._close_time is not None:
             self.expiry_time = max(self.expiry_time, now + timeout_fraction * self.timeout_s)

@@ -1,0 +1,32 @@
+"""A step that waits for a late worker leaves the rest of its deadline to repairs and the pull."""
+
+import dataclasses
+
+from ltps.exchange.aggregator import MAX_PRIVATE_DELAY_S
+from ltps.exchange.push.step_timer import DEADLINE_FRACTION
+from tests.exchange.test_late_workers import SETTINGS, TOPOLOGIES, WORKLOAD, delay_method, run_job
+
+RELAY_SETTINGS = TOPOLOGIES["relays"] | {"job.step_count": 14}
+
+
+def list_closed_steps(result, hop, step):
+    records = result.get_records("step_closed")
+    return [record for record in records if (record["hop"], record["step"]) == (hop, step)]
+
+
+def test_private_rows_do_not_wait_for_the_version_of_a_step_that_the_timer_closes(monkeypatch):
+    """Step 8 reads a row on demand, which needs the private stage of step 7."""
+    delay_method(monkeypatch, "_push_gradient", lambda script: script._next_step == 7, 0.3)
+    result = run_job(RELAY_SETTINGS | {"sync.staleness_bound": 2, "sync.aggregation": False})
+    times_ms = [record["private_stage_ms"] for record in list_closed_steps(result, "shard", 7)]
+    assert max(times_ms) < 1000 * MAX_PRIVATE_DELAY_S / 2
+
+
+def test_relay_forwards_a_gradient_at_the_staleness_bound_before_its_timer_expires(monkeypatch):
+    """Worker 3 catches up: its gradient of step 6 arrives in step 7, which it misses too."""
+    delay_method(monkeypatch, "_push_gradient", lambda script: script._next_step == 5, 1)
+    workload = dataclasses.replace(WORKLOAD, compute_s=0.1)
+    result = run_job(RELAY_SETTINGS | {"sync.staleness_bound": 1}, workload=workload)
+    [record] = [item for item in list_closed_steps(result, "relay", 7) if item["node"] == "relay:2"]
+    assert 6 in [group["step"] for group in record["messages"]]
+    assert record["interval_ms"] < DEADLINE_FRACTION * SETTINGS["sync.step_deadline_ms"]
