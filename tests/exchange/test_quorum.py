@@ -110,6 +110,22 @@ def test_worker_that_is_always_late_has_a_budget_of_its_own(monkeypatch, topolog
     assert 3 < len(steps) <= 3 + BUDGET_FRACTION * STEP_COUNT
 
 
+@pytest.mark.parametrize("topology", TOPOLOGIES)
+def test_worker_that_always_misses_the_timer_sets_the_pace_without_a_deadline(
+    monkeypatch, topology
+):
+    def get_lateness(index, step):
+        return 10 * (index == 5 and step >= 25)
+
+    result = run_job(
+        monkeypatch, get_lateness, TOPOLOGIES[topology], {"sync.step_deadline_ms": None}
+    )
+    assert result.violations == []
+    assert result.get_records("steps_skipped") == []
+    steps = [item["step"] for item in list_shard_steps(result) if item["estimate_ratio"]]
+    assert 0 < len(steps) <= 3 + BUDGET_FRACTION * STEP_COUNT
+
+
 def test_checkpoints_and_handovers_keep_the_weight_of_every_batch(monkeypatch):
     settings = {"checkpoint.interval_s": 0.7, "cluster.server_count": 3}
     faults = [Fault("drain", "server:0", 5, delay_s=2)]

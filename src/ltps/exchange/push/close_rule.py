@@ -139,6 +139,7 @@ class CloseRule:
         2. A flush waits for every sender, as does every step at a staleness bound of 0.
         3. The site's missing fraction must be within the loss limit.
         4. A gradient that is still being computed is waited for in the last step that it may join.
+        5. Without a deadline, a late worker that has spent its own budget is waited for.
         """
         expiry_time = self._get_expiry_time()
         if status.late_count and status.is_awaited and now < expiry_time:
@@ -157,6 +158,11 @@ class CloseRule:
         ):
             self._log_delay(status, "computing_workers", True, list(times))
             return min(times.values())
+        names = self._budgets[status.counts.site].list_indebted_senders(status.late_names)
+        if names and status.stage != Stage.PRIVATE and not self._sync.step_deadline_ms:
+            self._log_delay(status, "computing_workers", True, names)
+            silence_times = (sender.silence_time for sender in status.absent_senders)
+            return min((time for time in silence_times if time > now), default=math.inf)
         return now
 
     def _get_quorum_close_time(self, status: SiteStatus, now: float) -> float:

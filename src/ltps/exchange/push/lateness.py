@@ -27,8 +27,11 @@ class LatenessBudget:
         """By sender: its recent omissions, less the budget of the steps since."""
 
     def covers(self, late_fraction: float, late_names: list[str]) -> bool:
-        debts = (self._debts.get(name, 0) for name in late_names)
-        return late_fraction < self._balance and max(debts, default=0) + 1 <= SENDER_BURST_COUNT
+        return late_fraction < self._balance and not self.list_indebted_senders(late_names)
+
+    def list_indebted_senders(self, names: list[str]) -> list[str]:
+        """Return those whose own budget does not cover another omission."""
+        return [name for name in names if self._debts.get(name, 0) + 1 > SENDER_BURST_COUNT]
 
     def compute_grace(self, late_fraction: float, step_s: float) -> float:
         """Return the seconds between the quorum and a close without the covered `late_fraction`."""
