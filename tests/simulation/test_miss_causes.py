@@ -8,6 +8,7 @@ import pytest
 from ltps.analysis.verification.verifier import verify_records
 from ltps.coordinator.readers import ReaderTracker
 from ltps.exchange.assignment import ExitCode
+from ltps.link.transport.faults_file import FaultRule
 from ltps.logs.exchange_events import MessageGroup
 from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
 from ltps.simulation.training_script import TrainingScript
@@ -149,6 +150,21 @@ def test_frozen_shard_waits_while_it_is_cut_off_from_the_coordinator():
     )
     assert not result.violations
     assert_cause(result, "lost coordinator")
+
+
+def test_last_step_waits_for_a_worker_that_catches_up_and_reads_rows_on_demand(monkeypatch):
+    push_gradient = TrainingScript._push_gradient
+
+    def push_after_delay(script, *arguments):
+        delay_s = 0.95 * ((script._identity.index, script._next_step) == (5, 7))
+        script._call_later(delay_s, lambda now: push_gradient(script, *arguments[:-1], now))
+
+    monkeypatch.setattr(TrainingScript, "_push_gradient", push_after_delay)
+    config = create_config(SETTINGS | {"sync.staleness_bound": 8, "sync.prefetch_depth": 0})
+    rules = [FaultRule(source="worker:5", delay_ms=10)]
+    result = run_scenario(Scenario(0, config, WorkloadOptions(compute_s=0.15), rules))
+    assert not result.verification.violations
+    assert_cause(result, "step 11 took")
 
 
 def test_shard_that_claims_to_have_had_no_worker_explains_nothing():

@@ -165,7 +165,7 @@ class DeadlineMiss:
             origin = self._evidence.steps.get(step - self._settings.staleness_bound)
             if origin and step in self._window:
                 for delay in origin.delays:
-                    if delay.node in self._window[step].awaited_nodes:
+                    if delay.node in self._window[step].computing_nodes:
                         result = max(result, (delay.script_ms, delay.node))
         return result
 

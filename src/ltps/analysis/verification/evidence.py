@@ -71,6 +71,8 @@ class StepEvidence:
     delays: tuple[Delay, ...] = ()
     awaited_nodes: frozenset[str] = frozenset()
     """The absent senders that `step_delayed` events name."""
+    computing_nodes: frozenset[str] = frozenset()
+    """Those of `awaited_nodes` that were waited for at the staleness bound."""
     late_messages: tuple[MessageGroup, ...] = ()
     """Of workers, for earlier steps."""
     has_no_workers: bool = False
@@ -94,6 +96,8 @@ class Participation:
     """Inclusive step ranges; a gap in the log starts a new one."""
     missing_event_count: int = -1
     has_closed_account: bool = False
+    dense_version: int = -1
+    """That of a worker's last step."""
     previous_delay_ms: float = 0.0
     previous_slow_script_ms: float = 0.0
     script_times_ms: deque[float] = field(default_factory=lambda: deque(maxlen=9))
@@ -172,7 +176,10 @@ class EvidenceCollector:
         else:
             participation.script_times_ms.append(script_ms)
             usual_ms = statistics.median_low(participation.script_times_ms)
-            other_ms = (event.interval_ms or script_ms) - script_ms
+            # A worker that is behind waits for no version, although it may wait for rows.
+            is_behind = max(event.dense_version - 1, participation.dense_version) >= event.step
+            participation.dense_version = event.dense_version
+            other_ms = 0.0 if is_behind else (event.interval_ms or script_ms) - script_ms
             participation.script_history.add_step(event.step, script_ms, other_ms)
             limit_ms = min(
                 MAX_SCRIPT_DEADLINE_FRACTION * deadline_ms,
@@ -227,6 +234,8 @@ class EvidenceCollector:
         elif isinstance(event, StepDelayed):
             evidence = self.generations[event.generation].steps[event.step]
             evidence.awaited_nodes = evidence.awaited_nodes.union(event.absent_senders)
+            if event.cause == "computing_workers":
+                evidence.computing_nodes = evidence.computing_nodes.union(event.absent_senders)
         elif isinstance(
             event,
             HandoverStarted | HandoverCancelled | PlacementChanged | ShardFrozen | PlacementAwaited,
