@@ -15,10 +15,11 @@ def list_closed_steps(result, hop, step):
 
 
 def test_private_rows_do_not_wait_for_the_version_of_a_step_that_the_timer_closes(monkeypatch):
-    """Step 8 reads a row on demand, which needs the private stage of step 7."""
+    """Worker 3 catches up, and reads rows on demand that need the private stage."""
     delay_method(monkeypatch, "_push_gradient", lambda script: script._next_step == 7, 0.3)
     result = run_job(RELAY_SETTINGS | {"sync.staleness_bound": 2, "sync.aggregation": False})
-    times_ms = [record["private_stage_ms"] for record in list_closed_steps(result, "shard", 7)]
+    records = [item for step in (7, 8, 9) for item in list_closed_steps(result, "shard", step)]
+    times_ms = [record["private_stage_ms"] for record in records]
     assert max(times_ms) < 1000 * MAX_PRIVATE_DELAY_S / 2
 
 

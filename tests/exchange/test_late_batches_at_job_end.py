@@ -42,17 +42,20 @@ def test_late_batch_before_a_break_is_applied(monkeypatch, topology, step_distan
 
 
 def test_late_batch_is_applied_although_the_next_one_reaches_the_last_step(monkeypatch):
-    """Site b keeps the last step open, so that it omits nobody."""
+    """A flush of site b keeps the last step open, so that it omits nobody."""
     push_gradient = TrainingScript._push_gradient
-    delays_s = {(3, SLOW_STEP): 0.5} | {(index, SLOW_STEP + 1): 1 for index in range(8, 12)}
 
     def push_after_delay(script, *arguments):
-        delay_s = delays_s.get((script._identity.index, script._next_step), 0)
+        key = script._identity.index, script._next_step
+        if key == (9, SLOW_STEP + 1):
+            script._node.control.flushed_version = SLOW_STEP + 2
+        delay_s = {(3, SLOW_STEP): 0.5, (8, SLOW_STEP + 1): 1}.get(key, 0)
         script._call_later(delay_s, lambda now: push_gradient(script, *arguments[:-1], now))
 
     monkeypatch.setattr(TrainingScript, "_push_gradient", push_after_delay)
     stop_steps = (SLOW_STEP + 2,) * WORKER_COUNT
-    result = run_job(TOPOLOGIES["relays"], stop_steps=stop_steps, breaks_loop=True)
+    settings = TOPOLOGIES["relays"] | {"sync.loss_limit": 0.2}
+    result = run_job(settings, stop_steps=stop_steps, breaks_loop=True)
     assert result.counts["counted_cells"] == result.counts["pushed_cells"]
 
 

@@ -54,8 +54,10 @@ def test_paused_worker_skips_its_backlog_and_logs_it(jobs):
     assert sorted(skipped_steps + trained_steps) == list(range(80))
     assert skipped_steps[0] == 23 and not model["weight"][skipped_steps].any()
     # It can resume before it has received the newest version, and compute an expired step.
-    discarded_steps = [event["origin_step"] for event in job.read_events("gradient_discarded")]
-    assert set(range(23, 33)) <= {*skipped_steps, *discarded_steps}
+    skipped_steps += [event["step"] for event in job.read_events("batch_expired", node="worker:0")]
+    assert set(range(23, 33)) <= set(skipped_steps)
+    counts = job.get_report()["partition_batches"][0]
+    assert counts["skipped_count"] == len(skipped_steps) == 80 - counts["trained_count"]
     assert not model["weight"][23:33].any()
     assert model["weight"].max() == pytest.approx(1)
     assert model["mean"] == pytest.approx(1, abs=0.25)

@@ -24,6 +24,10 @@ class PartitionCounts(msgspec.Struct, array_like=True):
     displaced_count: int = 0
     """Its worker's batches of other partitions, minus other workers' batches of this one."""
 
+    def count_expired_batch(self) -> None:
+        self.trained_count = max(self.trained_count - 1, 0)
+        self.lag_count += 1
+
     def add_absence(self, generation: int, first_step: int, stop_step: int) -> None:
         """The coordinator and the worker each know only a part of an absence."""
         if stop_step <= first_step:

@@ -44,6 +44,7 @@ from ltps.logs.script_events import ScriptPaused
 from ltps.logs.table_events import DynamicTableChanged, ModelNotice
 from ltps.logs.training_events import (
     BatchesSkipped,
+    BatchExpired,
     MetricsLogged,
     OverlapMeasured,
     ReadersChanged,
@@ -228,6 +229,9 @@ class JobSummary(LaunchSummary, msgspec.Struct):
             case exchange_events.StepsSkipped():
                 self._add_skipped_steps(header.node, event)
                 self._get_partition(process).lag_count += event.step_count
+            case BatchExpired():
+                self._get_partition(process).count_expired_batch()
+                self.skipped_batch_count += 1
             case BatchesSkipped():
                 partition = self._get_partition(process)
                 partition.restart_count += event.step_count

@@ -17,6 +17,7 @@ from ltps.logs.base import Event
 from ltps.logs.exchange_events import GradientDiscarded, StepsSkipped, WorkerStep
 from ltps.logs.line_buffer import LineBuffer
 from ltps.logs.segments import SegmentReader, SegmentWriter, find_tail_start, is_per_step, sync_log
+from ltps.logs.training_events import BatchExpired
 
 LOG_NAME_PATTERN = re.compile(r"[a-z]+-[^/]+")
 FLUSH_INTERVAL_S = 0.2
@@ -91,7 +92,7 @@ def _reports_lost_data(event: Event, node_name: str) -> bool:
         return event.reason != "rollback"
     if isinstance(event, WorkerStep):  # A worker that reads another partition skips its own batch.
         return node_name != f"worker:{event.partition}"
-    return isinstance(event, StepsSkipped)
+    return isinstance(event, StepsSkipped | BatchExpired)
 
 
 class EventWriter:

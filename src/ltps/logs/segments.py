@@ -25,6 +25,7 @@ _PER_STEP_PREFIXES = tuple(
         b"step_closed",
         b"step_delayed",
         b"steps_skipped",
+        b"batch_expired",
         b"gradient_forwarded",
         b"gradient_discarded",
         b"gradient_carried",

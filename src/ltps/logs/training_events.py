@@ -52,6 +52,13 @@ class BatchesSkipped(Event, tag="batches_skipped"):
     partition: int | None = None
 
 
+class BatchExpired(Event, tag="batch_expired"):
+    """A silent worker's gradient arrived beyond the staleness bound, so its batch is skipped."""
+
+    generation: int
+    step: int
+
+
 class DataEnded(Event, tag="data_ended"):
     """A worker pushes neither `step` nor any later step of the generation."""
 

@@ -23,6 +23,7 @@ from numba import njit
 from ltps.exchange.context import DataContext
 from ltps.exchange.push.discards import log_discarded_chunks
 from ltps.exchange.wire.chunks import (
+    ALL_SHARDS,
     BLOCK_COUNT,
     CHUNK_INDEX,
     FLAGS,
@@ -43,6 +44,7 @@ from ltps.exchange.wire.chunks import (
 from ltps.exchange.wire.messages import EndMarker, Receipt, RetransmitRequest
 from ltps.link.interfaces import ChunkBatch, PeerId, Priority
 from ltps.logs.exchange_events import DiscardReason, GradientAccount, MessageAbandoned
+from ltps.logs.training_events import BatchExpired
 from ltps.tensors.codec import Bytes
 from ltps.tensors.layout import Ids
 from ltps.tensors.memory import NO_ALLOCATION
@@ -285,7 +287,15 @@ class GradientSender:
             accepted = [chunks[~is_missing]]
             if count_blocks((missing := chunks[is_missing]).payloads):
                 self._residual.append(missing)
-        block_counts = np.zeros(context.config.sync.staleness_bound + 1, np.int64)
+        bound, is_worker = context.config.sync.staleness_bound, context.identity.role == "worker"
+        is_batch = is_worker and receipt.stage == Stage.FIRST and message.marker.worker_count
+        if (
+            is_batch
+            and self._shard in (0, ALL_SHARDS)
+            and receipt.joined_step > receipt.step + bound
+        ):
+            context.events.emit(BatchExpired(context.generation, receipt.step))
+        block_counts = np.zeros(bound + 1, np.int64)
         for batch in accepted:
             _count_blocks_by_age(batch.payloads, receipt.step, block_counts)
         for age, count in enumerate(block_counts.tolist()):
