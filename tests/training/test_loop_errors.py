@@ -38,8 +38,8 @@ def test_failed_evaluation_is_in_the_verdict(jobs, tmp_path):
     settings = {**EXACT_MODE, "job.step_count": 2, "job.evaluation_script": evaluation_script}
     job = jobs.run_job(jobs.write_job(regression.PATH, settings), ExitCode.FAILED)
     verdict = job.get_report()["verdict"]
-    assert verdict["level"] == "warning"
-    assert "job.evaluation_script raised ValueError: no data" in verdict["problems"][0]
+    assert verdict["level"] == "failed"
+    assert "job.evaluation_script raised ValueError: no data" in verdict["headline"]
 
 
 def test_initial_state_in_another_format_is_invalid_input(jobs, tmp_path):
