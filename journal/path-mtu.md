@@ -29,3 +29,12 @@ buffer to a job that falls back to 1,500. Parity is computed over a group's long
 path's limit, which may not fit its buffers.
 
 The cost: with loss per datagram, a transfer of 2 jumbo chunks gets 2 parity datagrams at 10% loss, where the same bytes in 9 chunks get 3.
+
+## A full queue with a short delay
+
+The threshold of 10 ms missed a 64 KiB queue at 100 Mbit/s, which reduced a simulated job to MTU 8500 and cost a rollback. A repeated probe is now followed by
+small datagrams of 1.5 times its bytes. If two thirds of them arrive, the queue had room; other failures still count a twelfth.
+
+- Sent before the probe, they would fill the queue themselves.
+- At 576 bytes they confirmed the smallest size in place of a lost probe, so the peer never learned the limit. They are one byte shorter.
+- Probes for 40 lost peers sent 5,120 datagrams per second, which filled a 4 Mbit/s link and kept a live server from registering. They lose their extra copies after 1 s.

@@ -7,6 +7,7 @@ import pytest
 from ltps.coordinator.generation import RunningGeneration
 from ltps.exchange.push import gradient_receiver, lateness
 from ltps.exchange.push.close_rule import CloseRule
+from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import (
     Fault,
     Scenario,
@@ -29,6 +30,17 @@ def test_job_that_spends_its_lateness_budget_passes(has_relay):
     result = run_job(has_relay)
     assert not result.violations
     assert has_relay or result.counts["estimates"]
+
+
+def test_relay_of_finished_workers_is_not_a_late_sender():
+    settings = {"cluster.worker_count": 4, "cluster.sites": ["a"], "cluster.shard_count": 1}
+    config = create_config(settings | {"transport.host_relay": True, "sync.loss_limit": 1})
+    workload, rules = (
+        WorkloadOptions(stop_steps=(20, 20, 2, 2)),
+        [FaultRule(source="relay:2", delay_ms=5)],
+    )
+    result = run_scenario(Scenario(0, config, workload, rules, hosts_per_site=2))
+    assert not result.violations
 
 
 def test_doubled_lateness_budget_is_found(monkeypatch):

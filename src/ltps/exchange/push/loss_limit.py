@@ -68,7 +68,7 @@ def measure_site(
     for sender in absent_senders:
         if sender.is_behind(step) and now >= sender.silence_time:
             silent_count += sender.get_worker_count()
-        else:
+        elif sender.get_worker_count():  # A relay of finished workers omits no gradient.
             late_names.append(sender.peer.name)
     # By the site's mean: a relay's own message is larger when it holds a late worker's gradient.
     present_count = sum(
