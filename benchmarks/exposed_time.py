@@ -20,7 +20,7 @@ import typer
 
 from benchmarks import shard_slice
 from benchmarks.jobs import JOB_TIMEOUT_S, query_job
-from benchmarks.overlap_models import MODES, PLAIN_METRIC_NAME, TRIAL_STEP_COUNT, get_mode
+from benchmarks.overlap_models import MODES, PLAIN_METRIC_NAME, WARM_UP_STEP_COUNT, get_mode
 from benchmarks.testbed import Testbed
 from ltps.logs.event_log import read_events
 from tests.support.jobs import JobRunner
@@ -39,7 +39,7 @@ def print_exposed_times(output_directory: Path) -> None:
         elif event["event"] == "worker_step" and event["interval_ms"]:
             # An interval includes the previous step's exchange, and the private rows before that.
             mode = get_mode(step := event["step"])
-            if step > TRIAL_STEP_COUNT and mode == get_mode(step - 2):
+            if step > WARM_UP_STEP_COUNT and mode == get_mode(step - 2):
                 intervals[mode].append(event["interval_ms"])
     plain_ms = statistics.median(item for items in plain_times.values() for item in items)
     slowest_ms = statistics.median(map(max, plain_times.values()))

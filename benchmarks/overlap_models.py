@@ -12,7 +12,6 @@ import torch
 from torch import nn
 
 from ltps.torch import RowwiseAdagrad, Trainer, get_job_config
-from ltps.torch.overlap.trial import PAIR_COUNT
 from ltps.workloads.data import FEATURE_COUNT, Batch, RouteDataset
 from ltps.workloads.model import TABLE_WIDTH, RouteRanker, compute_loss
 from ltps.workloads.options import RankerOptions, parse_options
@@ -21,8 +20,7 @@ from ltps.workloads.train import INITIALIZERS, get_ids
 MODES = ("plain", "separate", "minimize_loss", "clipped")
 """A plain step computes an unconverted copy of the model, and pushes no gradient."""
 MODE_STEP_COUNT = 8
-TRIAL_STEP_COUNT = 2 * PAIR_COUNT
-"""`minimize_loss` decides in these first steps whether it splits the backward pass."""
+WARM_UP_STEP_COUNT = 8
 PLAIN_METRIC_NAME = "plain_ms"
 _PLAIN_ROW_COUNT = 1 << 16
 
@@ -85,9 +83,9 @@ MODELS = {
 
 
 def get_mode(step: int) -> str:
-    if step < TRIAL_STEP_COUNT:
+    if step < WARM_UP_STEP_COUNT:
         return "minimize_loss"
-    return MODES[(step - TRIAL_STEP_COUNT) // MODE_STEP_COUNT % len(MODES)]
+    return MODES[(step - WARM_UP_STEP_COUNT) // MODE_STEP_COUNT % len(MODES)]
 
 
 def time_plain_step(model: nn.Module, batch: Batch) -> float:

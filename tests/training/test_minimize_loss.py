@@ -311,7 +311,6 @@ def ignore_costs():
         for name in ("SPLIT", "PRODUCT", "NODE"):
             patch.setattr(graph, f"{name}_COST_S", 0)
         patch.setattr(splitter, "MIN_SLICE_VALUE_COUNT", 1)
-        patch.setattr(splitter.SplitTrial, "should_split", lambda *_: True)
         yield
 
 

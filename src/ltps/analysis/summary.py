@@ -209,6 +209,7 @@ class JobSummary(LaunchSummary, msgspec.Struct):
                 self._add_worker_step(process, event)
             case exchange_events.StepClosed():
                 self._add_closed_step(process, event)
+                self.overlap.add_closed_step(event)
             case MetricsLogged():
                 self.add_metrics(event)
             case exchange_events.GradientForwarded() | exchange_events.AccountClosed():

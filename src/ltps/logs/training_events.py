@@ -34,8 +34,6 @@ class OverlapMeasured(Event, tag="overlap_measured"):
     split_step_count: int
     overlap_ms: float
     """The total time in which it computed weight gradients after sending its rows."""
-    gain_ms: float | None
-    """By which a split step was shorter than an ordinary one, in the latest finished trial."""
     obstacles: list[str]
     """Why weight gradients were computed earlier, in any of those steps."""
 

@@ -218,9 +218,7 @@ class Trainer:
         self._check_rows_unsent()
         if self._replica.tables and not self.is_skipping:
             is_clipped = max_norm is not None or self._loop.norm_limit is not None
-            self._splitter.run_backward(
-                loss, self.step_index, self._push_rows, self._loop.push_weights, is_clipped
-            )
+            self._splitter.run_backward(loss, self._push_rows, self._loop.push_weights, is_clipped)
         else:
             loss.backward()
         if max_norm is not None:

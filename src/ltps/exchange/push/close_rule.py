@@ -20,8 +20,8 @@ from ltps.logs.exchange_events import DelayCause, Hop, StepDelayed
 
 EVALUATION_INTERVAL_PER_SENDER_S = 4e-5
 """Bounds the share of time spent on evaluating a delayed step, which is linear in senders."""
-RELAY_GRACE_FRACTION = 0.05
-"""Of the step timeout: how long a relay waits at least, once most of its workers have pushed."""
+GRACE_FRACTION = 0.05
+"""Of the step timeout: the shortest wait for a retransmission, or for a relay's last workers."""
 PRIVATE_TIMEOUT_FRACTION = 0.5
 """Of the step timeout. The rest of the computation is left for the prefetch that follows."""
 
@@ -71,7 +71,7 @@ class CloseRule:
         pending.discard(message.sender)
         self._record_flush(message)
         if self._hop == "relay" and 2 * len(pending) + 2 >= len(self._expected.get(site, ())):
-            self.timer.postpone_expiry(now, RELAY_GRACE_FRACTION)
+            self.timer.postpone_expiry(now, GRACE_FRACTION)
 
     def _get_pending_senders(self, site: str) -> set[Sender]:
         return (self.later_stages.pending if self.later_stages else self._pending).get(site, set())
@@ -138,8 +138,10 @@ class CloseRule:
            if the lateness budget covers it. A silent one is not.
         2. A flush waits for every sender, as does every step at a staleness bound of 0.
         3. The site's missing fraction must be within the loss limit.
-        4. A gradient that is still being computed is waited for in the last step that it may join.
-        5. Without a deadline, a late worker that has spent its own budget is waited for.
+        4. A lost chunk is waited for until the timer expires, unless it has only private rows.
+           No estimate stands in for it, so it would make momentum oscillate.
+        5. A gradient that is still being computed is waited for in the last step that it may join.
+        6. Without a deadline, a late worker that has spent its own budget is waited for.
         """
         expiry_time = self._get_expiry_time()
         if status.late_count and status.is_awaited and now < expiry_time:
@@ -153,6 +155,11 @@ class CloseRule:
         if cause := self._enforce_loss_limit(status, inbox):
             self._log_delay(status, cause, now >= expiry_time or cause != "absent_senders")
             return math.inf
+        end_times = [item.end_time or now for item in status.messages if item.missing_count]
+        if end_times and status.stage != Stage.PRIVATE:
+            close_time = max(expiry_time, max(end_times) + GRACE_FRACTION * self.timer.timeout_s)
+            if now < close_time:
+                return close_time
         if status.stage == Stage.FIRST and (
             times := self._find_computing_senders(status.absent_senders, now)
         ):

@@ -1,7 +1,7 @@
 """Reassembly and sealing of the gradient messages that one receiver gets.
 
 A message is *ended* when its end marker has arrived and either enough of its chunks have, or
-they had time to. A *sealed* message has a receipt and accepts nothing more.
+they had time to. The missing chunks of a critical one are requested at once. A *sealed* message has a receipt and accepts nothing more.
 """
 
 import heapq
@@ -217,9 +217,11 @@ class Inbox:
             message = heapq.heappop(self._end_timers)[2]
             if message.end_time is not None or not message.is_pending:
                 continue
-            if message.needs_all_chunks and message.missing_count > 0:
+            if message.missing_count and (
+                message.needs_all_chunks or message.stage != Stage.PRIVATE
+            ):
                 self.request_chunks(message, message.missing_count)
-            else:
+            if not (message.missing_count and message.needs_all_chunks):
                 message.end_time = now
                 ended.append(message)
         return ended

@@ -11,11 +11,11 @@ from torch.autograd.graph import GradientEdge, Node
 from ltps.torch.overlap.products import WeightProduct, is_product, may_recompute_input
 from ltps.torch.table_gradient import is_lookup_node
 
-SPLIT_COST_S, PRODUCT_COST_S, NODE_COST_S = 1e-3, 1e-4, 1e-5
-"""What a split adds: a second push, each deferred product, and the inspection of each node."""
+SPLIT_COST_S, PRODUCT_COST_S, NODE_COST_S = 2e-3, 1e-4, 1e-5
+"""What a split adds: a second stage, each deferred product, and the inspection of each node."""
 _MULTIPLY_S = 3e-11
 _ROW_VALUE_S = 4e-8
-"""The most that a split may hide, on a slow link. A SplitTrial measures what it does hide."""
+"""The time of a multiplication, and of a row value's exchange on a slow link."""
 _MIN_NAMED_FRACTION = 0.1
 """Of the deferred weights' size: a smaller weight is not worth naming as an obstacle."""
 _MAX_NAMED_WEIGHT_COUNT = 3

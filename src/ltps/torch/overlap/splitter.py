@@ -10,7 +10,6 @@ from torch.utils.hooks import RemovableHandle
 from ltps.logs.training_events import OverlapMeasured
 from ltps.torch.overlap.graph import SplitPlan, plan_split
 from ltps.torch.overlap.products import WeightProduct
-from ltps.torch.overlap.trial import SplitTrial
 from ltps.torch.remote_table import RemoteTable
 
 MIN_TORCH_VERSION, MAX_TORCH_VERSION = (2, 6), (2, 13)
@@ -30,16 +29,14 @@ class BackwardSplitter:
         self._names = names
         self._tables = tables
         self._emit_event = emit_event
-        self._trial = SplitTrial()
         self._next_hook_id = RemovableHandle.next_id
-        self._event = OverlapMeasured(0, 0, 0.0, None, [])
+        self._event = OverlapMeasured(0, 0, 0.0, [])
         self._logged_step_count = 0
         self._step_obstacles: list[str] | None = None
 
     def run_backward(
         self,
         loss: Tensor,
-        step: int,
         push_rows: Callable[[], None],
         push_weights: Callable[[list[Tensor]], bool],
         is_clipped: bool,
@@ -48,12 +45,7 @@ class BackwardSplitter:
 
         `push_weights` gets weights whose gradient is final, while it returns True.
         """
-        self._trial.begin_step(step, time.monotonic())
-        if not self._trial.should_split(step):
-            has_lost = self._trial.gain_s is not None and not self._trial.is_beneficial
-            plan = SplitPlan(["a trial found no clear gain"] if has_lost else [])
-        elif not (plan := self._create_plan(loss, is_clipped)).products:
-            self._trial.omit_step()
+        plan = self._create_plan(loss, is_clipped)
         self._step_obstacles = plan.obstacles
         handles = [item.node.register_prehook(item.record_gradient) for item in plan.products]
         self._next_hook_id = RemovableHandle.next_id
@@ -77,10 +69,9 @@ class BackwardSplitter:
         event.obstacles += [item for item in obstacles if item not in event.obstacles]
         event.step_count += 1
         if event.step_count >= min(self._logged_step_count, _MAX_EVENT_STEP_COUNT):
-            event.gain_ms = self._trial.gain_s and 1000 * self._trial.gain_s
             self._emit_event(event)
             self._logged_step_count += event.step_count
-            self._event = OverlapMeasured(0, 0, 0.0, None, [])
+            self._event = OverlapMeasured(0, 0, 0.0, [])
 
     def _create_plan(self, loss: Tensor, is_clipped: bool) -> SplitPlan:
         version = tuple(map(int, torch.__version__.split(".")[:2]))
