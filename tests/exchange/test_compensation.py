@@ -3,6 +3,11 @@
 import numpy as np
 import pytest
 
+from ltps.link.transport.faults_file import FaultRule
+from ltps.simulation import Scenario, WorkloadOptions, create_config, run_scenario
+
+EXPIRING_DEADLINE_MS = 1
+"""Lost chunks become residuals only once the step timer has expired."""
 COUNTING_SCRIPT = """
 import torch, ltps.torch
 
@@ -38,6 +43,7 @@ def test_each_row_is_counted_once(jobs, aggregation, loss_limit):
         "cluster.sites": ["a", "b", "c"],
         "sync.aggregation": aggregation,
         "sync.loss_limit": loss_limit,
+        "sync.step_deadline_ms": EXPIRING_DEADLINE_MS,
         "transport.mtu": 576,
         "transport.encoding": "fp32",
         "transport.error_correction": False,
@@ -62,6 +68,7 @@ def test_drops_on_one_worker_do_not_move_the_optimum(jobs, staleness_bound):
         "cluster.worker_count": 3,
         "cluster.shard_count": 1,
         "sync.staleness_bound": staleness_bound,
+        "sync.step_deadline_ms": EXPIRING_DEADLINE_MS,
         "transport.error_correction": False,
     }
     job = jobs.run_job(
@@ -70,3 +77,16 @@ def test_drops_on_one_worker_do_not_move_the_optimum(jobs, staleness_bound):
     means = [event["values"]["mean"] for event in job.read_events("metrics") if event["step"] >= 50]
     print(f"mean parameter: {np.mean(means):.4f}")
     assert abs(np.mean(means)) < 0.03  # Dropping the lost chunks would give less than -0.09.
+
+
+@pytest.mark.parametrize("has_relays", [False, True])
+def test_lost_critical_chunks_are_retransmitted_before_the_timer(has_relays):
+    settings = {"job.step_count": 20, "sync.prefetch_depth": 0, "sync.loss_limit": 0.5}
+    settings |= {"transport.error_correction": False, "transport.host_relay": has_relays}
+    workload = WorkloadOptions(weight_row_count=400, weight_gradient_fraction=0.3)
+    config = create_config(settings | {"sync.staleness_bound": 2})  # No quorum omits a sender.
+    result = run_scenario(Scenario(0, config, workload, [FaultRule(drop=0.05)]))
+    assert result.violations == []
+    sites = [site for record in result.get_records("step_closed") for site in record["sites"]]
+    assert sum(site["lost"] for site in sites) > 20
+    assert sum(site["missing"] for site in sites) == 0

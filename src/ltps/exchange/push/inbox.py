@@ -1,7 +1,8 @@
 """Reassembly and sealing of the gradient messages that one receiver gets.
 
 A message is *ended* when its end marker has arrived and either enough of its chunks have, or
-they had time to. The missing chunks of a critical one are requested at once. A *sealed* message has a receipt and accepts nothing more.
+they had time to. The missing chunks of a critical one are requested at once. A *sealed* message
+has a receipt and accepts nothing more.
 """
 
 import heapq

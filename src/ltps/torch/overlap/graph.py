@@ -11,7 +11,7 @@ from torch.autograd.graph import GradientEdge, Node
 from ltps.torch.overlap.products import WeightProduct, is_product, may_recompute_input
 from ltps.torch.table_gradient import is_lookup_node
 
-SPLIT_COST_S, PRODUCT_COST_S, NODE_COST_S = 2e-3, 1e-4, 1e-5
+SPLIT_COST_S, PRODUCT_COST_S, NODE_COST_S = 1e-3, 1e-4, 1e-5
 """What a split adds: a second stage, each deferred product, and the inspection of each node."""
 _MULTIPLY_S = 3e-11
 _ROW_VALUE_S = 4e-8
