@@ -55,6 +55,7 @@ def test_late_batch_is_applied_although_the_next_one_reaches_the_last_step(monke
     monkeypatch.setattr(TrainingScript, "_push_gradient", push_after_delay)
     stop_steps = (SLOW_STEP + 2,) * WORKER_COUNT
     settings = TOPOLOGIES["relays"] | {"cluster.shard_count": 1, "cluster.server_count": 2}
+    settings["sync.loss_limit"] = 0.2
     result = run_job(settings, stop_steps=stop_steps, breaks_loop=True)
     assert result.counts["counted_cells"] == result.counts["pushed_cells"]
 
