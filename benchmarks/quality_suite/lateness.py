@@ -2,6 +2,9 @@
 
 The worker sleeps with its batch until another worker has begun a later step, which proves that
 the step closed without it. The workers share their progress in a memory-mapped file.
+
+A hop waits for a worker that has spent its own lateness budget. That worker's sleep times out, and
+it is then punctual until it has earned another late step.
 """
 
 import time
@@ -13,13 +16,18 @@ import numpy as np
 from benchmarks.quality_suite.task import SITES
 
 LateWorkers = Literal["random", "first"]
-"""Which worker of each site is late: one drawn in every step, or always the first."""
+"""Which worker of each site is late: each in turn, in a random order, or always the first."""
 FIRST_LATE_STEP = 20
 """Until then hops have no step timer, so they wait for a worker that their budget excludes."""
 ON_TIME_PERIOD = 25
 """Nobody is late in one step out of this many, so 1 worker of 16 is 6.0% of a site's gradient."""
-MIN_LATE_RATIO = 0.8
-"""A run in which a smaller share of the sleeps made a gradient late does not test its condition."""
+MIN_LATE_RATIOS = {"random": 0.8, "first": 0.4}
+"""A run in which a smaller share of the sleeps made a gradient late does not test its condition.
+
+The first worker exceeds its own budget, so every second sleep times out.
+"""
+RECOVERY_STEP_COUNT = 17
+"""A sender earns one late step in this many steps."""
 SLEEP_TIMEOUT_S = 3.0
 _POLL_INTERVAL_S = 0.002
 _PROGRESS = np.dtype([("step", "i8"), ("sleep_count", "i8"), ("late_count", "i8")])
@@ -49,8 +57,9 @@ class LatenessInjector:
         site_index, index_in_site = divmod(worker_index, site_size)
         if self._late_workers == "first":
             return index_in_site == 0
-        generator = np.random.default_rng([4, self._seed, step, site_index])
-        return index_in_site == int(generator.integers(site_size))
+        round_index, turn = divmod(step - step // ON_TIME_PERIOD, site_size)
+        generator = np.random.default_rng([4, self._seed, round_index, site_index])
+        return index_in_site == int(generator.permutation(site_size)[turn])
 
     def delay_step(self, worker_index: int, step: int) -> None:
         """Every worker calls this in every step, before it computes its gradient."""
@@ -62,6 +71,7 @@ class LatenessInjector:
         deadline = time.monotonic() + SLEEP_TIMEOUT_S
         while self._progress["step"].max() <= step:
             if time.monotonic() > deadline:
+                self._late_steps = range(step + RECOVERY_STEP_COUNT, self._late_steps.stop)
                 return
             time.sleep(_POLL_INTERVAL_S)
         own_progress["late_count"] += 1
