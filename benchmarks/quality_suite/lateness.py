@@ -4,7 +4,7 @@ The worker sleeps with its batch until another worker has begun a later step, wh
 the step closed without it. The workers share their progress in a memory-mapped file.
 
 A hop waits for a worker that has spent its own lateness budget. That worker's sleep times out, and
-it is then punctual until it has earned another late step.
+it is then punctual until it has earned more late steps.
 """
 
 import time
@@ -24,10 +24,10 @@ ON_TIME_PERIOD = 25
 MIN_LATE_RATIOS = {"random": 0.8, "first": 0.4}
 """A run in which a smaller share of the sleeps made a gradient late does not test its condition.
 
-The first worker exceeds its own budget, so every second sleep times out.
+The first worker exceeds its own budget, so every third sleep times out.
 """
-RECOVERY_STEP_COUNT = 17
-"""A sender earns one late step in this many steps."""
+RECOVERY_STEP_COUNT = 34
+"""A sender earns two late steps in this many. The load of the machine can spend one of them."""
 SLEEP_TIMEOUT_S = 3.0
 _POLL_INTERVAL_S = 0.002
 _PROGRESS = np.dtype([("step", "i8"), ("sleep_count", "i8"), ("late_count", "i8")])

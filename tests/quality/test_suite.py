@@ -102,7 +102,7 @@ def test_sleep_counts_as_late_only_if_another_worker_begins_a_later_step(tmp_pat
     assert lateness.compute_late_ratio(path) == 1
     first.delay_step(worker_index=0, step=31)
     assert lateness.compute_late_ratio(path) == 0.5
-    assert [first.is_selected(0, step) for step in (47, 48)] == [False, True]
+    assert [first.is_selected(0, step) for step in (64, 65)] == [False, True]
 
 
 def build_result(run, metric, error=None):
