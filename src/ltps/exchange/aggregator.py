@@ -32,7 +32,7 @@ from ltps.link.interfaces import ChunkBatch, Peer, PeerId
 from ltps.logs.exchange_events import DiscardReason, GradientForwarded, Hop
 
 FORWARDED_RANGE_CHUNK_COUNT = 128
-"""Dense chunks are forwarded in ranges of this many, and when they complete a version."""
+"""Dense chunks are forwarded in ranges of this many per shard, and when they complete a version."""
 MAX_PRIVATE_DELAY_S = 0.02
 """How long after the next version the private message waits for other critical traffic."""
 
@@ -51,7 +51,8 @@ class Aggregator:
         """Finite while a retirement waits for later stages."""
         self._clients: tuple[list[Peer], Container[PeerId]] = ([], ())
         self._early_subscriptions: list[Subscribe] = []
-        self._unforwarded_dense: list[ChunkBatch] = []
+        self._unforwarded_dense: list[tuple[int, ChunkBatch]] = []
+        """With their shard."""
         self._unforwarded_count = 0
         self._has_due_dense = False
         self.dense_version = -1
@@ -137,13 +138,16 @@ class Aggregator:
 
     def _forward_dense(self, key: MessageKey, chunks: ChunkBatch) -> None:
         if new_chunks := self.upstream.dense.add_chunks(key, chunks):
-            self._unforwarded_dense.append(new_chunks)
+            self._unforwarded_dense.append((key.shard, new_chunks))
             self._unforwarded_count += len(new_chunks)
-            self._has_due_dense |= self._unforwarded_count >= FORWARDED_RANGE_CHUNK_COUNT
+            limit = FORWARDED_RANGE_CHUNK_COUNT * len(self.upstream.senders)
+            self._has_due_dense |= self._unforwarded_count >= limit
             self._has_due_dense |= self.upstream.dense.versions[key.shard] >= key.message_id
 
     def _publish_dense(self) -> None:
-        batches, self._unforwarded_dense, self._unforwarded_count = self._unforwarded_dense, [], 0
+        # A subscriber handles each run of one shard's chunks in one call.
+        batches = [item for _, item in sorted(self._unforwarded_dense, key=lambda item: item[0])]
+        self._unforwarded_dense, self._unforwarded_count = [], 0
         self._has_due_dense, self.dense_version = (
             False,
             self.upstream.dense.get_oldest_version(),

@@ -1,6 +1,6 @@
 """A hash table that gives keys consecutive positions, in order of first insertion.
 
-A key is an int64 id within an int64 group.
+A key is an int64 id within a group, which is not negative.
 """
 
 import numpy as np
@@ -29,10 +29,12 @@ def look_up_keys(
     positions: Ids,
     inserts: bool,
 ) -> int:
-    """Fill `positions`, and return the new `count` of keys."""
+    """Fill `positions`, and return the new `count` of keys. A negative group omits a key."""
     mask, position = len(slots) - 1, ABSENT
     for index in range(len(ids)):
         group, key_id = groups[min(index, len(groups) - 1)], ids[index]
+        if group < 0:
+            continue
         position += 1  # Senders list the same keys in the same order, which saves a cache miss.
         if position < count and keys[position, 0] == key_id and keys[position, 1] == group:
             positions[index] = position

@@ -97,9 +97,9 @@ class DenseParameters:
         self._gradient_count += 1
         views, packed_gradients = [], {}
         for name, parameter in self._parameters.items():
-            if parameter.grad is None:
+            if (gradient := parameter.grad) is None:
                 continue
-            gradient, rows = parameter.grad.detach().to_dense(), self._rows[name]
+            gradient, rows = gradient.detach().to_dense(), self._rows[name]
             if parameter in pushed or len(rows) >= MIN_VIEW_ROW_COUNT:
                 if parameter not in pushed:
                     views.append((rows.start, _view_rows(gradient)))

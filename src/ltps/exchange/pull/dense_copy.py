@@ -20,7 +20,6 @@ from ltps.exchange.context import DataContext
 from ltps.exchange.wire.chunk_collector import ChunkCollector
 from ltps.exchange.wire.chunk_writer import NO_VALUES, Bucket, ChunkWriter
 from ltps.exchange.wire.chunks import (
-    NO_SCALES,
     NORM,
     ChunkKind,
     MessageKey,
@@ -30,23 +29,32 @@ from ltps.exchange.wire.chunks import (
 )
 from ltps.link.interfaces import ChunkBatch
 from ltps.tensors.alignment import allocate_rows
-from ltps.tensors.codec import E4M3, FP32
+from ltps.tensors.codec import E4M3, FP32, Bytes
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout, Values
-from ltps.tensors.memory import NO_ALLOCATION
 
 
-@njit("void(i8[::1], i4[::1], i8, b1, f4[:, ::1])", cache=True, nogil=True, **NO_ALLOCATION)
-def _prepare_rows(
-    positions: Ids, row_versions: np.ndarray, version: int, is_replaced: bool, values: Values
+@njit("void(u1[:, ::1], i8[::1], i8, i8, i4[::1], i8, b1, f4[:, ::1])", cache=True, nogil=True)
+def _apply_batch(
+    payloads: Bytes,
+    widths: Ids,
+    id_divisor: int,
+    offset: int,
+    row_versions: np.ndarray,
+    version: int,
+    is_replaced: bool,
+    values: Values,
 ) -> None:
-    """Give the rows `version`, and set the positions of those that already have it to -1."""
-    for index, position in enumerate(positions):
+    """Give the rows of one shard's chunks `version`, except those that already have it."""
+    positions = read_keys(payloads, widths, 0)[1]
+    for index in range(len(positions)):
+        position = positions[index] = positions[index] // id_divisor + offset
         if row_versions[position] >= version:
             positions[index] = -1
             continue
         row_versions[position] = version
         for column in range(DENSE_WIDTH if is_replaced else 0):
             values[position, column] = 0
+    add_values(payloads, widths, 0, np.empty(0, np.float32), values, positions)
 
 
 def _view_norms(chunks: ChunkBatch) -> Values:
@@ -127,13 +135,10 @@ class DenseCopy:
 
     def _apply_chunks(self, shard: int, version: int, kind: int, collector: ChunkCollector) -> None:
         batches, collector.batches = collector.batches, []
-        widths = self._context.stripes.widths
+        widths, offset = self._context.stripes.widths, self._offsets[shard]
+        rows = self._row_versions, version, kind == ChunkKind.DENSE_VALUES, self.values
         for batch in batches:
-            positions = read_keys(batch.payloads, widths, 0)[1]
-            positions = positions // self._id_divisor + self._offsets[shard]
-            is_replaced = kind == ChunkKind.DENSE_VALUES
-            _prepare_rows(positions, self._row_versions, version, is_replaced, self.values)
-            add_values(batch.payloads, widths, 0, NO_SCALES, self.values, positions)
+            _apply_batch(batch.payloads, widths, self._id_divisor, offset, *rows)
 
     def set_version(self, shard: int, version: int, values: Values, is_exact: bool) -> ChunkBatch:
         """Move the only shard's copy towards `values`, and return the chunks that do the same."""

@@ -20,8 +20,8 @@ from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
 
 SLICE_ROW_COUNT = 32_768
 """Large dense gradients leave in slices, so that summing overlaps with encoding."""
-RELAY_SLICE_ROW_COUNT = 4096
-"""A relay has the gradients of many workers to sum, and a slice of this size stays in the cache."""
+RELAY_SLICE_ROW_COUNT = 7680
+"""A slice of this size stays in the cache, and fills one slot of the relay's shared memory."""
 SliceCallback = Callable[[list[ChunkBatch]], None]
 
 

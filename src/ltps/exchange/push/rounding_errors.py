@@ -8,6 +8,7 @@ which is unbiased, because the rounding is stochastic.
 from collections.abc import Callable
 
 import numpy as np
+from numba import njit
 
 from ltps.exchange.push.gradient_norms import compute_clipping_scale
 from ltps.exchange.wire.chunk_writer import Feedback
@@ -16,8 +17,27 @@ from ltps.tensors.alignment import allocate_rows
 from ltps.tensors.id_index import IdIndex
 from ltps.tensors.id_probe import ABSENT
 from ltps.tensors.layout import DENSE_SEGMENT, MAX_BLOCK_WIDTH, Ids, Layout, Values
+from ltps.tensors.memory import NO_ALLOCATION
 
 AveragedNormGetter = Callable[[], tuple[int, float] | None]
+
+
+@njit(
+    "void(i4[::1], i8, i8, i8[::1], i8[::1], i8[::1], i8[::1])",
+    cache=True,
+    nogil=True,
+    **NO_ALLOCATION,
+)
+def _locate_dense_errors(
+    steps: np.ndarray, divisor: int, step: int, stripes: Ids, ids: Ids, sources: Ids, targets: Ids
+) -> None:
+    """`steps` holds the step of each dense row's error. Other blocks get ABSENT."""
+    for index in range(len(ids)):
+        sources[index] = targets[index] = ABSENT
+        if stripes[index] == DENSE_STRIPE:
+            row = targets[index] = np.uint64(ids[index]) // np.uint64(divisor)
+            sources[index] = targets[index] if steps[row] >= step - 1 else ABSENT
+            steps[row] = step
 
 
 class RoundingErrors:
@@ -38,11 +58,9 @@ class RoundingErrors:
         """Return the feedback for blocks of `step`. One with a negative stripe gets none."""
         if step != self._step:
             self._begin_step(step)
-        sources, targets = np.full((2, len(ids)), ABSENT)
-        if len(indices := (stripes == DENSE_STRIPE).nonzero()[0]):
-            rows = targets[indices] = ids[indices] // self._id_divisor
-            sources[indices] = np.where(self._dense_steps[rows] >= step - 1, rows, ABSENT)
-            self._dense_steps[rows] = step
+        sources, targets = np.empty((2, len(ids)), np.int64)
+        dense_state = self._dense_steps, self._id_divisor
+        _locate_dense_errors(*dense_state, step, stripes, ids, sources, targets)
         if len(indices := (stripes > DENSE_STRIPE).nonzero()[0]):
             keys, start = (ids[indices], stripes[indices]), len(self._dense_steps)
             positions = self._previous_keys.find_positions(*keys)

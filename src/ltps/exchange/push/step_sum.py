@@ -14,12 +14,13 @@ from ltps.exchange.wire.chunks import (
     read_integer,
     read_keys,
 )
-from ltps.exchange.wire.stripes import BlockTable
+from ltps.exchange.wire.stripes import DENSE_STRIPE, BlockTable
 from ltps.link.interfaces import ChunkBatch
 from ltps.logs.exchange_events import Hop
-from ltps.tensors.codec import Bytes
+from ltps.tensors.codec import INLINED, Bytes
 from ltps.tensors.id_index import look_up_keys
-from ltps.tensors.layout import MAX_BLOCK_WIDTH, Ids, Values
+from ltps.tensors.id_probe import ABSENT
+from ltps.tensors.layout import DENSE_SEGMENT, MAX_BLOCK_WIDTH, Ids, Values
 
 ORIGIN_FACTOR = 1 << 16
 """A sum that is forwarded has the group `origin step * ORIGIN_FACTOR + stripe`."""
@@ -37,8 +38,31 @@ def _describe_chunks(payloads: Bytes, step: int) -> tuple[int, int]:
     return private_count, step
 
 
+@njit(**INLINED)
+def _insert_dense_keys(
+    dense_positions: np.ndarray,
+    dense_group: int,
+    keys: Ids,
+    count: int,
+    groups: Ids,
+    ids: Ids,
+    positions: Ids,
+) -> int:
+    """Like `look_up_keys`, for `dense_group` and without hashing. That then omits these keys."""
+    for index in range(len(ids)):
+        if groups[index] == dense_group:
+            row = ids[index]
+            if dense_positions[row] == ABSENT:
+                dense_positions[row] = count
+                keys[count, 0], keys[count, 1] = row, dense_group
+                count += 1
+            positions[index], groups[index] = dense_positions[row], -1
+    return count
+
+
 @njit(
-    "UniTuple(i8, 2)(u1[:, ::1], i8[::1], i8, i8, f4[::1], i4[::1], i8[:, ::1], f4[:, ::1], i8)",
+    "UniTuple(i8, 2)(u1[:, ::1], i8[::1], i8, i8, f4[::1], i4[::1], i4[::1], i8[:, ::1],"
+    " f4[:, ::1], i8)",
     cache=True,
     nogil=True,
 )
@@ -48,6 +72,7 @@ def _add_chunks(
     origin_factor: int,
     step: int,
     scales: Values,
+    dense_positions: np.ndarray,
     slots: np.ndarray,
     keys: Ids,
     values: Values,
@@ -62,6 +87,10 @@ def _add_chunks(
                 checksum += chunks[chunk, offset]
         groups, ids = read_keys(chunks, widths, origin_factor)
         positions, previous_count = np.empty_like(ids), count
+        dense_group = origin_factor * step + DENSE_STRIPE
+        count = _insert_dense_keys(
+            dense_positions, dense_group, keys, count, groups, ids, positions
+        )
         count = look_up_keys(slots, keys, count, groups, ids, positions, True)
         for position in range(previous_count, count):
             for column in range(MAX_BLOCK_WIDTH):
@@ -89,6 +118,9 @@ class StepSum:
         self._origin_factor = 0 if hop == "shard" else ORIGIN_FACTOR
         self._capacities: list[int] = previous._capacities if previous else [0, 0]
         self.blocks, self._private_blocks = map(BlockTable, self._capacities)
+        row_count = context.layout.segments[DENSE_SEGMENT].row_count
+        self._dense_positions = np.full(row_count, ABSENT, np.int32)
+        """In `blocks`, by id: no private chunk has a dense block."""
         self._private_payloads: list[Bytes] = []
         self.oldest_origin_step: int | None = None
         self.batches: dict[int, ChunkBatch] = {}
@@ -115,7 +147,7 @@ class StepSum:
 
     def _add_payloads(self, table: BlockTable, payloads: Bytes) -> None:
         table.reserve_keys(count_blocks(payloads))
-        state = table.slots, table.keys, table.values, table.count
+        state = self._dense_positions, table.slots, table.keys, table.values, table.count
         table.count, _ = _add_chunks(
             payloads, self._widths, self._origin_factor, self._step, self.scales, *state
         )

@@ -45,6 +45,8 @@ from ltps.tensors.memory import (
 )
 
 NO_VALUES: Values = np.empty((0, 0), np.float32)
+RELAY_CHUNK_SIZE = 8192
+"""A worker's chunks reach its relay through shared memory. Each header costs it a cache miss."""
 _MAX_RECORD_SIZE = MAX_KEY_SIZE + get_encoded_size.py_func(FP32, MAX_BLOCK_WIDTH)
 # Columns of a bucket's state, after the fields of `Bucket`; and of a chunk's state.
 _SHARD, _MESSAGE_ID, _FLAGS, _STEP, _CHUNK, _STRIPE, _ID = range(7)
@@ -250,11 +252,12 @@ class ChunkWriter:
         """A nonzero `seed` shuffles the chunks, and is the first `phase` of `encode_block`."""
         self._encoding = encoding
         self._context = context
+        self._chunk_size = RELAY_CHUNK_SIZE if context.relay else context.chunk_size
         self._kind = int(kind)
         self._seed = seed
         self._bucket_states = np.zeros((len(buckets), _ID + 1), np.int64)
         self._bucket_states[:, :_CHUNK] = buckets
-        self._pool: Bytes = np.empty((0, context.chunk_size + _MAX_RECORD_SIZE), np.uint8)
+        self._pool: Bytes = np.empty((0, self._chunk_size + _MAX_RECORD_SIZE), np.uint8)
         self._chunk_states: Ids = np.empty((0, _BLOCK_COUNT + 1), np.int64)
         self._chunk_count = 0
 
@@ -288,7 +291,7 @@ class ChunkWriter:
         size = block_count * (
             MAX_KEY_SIZE + get_encoded_size.py_func(self._encoding, MAX_BLOCK_WIDTH)
         )
-        count = self._chunk_count + size // self._context.chunk_size + 2
+        count = self._chunk_count + size // self._chunk_size + 2
         if count > len(self._pool):
             count += self._chunk_count + len(self._bucket_states)
             used = slice(self._chunk_count)
@@ -300,7 +303,7 @@ class ChunkWriter:
     def build_messages(self, buckets_per_message: int = 1) -> list[ChunkBatch]:
         """Return the chunks of each `buckets_per_message` consecutive buckets, indexed from 0."""
         context, count = self._context, self._chunk_count
-        payloads = np.empty((count, context.chunk_size), np.uint8)
+        payloads = np.empty((count, self._chunk_size), np.uint8)
         lengths = np.empty(count, np.int32)
         starts = np.zeros(len(self._bucket_states) // buckets_per_message + 2, np.int64)
         _gather_chunks(

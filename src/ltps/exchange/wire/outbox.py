@@ -12,7 +12,7 @@ from ltps.exchange.wire.chunks import concatenate_chunks
 from ltps.exchange.wire.messages import AnyMessage, Bundle
 from ltps.link.interfaces import ChunkBatch, Network, PeerId, Priority
 
-MAX_COPIED_CHUNK_COUNT = 256
+MAX_COPIED_SIZE = 350_000
 """A larger batch costs more to copy than to send as a transfer of its own."""
 Callback = Callable[[], None]
 
@@ -70,13 +70,14 @@ class Outbox:
                 self.local_items += batches
                 self._run_callbacks(callbacks)
                 continue
-            if len(batches) > 1 and sum(map(len, batches)) <= MAX_COPIED_CHUNK_COUNT * len(batches):
+            count = len(batches)
+            if count > 1 and sum(item.payloads.size for item in batches) <= MAX_COPIED_SIZE * count:
                 batches = [concatenate_chunks(batches)]
             on_sent = functools.partial(self._run_callbacks, callbacks) if callbacks else None
             # Retransmission needs fewer bytes than parity, and a prefetch has time for it.
             protect = self._uses_parity and priority != Priority.ROWS
-            for count, chunks in enumerate(batches, 1):
-                callback = on_sent if count == len(batches) else None
+            for number, chunks in enumerate(batches, 1):
+                callback = on_sent if number == len(batches) else None
                 self._network.send_chunks(
                     peer_id, chunks, priority, repair=repair, protect=protect, on_sent=callback
                 )
