@@ -34,7 +34,7 @@ def call_after_delay(*arguments, **options):
 
 setattr(owner, "{2}", call_after_delay)
 """
-SHARD = ("ltps.exchange.push.gradient_receiver", "GradientReceiver", "_close_step")
+SHARD = ("ltps.exchange.push.gradient_receiver", "GradientReceiver", "_close_first_stage")
 PUSH = ("ltps.worker.node", "WorkerNode", "encode_gradient")
 
 
