@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from tests.exchange.test_compensation import EXPIRING_DEADLINE_MS
 from tests.promises import record
 from tests.promises.checks import PromiseChecker
 from tests.promises.cluster import WORKER_COUNT, TracedCluster
@@ -68,6 +69,7 @@ def test_late_workers_of_a_large_site_get_estimates_that_leave_no_trace(jobs):
 
 def test_values_alone_reveal_a_job_that_exceeds_the_loss_limit(jobs):
     settings = {**ROW_SETTINGS["shared_rows"], "job.step_count": 40, "sync.loss_limit": 0.25}
+    settings["sync.step_deadline_ms"] = EXPIRING_DEADLINE_MS
     checker = run_lossy_job(jobs, settings, [{"drop": 0.2}])
     assert checker.find_violations() == []
     checker.sync = checker.sync.model_copy(update={"loss_limit": 0.125})

@@ -72,6 +72,17 @@ class LaterStages:
             self.stage in message.marker.later_stages if message else self.step < sender.stop_step
         )
 
+    def _estimate_private_chunk_count(self, site: str, now: float) -> int:
+        """Return a lower bound: the workers that missed the first stage have their share of it.
+
+        No marker announces the private rows that travel in a late first message.
+        """
+        first = self.first_statuses[site].counts
+        if self.stage != Stage.PRIVATE or not first.absent:
+            return 0
+        counts = measure_site(site, self._announcers[site], self.step, now, self.stage).counts
+        return counts.expected * first.expected // max(first.expected - first.absent, 1)
+
     def measure_site(self, site: str, now: float) -> SiteStatus:
         senders = self._announcers[site] + list(filter(self._may_send, self._late_senders[site]))
         status = measure_site(site, senders, self.step, now, self.stage)
@@ -79,12 +90,13 @@ class LaterStages:
             status.counts,
             next(item for item in self.event.sites if item.site == site),
         )
+        late_count = max(self._estimate_private_chunk_count(site, now) - counts.expected, 0)
         status.counts = msgspec.structs.replace(
             earlier,
-            expected=earlier.expected + counts.expected,
-            absent=earlier.absent + counts.absent,
+            expected=earlier.expected + counts.expected + late_count,
+            absent=earlier.absent + counts.absent + late_count,
             lost=earlier.lost + counts.lost,
-            missing=earlier.missing + counts.missing,
+            missing=earlier.missing + counts.missing + late_count,
             absent_senders=sorted({*earlier.absent_senders, *counts.absent_senders}),
         )
         first = self.first_statuses[site]
