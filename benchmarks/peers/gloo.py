@@ -43,4 +43,6 @@ def run_worker(
         ranker.tower_optimizer.step()
         scheduler.step()
         yield step
+    # If DDP held the last reference to the group, it would join its threads under the GIL.
+    del tower
     distributed.destroy_process_group()
