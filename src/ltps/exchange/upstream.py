@@ -120,7 +120,6 @@ class Upstream:
             range(len(connections)),
             key=lambda index: (is_direct[index], ranks[connections[index].server_id] % len(ranks)),
         )
-        self._aggregator_senders = [self.senders[i] for i in self._send_order if not is_direct[i]]
 
     def replace_lost_servers(self) -> None:
         for connection in self._connections.values() if self._context.relay is None else ():
@@ -230,11 +229,6 @@ class Upstream:
         """Return whether every message of a step below `stop_step` has its receipt."""
         markers = (marker for sender in self.senders for marker in sender.list_pending_markers())
         return all(marker.step >= stop_step for marker in markers)
-
-    def has_aggregator_receipts(self) -> bool:
-        """Return whether some next hops are aggregators, and these have sealed every message."""
-        senders = self._aggregator_senders
-        return bool(senders) and not any(sender.list_pending_markers() for sender in senders)
 
     def send_message(self, marker: EndMarker, *parts: list[ChunkBatch]) -> None:
         """Send a stage of a step's gradient. Each of `parts` has one batch per shard."""

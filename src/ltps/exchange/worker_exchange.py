@@ -115,11 +115,8 @@ class WorkerExchange:
     def send_pending(self, now: float) -> float:
         """Call this at the end of every poll. Return the time of the next call."""
         upstream, timer = self._upstream, math.inf
-        # Aggregators that have sealed the step idle until the next version.
-        if self._unsent_private and (
-            (upstream.has_aggregator_receipts() and not self._first_marker)
-            or self.get_oldest_version() > self._unsent_private[0]
-        ):
+        # Until then, summing it would delay the servers' critical work.
+        if self._unsent_private and self.get_oldest_version() > self._unsent_private[0]:
             self._send_private_message()
         self._rows.send_requests(self.step)
         if self._is_computing and self.has_steps_left and self.is_established and self._is_late():

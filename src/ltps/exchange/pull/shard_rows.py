@@ -8,7 +8,8 @@ Invariants:
 - A request's final reply leaves once its step's version is complete, or once it is published and
   the request has only shared rows. The private stage changes no shared row.
 
-An early reply is an optimization. It has the rows that the open step is not expected to change.
+An early reply is an optimization. It has the rows that no unapplied stage is expected to change, so
+most leave before the private stage closes, and the links do not idle until its last sender ends.
 """
 
 from dataclasses import dataclass, field
@@ -129,11 +130,11 @@ class ShardRows:
             self._has_changed = False
             if any([self._send_final_replies(item) for item in self._steps.values()]):
                 return True
-        if not is_idle or self._version < self._published_version:
+        if not is_idle:
             return False
-        if self.precision.sample:
+        if self.precision.sample and self._version == self._published_version:
             self.precision.measure_updates()
-        item = self._steps.get(self._version + 1)
+        item = self._steps.get(self._published_version + 1)
         reads = item.reads if item and item.has_prefetch else []
         if item and (read := next((read for read in reads if read.revision < self._version), None)):
             self._send_early_reply(item, read)
@@ -169,8 +170,9 @@ class ShardRows:
         plan, read.revision = item.plan, self._version
         if (item.settled_version, len(item.is_settled)) != (self._version, plan.count):
             item.settled_version, item.is_settled = self._version, np.ones(plan.count, np.bool_)
-            if writer := self._steps.get(self._version):  # A step changes the rows that it reads.
-                item.is_settled = writer.plan.find_positions(plan.ids, plan.groups) == ABSENT
+            for step in range(self._version, plan.step):
+                if writer := self._steps.get(step):  # A step changes the rows that it reads.
+                    item.is_settled &= writer.plan.find_positions(plan.ids, plan.groups) == ABSENT
         self._encode_blocks(item, read.positions[item.is_settled[read.positions]])
         read.send_reply(None)
 
