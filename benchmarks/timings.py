@@ -7,6 +7,7 @@ import statistics
 import subprocess
 import tempfile
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
 from benchmarks import jobs
@@ -35,7 +36,9 @@ COLUMNS = (
 _JOB_FILE = '[cluster]\nworker_count = 12\nshard_count = 6\nsites = ["a", "b", "c"]\n'
 
 
-def run_job(directory: Path, model: str, step_count: int) -> tuple[float, list[dict]]:
+def run_job(
+    directory: Path, model: str, step_count: int, settings: Sequence[str] = ()
+) -> tuple[float, list[dict]]:
     """Return the seconds from the command to the first applied step, and the run's events."""
     script, arguments, _ = MODELS[model]
     job_path = directory / "benchmark-job.toml"
@@ -44,6 +47,7 @@ def run_job(directory: Path, model: str, step_count: int) -> tuple[float, list[d
         f"job.script={script}",
         f"job.arguments={json.dumps(arguments)}",
         f"job.step_count={step_count}",
+        *settings,
     ]
     start_time = time.time()
     with jobs.start_local_job(str(job_path), directory, overrides) as job:
@@ -57,10 +61,10 @@ def run_job(directory: Path, model: str, step_count: int) -> tuple[float, list[d
     return first_step_time - start_time, events
 
 
-def measure_model(directory: Path, model: str) -> dict[str, float]:
+def measure_model(directory: Path, model: str, settings: Sequence[str] = ()) -> dict[str, float]:
     step_count = MODELS[model][2]
-    start_s, events = run_job(directory, model, step_count)
-    resume_s, _ = run_job(directory, model, step_count + 2)
+    start_s, events = run_job(directory, model, step_count, settings)
+    resume_s, _ = run_job(directory, model, step_count + 2, settings)
     export_start_time = time.monotonic()
     command = [*jobs.LTPS_COMMAND, "export", directory, directory / "export.safetensors"]
     subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
@@ -85,11 +89,12 @@ def main() -> None:
     parser = argparse.ArgumentParser("python -m benchmarks.timings", description=__doc__)
     parser.add_argument("--models", nargs="+", choices=MODELS, default=list(MODELS))
     parser.add_argument("--output-directory", type=Path, default=Path("runs/benchmarks"))
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     arguments = parser.parse_args()
     print(*COLUMNS, sep=",")
     for model in arguments.models:
         with tempfile.TemporaryDirectory() as directory:
-            result = {"model": model, **measure_model(Path(directory), model)}
+            result = {"model": model, **measure_model(Path(directory), model, arguments.set)}
         append_result(arguments.output_directory / "timings.csv", COLUMNS, result)
 
 

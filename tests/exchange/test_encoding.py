@@ -58,7 +58,11 @@ def test_copies_are_bit_identical_with_duplicates_reordering_and_a_late_subscrib
         for key, run in context.split_runs(chunks[generator.permutation(len(chunks))]):
             copy.add_chunks(key, run)
         assert copy.versions == {0: 29}
-        assert copy.values.tobytes() == shard.values.tobytes()
+        subscriber = DenseCopy(context, [0])
+        for key, run in context.split_runs(concatenate_chunks(copy.list_chunks(0, -1))):
+            subscriber.add_chunks(key, run)
+        subscriber.update_values()
+        assert subscriber.values.tobytes() == copy.values.tobytes() == shard.values.tobytes()
     assert abs(shard.values - values).max() < 2e-5
     assert len(decode_chunks(context, early_batches[-1])[1]) == 300
     assert early_batches[-1].lengths.sum() < 1.1 * values.size

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from ltps.exchange.push import gradient_encoder
 from ltps.exchange.push.gradient_encoder import GradientEncoder
 from ltps.exchange.push.step_sum import StepSum
 from ltps.exchange.push.worker_gradient import Gradient
@@ -42,7 +43,11 @@ def flatten_chunks(context, batches):
 
 @pytest.mark.parametrize("width", [5, 64, 100])
 @pytest.mark.parametrize("has_aggregators", [False, True])
-def test_total_error_stays_that_of_one_step_per_hop(width, has_aggregators):
+@pytest.mark.parametrize("slice_size", [7, gradient_encoder.SLICE_ROW_COUNT])
+def test_total_error_stays_that_of_one_step_per_hop(
+    width, has_aggregators, slice_size, monkeypatch
+):
+    monkeypatch.setattr(gradient_encoder, "SLICE_ROW_COUNT", slice_size)
     context = create_context(width=width, dense_row_count=DENSE_ROW_COUNT, shard_count=3)
     worker, generator, error = GradientEncoder(context, [0, 1, 2]), np.random.default_rng(0), 0
     aggregators = [GradientEncoder(context, [shard]) for shard in range(3)]

@@ -191,6 +191,9 @@ class Aggregator:
         if closed:
             return now
         timer = min(self._rows.poll(now, is_idle), self.service.receiver.get_timer())
+        has_version = is_idle and self.dense_version >= self.open_step
+        if has_version and not self.service.publisher.has_unsent_chunks():
+            self.upstream.dense.update_values()
         if self._unsent_private and not self.service.receiver.later_stages:
             self._private_time = min(self._private_time, self._expiry_time)
         if self._private_time <= now:

@@ -4,7 +4,7 @@ A version is either whole values, or deltas from the previous version. A shard's
 and in order, so every receiver's copy is bit-identical to the shard's own.
 
 A worker applies chunks as they arrive, so its rows can be newer than their shard's version. Other
-receivers pass their copy on to subscribers, and apply only complete versions.
+receivers pass their copy on to subscribers, and apply only complete versions, when they are idle.
 
 The NORM field of a version's chunks holds the fp32 norm of the gradient that led to it, or
 NaN if that step was not clipped. So the norm needs no message, and never arrives late.
@@ -88,6 +88,8 @@ class DenseCopy:
             shard: {} for shard in shards
         }
         """By shard, then by version and chunk kind."""
+        self._unapplied: dict[int, tuple[int, int, ChunkCollector]] = {}
+        """By shard: the version that `values` lacks, with its chunk kind and chunks."""
 
     def get_oldest_version(self) -> int:
         return min(self.versions.values())
@@ -108,7 +110,7 @@ class DenseCopy:
         self.values.take(self._positions, axis=0, out=dense, mode="clip")
 
     def add_chunks(self, key: MessageKey, chunks: ChunkBatch) -> ChunkBatch | None:
-        """Apply the versions that `chunks` complete. Return those of `chunks` that are new."""
+        """Advance to the versions that `chunks` complete. Return those of `chunks` that are new."""
         if key.message_id <= self.versions.get(key.shard, key.message_id):
             return None
         collectors, collector_key = self._collectors[key.shard], (key.message_id, key.kind)
@@ -118,7 +120,8 @@ class DenseCopy:
             if not math.isnan(norm):
                 self.averaged_norm = max(self.averaged_norm or (-1, 0), (step, norm))
         new_chunks = collector.add_chunks(chunks)
-        if self._context.identity.role == "worker" and self._can_apply(key.shard, *collector_key):
+        is_worker = self._context.identity.role == "worker"
+        if is_worker and self._can_apply(key.shard, *collector_key):
             self._apply_chunks(key.shard, *collector_key, collector)
         block_count = self._block_counts[key.shard]
         for version, kind in sorted(collectors) if collector.block_count == block_count else ():
@@ -126,9 +129,18 @@ class DenseCopy:
             if version <= self.versions[key.shard]:
                 del collectors[version, kind]
             elif is_next and collectors[version, kind].block_count == block_count:
-                self._apply_chunks(key.shard, version, kind, collectors.pop((version, kind)))
+                if key.shard in self._unapplied:
+                    self.update_values()
+                self._unapplied[key.shard] = version, kind, collectors.pop((version, kind))
                 self.versions[key.shard] = version
+        if is_worker:
+            self.update_values()
         return new_chunks
+
+    def update_values(self) -> None:
+        while self._unapplied:
+            shard, item = self._unapplied.popitem()
+            self._apply_chunks(shard, *item)
 
     def _can_apply(self, shard: int, version: int, kind: int) -> bool:
         return kind == ChunkKind.DENSE_VALUES or version == self.versions[shard] + 1
@@ -152,6 +164,7 @@ class DenseCopy:
         """Return what brings a receiver from `known_version` to the state of this copy."""
         batches = [batch for item in self._collectors[shard].values() for batch in item.batches]
         if known_version < self.versions[shard]:
+            self.update_values()
             batches.append(self._encode_version(shard, self.values, NO_VALUES))
         return batches
 

@@ -38,6 +38,9 @@ class DensePublisher:
     def remove_subscriber(self, peer_id: PeerId) -> None:
         self._subscribers.pop(peer_id, None)
 
+    def has_unsent_chunks(self) -> bool:
+        return any(subscriber.unsent_versions for subscriber in self._subscribers.values())
+
     def publish_chunks(self, version: int, chunks: ChunkBatch) -> None:
         for subscriber in self._subscribers.values():
             if unsent_versions := subscriber.unsent_versions:

@@ -3,6 +3,7 @@
 import functools
 import threading
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
@@ -12,7 +13,7 @@ from ltps.exchange.push.rounding_errors import AveragedNormGetter, RoundingError
 from ltps.exchange.push.step_sum import ORIGIN_FACTOR
 from ltps.exchange.push.worker_gradient import Gradient
 from ltps.exchange.wire.chunk_writer import NO_FEEDBACK, Bucket, ChunkWriter, Feedback
-from ltps.exchange.wire.chunks import PRIVATE, ChunkKind
+from ltps.exchange.wire.chunks import PRIVATE, ChunkKind, concatenate_chunks
 from ltps.exchange.wire.stripes import BlockTable
 from ltps.link.interfaces import ChunkBatch
 from ltps.tensors.codec import BF16, E4M3, FP32, find_finite_rows
@@ -22,6 +23,8 @@ SLICE_ROW_COUNT = 32_768
 """Large dense gradients leave in slices, so that summing overlaps with encoding."""
 RELAY_SLICE_ROW_COUNT = 7680
 """A slice of this size stays in the cache, and fills one slot of the relay's shared memory."""
+SUM_THREAD_COUNT = 4
+"""They encode a sum of several slices, while the workers that it came from are idle."""
 SliceCallback = Callable[[list[ChunkBatch]], None]
 
 
@@ -89,14 +92,28 @@ class GradientEncoder:
         """
         origins, stripes = table.groups // ORIGIN_FACTOR, table.groups & ORIGIN_FACTOR - 1
         steps = range(origins.min(), origins.max() + 1) if table.count else range(1)
-        writer = self._create_writer(steps, 0)
-        ids = table.ids.copy()
-        shards = locate_shards(self._context, self._shards, ids)
-        buckets = shards if len(steps) == 1 else shards * len(steps) + origins - steps.start
-        positions = np.arange(table.count)
+        ids, positions = table.ids.copy(), np.arange(table.count)
         feedback = self._locate_errors(step, table.groups - (step or 0) * ORIGIN_FACTOR, ids)
-        writer.add_blocks(stripes, ids, buckets, table.values, positions, feedback=feedback)
-        return writer.build_messages(len(steps))
+
+        def encode_slice(writer: ChunkWriter, part: slice) -> list[ChunkBatch]:
+            buckets = locate_shards(self._context, self._shards, ids[part])
+            if len(steps) > 1:
+                buckets = buckets * len(steps) + origins[part] - steps.start
+            errors = feedback._replace(
+                sources=feedback.sources[part], targets=feedback.targets[part]
+            )
+            blocks = stripes[part], ids[part], buckets, table.values, positions[part]
+            writer.add_blocks(*blocks, feedback=errors)
+            return writer.build_messages(len(steps))
+
+        if table.count < 2 * SLICE_ROW_COUNT:
+            return encode_slice(self._create_writer(steps, 0), slice(None))
+        starts = range(0, table.count, SLICE_ROW_COUNT)
+        parts = [slice(start, start + SLICE_ROW_COUNT) for start in starts]
+        writers = [self._create_writer(steps, 0) for _ in parts]
+        with ThreadPoolExecutor(SUM_THREAD_COUNT) as pool:
+            by_shard = zip(*pool.map(encode_slice, writers, parts), strict=True)
+            return list(pool.map(concatenate_chunks, map(list, by_shard)))
 
     def encode_gradient(
         self,

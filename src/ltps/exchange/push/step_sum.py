@@ -116,10 +116,12 @@ class StepSum:
         self._hop = hop
         self.scales = scales
         self._origin_factor = 0 if hop == "shard" else ORIGIN_FACTOR
-        self._capacities: list[int] = previous._capacities if previous else [0, 0]
+        dense = context.layout.segments[DENSE_SEGMENT]
+        # Growing to the size of a large model would take several times its page faults.
+        capacity = 9 * (dense.row_count if hop == "relay" else dense.local_row_count) // 8
+        self._capacities: list[int] = previous._capacities if previous else [capacity, 0]
         self.blocks, self._private_blocks = map(BlockTable, self._capacities)
-        row_count = context.layout.segments[DENSE_SEGMENT].row_count
-        self._dense_positions = np.full(row_count, ABSENT, np.int32)
+        self._dense_positions = np.full(dense.row_count, ABSENT, np.int32)
         """In `blocks`, by id: no private chunk has a dense block."""
         self._private_payloads: list[Bytes] = []
         self.oldest_origin_step: int | None = None
