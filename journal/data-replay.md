@@ -23,8 +23,11 @@ nothing. Its state holds the CRCs of every 16th batch. They are not compared aft
 arguments, the seed or the worker count: release 0.2.0 documents those resumes, and a function that generates its
 samples is right although they differ.
 
-A source's own `state_dict` is not verified. Streams with a shuffle buffer drop that buffer when they load
-their state, so a comparison would refuse resumes that work as they do in PyTorch.
+A source's own `state_dict` was first trusted. Streams with a shuffle buffer drop that buffer when they load
+their state, and the batch after a checkpoint is unknown, so there was nothing to compare. A position now also holds the
+state before the last batch. If that does not yield the batch again, the epoch is replayed instead of being refused.
+The position holds three states instead of one. After one batch, the tested state is the initial one, which was right
+even in a source that is off by one, so that case is always replayed.
 
 A digest needs its batches in their old sizes. Skipping a sample offset after a change of the batch size
 also dropped the log of random states, so a stream that shared a generator with the script continued in
@@ -62,7 +65,9 @@ again, or to refuse a documented and very common loop.
 
 Around the script's own generator, which may filter, group or span epochs, only a saved index would be right.
 Saving it needs a reference to the `enumerate`, which cannot be weak, and a strong one keeps the loop open after
-`break`. So it is refused once its index has moved within a loop. `zip` and `islice` expose no count to test.
+`break`. So it is refused. The first version waited for its index to move, which missed `zip` and `islice`, since
+they expose no count, and any counter around `filter` or an iterator class. The referrers of all iterators that await the first
+batch are now searched, once per loop of the source code.
 
 Wrappers of a `load_batch` loop were not advanced at all, against the docs: `enumerate` restarted at 0.
 

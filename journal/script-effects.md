@@ -78,8 +78,24 @@ also applies to all that they carry forward, so clipping a subset is refused.
 Dense parameters become views of the worker's snapshot, so an earlier `state_dict()` kept the initial values.
 Rebinding the aliases that the garbage collector finds would free the memory under a NumPy array. Instead, a
 parameter whose storage has another user stays where it is, and gets a copy per step. A table's alias cannot
-follow. One in a `state_dict()` is replaced with the weight, which refuses its use. Any other looks like the
-argument of `from_pretrained`, which scripts read as the initial rows.
+follow. Every tensor on its storage therefore refuses its use. The first version spared the argument of
+`from_pretrained`, as the initial rows, but PyTorch trains that tensor too. A NumPy view cannot be found.
+
+## Variables outside `state`
+
+`beta *= 0.99` in the loop, or a learning rate from the script's own step counter, started again at a resume,
+with the verdict `good`.
+
+| Option | Result |
+|---|---|
+| Compare every variable at a restore (not built) | Nearly every script has a running loss or a timer, so every night with a rollback would fail its gate |
+| Restore the variables (not built) | Restoring a count without its list, or a flag without what it guards, makes a right script wrong |
+| Refuse at the first change (not built) | Stops scripts of release 0.2.0, also on nights without a restore |
+| **Slice the loops' source backward from the training calls, and compare those variables at a restore** | In the tests, it names all 9 variables that change a step, and none in 13 scripts whose steps are unchanged, each under 5 kinds of restore |
+
+False reports of the first version came from the loops of the script's callers, from an accumulation counter of which
+only the remainder is used, and from a variable that a later step assigns anyway. A finding is part of the
+checkpoint, because the verdict reads only the last launch's notices.
 
 ## A checkpoint within an iteration
 

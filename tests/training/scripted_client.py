@@ -1,6 +1,7 @@
 """Runs a Trainer in the test's process, against a cluster whose faults the test chooses."""
 
 import contextlib
+import gc
 from unittest import mock
 
 import numpy as np
@@ -45,6 +46,7 @@ class ScriptedClient:
 
     def run_script(self, script):
         """Run `script` again after each fault that ends it, until it has finished."""
+        gc.collect()  # The finalizer of an earlier test's open loop would set the random states.
         with mock.patch.object(client_module, "_current_client", self):
             while True:
                 with contextlib.suppress(ScriptRestart, ProcessKilled):

@@ -68,22 +68,51 @@ def generate_pairs(batches):
         yield batch, next(batches)
 
 
-@pytest.mark.parametrize(
-    "wrap",
-    [
-        lambda batches: (batch for batch in batches),
-        lambda batches: tqdm.tqdm((batch for batch in batches), file=io.StringIO()),
-        generate_pairs,
-    ],
-)
-def test_enumerate_around_an_own_generator_is_refused(wrap):
+class Forwarder:
+    def __init__(self, batches):
+        self.batches = batches
+
+    def __iter__(self):
+        return self
+
+    def __next__(self):
+        return next(self.batches)
+
+
+def create_progress_bar(batches):
+    return tqdm.tqdm(batches, file=io.StringIO())
+
+
+OPAQUE_WRAPPERS = [
+    lambda batches: (batch for batch in batches),
+    lambda batches: create_progress_bar(batch for batch in batches),
+    lambda batches: filter(None, batches),
+    lambda batches: itertools.chain(batches, ()),
+    generate_pairs,
+    Forwarder,
+]
+
+
+def train_wrapped(wrap):
     def run_script():
         with open_trainer() as trainer:
-            for _ in enumerate(wrap(trainer.iterate_batches(range(8)))):
+            for _ in wrap(trainer.iterate_batches(range(1, 9))):
                 trainer.step()
 
+    return ScriptedClient({}).run_script(run_script)
+
+
+@pytest.mark.parametrize(
+    ("name", "wrap"),
+    [
+        *itertools.product(COUNTERS, OPAQUE_WRAPPERS),
+        *itertools.product(["zip", "islice"], [create_progress_bar, lambda items: map(int, items)]),
+    ],
+)
+def test_counter_that_no_restore_can_set_is_refused(name, wrap):
+    assert len(train_wrapped(wrap)) == (4 if wrap is generate_pairs else 8)
     with pytest.raises(RuntimeError, match="could not restore its index"):
-        ScriptedClient({}).run_script(run_script)
+        train_wrapped(lambda batches: COUNTERS[name](wrap(batches)))
 
 
 def test_enumerate_around_a_generator_of_epochs_is_accepted():

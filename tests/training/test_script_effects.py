@@ -378,6 +378,23 @@ def test_alias_from_before_the_trainer_follows_the_parameter(create_alias):
     assert values == [0, 1, 2]
 
 
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_alias_of_a_table_is_refused_if_the_table_is_trained(is_frozen):
+    model, pretrained = build_model(), torch.ones(5, 2)
+    model[0] = nn.Embedding.from_pretrained(pretrained, freeze=is_frozen, sparse=True)
+    aliases = [pretrained, model[0].weight.data, model[0].weight.detach()[1:]]
+    cloned = pretrained.clone()
+    client = train_model(model, optim.SGD([p for p in model.parameters() if p.requires_grad]))
+    assert (client.initial_values["0.weight"] == cloned.numpy()).all()
+    for alias in aliases:
+        assert alias.shape[1] == 2
+        if is_frozen:
+            assert alias[0].equal(cloned[0])
+            continue
+        with pytest.raises(RuntimeError, match=r"cannot use '0\.weight'"):
+            torch.cat([cloned, alias])
+
+
 def test_table_in_an_earlier_state_dict_is_refused(tmp_path):
     earlier = (model := build_model()).state_dict()
     copied = copy.deepcopy(earlier)

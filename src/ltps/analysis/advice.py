@@ -50,7 +50,7 @@ STEP_PARTS = {
     "transfer": StepPart(
         "update and transfer",
         "The optimizer runs, and the parameters and rows reach the worker.",
-        "pass get_ids to the Trainer, or raise cluster.shard_count",
+        "raise cluster.shard_count, or pass get_ids to a Trainer that lacks it",
     ),
 }
 FAILURE_ACTIONS: dict[int, str] = {

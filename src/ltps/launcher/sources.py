@@ -8,6 +8,7 @@ import ast
 import contextlib
 import hashlib
 import importlib.util
+import linecache
 import sys
 from collections.abc import Iterator, Sequence
 from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
@@ -57,7 +58,11 @@ class SourceSnapshot:
 
     def compile_file(self, path: Path) -> CodeType:
         source = self._sources[path] if path in self._sources else path.read_bytes()
-        return compile(source, str(path), "exec", dont_inherit=True)
+        code = compile(source, str(path), "exec", dont_inherit=True)
+        # Tracebacks and the Trainer must read these lines, even if the file has been edited.
+        lines = [f"{line}\n" for line in importlib.util.decode_source(source).split("\n")]
+        linecache.cache[str(path)] = len(source), None, lines, str(path)
+        return code
 
     def install_importer(self) -> None:
         if self not in sys.meta_path:

@@ -7,9 +7,9 @@ from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 from ltps.torch.batch_copy import UncopyableBatchError, copy_batch
-from ltps.torch.batch_digest import Digest
+from ltps.torch.batch_digest import Digest, compute_field_crcs
 from ltps.torch.batches import Batch
-from ltps.torch.loader_adapter import Cursor, LoaderAdapter
+from ltps.torch.loader_adapter import Cursor, LoaderAdapter, SourceRead
 from ltps.torch.random_state import States, select_changed
 
 
@@ -20,6 +20,7 @@ class _Read(NamedTuple):
     """Of the generators that the read drew from."""
     previous_source_state: Any
     previous_digest: Digest
+    source_read: SourceRead | None
 
 
 class EpochReader:
@@ -40,6 +41,7 @@ class EpochReader:
         self._iterator: Iterator[Any] | None = None
         self._reads: deque[_Read] = deque()
         self._source_state = cursor.source_state
+        self._last_read = cursor.last_read
         self._digest = Digest()
         self._first_batch_crcs: tuple[int, ...] = ()
         self._signals = adapter.monitor_signals()
@@ -70,6 +72,7 @@ class EpochReader:
             else self._source_state,
             digest=self._reads[0].previous_digest if self._reads else self._digest,
             first_batch_crcs=self._first_batch_crcs or self._cursor.first_batch_crcs,
+            last_read=self._last_read,
         )
 
     def get_random_states(self) -> States:
@@ -93,9 +96,9 @@ class EpochReader:
         return bool(self._reads)
 
     def take_batch(self) -> Batch | None:
-        if self.has_batch() and isinstance(batch := self._reads.popleft().result, Batch):
-            self.batch_index += 1
-            return batch
+        if self.has_batch() and isinstance((read := self._reads.popleft()).result, Batch):
+            self.batch_index, self._last_read = self.batch_index + 1, read.source_read
+            return read.result
         return None
 
     def skip_batch(self) -> bool:
@@ -128,7 +131,7 @@ class EpochReader:
         """Undo the draws of the batches that were read ahead, and release the iterator."""
         if self._reads:
             self._adapter.generators.set_states(self.get_random_states())
-            _, _, self._source_state, self._digest = self._reads[0]
+            _, _, self._source_state, self._digest, _ = self._reads[0]
         self._reads.clear()
         self._iterator, self._is_exhausted = iter(()), True
 
@@ -172,10 +175,21 @@ class EpochReader:
         self._last_states = adapter.generators.get_states()
         self._loader_generators.update(select_changed(opened, self._last_states))
         previous_states = select_changed(before, self._last_states)
-        self._reads.append(_Read(result, previous_states, self._source_state, self._digest))
+        source_read = self._describe_read(result, select_changed(opened, self._last_states))
+        self._reads.append(
+            _Read(result, previous_states, self._source_state, self._digest, source_read)
+        )
         self._source_state, self._digest = adapter.get_source_state(), adapter.digest
         self._first_batch_crcs = self._first_batch_crcs or adapter.first_batch_crcs
         self.read_count += 1
+
+    def _describe_read(self, result: Batch | Exception, states: States) -> SourceRead | None:
+        cursor = self._cursor
+        is_start_known = cursor.last_read or not cursor.batch_index
+        if not (self._adapter.is_stateful and isinstance(result, Batch) and is_start_known):
+            return None
+        start_state = cursor.last_read.start_state if cursor.last_read else cursor.source_state
+        return SourceRead(start_state, self._source_state, states, compute_field_crcs(result.value))
 
     def _load_batch(self, iterator: Iterator[Any]) -> Batch | Exception | None:
         """Return None if a stop signal may have affected the result."""

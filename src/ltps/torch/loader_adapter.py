@@ -39,6 +39,18 @@ _persistent_clones: weakref.WeakKeyDictionary[Any, Any] = weakref.WeakKeyDiction
 
 
 @dataclasses.dataclass(frozen=True)
+class SourceRead:
+    """A read by which a restore tests a source's state_dict. Part of the checkpoint format."""
+
+    start_state: Any
+    """The source's state at the start of the pass."""
+    source_state: Any
+    random_states: States
+    """With `source_state`, as they were before the read."""
+    field_crcs: tuple[int, ...]
+
+
+@dataclasses.dataclass(frozen=True)
 class Cursor:
     """What is needed to continue a pass at `batch_index`. Part of the checkpoint format."""
 
@@ -57,6 +69,8 @@ class Cursor:
     """Of the batches before `batch_index`, or of a map-style loader's indices; None if unknown."""
     first_batch_crcs: tuple[int, ...] = ()
     """Of the fields of batch 0; empty if it was not read."""
+    last_read: SourceRead | None = None
+    """That of the batch before `batch_index`."""
 
     def count_samples(self, batch_size: int) -> int:
         resized_count = sum(count for _, count in self.batch_sizes)
@@ -68,7 +82,7 @@ class ReplayMismatchError(ConfigError):
     def __init__(self, epoch: int) -> None:
         super().__init__(
             f"cannot continue epoch {epoch}: the loader now yields other batches than those that "
-            f"were trained, and has no state_dict(). {REPLAY_ADVICE}"
+            f"were trained, and no state_dict() restores its position. {REPLAY_ADVICE}"
         )
 
 
@@ -255,7 +269,7 @@ class LoaderAdapter:
             self.first_batch_crcs = compute_field_crcs(batch) or (0,)
         if self.is_map_style:
             self.digest = self._clone._logged_sampler.digests.popleft()
-        elif not self.is_stateful:
+        else:
             self.digest = self.digest.add_batch(batch)
         return batch
 
@@ -276,6 +290,12 @@ class LoaderAdapter:
         """
         if not is_continued:
             self.stop_processes()
+        if (
+            self.is_stateful
+            and (read := cursor.last_read)
+            and self._is_state_incomplete(cursor, read)
+        ):
+            return self._replay_without_state(cursor, read)
         has_limit = self.is_map_style and self.process_count
         try:
             deadline = time.monotonic() + MAX_RELOAD_DURATION_S if has_limit else None
@@ -284,11 +304,45 @@ class LoaderAdapter:
             self.stop_processes()
             iterator, batches = self.reload_pass(cursor, skips_indices=True)
             self.earlier_passes = None if self._is_persistent else ()
-        if cursor.batch_index and not self.is_stateful:
-            if cursor.digest and not cursor.digest.has_same_samples(self.digest):
-                raise ReplayMismatchError(cursor.epoch)
+        if self.is_stateful:
+            self.digest = cursor.digest or self.digest
+        elif cursor.batch_index:
+            self._verify_digest(cursor)
             if self.is_map_style:  # The same indices may now select other samples.
                 self.verify_first_batch(cursor)
+        return iterator, batches
+
+    def _verify_digest(self, cursor: Cursor) -> None:
+        if cursor.digest and not cursor.digest.has_same_samples(self.digest):
+            raise ReplayMismatchError(cursor.epoch)
+
+    def _is_state_incomplete(self, cursor: Cursor, read: SourceRead) -> bool:
+        """Return whether the state before the last batch fails to yield that batch again."""
+
+        def reload_crcs(offset: int = 0) -> tuple[int, ...]:
+            iterator, _ = self.reload_pass(
+                dataclasses.replace(cursor, batch_index=0, source_state=read.source_state)
+            )
+            self.generators.set_states(read.random_states)
+            return compute_field_crcs(next(itertools.islice(iterator, offset, None), None))
+
+        if not (actual := reload_crcs()):
+            return bool(read.field_crcs)
+        if cursor.batch_index == 1 and actual == read.field_crcs:
+            return True  # The state at the start of a pass shows nothing about the later ones.
+        return has_other_samples(
+            read.field_crcs, actual, reload_crcs, lambda: reload_crcs(offset=1)
+        )
+
+    def _replay_without_state(
+        self, cursor: Cursor, read: SourceRead
+    ) -> tuple[Iterator[Any], list[Any]]:
+        start = dataclasses.replace(cursor, batch_index=0, source_state=read.start_state)
+        iterator, batches = self.reload_pass(start)
+        with contextlib.suppress(StopIteration):
+            for _ in range(cursor.batch_index):
+                batches = [self.read_batch(iterator)]
+        self._verify_digest(cursor)
         return iterator, batches
 
     def verify_first_batch(self, cursor: Cursor) -> None:

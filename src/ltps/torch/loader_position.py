@@ -8,7 +8,7 @@ import torch
 
 from ltps.config.loading import ConfigError
 from ltps.torch.batch_digest import Digest
-from ltps.torch.loader_adapter import Cursor, LoaderAdapter
+from ltps.torch.loader_adapter import Cursor, LoaderAdapter, SourceRead
 from ltps.torch.loader_components import find_generators, list_components
 from ltps.torch.random_state import States, get_generator_state
 
@@ -67,6 +67,7 @@ def parse_position(values: dict[str, Any], random_states: States, seed: int) -> 
 
 def _parse_cursor(values: dict[str, Any], batch_size: int | None) -> Cursor:
     values = values | {"digest": (digest := values.get("digest")) and Digest(**digest)}
+    values["last_read"] = (read := values.get("last_read")) and SourceRead(**read)
     # Format 2 omitted the samples that runs with other batch sizes had consumed.
     if (sample_count := values.pop("sample_offset", 0)) and batch_size:
         sizes = _divide_samples(sample_count, batch_size)
@@ -103,7 +104,10 @@ def convert_position(
     if not (old_size and new_size):
         old_size = new_size = new_size or 1
     if position.partition == partition and adapter.is_stateful:
-        return position
+        last_read = cursor.last_read if old_size == new_size else None
+        return dataclasses.replace(
+            position, cursor=dataclasses.replace(cursor, last_read=last_read)
+        )
     sample_count = cursor.count_samples(old_size)
     is_streamed = not (adapter.is_map_style or adapter.is_stateful)
     if sample_count and is_streamed and position.process_count not in (None, adapter.process_count):

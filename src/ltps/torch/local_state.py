@@ -55,6 +55,11 @@ class LocalState:
         ):
             raise ValueError(f"parameters {sorted(renamed)} are missing from model.state_dict()")
 
+    def list_restored_objects(self) -> list[object]:
+        """Return those whose members `restore_state` sets."""
+        groups = [group for item in self._schedule.optimizers for group in item.param_groups]
+        return [*self._schedule.saved_objects, *groups]
+
     def take_snapshot(self, step: int, trainer_values: Any) -> Callable[[], WorkerState]:
         """Copy the state, and return a function that encodes the copy on any thread.
 

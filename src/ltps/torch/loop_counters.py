@@ -16,17 +16,22 @@ from collections.abc import Callable, Generator, Iterator
 from types import FrameType
 from typing import Any, TypeVar
 
+from ltps.torch.script_slice import is_in_loop_without_yield
+
 T = TypeVar("T")
 
 
 END_OF_COUNT: Any = object()
 """Yielded instead of a batch to end the wrapper that has reached its limit."""
+_COUNTER_TYPES = (enumerate, zip, itertools.islice)
 _PROGRESS_BAR_MODULES = ("tqdm.", "rich.progress")
 """Their generators yield each item once, without reading ahead."""
 
 
 class LoopCounters:
-    def __init__(self, iterator: "BatchIterator[Any]") -> None:
+    def __init__(self, iterator: "BatchIterator[Any]", checked_locations: set[object]) -> None:
+        """`checked_locations` are the loops that `check_wrappers` has accepted earlier."""
+        self._checked_locations = checked_locations
         self.count = 0
         """The batches that the script has received."""
         self.advanced_count = 0
@@ -38,8 +43,6 @@ class LoopCounters:
         self._chain: list[Any] = []
         """The iterator, followed by its wrappers from the innermost to the outermost."""
         self._outer_counters: list[enumerate[Any]] = []
-        self._generator_indices: list[int] = []
-        """Of each `enumerate` around the script's own generators, before the first batch."""
 
     def has_wrappers(self) -> bool:
         if self._has_wrappers is None:
@@ -59,22 +62,30 @@ class LoopCounters:
         finally:
             self.is_advancing = False
 
-    def check_generators(self) -> None:
-        """Refuse an `enumerate` that advances with the batches, but whose index no restore knows.
-
-        One around a generator that yields once per epoch is accepted.
-        """
-        if self.count and not (self._generator_indices and self.count.bit_count() == 1):
+    def check_wrappers(self) -> None:
+        """Refuse a wrapper that counts the batches, but whose count no restore can set."""
+        if self.count:
             return
-        frames = list(itertools.dropwhile(_is_progress_bar, _list_generator_frames()))
-        indices = sorted(_map_index(item).value for item in _find_enumerators(frames))
-        if self.count and indices != self._generator_indices:
-            raise RuntimeError(
-                "enumerate() counts the items of a generator that reads trainer.iterate_batches(), "
-                "and a resume could not restore its index; apply it directly to iterate_batches(), "
-                "or use trainer.step_index"
-            )
-        self._generator_indices = indices
+        frames = list(_generate_consuming_frames())
+        location = tuple((frame.f_code, frame.f_lasti) for frame in frames)
+        if location in self._checked_locations:
+            return
+        iterators: list[Any] = [self._iterator()]
+        iterators += filter(inspect.isgenerator, gc.get_referrers(*frames[:-1]))
+        iterators += [f.f_locals.get("self") for f in frames if f.f_code.co_name == "__next__"]
+        wrappers = _find_all_wrappers([item for item in iterators if item is not None])
+        restorable = self._find_chain()
+        is_one_to_one = all(isinstance(item, (*_COUNTER_TYPES, map)) for item in wrappers)
+        if is_one_to_one and all(map(_is_progress_bar, frames[:-1])):
+            restorable = restorable + self._outer_counters
+        for wrapper in wrappers:
+            if isinstance(wrapper, _COUNTER_TYPES) and wrapper not in restorable:
+                raise RuntimeError(
+                    f"{type(wrapper).__name__}() counts the items of an iterator that reads "
+                    "trainer.iterate_batches(), and a resume could not restore its index; apply it "
+                    "directly to iterate_batches(), or use trainer.step_index"
+                )
+        self._checked_locations.add(location)
 
     def record_batch(self) -> None:
         # Without the reference cycle, `break` closes the loop at once. After END_OF_COUNT it must
@@ -98,8 +109,12 @@ class LoopCounters:
 
 
 class BatchIterator(Iterator[T]):
-    def __init__(self, generate: Callable[[LoopCounters], Generator[T, None, None]]) -> None:
-        self._counters = LoopCounters(self)
+    def __init__(
+        self,
+        generate: Callable[[LoopCounters], Generator[T, None, None]],
+        checked_locations: set[object],
+    ) -> None:
+        self._counters = LoopCounters(self, checked_locations)
         self._batches = generate(self._counters)
 
     def __iter__(self) -> Iterator[T]:
@@ -109,7 +124,7 @@ class BatchIterator(Iterator[T]):
     def __next__(self) -> Any:
         if self._counters.is_advancing:
             return None
-        self._counters.check_generators()
+        self._counters.check_wrappers()
         if (batch := next(self._batches)) is END_OF_COUNT:
             raise StopIteration
         self._counters.record_batch()
@@ -128,6 +143,33 @@ def _find_wrapper(iterator: object) -> Iterator[Any] | None:
                 if isinstance(owner, zip | map):
                     return owner
     return None
+
+
+def _find_all_wrappers(iterators: list[Any]) -> list[Any]:
+    """Return the built-in iterators that read `iterators`, also through one another."""
+    referrers = gc.get_referrers(*iterators) if iterators else []
+    if tuples := [item for item in referrers if type(item) is tuple]:
+        referrers += gc.get_referrers(*tuples)
+    wrappers = [
+        item
+        for item in referrers
+        if type(item).__module__ in ("builtins", "itertools")
+        and isinstance(item, Iterator)
+        and not inspect.isgenerator(item)
+    ]
+    return wrappers and wrappers + _find_all_wrappers(wrappers)
+
+
+def _generate_consuming_frames() -> Iterator[FrameType]:
+    """Yield those of the iterators that pass the next batch on, and then that of its loop."""
+    for frame, line in traceback.walk_stack(inspect.currentframe()):
+        if frame.f_globals is globals():
+            continue
+        yield frame
+        code = frame.f_code
+        is_iterator = code.co_flags & inspect.CO_GENERATOR or code.co_name == "__next__"
+        if not is_iterator or is_in_loop_without_yield(code.co_filename, line):
+            return
 
 
 def _list_generator_frames() -> list[FrameType]:

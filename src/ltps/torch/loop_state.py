@@ -14,6 +14,7 @@ from ltps.torch.loader_source import LoaderSource
 from ltps.torch.local_state import LocalState
 from ltps.torch.loop_counters import END_OF_COUNT, LoopCounters
 from ltps.torch.random_state import GeneratorSet, States
+from ltps.torch.script_variables import VariableMonitor, VariableRecord
 from ltps.torch.serialization import decode_value
 from ltps.worker.client import WorkerClient
 from ltps.worker.node import StepStart
@@ -32,6 +33,7 @@ class _TrainerValues:
     is_mid_iteration: bool
     """Whether the script has yet to run the code that follows `trainer.step()`."""
     batch_record: BatchRecord | None
+    variable_record: VariableRecord
 
 
 class LoopState:
@@ -41,6 +43,7 @@ class LoopState:
         self.source: FunctionSource | LoaderSource | None = None
         self.counters: LoopCounters | None = None
         self.divergence = DivergenceMonitor()
+        self.variables = VariableMonitor(local_state.list_restored_objects(), client.events.emit)
         self.generation = 0
         self.next_step = 0
         """The step that the data position belongs to."""
@@ -75,6 +78,7 @@ class LoopState:
             self.counters is None or self.counters.is_single_loop,
             is_mid_iteration,
             self.source.record if isinstance(self.source, FunctionSource) else None,
+            self.variables.record,
         )
         return self._local_state.take_snapshot(self.next_step, values)
 
@@ -113,6 +117,9 @@ class LoopState:
             is_own, state = True, self._initial_state
         values = self._local_state.restore_state(state)
         self.divergence = DivergenceMonitor(values["divergence"])
+        self.variables.load_record(
+            VariableRecord(**values.get("variable_record", {}) if is_own else {})
+        )
         self._was_single_loop = values.get("is_single_loop", True)
         self._was_mid_iteration = values.get("is_mid_iteration", False)
         # A worker whose data had ended owes nothing for the steps that followed.

@@ -30,7 +30,7 @@ _METADATA_PROPERTIES = (
     *("device", "dtype", "grad_fn", "is_cpu", "is_cuda", "is_leaf", "is_meta", "is_sparse"),
     *("layout", "ndim", "requires_grad", "retains_grad", "shape"),
 )
-_METADATA_FUNCTIONS = {
+METADATA_FUNCTIONS = {
     *(getattr(Tensor, name).__get__ for name in _METADATA_PROPERTIES),
     *(Tensor.__hash__, Tensor.__len__, Tensor.dim, Tensor.element_size, Tensor.is_complex),
     *(Tensor.is_floating_point, Tensor.numel, Tensor.requires_grad_, Tensor.size),
@@ -61,7 +61,7 @@ class RemoteWeight(nn.Parameter):
             return args[1].table.look_up_rows(args[0], **kwargs)
         if function is functional.embedding_bag:
             return args[1].table.look_up_bags(args[0], **kwargs)
-        if function in _METADATA_FUNCTIONS:
+        if function in METADATA_FUNCTIONS:
             with torch._C.DisableTorchFunctionSubclass():
                 return function(*args, **kwargs)
         if function is torch.autograd.backward:

@@ -1,9 +1,7 @@
 """A worker's view of the model: dense parameters in the snapshot, tables on the shards."""
 
-import gc
 import math
-from collections import OrderedDict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 
 import numpy as np
 import torch
@@ -18,6 +16,7 @@ from ltps.torch.id_prediction import IdPredictor
 from ltps.torch.module_names import get_owner
 from ltps.torch.nested_ids import support_nested_ids
 from ltps.torch.remote_table import RemoteTable
+from ltps.torch.table_aliases import invalidate_aliases
 
 _NORM_SAMPLE_ROW_COUNT = 256
 
@@ -38,10 +37,12 @@ class ModelReplica:
         self._dense: DenseParameters | None = None
         # The script did not ask for these to become tables, so its other uses must keep working.
         readable_weights = find_torchrec_tables(model)
-        _replace_state_dict_entries(
-            model.get_parameter(item.name)
-            for item in spec.parameters
-            if item.is_table and item.group_index is not None
+        invalidate_aliases(
+            {
+                item.name: model.get_parameter(item.name)
+                for item in spec.parameters
+                if item.is_table and item.group_index is not None
+            }
         )
         for parameter_spec in spec.parameters:
             name = parameter_spec.name
@@ -129,16 +130,6 @@ class ModelReplica:
                 gradients.append(torch.from_numpy(rows[1]))
         norms = [torch.linalg.vector_norm(item, norm_type) for item in gradients if item.numel()]
         return float(torch.linalg.vector_norm(torch.stack(norms), norm_type)) if norms else 0.0
-
-
-def _replace_state_dict_entries(weights: Iterable[Tensor]) -> None:
-    """An earlier `state_dict()` would keep a table's initial rows, so give it the weight itself."""
-    weights_by_storage = {weight.untyped_storage(): weight for weight in weights}
-    for item in gc.get_objects() if weights_by_storage else ():
-        if type(item) is OrderedDict and hasattr(item, "_metadata"):
-            for key, value in list(item.items()):
-                if type(value) is Tensor and value.layout == torch.strided:
-                    item[key] = weights_by_storage.get(value.untyped_storage(), value)
 
 
 def _move_to_cpu(parameter: nn.Parameter) -> None:

@@ -66,7 +66,7 @@ class Schedule:
             for item in saved_objects
             if isinstance(item, LRScheduler) and item not in schedulers
         ]
-        self._saved_objects = saved_objects
+        self.saved_objects = saved_objects
         self._variables: Variables = {}
         self._parameter_names = parameter_names or {}
         self._emit_notice = emit_notice
@@ -255,7 +255,7 @@ class Schedule:
     def _read_variables(self) -> Variables:
         schedulers = (*self.schedulers, *self._script_schedulers)
         members = [member for item in schedulers for member in _list_members(item)]
-        return read_schedule_variables(members, self._saved_objects)
+        return read_schedule_variables(members, self.saved_objects)
 
     def _check_variables(self) -> None:
         if self._variables:

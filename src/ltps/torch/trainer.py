@@ -2,6 +2,7 @@
 
 import functools
 import math
+import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Self, SupportsFloat, TypeVar
 
@@ -132,6 +133,7 @@ class Trainer:
             self._client, self._replica, local_state, self._schedule, prefetcher
         )
         self._model = model
+        self._checked_locations: set[object] = set()
         self._validation = ValidationMonitor(
             self._client, model, lambda: self.step_index >= self._loop.state.next_step
         )
@@ -169,6 +171,7 @@ class Trainer:
 
     def __enter__(self) -> Self:
         self._loop.is_entered = True
+        self._loop.state.variables.outermost_code = sys._getframe(1).f_code
         self._join_job()
         return self
 
@@ -206,7 +209,8 @@ class Trainer:
         if isinstance(source, Iterable) and self._data_scope != "worker":
             self._data_scope = "worker"
             self._client.restrict_data_scope("worker")
-        return BatchIterator(functools.partial(self._loop.generate_batches, source, epoch_count))
+        generate = functools.partial(self._loop.generate_batches, source, epoch_count)
+        return BatchIterator(generate, self._checked_locations)
 
     @torch.compiler.disable
     def minimize_loss(self, loss: Tensor, max_norm: float | None = None) -> None:

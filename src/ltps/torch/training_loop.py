@@ -111,6 +111,7 @@ class TrainingLoop:
     ) -> Generator[Any, None, None]:
         state, batches = self.state, self._open_source(source, epoch_count)
         state.counters = counters
+        state.variables.begin_loop()
         if not self.is_finished:
             state.record_initial_state()
             if self._start is None and not state.generation:  # It started after the last step.
@@ -167,6 +168,7 @@ class TrainingLoop:
         # A checkpoint needs this worker's state, so none is saved while the loss is bad.
         while self._pending_states and not state.divergence.problem:
             self._client.submit_state(self._pending_states.pop(0))
+        state.variables.record_push()
         self._offer_state(is_mid_iteration=True)
         if end is not DataEnd.CERTAIN:
             self._prefetcher.load_batches(state.source, state.next_step)
@@ -232,6 +234,7 @@ class TrainingLoop:
     def _run_steps(self, batches: BatchSource) -> Generator[Any, None, None]:
         while not self.is_finished:
             if (start := self._start) is None:
+                self.state.variables.observe_values()
                 self._finish_steps()
             elif not self._is_step_open:
                 if start.generation != self.state.generation:
@@ -251,6 +254,7 @@ class TrainingLoop:
                 elif self._is_last_loop:
                     self._leave_steps()
                 else:
+                    self.state.variables.observe_values(is_loop_end=True)
                     self._offer_state()
                     return
             elif batch := batches.take_batch(self.step_index):
@@ -312,6 +316,7 @@ class TrainingLoop:
 
     def _offer_state(self, is_mid_iteration: bool = False) -> None:
         state = self.state
+        state.variables.observe_values()
         if not state.is_skipping:
             is_bad = state.divergence.problem
             encode = None if is_bad else state.take_snapshot(is_mid_iteration=is_mid_iteration)

@@ -1,0 +1,223 @@
+"""A backward slice of a script's loops: the variables that carry a value into a later step.
+
+A variable is in the slice if its value, or a test of it, reaches a gradient, a hyperparameter or
+the end of a loop. One that is only logged is not (journal/script-effects.md).
+"""
+
+import ast
+import functools
+import linecache
+from collections.abc import Iterator
+from typing import NamedTuple
+
+AccessPath = tuple[object, ...]
+"""A name, followed by attribute names and constant subscripts."""
+_Use = tuple[AccessPath, AccessPath | int | None]
+"""A path and, if only its remainder is used, the modulus."""
+
+_TRAINING_METHODS = {
+    *("backward", "minimize_loss", "clip_gradient_norm", "clip_grad_norm_", "requires_grad_"),
+    *("iterate_batches", "stop_job"),
+}
+_MUTATING_METHODS = {"add", "append", "extend", "update"}
+_CLOCK_FUNCTIONS = {"monotonic", "now", "perf_counter", "time"}
+_MAX_CALL_DEPTH = 2
+
+
+class CarriedVariable(NamedTuple):
+    path: AccessPath
+    modulus: AccessPath | int | None
+    is_cumulative: bool
+    """Whether a new value is computed from the previous one."""
+    is_used_after_loop: bool
+
+
+@functools.cache
+def find_carried_variables(file_name: str, line: int) -> frozenset[CarriedVariable]:
+    """Return those of the loops around `line`; none if the file has no source."""
+    if not (loops := _find_loops(file_name, line)):
+        return frozenset()
+    slicer = _Slicer(_parse_file(file_name))
+    slicer.slice_block(loops[:1], set())
+    uses = slicer.uses_at_loop_head.get(loops[-1], set())
+    for statement, later_uses in slicer.later_uses.items():
+        if _contains_line(statement, line) and not hasattr(statement, "body"):
+            uses = uses & later_uses
+    return frozenset(
+        CarriedVariable(path, use[1], is_cumulative, use in slicer.later_uses[loops[-1]])
+        for path, is_cumulative in slicer.stores.items()
+        for use in uses
+        if _is_overlapping(path, use[0])
+    )
+
+
+def is_in_loop_without_yield(file_name: str, line: int) -> bool:
+    """Return whether a generator at `line` consumes that loop's items itself."""
+    return any(
+        not any(isinstance(node, ast.Yield | ast.YieldFrom) for node in ast.walk(loop))
+        and bool({"step", "minimize_loss"} & _list_called_names(loop))
+        for loop in _find_loops(file_name, line)[-1:]
+    )
+
+
+class _Slicer:
+    """Its methods map the uses after a statement to those before it. Jumps fall through."""
+
+    def __init__(self, module: ast.Module) -> None:
+        self.later_uses: dict[ast.stmt, set[_Use]] = {}
+        self.uses_at_loop_head: dict[ast.stmt, set[_Use]] = {}
+        self.stores: dict[AccessPath, bool] = {}
+        """`is_cumulative` of each path that a statement of the slice assigns."""
+        self._functions = {n.name: n for n in ast.walk(module) if isinstance(n, ast.FunctionDef)}
+        self._statement_count = self._count_at_loop_end = 0
+        self._is_result_used: list[bool] = []
+        """Of each call in progress."""
+
+    def slice_block(self, statements: list[ast.stmt], uses: set[_Use]) -> set[_Use]:
+        for statement in reversed(statements):
+            self.later_uses[statement] = uses
+            match statement:
+                case ast.For() | ast.While():
+                    uses = self._slice_loop(statement, uses)
+                case ast.If(test, body, alternative):
+                    count = self._statement_count
+                    uses = self.slice_block(body, uses) | self.slice_block(alternative, uses)
+                    uses |= set(_generate_uses(test) if self._statement_count > count else ())
+                case ast.With(body=body) | ast.Try(body=body):
+                    uses = self.slice_block(body, uses)
+                case _ if not hasattr(statement, "body"):
+                    uses = self._slice_statement(statement, uses)
+        return uses
+
+    def _slice_loop(self, loop: ast.For | ast.While, uses: set[_Use]) -> set[_Use]:
+        previous_uses, outer_count = None, self._count_at_loop_end
+        targets = _list_targets(loop.target) if isinstance(loop, ast.For) else []
+        while uses != previous_uses:
+            previous_uses, self._count_at_loop_end = uses, self._statement_count
+            uses = uses | _remove_paths(self.slice_block(loop.body, uses), targets)
+            if self._statement_count > self._count_at_loop_end:
+                uses |= set(_generate_uses(loop.iter if isinstance(loop, ast.For) else loop.test))
+        self.uses_at_loop_head[loop], self._count_at_loop_end = uses, outer_count
+        return uses
+
+    def _slice_statement(self, statement: ast.stmt, uses: set[_Use]) -> set[_Use]:
+        targets, own_uses = _list_targets(statement), set(_generate_uses(statement))
+        stores = [path for path in targets if any(_is_overlapping(path, use) for use, _ in uses)]
+        cumulative = [path for path in stores if _remove_paths(own_uses, [path]) != own_uses]
+        if is_in_slice := bool(stores) or self._has_training_effect(statement, targets):
+            self._statement_count += 1
+            replaced = [path for path in targets if path not in cumulative]
+            uses = _remove_paths(uses, replaced) | _remove_paths(own_uses, cumulative)
+        called_names = _list_called_names(statement)
+        for path in () if called_names & _CLOCK_FUNCTIONS else stores:
+            self.stores[path] = self.stores.get(path) or path in cumulative
+        # The tests around a step matter, but the argument of `trainer.step` is only logged.
+        self._statement_count += "step" in called_names
+        if len(self._is_result_used) < _MAX_CALL_DEPTH:
+            for name in sorted(called_names & self._functions.keys()):
+                self._is_result_used.append(is_in_slice)
+                uses = self._slice_call(self._functions[name], uses, own_uses)
+                self._is_result_used.pop()
+        return uses
+
+    def _slice_call(
+        self, function: ast.FunctionDef, uses: set[_Use], argument_uses: set[_Use]
+    ) -> set[_Use]:
+        local_paths, outer_stores, self.stores = _list_local_paths(function), self.stores, {}
+        shared_uses = _remove_paths(uses, local_paths)
+        inner_uses = self.slice_block(function.body, shared_uses)
+        for path, is_cumulative in self.stores.items():
+            if path[:1] not in local_paths:
+                outer_stores[path] = outer_stores.get(path) or is_cumulative
+        self.stores, free_uses = outer_stores, _remove_paths(inner_uses, local_paths)
+        return uses - shared_uses | free_uses | (argument_uses if inner_uses > free_uses else set())
+
+    def _has_training_effect(self, statement: ast.stmt, targets: list[AccessPath]) -> bool:
+        match statement:
+            case ast.Break():
+                return True
+            case ast.Continue():
+                return self._statement_count > self._count_at_loop_end
+            case ast.Return() if self._is_result_used[-1:] != [False]:
+                return True
+        has_edit = any({"param_groups", "lr", "grad", "requires_grad"} & {*p[1:]} for p in targets)
+        return has_edit or bool(_list_called_names(statement) & _TRAINING_METHODS)
+
+
+@functools.cache
+def _parse_file(file_name: str) -> ast.Module:
+    try:
+        return ast.parse("".join(linecache.getlines(file_name)))
+    except SyntaxError:
+        return ast.Module([], [])
+
+
+def _find_loops(file_name: str, line: int) -> list[ast.stmt]:
+    """Return those around `line` within its function, from the outermost to the innermost."""
+    loops: list[ast.stmt] = []
+    for node in ast.walk(_parse_file(file_name)):
+        if isinstance(node, ast.For | ast.While | ast.FunctionDef) and _contains_line(node, line):
+            loops = [] if isinstance(node, ast.FunctionDef) else [*loops, node]
+    return loops
+
+
+def _contains_line(statement: ast.stmt, line: int) -> bool:
+    return statement.lineno <= line <= (statement.end_lineno or 0)
+
+
+def _get_path(node: ast.AST) -> AccessPath | None:
+    match node:
+        case ast.Name(name):
+            return (name,)
+        case ast.Attribute(owner, key) | ast.Subscript(owner, ast.Constant(key)):
+            return (path := _get_path(owner)) and (*path, key)
+    return None
+
+
+def _generate_uses(node: ast.AST) -> Iterator[_Use]:
+    if isinstance(node, ast.AugAssign) and (path := _get_path(node.target)):
+        yield path, None
+    if path := _get_path(node):
+        if isinstance(getattr(node, "ctx", None), ast.Load):
+            yield path, None
+        return
+    modulus = None
+    if isinstance(node, ast.BinOp) and isinstance(node.op, ast.Mod):
+        value = getattr(node.right, "value", None)
+        modulus = value if isinstance(value, int) else _get_path(node.right)
+    for child in ast.iter_child_nodes(node):
+        yield from ((path, inner or modulus) for path, inner in _generate_uses(child))
+
+
+@functools.cache
+def _list_targets(statement: ast.AST) -> list[AccessPath]:
+    """Return the paths that are assigned, or changed in place by a statement's only call."""
+    nodes = [n for n in ast.walk(statement) if isinstance(getattr(n, "ctx", None), ast.Store)]
+    node = statement.value if isinstance(statement, ast.Expr) else None
+    while isinstance(node, ast.Call) and isinstance(method := node.func, ast.Attribute):
+        node = method.value
+        nodes += [node] if method.attr.endswith("_") or method.attr in _MUTATING_METHODS else []
+    return list(filter(None, map(_get_path, nodes)))
+
+
+@functools.cache
+def _list_called_names(statement: ast.stmt) -> set[str]:
+    calls = (node.func for node in ast.walk(statement) if isinstance(node, ast.Call))
+    return {getattr(function, "attr", getattr(function, "id", "")) for function in calls}
+
+
+@functools.cache
+def _list_local_paths(function: ast.FunctionDef) -> list[AccessPath]:
+    nodes = list(ast.walk(function))
+    names = {path[0] for path in _list_targets(function) if len(path) == 1}
+    names.update(node.arg for node in nodes if isinstance(node, ast.arg))
+    declarations = (node.names for node in nodes if isinstance(node, ast.Global | ast.Nonlocal))
+    return [(name,) for name in names.difference(["self"], *declarations)]
+
+
+def _is_overlapping(path: AccessPath, other: AccessPath) -> bool:
+    return path[: len(other)] == other[: len(path)]
+
+
+def _remove_paths(uses: set[_Use], paths: list[AccessPath]) -> set[_Use]:
+    return {use for use in uses if not any(use[0][: len(path)] == path for path in paths)}

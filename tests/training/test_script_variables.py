@@ -1,0 +1,133 @@
+"""A variable that a restore leaves with another value is named, if it decides the training."""
+
+import runpy
+import textwrap
+
+import pytest
+
+from tests.training.settings import EXACT_MODE
+from tests.training.test_script_effects import RecordingClient
+
+pytestmark = pytest.mark.usefixtures("frozen_heap")
+
+SCRIPT = """
+import time, types, torch, ltps
+
+model = torch.nn.Linear(1, 1)
+optimizer = torch.optim.SGD(model.parameters())
+beta, count, best, total, history, last_time = 1.0, 0, 0, 0.0, [], time.time()
+model.scale, average, state = 1.0, torch.zeros(3), dict(beta=1.0)
+options = types.SimpleNamespace(beta=1.0, total=0.0, period=2)
+
+def compute_loss(batch):
+    return model(batch).sum() * beta
+
+def lower_beta():
+    global beta
+    beta *= 0.9
+
+with ltps.torch.Trainer(model, optimizer, state=state) as trainer:
+    for epoch in range(3):
+        for batch in trainer.iterate_batches(torch.arange(1.0, 7.0)[:, None]):
+{body}
+{epilogue}
+"""
+STEP = "trainer.minimize_loss(compute_loss(batch))"
+LOST_VARIABLES = [
+    ("beta", f"beta *= 0.9; {STEP}"),
+    ("beta", f"{STEP}\nlower_beta()"),
+    ("beta", f"if trainer.step_index in (5, 10): beta = trainer.step_index\n{STEP}"),
+    ("count", f"count += 1\nfor group in optimizer.param_groups: group['lr'] = count\n{STEP}"),
+    ("count", f"{STEP}\ncount += 1\nif count == 15: break"),
+    ("options.beta", "options.beta /= 2\n(model(batch) * options.beta).backward()\ntrainer.step()"),
+    ("model.scale", "model.scale /= 2\ntrainer.minimize_loss(model(batch) * model.scale)"),
+    ("average", f"average.mul_(0.9).add_(batch)\nbatch = batch - average[0]\n{STEP}"),
+    ("history", f"history.append(batch)\nbatch = sum(history)\n{STEP}"),
+]
+OTHER_VARIABLES = [
+    (f"total += batch.item()\ncount += 1\n{STEP}\ntrainer.log_metrics(dict(a=total / count))", ""),
+    (f"{STEP}\ncount += 1\nif count % 5: continue\nprint(count)", ""),
+    (f"options.total += 1\nhistory.append(batch)\nbatch = batch * options.beta\n{STEP}", ""),
+    ("total += batch.item()\nmodel(batch).backward()\ntrainer.step(total)", ""),
+    (f"beta = 0.9**trainer.step_index\nbeta *= 2\n{STEP}", ""),
+    (f"if trainer.step_index > 2: beta = 0.9**trainer.step_index\n{STEP}", ""),
+    (f"state['beta'] *= 0.9\nbeta = state['beta']\n{STEP}", "state['beta'] += 1"),
+    (STEP, "beta *= 0.5"),
+    (f"{STEP}\nif time.time() > last_time + 999: break\nlast_time = time.time()", ""),
+    (f"optimizer.param_groups[0]['lr'] *= 0.9\n{STEP}", ""),
+    (f"count += 1\nif count % options.period: model(batch).backward()\nelse: {STEP}", "count = 0"),
+    (f"if count % 2: {STEP}\nelse: model(batch).backward()\ncount += 1", "count = 0"),
+    (
+        "total += model(batch)\nif batch % 2 == 0:\n  trainer.minimize_loss(total)\n  total = 0",
+        "total = 0",
+    ),
+]
+FAULTS = [
+    {8: "preemption"},
+    {8: "step_count"},
+    {6: "step_count"},
+    {8: "checkpoint", 11: "rollback"},
+    {8: "checkpoint", 14: "rollback"},
+]
+
+
+def create_script(body, epilogue=""):
+    return SCRIPT.format(
+        body=textwrap.indent(body, " " * 12), epilogue=textwrap.indent(epilogue, " " * 8)
+    )
+
+
+def train_script(path, faults):
+    """Return each step's gradient and hyperparameters, and the warnings."""
+    client = RecordingClient(faults)
+    steps = client.run_script(lambda: runpy.run_path(str(path))).values()
+    return [(s.gradient.dense_values.tolist(), s.groups) for s in steps], client.list_warnings()
+
+
+@pytest.mark.parametrize("faults", FAULTS)
+@pytest.mark.parametrize(("name", "body"), LOST_VARIABLES)
+def test_variable_that_changes_the_training_is_named(tmp_path, name, body, faults):
+    (path := tmp_path / "train.py").write_text(create_script(body))
+    expected_steps, warnings = train_script(path, {})
+    assert warnings == []
+    steps, [warning] = train_script(path, faults)
+    assert steps != expected_steps
+    assert f"the script's {name} was " in warning
+
+
+@pytest.mark.parametrize("faults", FAULTS)
+@pytest.mark.parametrize(("body", "epilogue"), OTHER_VARIABLES)
+def test_variable_without_an_effect_is_not_named(tmp_path, body, epilogue, faults):
+    (path := tmp_path / "train.py").write_text(create_script(body, epilogue))
+    assert train_script(path, faults) == (train_script(path, {})[0], [])
+
+
+def test_result_of_a_skipped_validation_is_named(tmp_path):
+    epilogue = """
+if not trainer.is_skipping:
+    best = max(best, auc := 0.9 - epoch / 10)
+    if auc < best:
+        break
+"""
+    (path := tmp_path / "train.py").write_text(create_script(STEP, epilogue))
+    assert len(train_script(path, {})[0]) == 12
+    steps, [warning] = train_script(path, {8: "preemption"})
+    assert len(steps) == 18
+    assert "best was 0 instead of 0.9" in warning
+
+
+def test_rollback_to_the_first_step_names_a_variable(tmp_path):
+    (path := tmp_path / "train.py").write_text(create_script(f"beta /= 2; {STEP}"))
+    [warning] = train_script(path, {3: "rollback"})[1]
+    assert "beta was 0.125 instead of 1" in warning
+
+
+def test_verdict_keeps_the_variable_of_an_earlier_launch(jobs):
+    script = create_script(f"if trainer.step_index == 1: beta = 0.5\n{STEP}")
+    job_file = jobs.write_job(script, EXACT_MODE)
+    for step_count, expected_level in [(3, "good"), (5, "warning"), (7, "warning")]:
+        job = jobs.run_job(job_file, overrides={"job.step_count": step_count})
+        verdict = job.get_report()["verdict"]
+        assert verdict["level"] == expected_level
+    [problem] = verdict["problems"]
+    assert "beta was 1 instead of 0.5" in problem

@@ -1,0 +1,86 @@
+"""A source's own state_dict is used only if it yields the last trained batch again."""
+
+import random
+
+import pytest
+from torch.utils.data import IterableDataset
+from torchdata.stateful_dataloader import StatefulDataLoader
+
+from ltps.torch.loader_adapter import ReplayMismatchError
+from tests.training.scripted_client import ScriptedClient
+from tests.training.test_loader_positions import train_samples
+
+pytestmark = pytest.mark.usefixtures("frozen_heap")
+
+ITEM_COUNT = 60
+FAULTS = [
+    {1: "step_count", 9: "step_count", 20: "step_count"},
+    {5: "preemption", 14: "preemption", 15: "preemption", 22: "preemption"},
+    {4: "checkpoint", 11: "rollback"},
+    {6: "checkpoint", 19: "rollback"},
+]
+
+
+class Stream(IterableDataset):
+    def __init__(self):
+        self.state, self.read_items = {"index": 0}, set()
+
+    def __iter__(self):
+        while (index := self.state["index"]) < ITEM_COUNT:
+            self.state["index"] += 1
+            self.read_items.add(index)
+            yield index
+        self.state["index"] = 0
+
+    def state_dict(self):
+        return dict(self.state)
+
+    def load_state_dict(self, state):
+        self.state = dict(state)
+
+
+class OffByOneStream(Stream):
+    def state_dict(self):
+        return {"index": max(self.state["index"] - 1, 0)}
+
+
+class BufferedStream(Stream):
+    """Its state omits the shuffle buffer, as that of Hugging Face's streams does."""
+
+    seed = 0
+
+    def __iter__(self):
+        buffer, generator = [], random.Random(self.seed)
+        for item in super().__iter__():
+            buffer.append(item)
+            if len(buffer) == 10:
+                yield buffer.pop(generator.randrange(10))
+        yield from buffer
+
+
+@pytest.mark.parametrize("faults", FAULTS)
+@pytest.mark.parametrize("get_ids", [None, lambda batch: {"weight": batch * 0}])
+@pytest.mark.parametrize("process_count", [0, 1])
+@pytest.mark.parametrize("stream_class", [Stream, OffByOneStream, BufferedStream])
+def test_restore_repeats_and_omits_no_sample(stream_class, process_count, get_ids, faults):
+    def build_loader():
+        return StatefulDataLoader(stream_class(), 4, num_workers=process_count)
+
+    samples = train_samples(ScriptedClient(faults), build_loader, epoch_count=2, get_ids=get_ids)
+    assert samples == 2 * list(stream_class())
+
+
+def test_complete_state_reloads_only_the_last_batch():
+    streams = [Stream(), Stream()]
+    loaders = (StatefulDataLoader(stream, 4) for stream in streams)
+    train_samples(ScriptedClient({10: "step_count"}), loaders.__next__)
+    assert min(streams[1].read_items) == 36
+
+
+def test_incomplete_state_of_an_unseeded_stream_is_refused(monkeypatch):
+    def build_loader():
+        monkeypatch.setattr(BufferedStream, "seed", BufferedStream.seed + 1)
+        return StatefulDataLoader(BufferedStream(), 4)
+
+    with pytest.raises(ReplayMismatchError):
+        train_samples(ScriptedClient({5: "step_count"}), build_loader)
