@@ -104,6 +104,13 @@ def test_absence_that_the_coordinator_and_the_worker_logged_counts_once(first_st
     assert report.partition_batches[3].skipped_count == 10
 
 
+def test_absence_that_the_coordinator_dates_too_early_includes_no_trained_batch():
+    log = create_absence(range(20, 45), range(3, 4))
+    log.insert_event(log.find_record("job_ended"), ReadersChanged(1, 17, {"a": [3]}, {}, False))
+    report = build_report(summarize_records(log.records), is_alive=False)
+    assert report.partition_batches[3].skipped_count == 25
+
+
 def test_absence_before_the_rotation_starts_counts_for_the_absent_partition():
     log = create_absence(range(20, 45), range(3, 4))
     for step, worker in (43, 4), (44, 5):

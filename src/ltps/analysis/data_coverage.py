@@ -23,6 +23,23 @@ class PartitionCounts(msgspec.Struct, array_like=True):
     """Disjoint ranges of steps without its worker: the generation, first step and stop step."""
     displaced_count: int = 0
     """Its worker's batches of other partitions, minus other workers' batches of this one."""
+    last_pushes: dict[str, tuple[int, int, int]] = {}
+    """By incarnation, the latest range of consecutive steps that its worker has pushed."""
+
+    def add_push(self, incarnation: str, generation: int, step: int) -> None:
+        previous = self.last_pushes.get(incarnation)
+        first_step = previous[1] if previous and previous[::2] == (generation, step) else step
+        self.last_pushes[incarnation] = generation, first_step, step + 1
+
+    def count_absent_steps(self) -> int:
+        """The coordinator dates an absence by the last heartbeat, so it includes pushed steps."""
+        pushed_count = sum(
+            max(0, min(stop, pushes[2]) - max(first, pushes[1]))
+            for generation, first, stop in self.absences
+            for pushes in self.last_pushes.values()
+            if pushes[0] == generation
+        )
+        return sum(stop - first for _, first, stop in self.absences) - pushed_count
 
     def count_expired_batch(self) -> None:
         self.trained_count = max(self.trained_count - 1, 0)
@@ -86,9 +103,7 @@ class DataAccount(msgspec.Struct):
         counts = []
         for index, partition in sorted(account.partitions.items()):
             absent_count = max(partition.restart_count, lost_counts.get(index, 0))
-            absent_count = max(
-                absent_count, sum(stop - first for _, first, stop in partition.absences)
-            )
+            absent_count = max(absent_count, partition.count_absent_steps())
             skipped_count = max(0, absent_count + partition.displaced_count) + partition.lag_count
             counts.append(
                 BatchCounts(partition.site, index, partition.trained_count, skipped_count)

@@ -387,7 +387,9 @@ class JobSummary(LaunchSummary, msgspec.Struct):
         process.is_flushed = event.is_flush
         partition = self.data.get_partition(event.partition)
         partition.trained_count += 1
-        if (own_partition := self._get_partition(process)) is not partition:
+        own_partition = self._get_partition(process)
+        own_partition.add_push(process.header.incarnation, event.generation, event.step)
+        if own_partition is not partition:
             # In a step that never closed, the batch would otherwise offset another step's skip.
             partition.add_absence(event.generation, event.step, event.step + 1)
             partition.displaced_count -= 1
