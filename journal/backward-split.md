@@ -29,10 +29,9 @@ without an exchange. The window is the share of the step after the rows. The wal
 
 ## When to split
 
-The first rule compared estimates: the split's cost, rounded from these measurements, with the products' time and with 40 ns per
-row value. It assumed that the rows' whole exchange is hidden. But the early rows are only the first slice of the step's message,
-so they gain only their first hop, whose time depends on the network. That rule remains as a filter for small steps, and
-`SplitTrial` decides from step times, by a sign test of 16 pairs. Where the split gains nothing, 3% of the steps pay for it.
+The rule compares estimates: the split's cost, rounded from these measurements, with the products' time and with 40 ns per
+row value. At first, the early rows were only the first slice of the step's message, and each worker decided from its step times,
+by a sign test of 16 pairs. That trial was deleted (last commit 49e5e31): workers disagreed, and a stage gains only if all split.
 
 One trial each, with 3 workers and 3 shards on one overloaded host, without loss. **None found a gain**, so all four jobs went on
 in the ordinary order. The differences are within that host's noise. Several hosts were not measured.
@@ -44,7 +43,25 @@ in the ordinary order. The differences are within that host's noise. Several hos
 | `full`, with 1 million rows | Yes | 118 of 387 | -3.6 |
 | `full`, with 1 million rows | No | 119 of 381 | +1.4 |
 
-A gain of the window's size needs hops and shards that close and publish the rows as a stage of their own.
+## Stages
+
+A gain of the window's size needs hops that close the rows as a stage of their own. A step now has up to three: shared rows, dense
+gradients and private rows. The largest weights leave as slices of the dense stage, while the others are computed.
+On a loaded machine, `benchmarks.exchange_cost` took 91-121 ms without the split and 52.5 ms with `--split`.
+
+`reference` at 10% loss, on an idle machine: medians and ranges of three runs of 10 s. Each row adds to the one above.
+
+| Change | Mean step, ms | p99 |
+|---|---|---|
+| Before the stages (runs of 15 s, on another machine of the same type) | 174 (170-175) | 231 |
+| Stages, with the other changes up to 6a82ead | 136 (134-136) | 180 |
+| Early replies leave before the private stage closes | 131 (131-137) | 191 |
+| Workers send private gradients with the next version, not at the aggregators' receipts | 128 (126-132) | 172 |
+
+The wrong guess was that an aggregator idles after its receipts. Its process also hosts a shard, whose dense stage is open then.
+Runs of 300 steps gave 135 ms and a p99 of 194; the cause of the difference is not known. The links are busy for three quarters of
+a step. In traces on a loaded machine, 3.4 MB of early rows took 70 ms where the links need 28, and were still in transit at the
+next push of rows. Fewer bytes, or a better use of the links by background traffic, would be the next gain.
 
 ## Script code in the backward pass
 

@@ -116,3 +116,18 @@ The peak of the largest worker was 792-842 MiB and is 753-780 MiB, or 16.5 to 17
 | Free each gradient once it is encoded | Worse: 753-766 MiB | No |
 
 Applying deltas in the parameters would save 4 bytes and the copy. It needs a way back to exact values after a write through `.data`, and a second copy whenever deltas arrive during the computation.
+
+## Through a relay
+
+With relays as the default of `ltps run`, a step took 778 ms against 529 at b3ec22c. These changes together gave 650 ms (634-711)
+against 489 (473-499), in three alternating runs on an idle machine. **The regression remains.**
+
+| Change | By itself, in single traces on a loaded machine |
+|---|---|
+| Sums find dense blocks by id; larger chunks and slices for the relay | Not timed |
+| Four threads encode a large sum in slices | From the relay's close to its send: 59 to 29 ms |
+| Hops forward a version before they apply it; sums start at the model's size | Not timed |
+
+Each hop still sends only after it has closed, so the relay's and the aggregator's transfers, about 45 ms each, follow one another.
+Jumbo frames gain 32 ms, and omitting the aggregator, whose only client is the relay, another 36; both are within the runs' spread.
+Not built: forwarding a slice once all senders have delivered it, and decoding the deltas once per host.
