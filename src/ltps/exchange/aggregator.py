@@ -61,9 +61,11 @@ class Aggregator:
         self._unsent_private: tuple[EndMarker, Callable[[], BlockTable]] | None = None
         """A marker and its private sum, until the next version has passed the link."""
         self._private_time = math.inf
-        """At the latest, the expiry of its step's timer: a read that needs it then has no slack."""
-        self._expiry_time = math.inf
-        """Of the timer of the step that closed last."""
+        self._overdue_time = math.inf
+        """The next version is then overdue, so a read that needs the message has no slack."""
+        self._close_time = math.inf
+        self._version_waits_s = [0.0, 0.0]
+        """From the last close of each recent step to its version."""
         self._markers: dict[tuple[int, Stage], EndMarker] = {}
         """A relay's, by recent step and stage."""
         self._start_service(0.0)
@@ -144,7 +146,7 @@ class Aggregator:
             self._has_due_dense |= self._unforwarded_count >= limit
             self._has_due_dense |= self.upstream.dense.versions[key.shard] >= key.message_id
 
-    def _publish_dense(self) -> None:
+    def _publish_dense(self, now: float) -> None:
         # A subscriber handles each run of one shard's chunks in one call.
         batches = [item for _, item in sorted(self._unforwarded_dense, key=lambda item: item[0])]
         self._unforwarded_dense, self._unforwarded_count = [], 0
@@ -152,6 +154,9 @@ class Aggregator:
             False,
             self.upstream.dense.get_oldest_version(),
         )
+        if self.dense_version >= self.open_step and self._close_time <= now:
+            self._version_waits_s = [self._version_waits_s[1], now - self._close_time]
+            self._close_time = math.inf
         if self.service:
             self.service.publisher.publish_chunks(self.dense_version, concatenate_chunks(batches))
             self._allow_empty_steps(0)
@@ -173,7 +178,7 @@ class Aggregator:
         `is_idle`: no other hop of this process waits for a version, so background work may run.
         """
         if self._has_due_dense and not self._has_backlog():
-            self._publish_dense()
+            self._publish_dense(now)
         if self.service is None:
             return math.inf
         self._withdraw_departed_workers(self.service)
@@ -182,7 +187,8 @@ class Aggregator:
         expiry_time = self.service.receiver.rule.timer.expiry_time
         if closed := self.service.receiver.poll(now):
             if closed.marker.stage != Stage.PRIVATE:
-                self._expiry_time = expiry_time
+                self._close_time = now
+                self._overdue_time = max(expiry_time, now + 2 * min(self._version_waits_s))
             self._forward_stage(closed, now)
         is_between_steps = closed and not self.service.receiver.later_stages
         if self._retirement_time <= now or (is_between_steps and self._retirement_time < math.inf):
@@ -195,7 +201,7 @@ class Aggregator:
         if has_version and not self.service.publisher.has_unsent_chunks():
             self.upstream.dense.update_values()
         if self._unsent_private and not self.service.receiver.later_stages:
-            self._private_time = min(self._private_time, self._expiry_time)
+            self._private_time = min(self._private_time, self._overdue_time)
         if self._private_time <= now:
             self.send_pending_private_message()
         elif self._unsent_private and self.dense_version > (step := self._unsent_private[0].step):
