@@ -58,3 +58,34 @@ def test_private_message_joins_the_open_step_with_its_late_critical_message(monk
     result = run_scenario(Scenario(config=create_config(SETTINGS | {"sync.step_deadline_ms": 200})))
     assert result.violations == []
     assert set(late_messages) == {(20, 0)}
+
+
+@pytest.mark.parametrize(("late_count", "is_awaited"), [(3, False), (8, True)])
+def test_late_private_messages_count_toward_the_loss_limit_by_their_size(
+    monkeypatch, late_count, is_awaited
+):
+    seal_message, schedule_end, steps = Inbox.seal_message, Inbox._schedule_end, set()
+
+    def is_late(message):
+        is_selected = (message.step, message.stage) == (20, Stage.PRIVATE)
+        return is_selected and message.sender.peer.index < late_count
+
+    def record_seal(inbox, message, open_step):
+        if is_late(message):
+            steps.add(open_step)
+        return seal_message(inbox, message, open_step)
+
+    def end_late(inbox, message, time):
+        schedule_end(inbox, message, time + 0.3 * is_late(message))
+
+    monkeypatch.setattr(Inbox, "seal_message", record_seal)
+    monkeypatch.setattr(Inbox, "_schedule_end", end_late)
+    settings = {
+        "cluster.worker_count": 16,
+        "sync.loss_limit": 0.125,
+        "sync.step_deadline_ms": 600,
+        "transport.host_relay": False,
+    }
+    result = run_scenario(Scenario(config=create_config(SETTINGS | settings)))
+    assert result.violations == []
+    assert (min(steps) == 20) == is_awaited

@@ -121,7 +121,8 @@ def enforce_loss_limit(
     allowed_count = math.floor(sync.loss_limit * status.counts.expected)
     absence_limit = compute_absence_limit(sync.loss_limit, assignment)
     lacks_workers = status.absent_count / max(1, status.worker_count) > absence_limit
-    if lacks_workers or status.counts.absent > allowed_count:
+    # A worker whose private rows alone are late has contributed its batch to the step.
+    if (lacks_workers and status.stage != Stage.PRIVATE) or status.counts.absent > allowed_count:
         return "absent_senders"
     if status.stage != Stage.FIRST:
         return "loss" if request_excess(status, allowed_count, inbox) else None
