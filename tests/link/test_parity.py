@@ -130,6 +130,17 @@ def test_repaired_transfers_rarely_need_a_round_trip(count):
     assert late_count <= 5
 
 
+@pytest.mark.parametrize("mtu", [1500, 9000])
+def test_a_critical_retransmission_survives_the_start_of_a_burst_of_loss(mtu):
+    network = VirtualNetwork(Conditions(delay_s=0.01))
+    sender, receiver = network.add_pair(mtu=mtu)
+    measure_loss(network, sender, receiver)
+    intercept_data(network, lambda index: index < 3)
+    chunks = create_chunks(1, mtu - 100, mtu - 100)
+    sender.endpoint.send_chunks(receiver.peer.peer_id, chunks, Priority.PARAMETERS, repair=True)
+    assert network.run_until(lambda: receiver.node.chunks, timeout_s=0.04)
+
+
 @pytest.mark.parametrize("delay_s", [0.02, 0.2, 2])
 def test_a_late_datagram_does_not_repeat_a_recovered_chunk(delay_s):
     network, sender, receiver = create_pair(0.2, duplication=0.5, duplicate_delay_s=delay_s)

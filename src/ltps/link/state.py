@@ -35,6 +35,7 @@ SYMBOLS_EXHAUSTED, SPANS_EXHAUSTED = range(12, 14)
 MIN_FREE_SPAN_COUNT = 512
 NOTIFICATION_SIZE = 6
 _LOSS_MEMORY_COUNT = 300
+LOSSY_COPY_COUNT = 3
 
 
 class TransferState(Record):
@@ -288,6 +289,12 @@ def record_loss(connection: Connection, path: Path, packet_count: int, lost_coun
 def estimate_loss_rate(connection: Connection, path: Path) -> float:
     """With many peers, the path's rate follows a burst several steps before a connection's."""
     return max(get_loss_rate(connection.loss), get_loss_rate(path.loss))
+
+
+@jitable
+def count_copies(loss_rate: float) -> int:
+    """Return how often to send a datagram whose loss would cost a round trip."""
+    return LOSSY_COPY_COUNT if loss_rate > 0.08 else 1 + (loss_rate > 0.005)
 
 
 @jitable

@@ -41,7 +41,15 @@ from ltps.link.send_queue import (
     get_stream_size,
     schedule_queue,
 )
-from ltps.link.state import Connection, Link, Path, estimate_loss_rate, estimate_send_loss_rate
+from ltps.link.state import (
+    LOSSY_COPY_COUNT,
+    Connection,
+    Link,
+    Path,
+    count_copies,
+    estimate_loss_rate,
+    estimate_send_loss_rate,
+)
 from ltps.link.status_handler import get_ack_delay
 from ltps.link.transmitter import FRAME_KIND, emit_datagram, write_segments
 
@@ -80,16 +88,12 @@ def _select_small_streams(link: Link, connection: Connection) -> int:
 
 
 @jitable
-def _count_copies(loss_rate: float) -> int:
-    return 1 + (loss_rate > 0.005) + (loss_rate > 0.08)
-
-
-@jitable
 def _choose_copy_count(connection: Connection, path: Path, now: float) -> int:
     if not connection.ack_request and not connection.requested_copy_count:
         return 1
     probe, loss_rate = connection.probe, estimate_loss_rate(connection, path)
-    count = _count_copies(loss_rate)
+    # The estimate lags behind a burst of loss.
+    count = LOSSY_COPY_COUNT if connection.has_unreported_loss else count_copies(loss_rate)
     if connection.is_status_critical:
         send_loss_rate = max(estimate_send_loss_rate(connection, path), 1e-9)
         max_probability = _MAX_CRITICAL_LOSS_COUNT / float(connection.max_peer_count) ** 2
@@ -135,7 +139,7 @@ def _build_status(
     site_packet_count, site_lost_count = _take_site_loss(connection, path)
     if not connection.probe.probe_count:
         # A lost acknowledgment costs only a probe, so it does without a critical status's copies.
-        copy_count = _count_copies(estimate_loss_rate(connection, path))
+        copy_count = count_copies(estimate_loss_rate(connection, path))
     return Status(
         connection.sent_serial,
         connection.ack_request,

@@ -41,12 +41,15 @@ from ltps.link.state import (
     CHUNKS_OVERSIZED,
     CHUNKS_REPAIRED,
     DISCOVERY,
+    LOSSY_COPY_COUNT,
     TRANSFER_SENT,
     Connection,
     Link,
+    Path,
     SendQueue,
     SpanList,
     add_notification,
+    count_copies,
     estimate_loss_rate,
     request_acknowledgment,
 )
@@ -185,6 +188,17 @@ def _send_chunk(
 
 
 @jitable
+def _count_tail_copies(connection: Connection, path: Path, priority: int, item_count: int) -> int:
+    """Segments and retransmissions have no parity, and losing the last ones costs a round trip."""
+    queue, count = connection.queues[priority], count_copies(estimate_loss_rate(connection, path))
+    if not CRITICAL_PRIORITIES >> priority & 1:
+        count = (count - 1) * (priority != BULK_PRIORITY)
+    elif queue.lost_chunks.head:  # The estimate lags behind a burst of loss.
+        count, item_count = LOSSY_COPY_COUNT, item_count // queue.chunk_unit_count
+    return max(min(count, count * _MAX_REPEATED_TAIL_COUNT // item_count), 1)
+
+
+@jitable
 def send_queued(
     link: Link, batch: BatchArrays, connection: Connection, priority: int, quantum: int, now: float
 ) -> int:
@@ -194,9 +208,7 @@ def send_queued(
     count = min(quantum, connection.credit_limit - connection.sent_count)
     if min(count, queued_count) <= 0:
         return 0
-    # Repeat a short tail on a lossy path: losing it would cost a whole round trip.
-    is_tail = queued_count <= min(count, _MAX_REPEATED_TAIL_COUNT) and priority != BULK_PRIORITY
-    copy_count = 2 if is_tail and estimate_loss_rate(connection, path) > 0.05 else 1
+    copy_count = _count_tail_copies(connection, path, priority, queued_count)
     previous_sent_bytes, connection.send_time = path.sent_bytes, now
     while count > 0 and count_queued_units(connection, priority) and has_output_room(link):
         if get_stream_size(queue):
