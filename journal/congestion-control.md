@@ -242,3 +242,18 @@ applied (869-905 Mbit/s) and with one that applied only after an overflow. What 
 - Weighting a sample by the growth of the delay gained nothing beside the cap.
 
 Either design drops 23% when 100 senders of jumbo frames converge on one 1 Gbit/s port (virtual): they still have allowances, so their grants are not paced.
+
+### The second attempt
+
+It also weighted a sample by the growth of the delay. It was 189 lines shorter than the six controllers and passed every test of the link. Real processes on 32 otherwise idle vCPUs, alternating runs;
+the last three rows include [more parity and copies](forward-error-correction.md#when-a-step-waits-for-every-gradient-chunk):
+
+| Case | Six controllers | One |
+|---|---|---|
+| `reference` at 10% loss, mean step of 12 s | 133, 134, 136; 145, 133, 139 ms | 131, 130, 129; 135, 134, 134 ms |
+| `reference` with bursts | 129, 133, 130 ms | 127, 127, 130 ms |
+| `wide-site-link`: drops; round p99 | 0.9, 1.1, 1.1%; 275-290 ms | 0.7, 0.6, 0.8%; 261-268 ms |
+| **Worse:** `incast` | 938, 965, 945 Mbit/s; up to 0.1% lost | 912, 901, 889 Mbit/s; 0.7-0.9% lost |
+
+Only the incast keeps it from being adopted. The next thing to try is this controller with the present window on grants. That needs an idle machine:
+on 16 shared vCPUs, the 512 senders reached 50-210 Mbit/s with every variant.

@@ -52,3 +52,28 @@ A property test found that a datagram delayed by more than 8 groups repeated a c
 In `reference`, hot rows and dense differences form one transfer of about 90 chunks, which fits in the link's queue. Its first 26 chunks had no parity, and their
 retransmissions waited behind both senders' data, so the rows were complete 5-8 ms after the differences that were sent after them. With the last 192 chunks protected,
 both end together. That costs about 7 more datagrams per transfer at 10% loss (calculated).
+
+## When a step waits for every gradient chunk
+
+The guess was that parity sized to deliver whole transfers would then shorten every step. It did not: near the present counts, a parity datagram costs about as much time as it saves.
+
+The variant added parity until the failure probability fell below `datagram_time / (repair_time * peer_count)`. With the copies below, it lowered the gradient chunks that
+`reference` retransmits at 10% loss from 0.56% to 0.03%, for 2% more bytes. Its mean step was 137, 135 and 137 ms, against 135, 134 and 134 without
+(alternating runs of 12 s on 32 idle vCPUs, both with the [single controller](congestion-control.md#the-second-attempt)). Letting the link also repair critical gradients, instead of the receiver's requests, gave 136, 135 and 138 ms.
+
+Virtual: the slowest transfer of a round in ms, means of one seed, with wake-ups of 1 ms. The 21 x 21 hops have an RTT of 3 ms. "Jump" is the first round at 20% loss after 2%.
+Cells are **before / with more parity** (24 rounds); for the jump, **before / with more copies** (30 rounds).
+
+| Hop | No loss | 2% | 10% | Bytes at 10% | Jump |
+|---|---|---|---|---|---|
+| Gradients, 21 x 21 x 20 chunks, 400 Mbit/s hosts | 21.1 | 25.8 / 24.0 | 27.8 / 27.6 | 1.32 / 1.47 | 54 / 53 |
+| Parameters, the same | 21.1 | 23.4 / 23.1 | 26.9 / 27.0 | 1.36 / 1.47 | 53 / 53 |
+| Gradients, 21 x 21 x 3 jumbo frames, 2 Gbit/s hosts | 14.4 | 16.7 / 16.5 | 19.0 / 18.1 | 1.71 / 1.91 | 33 / 33 |
+| Parameters, the same | 14.4 | 17.0 / 16.0 | 19.5 / 18.8 | 1.71 / 1.84 | 41 / 36 |
+
+- **Kept:** three copies of a critical retransmission and of an acknowledgment that reports a loss. The old rule counted units, so it never repeated a jumbo frame, and it needed a loss estimate above 5%.
+  Alone, this also gains up to 1.4 ms at steady loss, for at most 1% more bytes. It was not timed alone on real processes.
+- Serving retransmissions before other peers' data gained nothing consistent.
+- **A jump costs mostly the rate controller's experiment and further rounds, which more parity at 2% does not prevent.** With the loss response disabled, the four hops took 34, 34, 23 and 23 ms
+  instead of 44, 43, 36 and 37 (single controller, more parity and copies, 12 rounds). Not built: leaving that experiment to background traffic, which shares the baseline.
+- A background queue of 25 KB instead of 45 gave `reference` 133, 135 and 135 ms instead of 137, 135 and 137, which is within the spread of the runs.

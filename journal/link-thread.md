@@ -1,7 +1,10 @@
 # Moving the link to its own thread
 
 `transport/io_kernel.run_link` needs no GIL, but it runs on the event loop's thread, so nothing is paced, acknowledged or repaired while a node computes.
-These are the findings from the code; none of it is built.
+
+A prototype ran it on a thread of each server and relay, with one mutex around the link's tables, in place of the sender and reader threads. **It was slower, and is not adopted:**
+`reference` at 10% loss took 143, 138 and 133 ms per step, against 131, 130 and 129 without it (alternating runs of 12 s on 32 idle vCPUs, both with the single rate controller).
+The cause was not traced, and it was not measured at full size. A design without a mutex needs the following.
 
 | Today | A separate thread requires |
 |---|---|
