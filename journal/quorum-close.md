@@ -56,3 +56,17 @@ without the GIL would cure that.
 
 A wait for the network first meant any new version since the script finished. But a worker's own late push releases
 a step: 0 of 5 expensive batches of a stream were trained, and 4 of 12 consecutive ones. It now means two versions.
+
+## Later stages and the loss limit
+
+Three of 10,080 seeds stalled, because a later stage waited for a sender that had missed the first one.
+
+| Seed | Why the stage exceeded the limit | Why the sender never delivered |
+|---|---|---|
+| `637255 --handovers` | The sender counted by its own usual size, which is a larger share of the dense stage than of the first | Its flush waited for the receipts of its late messages, which follow the stage |
+| `636206` | The same, in the private stage | It was rerouted, and its subscription then named the next step |
+| `650255 --restarts` | A partition lost its reader between the stages, which lowered the limit on absent workers | Not examined |
+
+Fixing each wait would leave the next: a worker may also skip the step. So the messages that the first stage announced must
+suffice. The others count with at most their share of the first stage, and its absent workers stay accepted.
+`floor(0.35 * 180)` is 62, so the limit also needs a rounding tolerance for that to hold.

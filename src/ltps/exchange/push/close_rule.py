@@ -166,7 +166,8 @@ class CloseRule:
             self._log_delay(status, "computing_workers", True, list(times))
             return min(times.values())
         names = self._budgets[status.counts.site].list_indebted_senders(status.late_names)
-        if names and status.stage != Stage.PRIVATE and not self._sync.step_deadline_ms:
+        is_awaited = status.is_awaited and status.stage != Stage.PRIVATE
+        if names and is_awaited and not self._sync.step_deadline_ms:
             self._log_delay(status, "computing_workers", True, names)
             silence_times = (sender.silence_time for sender in status.absent_senders)
             return min((time for time in silence_times if time > now), default=math.inf)

@@ -3,6 +3,9 @@
 A sender announces their messages in its first one. A stage waits only for the senders whose first
 message was on time, but takes those of the others too, and counts them toward the loss limit. A
 message that misses its stage joins the first stage of the next step.
+
+Invariant: the announcers' messages suffice to close a stage. Any other sender may skip the step, or
+wait for a receipt or for rows that follow the stage.
 """
 
 import math
@@ -16,7 +19,7 @@ from ltps.exchange.push.loss_limit import SiteStatus, measure_site
 from ltps.exchange.push.step_sum import StepSum
 from ltps.exchange.wire.chunks import Stage
 from ltps.exchange.wire.messages import EndMarker
-from ltps.logs.exchange_events import StepClosed
+from ltps.logs.exchange_events import SiteCounts, StepClosed
 
 
 class LaterStages:
@@ -67,21 +70,29 @@ class LaterStages:
         }
 
     def _may_send(self, sender: Sender) -> bool:
-        message = sender.get_ended_message(self.step)
-        return (
-            self.stage in message.marker.later_stages if message else self.step < sender.stop_step
-        )
+        if message := sender.get_ended_message(self.step):
+            return self.stage in message.marker.later_stages
+        return sender.first_step <= self.step < sender.stop_step
 
-    def _estimate_private_chunk_count(self, site: str, now: float) -> int:
-        """Return a lower bound: the workers that missed the first stage have their share of it.
+    def _count_absent_chunks(self, counts: SiteCounts, now: float) -> int:
+        """Count the workers that missed the first stage with at most their share of that stage.
 
-        No marker announces the private rows that travel in a late first message.
+        In the private stage, they count with that share: no marker announces the private rows
+        that travel in a late first message.
         """
-        first = self.first_statuses[site].counts
-        if self.stage != Stage.PRIVATE or not first.absent:
-            return 0
-        counts = measure_site(site, self._announcers[site], self.step, now, self.stage).counts
-        return counts.expected * first.expected // max(first.expected - first.absent, 1)
+        site = counts.site
+        first, senders = self.first_statuses[site].counts, self._announcers[site]
+        if not first.absent:
+            return counts.absent
+        on_time = measure_site(
+            site, senders, self.step, now, self.stage, set(first.absent_senders)
+        ).counts
+        arrived_count = (counts.expected - counts.absent) - (on_time.expected - on_time.absent)
+        share_count = on_time.expected * first.absent // max(first.expected - first.absent, 1)
+        late_count = share_count - arrived_count
+        if self.stage == Stage.DENSE:
+            late_count = min(late_count, counts.absent - on_time.absent)
+        return on_time.absent + max(late_count, 0)
 
     def measure_site(self, site: str, now: float) -> SiteStatus:
         senders = self._announcers[site] + list(filter(self._may_send, self._late_senders[site]))
@@ -90,17 +101,17 @@ class LaterStages:
             status.counts,
             next(item for item in self.event.sites if item.site == site),
         )
-        late_count = max(self._estimate_private_chunk_count(site, now) - counts.expected, 0)
+        absent_count = self._count_absent_chunks(counts, now)
         status.counts = msgspec.structs.replace(
             earlier,
-            expected=earlier.expected + counts.expected + late_count,
-            absent=earlier.absent + counts.absent + late_count,
+            expected=earlier.expected + counts.expected - counts.absent + absent_count,
+            absent=earlier.absent + absent_count,
             lost=earlier.lost + counts.lost,
-            missing=earlier.missing + counts.missing + late_count,
+            missing=earlier.missing + counts.missing - counts.absent + absent_count,
             absent_senders=sorted({*earlier.absent_senders, *counts.absent_senders}),
         )
         first = self.first_statuses[site]
-        status.worker_count = first.worker_count
+        status.worker_count, status.accepted_absent_count = first.worker_count, first.absent_count
         status.is_awaited = not set(status.late_names) <= set(first.counts.absent_senders)
         return status
 

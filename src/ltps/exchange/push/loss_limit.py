@@ -2,6 +2,7 @@
 
 import math
 import statistics
+from collections.abc import Container
 from dataclasses import dataclass
 
 from ltps.config.schema import SyncSection
@@ -12,6 +13,8 @@ from ltps.logs.exchange_events import DelayCause, SiteCounts
 
 RETRANSMISSION_MARGIN = 1.5
 """Requesting more than the excess usually saves the round trip that repairs a lost copy."""
+ROUNDING_TOLERANCE = 1e-9
+"""In chunks. If 7 of 20 are within a limit of 0.35, so are 63 of 180, although 0.35 * 180 < 63."""
 
 
 @dataclass(slots=True)
@@ -30,6 +33,8 @@ class SiteStatus:
     """`counts` includes the step's earlier stages."""
     is_awaited: bool = True
     """False if every late sender has missed the first stage too."""
+    accepted_absent_count: int = 0
+    """The `absent_count` with which the first stage closed."""
 
     @property
     def late_count(self) -> int:
@@ -47,9 +52,17 @@ def _estimate_size(sender: Sender, stage: Stage, announced: int, worker_count: i
 
 
 def measure_site(
-    site: str, senders: list[Sender], step: int, now: float, stage: Stage = Stage.FIRST
+    site: str,
+    senders: list[Sender],
+    step: int,
+    now: float,
+    stage: Stage = Stage.FIRST,
+    ignored_workers: Container[str] = (),
 ) -> SiteStatus:
-    """Count the chunks of `senders`. One without an ended message counts by its usual size."""
+    """Count the chunks of `senders`. One without an ended message counts by its usual size.
+
+    `ignored_workers` do not count as absent from the messages of their relays.
+    """
     messages, absent_senders = [], []
     for sender in senders:
         if message := sender.get_ended_message(step, stage):
@@ -75,7 +88,7 @@ def measure_site(
         item.marker.worker_count - len(item.marker.absent_workers) for item in messages
     )
     for message in messages:
-        if names := message.marker.absent_workers:
+        if names := [name for name in message.marker.absent_workers if name not in ignored_workers]:
             absent += len(names) * max(1, announced // max(1, present_count))
             absent_names += names
             absent_worker_count += len(names)
@@ -118,11 +131,14 @@ def enforce_loss_limit(
     status: SiteStatus, sync: SyncSection, assignment: Assignment, inbox: Inbox
 ) -> DelayCause | None:
     """Return why the step cannot close, after requesting the retransmissions that can help."""
-    allowed_count = math.floor(sync.loss_limit * status.counts.expected)
+    allowed_count = math.floor(sync.loss_limit * status.counts.expected + ROUNDING_TOLERANCE)
     absence_limit = compute_absence_limit(sync.loss_limit, assignment)
-    lacks_workers = status.absent_count / max(1, status.worker_count) > absence_limit
-    # A worker whose private rows alone are late has contributed its batch to the step.
-    if (lacks_workers and status.stage != Stage.PRIVATE) or status.counts.absent > allowed_count:
+    lacks_workers = (
+        status.absent_count / max(1, status.worker_count) > absence_limit
+        and status.absent_count > status.accepted_absent_count  # The limit may have fallen since.
+        and status.stage != Stage.PRIVATE  # Late private rows count only by their size.
+    )
+    if lacks_workers or status.counts.absent > allowed_count:
         return "absent_senders"
     if status.stage != Stage.FIRST:
         return "loss" if request_excess(status, allowed_count, inbox) else None
