@@ -23,6 +23,7 @@ from ltps.exchange.wire.messages import (
     Reply,
     Request,
     RowRequest,
+    RowUses,
     StepsRequested,
     Subscribe,
     Unsubscribed,
@@ -134,7 +135,9 @@ class Aggregator:
     def handle_join(self, empty_stop_step: int) -> None:
         self.upstream.announce_join(empty_stop_step)
 
-    def handle_row_request(self, client_id: PeerId, request: RowRequest, now: float) -> None:
+    def handle_row_request(
+        self, client_id: PeerId, request: RowRequest | RowUses, now: float
+    ) -> None:
         if service := self.service:
             self._rows.add_request(client_id, request, len(service.clients.subscribers), now)
 

@@ -9,14 +9,21 @@ from ltps.exchange.assignment import Assignment, compute_routes
 from ltps.exchange.push.carry_log import CarryLog
 from ltps.exchange.wire.chunked_messages import MessageAssembler
 from ltps.exchange.wire.chunks import MessageKey, split_runs
-from ltps.exchange.wire.messages import AnyMessage, Bundle, RelayAssignment, RowReply, RowRequest
+from ltps.exchange.wire.messages import (
+    AnyMessage,
+    Bundle,
+    RelayAssignment,
+    RowReply,
+    RowRequest,
+    RowUses,
+)
 from ltps.exchange.wire.outbox import Outbox
 from ltps.exchange.wire.stripes import Stripes
 from ltps.link.interfaces import ChunkBatch, Message, NodeContext, Peer, PeerId, Priority
 from ltps.logs.exchange_events import PlacementAwaited
 from ltps.tensors.layout import Layout
 
-_DECODER = msgspec.msgpack.Decoder(RowRequest | RowReply)
+_DECODER = msgspec.msgpack.Decoder(RowRequest | RowUses | RowReply)
 
 
 class DataContext:
@@ -39,6 +46,7 @@ class DataContext:
         self.chunk_size = assignment.chunk_size
         self.carry_log = CarryLog()
         self.is_exact = config.transport.encoding == "fp32"
+        self.row_threshold = config.sync.current_row_threshold if config.sync.staleness_bound else 0
         self.request_ids = itertools.count()
         self.fence_steps: dict[int, int] = {}
         """By worker index: follows the last step that a removed worker may have delivered here."""
@@ -86,7 +94,7 @@ class DataContext:
 
     def assemble_message(
         self, source: PeerId, key: MessageKey, chunks: ChunkBatch
-    ) -> RowRequest | RowReply | None:
+    ) -> RowRequest | RowUses | RowReply | None:
         """Return the message that `chunks` of the kind MESSAGE complete, if any."""
         data = self._assembler.add_chunks(source, key.message_id, chunks)
         return None if data is None else _DECODER.decode(data.data)

@@ -8,7 +8,15 @@ from ltps.exchange.pull.dense_copy import DenseCopy
 from ltps.exchange.pull.dense_publisher import DensePublisher
 from ltps.exchange.push.gradient_receiver import GradientReceiver
 from ltps.exchange.wire.chunks import STAGES_BY_KIND, MessageKey, Stage
-from ltps.exchange.wire.messages import Computing, EndMarker, Join, Request, RowRequest, Subscribe
+from ltps.exchange.wire.messages import (
+    Computing,
+    EndMarker,
+    Join,
+    Request,
+    RowRequest,
+    RowUses,
+    Subscribe,
+)
 from ltps.link.interfaces import ChunkBatch, PeerId
 from ltps.logs.exchange_events import Hop
 
@@ -17,7 +25,9 @@ class ServiceOwner(Protocol):
     def handle_join(self, empty_stop_step: int) -> None:
         """Let the shard reach `empty_stop_step` even if no worker contributes before it."""
 
-    def handle_row_request(self, client_id: PeerId, request: RowRequest, now: float) -> None: ...
+    def handle_row_request(
+        self, client_id: PeerId, request: RowRequest | RowUses, now: float
+    ) -> None: ...
 
 
 class Service:
@@ -45,7 +55,7 @@ class Service:
                 self.receiver.handle_marker(sender, request, now)
                 if request.worker_count and request.stage == Stage.FIRST:
                     self.clients.request_steps(max(request.step, self.receiver.open_step) + 1)
-        elif isinstance(request, RowRequest):
+        elif isinstance(request, RowRequest | RowUses):
             if source in self.clients.subscribers:
                 self._owner.handle_row_request(source, request, now)
         elif isinstance(request, Computing):

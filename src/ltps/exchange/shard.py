@@ -29,7 +29,7 @@ from ltps.exchange.shard_update import Update, apply_update, average_rows, compl
 from ltps.exchange.sparse_rows import SegmentRows, decode_rows, encode_rows
 from ltps.exchange.update_log import UpdateLog
 from ltps.exchange.wire.chunks import Stage
-from ltps.exchange.wire.messages import EndMarker, PartialNorm, RowRequest
+from ltps.exchange.wire.messages import EndMarker, PartialNorm, RowRequest, RowUses
 from ltps.link.interfaces import Peer, PeerId
 from ltps.logs.exchange_events import ShardCaptured
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH
@@ -107,7 +107,9 @@ class Shard:
         self.service.receiver.allow_empty_steps(empty_stop_step)
         self.service.clients.request_steps(empty_stop_step)
 
-    def handle_row_request(self, client_id: PeerId, request: RowRequest, now: float) -> None:
+    def handle_row_request(
+        self, client_id: PeerId, request: RowRequest | RowUses, now: float
+    ) -> None:
         self._rows.add_request(client_id, request)
 
     def request_snapshot(self, step: int, on_reached: SnapshotCallback) -> None:

@@ -199,11 +199,14 @@ class Oracle:
             return
         self.counts["pulled_rows"] += len(rows)
         tolerance = EXACT_TOLERANCE if segment == DENSE_SEGMENT else self._row_tolerance
-        if stale_rows := history.find_stale_rows(rows, values, start.step, tolerance):
+        step, sync = start.step, self._config.sync
+        if segment != DENSE_SEGMENT and sync.current_row_threshold and sync.staleness_bound:
+            step = max(step - 1, 0)
+        if stale_rows := history.find_stale_rows(rows, values, step, tolerance):
             self._report_violation(
                 f"{worker.name} computed step {start.step} of generation {start.generation} with "
                 f"rows {stale_rows} of segment {segment}, whose values match no version from "
-                f"{start.step} on"
+                f"{step} on"
             )
 
     def check_final_rows(self, worker: Peer, rows: Ids, values: Values) -> None:

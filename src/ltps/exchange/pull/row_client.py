@@ -11,7 +11,7 @@ from ltps.exchange.pull.row_keys import encode_keys
 from ltps.exchange.pull.row_plan import RowPlan
 from ltps.exchange.push.gradient_encoder import locate_shards
 from ltps.exchange.wire.chunks import NO_STEP
-from ltps.exchange.wire.messages import RowReply, RowRequest
+from ltps.exchange.wire.messages import USE_COUNT_TYPE, RowReply, RowRequest, RowUses
 from ltps.exchange.wire.stripes import Stripes
 from ltps.link.interfaces import PeerId, Priority
 from ltps.tensors.layout import Ids
@@ -75,6 +75,15 @@ class RowClient:
             if size:
                 self._send_request(shard, _Request(plan, positions[:size], blocks, is_prefetch))
                 positions = positions[size:]
+
+    def report_uses(self, plan: RequestedPlan, positions: Ids, counts: Ids) -> None:
+        indices = locate_shards(self._context, self._shards, plan.ids[positions])
+        for index, shard in enumerate(self._shards):
+            part = (indices == index).nonzero()[0]
+            if len(part) and (server_id := self._get_server(shard)):
+                keys = encode_keys(plan.keys, positions[part]).data
+                message = RowUses(shard, plan.step, keys, counts[part].astype(USE_COUNT_TYPE).data)
+                self._context.outbox.add_chunked_message(server_id, message, Priority.CONTROL)
 
     def repeat_requests(self, shard: int) -> None:
         """Start the pending requests again. A new next hop cannot correct another's replies."""

@@ -6,8 +6,9 @@ from dataclasses import dataclass, field
 from ltps.exchange.context import DataContext
 from ltps.exchange.pull.row_client import RequestedPlan, RowClient
 from ltps.exchange.pull.row_reads import MAX_CACHED_BLOCK_COUNT, Read
+from ltps.exchange.pull.row_uses import UseCounter
 from ltps.exchange.wire.chunks import ALL_SHARDS
-from ltps.exchange.wire.messages import RowRequest
+from ltps.exchange.wire.messages import RowRequest, RowUses
 from ltps.link.interfaces import PeerId
 
 MERGE_FRACTION = 0.15
@@ -17,6 +18,7 @@ MERGE_FRACTION = 0.15
 @dataclass(slots=True)
 class _Step:
     plan: RequestedPlan
+    uses: UseCounter
     reads: list[Read] = field(default_factory=list)
     """Those without a final reply."""
     clients: set[PeerId] = field(default_factory=set)
@@ -49,7 +51,7 @@ class RowForwarder:
         return step in self._steps and bool(self._steps[step].reads)
 
     def add_request(
-        self, client_id: PeerId, request: RowRequest, client_count: int, now: float
+        self, client_id: PeerId, request: RowRequest | RowUses, client_count: int, now: float
     ) -> None:
         item = self._steps.get(request.step)
         if item is None or (item.plan.count > MAX_CACHED_BLOCK_COUNT and not item.reads):
@@ -57,16 +59,24 @@ class RowForwarder:
             plan = RequestedPlan(
                 request.step, self._context.stripes, previous.plan.count if previous else 0
             )
-            item = self._steps[request.step] = _Step(plan)
-        item.reads.append(Read(self._context, item.plan, client_id, request))
-        item.clients.add(client_id)
-        item.final_count, item.reply_count = -1, 0
-        item.is_prefetch &= request.is_prefetch
+            item = self._steps[request.step] = _Step(plan, UseCounter(plan, self._context.stripes))
+        if isinstance(request, RowUses):
+            item.uses.add_report(request)
+        else:
+            item.reads.append(Read(self._context, item.plan, client_id, request))
+            item.clients.add(client_id)
+            item.final_count, item.reply_count = -1, 0
+            item.is_prefetch &= request.is_prefetch
+            if self._context.row_threshold:
+                item.uses.add_request(item.reads[-1].positions)
         is_merging = item.is_prefetch and len(item.clients) < client_count
         delay_s = MERGE_FRACTION * min(self._step_durations_s) if is_merging else 0
         item.request_time = min(item.request_time, now + delay_s)
 
     def _request_blocks(self, item: _Step) -> None:
+        if self._context.row_threshold:
+            uses = item.uses.take_unreported_uses(item.plan.requested_count)
+            self._client.report_uses(item.plan, *uses)
         self._client.request_blocks(item.plan, item.is_prefetch)
         item.request_time = math.inf
 

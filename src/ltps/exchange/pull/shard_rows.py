@@ -10,6 +10,9 @@ Invariants:
 
 An early reply is an optimization. It has the rows that no unapplied stage is expected to change, so
 most leave before the private stage closes, and the links do not idle until its last sender ends.
+
+`sync.current_row_threshold` leaves the *infrequent* ones of the announced rows private. A reply
+does not wait for them, so they can lack one step.
 """
 
 from dataclasses import dataclass, field
@@ -20,8 +23,9 @@ from ltps.exchange.context import DataContext
 from ltps.exchange.pull.row_plan import Mask, RowPlan
 from ltps.exchange.pull.row_precision import RowPrecision
 from ltps.exchange.pull.row_reads import MAX_CACHED_BLOCK_COUNT, Read
+from ltps.exchange.pull.row_uses import UseCounter
 from ltps.exchange.sparse_rows import SegmentRows
-from ltps.exchange.wire.messages import RowRequest
+from ltps.exchange.wire.messages import RowRequest, RowUses
 from ltps.link.interfaces import PeerId
 from ltps.tensors.id_probe import ABSENT
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
@@ -32,17 +36,24 @@ from ltps.tensors.shard_state import ShardState, can_split_step
 @dataclass(slots=True)
 class _Step:
     plan: RowPlan
+    uses: UseCounter
     reads: list[Read] = field(default_factory=list)
     """Those without a final reply."""
     has_prefetch: bool = False
     shared_count: int = 0
-    """The blocks below this position are shared in the previous step."""
+    """The blocks below this position are shared in the previous step, unless infrequent."""
+    infrequent_positions: Ids = field(default_factory=lambda: np.empty(0, np.int64))
     marked_count: int = 0
     values: list[tuple[int, Ids, Values]] = field(default_factory=list)
     """Of the encoded blocks: the segment, their positions and their rows."""
     is_settled: Mask = field(default_factory=lambda: np.empty(0, np.bool_))
     """By position, at `settled_version`: no pending update is expected to change the block."""
     settled_version: int = -1
+
+    def find_infrequent_blocks(self, positions: Ids) -> Mask:
+        if not len(self.infrequent_positions):
+            return np.zeros(len(positions), np.bool_)
+        return np.isin(positions, self.infrequent_positions, kind="table")
 
 
 class ShardRows:
@@ -57,7 +68,7 @@ class ShardRows:
         self._is_splittable = np.zeros(len(context.layout.segments), np.bool_)
         """By segment: whether a row changes only by its own gradient."""
 
-    def add_request(self, client_id: PeerId, request: RowRequest) -> None:
+    def add_request(self, client_id: PeerId, request: RowRequest | RowUses) -> None:
         item = self._steps.get(request.step)
         if item is None or (
             item.plan.count > MAX_CACHED_BLOCK_COUNT
@@ -68,8 +79,13 @@ class ShardRows:
             plan = RowPlan(
                 request.step, self._context.stripes, previous.plan.count if previous else 0
             )
-            item = self._steps[request.step] = _Step(plan)
+            item = self._steps[request.step] = _Step(plan, UseCounter(plan, self._context.stripes))
+        if isinstance(request, RowUses):
+            item.uses.add_report(request)
+            return
         item.reads.append(Read(self._context, item.plan, client_id, request))
+        if self._context.row_threshold:
+            item.uses.add_request(item.reads[-1].positions)
         item.has_prefetch |= request.is_prefetch
         self._has_changed = True
 
@@ -91,7 +107,17 @@ class ShardRows:
         if (following := self._steps.get(self._published_version + 1)) is None:
             return np.ones(len(ids), np.bool_)
         positions = following.plan.find_positions(ids, stripes)
-        return (positions == ABSENT) | (positions >= following.shared_count)
+        is_announced = (positions != ABSENT) & (positions < following.shared_count)
+        return ~is_announced | following.find_infrequent_blocks(positions)
+
+    def _fix_shared_blocks(self, item: _Step) -> None:
+        item.shared_count = item.plan.count
+        if self._context.row_threshold:
+            is_splittable = self._is_splittable[self._context.stripes.segments[item.plan.groups]]
+            is_infrequent = (
+                item.uses.find_infrequent_blocks(self._context.row_threshold) & is_splittable
+            )
+            item.infrequent_positions = is_infrequent.nonzero()[0]
 
     def record_update(
         self, gradient: SegmentRows, version: int, published_version: int, is_flush: bool
@@ -100,7 +126,7 @@ class ShardRows:
         if published_version > self._published_version:
             self._is_exact = is_flush or self._context.is_exact
             if following := self._steps.get(published_version + 1):
-                following.shared_count = following.plan.count
+                self._fix_shared_blocks(following)
         self._version, self._published_version, self._has_changed = version, published_version, True
         self._steps = {
             key: item for key, item in self._steps.items() if key >= version or item.reads
@@ -151,7 +177,8 @@ class ShardRows:
         self._mark_private_blocks(item)
         for read in ready:
             self._encode_blocks(item, read.positions)
-            read.send_reply(max(plan.step, self._version))
+            is_stale = item.find_infrequent_blocks(read.positions).any()
+            read.send_reply(max(plan.step - int(is_stale), self._version))
         if not item.reads:
             plan.discard_values()
             item.values = []
@@ -172,7 +199,9 @@ class ShardRows:
             item.settled_version, item.is_settled = self._version, np.ones(plan.count, np.bool_)
             for step in range(self._version, plan.step):
                 if writer := self._steps.get(step):  # A step changes the rows that it reads.
-                    item.is_settled &= writer.plan.find_positions(plan.ids, plan.groups) == ABSENT
+                    is_unchanged = writer.plan.find_positions(plan.ids, plan.groups) == ABSENT
+                    is_unchanged[item.infrequent_positions] |= step == plan.step - 1
+                    item.is_settled &= is_unchanged
         self._encode_blocks(item, read.positions[item.is_settled[read.positions]])
         read.send_reply(None)
 

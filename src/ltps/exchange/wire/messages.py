@@ -148,6 +148,17 @@ class RowRequest(ShardMessage, frozen=True, tag=15):
     keys: memoryview
 
 
+USE_COUNT_TYPE = "<u4"
+
+
+class RowUses(ShardMessage, frozen=True, tag=19):
+    """Further workers that read blocks in `step`, beyond one per request; see `row_uses`."""
+
+    step: int
+    keys: memoryview
+    counts: memoryview
+
+
 class RowReply(ShardMessage, frozen=True, tag=16):
     """Adds blocks to the request's earlier replies, or corrects them; see `row_plan`."""
 
@@ -184,6 +195,7 @@ Request = (
     | Computing
     | Idle
     | RowRequest
+    | RowUses
 )
 Reply = (
     Subscribed
