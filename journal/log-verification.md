@@ -99,7 +99,9 @@ wait for a straggler; and a slow uplink was rate limited for 72% of the time, bu
 | 1 | A last step waited for a worker that had been paused since many steps before | The pause of its last step counts wherever it was awaited |
 | 2 | Two delays that were each too short: a straggler and a paused coordinator; a step closed by its timer and a slower script | They add up |
 
-Later sweeps added stragglers in consecutive steps, and a coordinator whose pause cost it the leadership.
+Later sweeps added stragglers in consecutive steps, and a coordinator whose pause cost it the leadership. A sweep of 10,080 found
+three more false alarms: an awaited worker's slow gradient joined only a later step; a finished worker still counted toward
+the size of its site; and one worker's waits under two lost leaders were not summed.
 The first idea for lagging workers was to count any worker that never waits. With pipelining that is every
 worker, so a message that ltps itself had delayed would have been excused.
 

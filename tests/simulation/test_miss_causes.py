@@ -90,11 +90,11 @@ def test_relay_delivers_a_late_gradient_that_a_synchronous_shard_waits_for():
     assert_cause(result, "worker:5 (1 of 6")
 
 
-def delay_pushes(monkeypatch, worker_steps):
+def delay_pushes(monkeypatch, worker_steps, duration_s=0.6):
     push_gradient = TrainingScript._push_gradient
 
     def push_late(self, start, ids, now):
-        delay_s = 0.6 * ((self._identity.index, start.step) in worker_steps)
+        delay_s = duration_s * ((self._identity.index, start.step) in worker_steps)
         self._call_later(delay_s, functools.partial(push_gradient, self, start, ids))
 
     monkeypatch.setattr(TrainingScript, "_push_gradient", push_late)
@@ -190,3 +190,43 @@ def test_slower_script_explains_a_miss_after_a_step_that_closed_by_its_timer():
     assert not verify_records(result.records).violations
     record.update(wait_ms=190.0)
     assert_unexplained_miss(record["step"], result.records)
+
+
+def test_awaited_worker_is_slow_in_an_earlier_step_whose_gradient_joins_a_later_one(monkeypatch):
+    delay_pushes(monkeypatch, [(1, 15)], 2.0)
+    delay_pushes(monkeypatch, [(0, 20)])
+    settings = {"cluster.worker_count": 2, "sync.loss_limit": 1.0, "sync.staleness_bound": 12}
+    result = run_job(settings | {"job.step_count": 32}, lag_factors={1: 1.1})
+    assert_cause(result, "worker:0, worker:1 (2 of 2")
+    for record in result.get_records("worker_step"):
+        if record["node"] == "worker:1":
+            record["script_ms"] = 50.0
+    assert_unexplained_miss(20, result.records)
+
+
+def test_finished_worker_does_not_count_toward_the_size_of_its_site(monkeypatch):
+    delay_pushes(monkeypatch, [(0, 4), (1, 4), (1, 9)])
+    settings = {"cluster.worker_count": 2, "sync.loss_limit": 1.0, "job.step_count": None}
+    result = run_job(settings, stop_steps=(5, 14), lag_factors={1: 1.1})
+    assert_cause(result, "worker:1 (1 of 1")
+
+
+def test_consecutive_waits_for_readers_under_lost_leaders_add_up():
+    result = run_job()
+    records, durations_ms = result.records, {5: 600.0, 6: 300.0}
+    result.get_records("step_closed")[5]["interval_ms"] = 1150.0
+    steps = [item for item in result.get_records("worker_step") if item["step"] in durations_ms]
+
+    def add_wait(step_record):
+        wait = {"event": "reader_wait_inherited", "duration_ms": durations_ms[step_record["step"]]}
+        index = records.index(step_record)
+        records.insert(index, step_record | wait)
+        for record in records[index + 1 :]:
+            record["sequence"] += record["incarnation"] == step_record["incarnation"]
+
+    by_worker = {(item["node"], item["step"]): item for item in steps}
+    add_wait(by_worker["worker:0", 5])
+    add_wait(by_worker["worker:1", 6])  # It may be the same wait.
+    assert_unexplained_miss(5, records)
+    add_wait(by_worker["worker:0", 6])
+    assert not verify_records(records).violations

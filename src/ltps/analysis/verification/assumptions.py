@@ -18,6 +18,7 @@ from ltps.analysis.verification.loss_statistics import (
     compute_log_likelihood_ratio,
     describe_excess_loss,
 )
+from ltps.logs.exchange_events import MessageGroup
 
 MAX_WORKER_WEIGHT = 2
 """The loss limit counts chunks, so a worker that delayed a step may weigh more than others."""
@@ -60,6 +61,13 @@ class DeadlineMiss:
         self._min_ratio = MIN_LOG_LIKELIHOOD_RATIO * evidence.dispersion.estimate_dispersion()
         self._external_ms: dict[str, float] = defaultdict(float)
         self._busy_ms: dict[str, float] = defaultdict(float)
+        self._finished_nodes = {
+            log.node
+            for log, participation in evidence.participations.items()
+            if participation.has_closed_account
+            and participation.spans[-1][1] < self._step
+            and self._is_last_incarnation(log)
+        }
         self._sum_delays()
         self._add_backlogs()
 
@@ -100,12 +108,21 @@ class DeadlineMiss:
                     delays_ms += [
                         participation.script_history.sum_uninterrupted_ms(group.step, step)
                         - allowed_ms
-                        for group in evidence.late_messages
+                        for group in self._list_undelivered_messages(step)
                         if any(first <= index <= last for first, last in group.senders)
                     ]
             if self._is_last_incarnation(log) and participation.spans[-1][1] < self._step:
                 delays_ms.append(participation.final_pause_ms)
             self._external_ms[log.node] = max(delays_ms)
+
+    def _list_undelivered_messages(self, step: int) -> list[MessageGroup]:
+        """Return the messages of earlier steps that had not arrived when `step` opened."""
+        return [
+            group
+            for joined_step, evidence in self._window.items()
+            for group in evidence.late_messages
+            if group.step < step <= joined_step
+        ]
 
     def _is_last_incarnation(self, log: ProcessLog) -> bool:
         """Return whether no successor of the worker had pushed before this step."""
@@ -181,8 +198,12 @@ class DeadlineMiss:
     def _sum_reader_waits(self) -> float:
         """In milliseconds. Leaders time the waits that they end, and workers the others."""
         window = self._window.values()
-        inherited_ms = max((evidence.inherited_wait_ms for evidence in window), default=0.0)
-        return inherited_ms + sum(evidence.reader_wait_ms for evidence in window)
+        inherited_ms: dict[str, float] = defaultdict(float)
+        for evidence in window:
+            for node, wait_ms in evidence.inherited_waits_ms:
+                inherited_ms[node] += wait_ms
+        timed_ms = sum(evidence.reader_wait_ms for evidence in window)
+        return max(inherited_ms.values(), default=0.0) + timed_ms
 
     def _find_participants(self) -> tuple[dict[str, str], set[str], set[str]]:
         """Return the site of each node that the step waited for, the absent ones among them,
@@ -254,9 +275,11 @@ class DeadlineMiss:
         for node, site in sites.items():
             if not _is_server(node):
                 delay_ms = math.inf if node in absent else delays_ms.get(node, 0.0)
-                site_delays[site].append((delay_ms, node))
+                # A site is measured both before and after its finished workers have left it.
+                for is_after in (False,) if node in self._finished_nodes else (False, True):
+                    site_delays[site, is_after].append((delay_ms, node))
         result = (0.0, "")
-        for site, delays in site_delays.items():
+        for (site, _), delays in site_delays.items():
             workers, weight = [], 0
             for delay_ms, node in sorted(delays, reverse=True):
                 workers.append(node)

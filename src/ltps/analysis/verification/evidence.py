@@ -80,8 +80,8 @@ class StepEvidence:
     is_flush: bool = False
     reader_wait_ms: float = 0.0
     """Of the waits for readers that ended at this step."""
-    inherited_wait_ms: float = 0.0
-    """The longest that a worker waited before this step on the orders of lost leaders."""
+    inherited_waits_ms: tuple[tuple[str, float], ...] = ()
+    """How long each named worker waited before this step on the orders of lost leaders."""
     path_fault: str | None = None
     excess_loss: tuple[float, str] = (0.0, "")
     """The highest log-likelihood ratio of any link, and its description."""
@@ -166,8 +166,7 @@ class EvidenceCollector:
         paused_ms = self._add_step(log, event.generation, event.step).final_pause_ms
         generation.max_staleness = max(generation.max_staleness, event.step - event.dense_version)
         if wait_ms := self._inherited_waits_ms.pop((log, event.generation), 0.0):
-            evidence = generation.steps[event.step]
-            evidence.inherited_wait_ms = max(evidence.inherited_wait_ms, wait_ms)
+            generation.steps[event.step].inherited_waits_ms += ((log.node, wait_ms),)
         if event.is_flush:
             generation.steps[event.step].is_flush = True
         script_ms = get_script_ms(event)
