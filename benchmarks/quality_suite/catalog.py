@@ -9,6 +9,7 @@ from benchmarks.quality_suite import dense_tasks as dense
 from benchmarks.quality_suite import held_out_recipes as recipes
 from benchmarks.quality_suite import held_out_tasks as held_out
 from benchmarks.quality_suite import partitioned_tasks as partitioned
+from benchmarks.quality_suite import probe_tasks as probe
 from benchmarks.quality_suite import sensor_tasks as sensor
 from benchmarks.quality_suite import table_tasks as table
 from benchmarks.quality_suite.lateness import LateWorkers
@@ -72,7 +73,7 @@ TUNING_WORKLOADS = {
     "kilns:momentum": Workload(sensor.Kilns, 400, tables=("momentum", 0.04)),
     "kilns:sparse_adam": Workload(sensor.Kilns, 400, tables=("sparse_adam", 0.64)),
     "barometers:sparse_adam": Workload(sensor.Barometers, 200, tables=("sparse_adam", 0.002)),
-    "lots:sgd": Workload(sensor.Lots, 200, tables=("sgd", 256.0), has_rate_decay=False),
+    "lots:sgd": Workload(sensor.Lots, 200, tables=("sgd", 256.0), rate_decay="none"),
 }
 
 _AUTOENCODER = Workload(held_out.Autoencoder, 1500, ("adamw", 0.064))
@@ -105,10 +106,30 @@ HELD_OUT_WORKLOADS = {
         held_out.WarmPositions, 200, tables=("sparse_adam", 1e-4)
     ),
     "species:momentum": _build_sorted(recipes.Species, 200, ("momentum", 1.6)),
-    "species:adam": _build_sorted(recipes.Species, 200, ("adam", 0.032), has_rate_decay=False),
+    "species:adam": _build_sorted(recipes.Species, 200, ("adam", 0.032), rate_decay="none"),
     "lstm:sgd": Workload(recipes.Lstm, 200, ("sgd", 64.0), ("sgd", 64.0)),
     "spam:adagrad": Workload(recipes.Spam, 200, tables=("adagrad", 3.2)),
     "claims:adamw": Workload(recipes.Claims, 300, ("adamw", 0.032)),
+    "experts:amsgrad": Workload(probe.Experts, 300, ("amsgrad", 0.016), rate_decay="cosine"),
+    "round_robin:adam": Workload(probe.RoundRobin, 400, ("adam", 0.032)),
+    "round_robin:momentum": Workload(probe.RoundRobin, 400, ("momentum", 0.1)),
+    "demand:high_momentum": Workload(
+        probe.Demand, 400, ("high_momentum", 0.002), rate_decay="steps"
+    ),
+    "forecasts:centered_rmsprop": Workload(
+        probe.Forecasts, 400, ("centered_rmsprop", 0.001), rate_decay="cosine"
+    ),
+    "terrain:sparse_adam": Workload(
+        probe.Terrain, 300, ("adam", 0.016), ("sparse_adam", 0.02), rate_decay="steps"
+    ),
+    "skip_gram:sgd": Workload(probe.SkipGram, 300, tables=("sgd", 64.0)),
+    "distances:adagrad": Workload(probe.Distances, 400, tables=("adagrad", 3.2), rate_decay="none"),
+    "distances:momentum": Workload(
+        probe.Distances, 400, tables=("momentum", 64.0), rate_decay="cosine"
+    ),
+    "vehicles:sgd": Workload(probe.Vehicles, 300, tables=("sgd", 0.1)),
+    "vehicles:rowwise_adagrad": Workload(probe.Vehicles, 300, tables=("rowwise_adagrad", 0.025)),
+    "ads:sparse_adam": Workload(probe.Ads, 300, tables=("sparse_adam", 0.04), rate_decay="cosine"),
 }
 WORKLOADS = TUNING_WORKLOADS | HELD_OUT_WORKLOADS
 SPLITS = {"tuning": TUNING_WORKLOADS, "held-out": HELD_OUT_WORKLOADS, "all": WORKLOADS}

@@ -66,7 +66,7 @@ def train_reference(
             model.zero_grad()
             workload.task.compute_losses(model, concatenate_batches(batches)).mean().backward()
             for parameter in model.parameters():
-                if parameter.grad.is_sparse:
+                if parameter.grad is not None and parameter.grad.is_sparse:
                     # Otherwise SGD's sparse momentum buffer grows by one batch in every step.
                     parameter.grad = parameter.grad.coalesce()
             if max_norm := workload.task.max_gradient_norm:

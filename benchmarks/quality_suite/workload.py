@@ -1,6 +1,7 @@
 """A workload: a task with its optimizers, learning rates, schedule and batches."""
 
 import functools
+import math
 from dataclasses import dataclass
 
 import numpy as np
@@ -21,6 +22,15 @@ OPTIMIZERS = {
     "adamw": functools.partial(optim.AdamW, weight_decay=0.05),
     "sparse_adam": optim.SparseAdam,
     "rmsprop": optim.RMSprop,
+    "high_momentum": functools.partial(optim.SGD, momentum=0.98),
+    "amsgrad": functools.partial(optim.Adam, betas=(0.9, 0.95), amsgrad=True),
+    "centered_rmsprop": functools.partial(optim.RMSprop, momentum=0.9, centered=True),
+}
+RATE_DECAYS = {
+    "none": lambda progress: 1.0,
+    "linear": lambda progress: 2 * (1 - progress),
+    "cosine": lambda progress: (1 + math.cos(math.pi * progress)) / 2,
+    "steps": lambda progress: 0.1 ** ((progress >= 0.6) + (progress >= 0.85)),
 }
 
 
@@ -36,7 +46,8 @@ class Workload:
     """Makes this a warm start: from that workload's PyTorch model, on drifted labels."""
     has_sorted_sites: bool = False
     """A site's examples go to its workers by descending partition key."""
-    has_rate_decay: bool = True
+    rate_decay: str = "linear"
+    """The key in RATE_DECAYS."""
 
     @functools.cached_property
     def task(self) -> Task:
@@ -59,9 +70,9 @@ class Workload:
         return optimizers, [LambdaLR(item, self.compute_rate_factor) for item in optimizers]
 
     def compute_rate_factor(self, step: int) -> float:
-        """Warm up for 5% of the steps, and decay linearly to 0 over the last half."""
-        warm_up, decay = (step + 1) / (0.05 * self.step_count), 2 * (1 - step / self.step_count)
-        return max(0.0, min(warm_up, 1.0, decay if self.has_rate_decay else 1.0))
+        """Warm up for 5% of the steps, and then follow `rate_decay`, up to a factor of 1."""
+        warm_up = (step + 1) / (0.05 * self.step_count)
+        return max(0.0, min(warm_up, 1.0, RATE_DECAYS[self.rate_decay](step / self.step_count)))
 
     def load_batch(self, seed: int, worker_count: int, partition_index: int, step: int) -> Batch:
         count = self.task.batch_size // worker_count
