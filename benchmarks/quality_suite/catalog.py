@@ -74,6 +74,17 @@ TUNING_WORKLOADS = {
     "kilns:sparse_adam": Workload(sensor.Kilns, 400, tables=("sparse_adam", 0.64)),
     "barometers:sparse_adam": Workload(sensor.Barometers, 200, tables=("sparse_adam", 0.002)),
     "lots:sgd": Workload(sensor.Lots, 200, tables=("sgd", 256.0), rate_decay="none"),
+    "boilers:momentum": Workload(sensor.Boilers, 300, tables=("momentum", 1.28)),
+    "boilers:sparse_adam": Workload(sensor.Boilers, 300, tables=("sparse_adam", 0.08)),
+    "dense_boilers:momentum": _build_sorted(sensor.DenseBoilers, 300, ("momentum", 0.064)),
+    "shifts:sparse_adam": Workload(sensor.Shifts, 300, tables=("sparse_adam", 0.64)),
+    "large_shifts:sparse_adam": Workload(sensor.LargeShifts, 300, tables=("sparse_adam", 0.32)),
+    "round_robin:adam": Workload(probe.RoundRobin, 400, ("adam", 0.064)),
+    "round_robin:momentum": Workload(probe.RoundRobin, 400, ("momentum", 0.4)),
+    "distances:adagrad": Workload(probe.Distances, 400, tables=("adagrad", 3.2), rate_decay="none"),
+    "distances:momentum": Workload(
+        probe.Distances, 400, tables=("momentum", 256.0), rate_decay="cosine"
+    ),
 }
 
 _AUTOENCODER = Workload(held_out.Autoencoder, 1500, ("adamw", 0.064))
@@ -110,26 +121,24 @@ HELD_OUT_WORKLOADS = {
     "lstm:sgd": Workload(recipes.Lstm, 200, ("sgd", 64.0), ("sgd", 64.0)),
     "spam:adagrad": Workload(recipes.Spam, 200, tables=("adagrad", 3.2)),
     "claims:adamw": Workload(recipes.Claims, 300, ("adamw", 0.032)),
-    "experts:amsgrad": Workload(probe.Experts, 300, ("amsgrad", 0.016), rate_decay="cosine"),
-    "round_robin:adam": Workload(probe.RoundRobin, 400, ("adam", 0.032)),
-    "round_robin:momentum": Workload(probe.RoundRobin, 400, ("momentum", 0.1)),
+    "experts:amsgrad": Workload(probe.Experts, 300, ("amsgrad", 0.032), rate_decay="cosine"),
     "demand:high_momentum": Workload(
-        probe.Demand, 400, ("high_momentum", 0.002), rate_decay="steps"
+        probe.Demand, 400, ("high_momentum", 0.016), rate_decay="steps"
     ),
     "forecasts:centered_rmsprop": Workload(
-        probe.Forecasts, 400, ("centered_rmsprop", 0.001), rate_decay="cosine"
+        probe.Forecasts, 400, ("centered_rmsprop", 0.00025), rate_decay="cosine"
     ),
     "terrain:sparse_adam": Workload(
-        probe.Terrain, 300, ("adam", 0.016), ("sparse_adam", 0.02), rate_decay="steps"
+        probe.Terrain, 300, ("adam", 0.032), ("sparse_adam", 0.04), rate_decay="steps"
     ),
-    "skip_gram:sgd": Workload(probe.SkipGram, 300, tables=("sgd", 64.0)),
-    "distances:adagrad": Workload(probe.Distances, 400, tables=("adagrad", 3.2), rate_decay="none"),
-    "distances:momentum": Workload(
-        probe.Distances, 400, tables=("momentum", 64.0), rate_decay="cosine"
-    ),
-    "vehicles:sgd": Workload(probe.Vehicles, 300, tables=("sgd", 0.1)),
-    "vehicles:rowwise_adagrad": Workload(probe.Vehicles, 300, tables=("rowwise_adagrad", 0.025)),
+    "skip_gram:sgd": Workload(probe.SkipGram, 300, tables=("sgd", 128.0)),
+    "vehicles:sgd": Workload(probe.Vehicles, 300, tables=("sgd", 0.05)),
+    "vehicles:rowwise_adagrad": Workload(probe.Vehicles, 300, tables=("rowwise_adagrad", 0.05)),
     "ads:sparse_adam": Workload(probe.Ads, 300, tables=("sparse_adam", 0.04), rate_decay="cosine"),
+    "dialects:adamw": Workload(recipes.Dialects, 300, ("adamw", 0.064)),
+    "dialects:momentum": Workload(recipes.Dialects, 300, ("momentum", 0.1)),
+    "matches:momentum": Workload(recipes.Matches, 200, tables=("momentum", 1.0)),
+    "matches:sparse_adam": Workload(recipes.Matches, 200, tables=("sparse_adam", 0.16)),
 }
 WORKLOADS = TUNING_WORKLOADS | HELD_OUT_WORKLOADS
 SPLITS = {"tuning": TUNING_WORKLOADS, "held-out": HELD_OUT_WORKLOADS, "all": WORKLOADS}
@@ -169,14 +178,39 @@ CONDITIONS = {
     # A step of 96 workers costs several CPU seconds.
     "96-workers": Condition(("short_*",), _LOSS, 96, 16),
     "late-random": Condition(
-        ("mlp:momentum", "routes:*", "stores:momentum", "kilns:*", "lstm:*"),
+        (
+            "mlp:momentum",
+            "routes:*",
+            "stores:momentum",
+            "kilns:*",
+            "lots:*",
+            "temperatures:adam",
+            "outlier_linear:*",
+            "claims:*",
+            "boilers:momentum",
+            "shifts:*",
+            "round_robin:momentum",
+            "lstm:*",
+            "meters:*",
+            "vehicles:rowwise_adagrad",
+            "dialects:adamw",
+            "matches:*",
+        ),
         "",
         48,
         8,
         late_workers="random",
     ),
     "late-biased": Condition(
-        ("mixed_units_mlp:adagrad", "routes:*", "stores:*", "tenants:*", "species:momentum"),
+        (
+            "mixed_units_mlp:adagrad",
+            "routes:*",
+            "stores:*",
+            "kilns:momentum",
+            "dense_boilers:*",
+            "tenants:*",
+            "species:momentum",
+        ),
         "",
         48,
         8,

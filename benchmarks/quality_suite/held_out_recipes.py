@@ -1,12 +1,13 @@
 """More held-out tasks, each of which follows a common training recipe."""
 
 import torch
-from numpy.random import Generator
+from numpy.random import Generator, default_rng
 from torch import Tensor, nn
 
 from benchmarks.quality_suite.task import (
     Batch,
     BinaryTask,
+    RegressionTask,
     Task,
     build_mlp,
     build_table,
@@ -110,3 +111,66 @@ class Claims(Task):
     def compute_losses(self, model: nn.Module, batch: Batch) -> Tensor:
         inputs = torch.cat([model["codes"](batch["codes"]), batch["features"]], 1)
         return (model["tower"](inputs)[:, 0] - batch["labels"]).abs()
+
+
+class Dialects(RegressionTask):
+    """A shared network with an input layer for each of 5 sources. A step reads one source."""
+
+    has_sparse_dense_gradients = True
+
+    def build_teacher(self, generator: Generator) -> None:
+        self.mixings = torch.eye(10) + 0.3 * sample_normal(generator, 5, 10, 10)
+        self.weights = sample_normal(generator, 10, 6) / 10**0.5
+
+    def build_model(self) -> nn.Module:
+        adapters = nn.ModuleList(nn.Linear(10, 32) for _ in self.mixings)
+        return nn.ModuleDict({"adapters": adapters, "tower": build_mlp(32, 32, 1)})
+
+    def _sample_for_sources(self, generator: Generator, sources: Tensor) -> Batch:
+        latents = sample_normal(generator, len(sources), 10)
+        labels = (latents @ self.weights).tanh().sum(1)
+        labels += 0.2 * sample_normal(generator, len(sources))
+        features = (latents[:, None] @ self.mixings[sources])[:, 0]
+        return {"sources": sources, "features": features, "labels": labels}
+
+    def sample_examples(self, generator: Generator, count: int, site_index: int) -> Batch:
+        return self._sample_for_sources(generator, sample_uniform_ids(generator, 5, count))
+
+    def sample_training_batch(
+        self, generator: Generator, count: int, site_index: int, step: int
+    ) -> Batch:
+        source = int(default_rng([6, step]).integers(5))
+        return self._sample_for_sources(generator, torch.full((count,), source))
+
+    def predict_labels(self, model: nn.Module, batch: Batch) -> Tensor:
+        sources, adapters = batch["sources"], model["adapters"]
+        hidden = sum(
+            adapters[index](batch["features"]) * (sources == index)[:, None]
+            for index in sources.unique()
+        )
+        return model["tower"](hidden.tanh())[:, 0]
+
+
+class Matches(RegressionTask):
+    """Predicts a match's margin from its conditions and the skills of two teams of 3 players."""
+
+    batch_size, table_names = 1_536, ("players",)
+
+    def build_teacher(self, generator: Generator) -> None:
+        self.skills = sample_normal(generator, 6_000, 4)
+
+    def build_model(self) -> nn.Module:
+        return nn.ModuleDict({"players": build_table(len(self.skills), 4, 0.01)})
+
+    def _compute_margins(self, skills: Tensor, conditions: Tensor) -> Tensor:
+        return (skills.sum(2).diff(dim=1)[:, 0] * conditions).sum(1)
+
+    def sample_examples(self, generator: Generator, count: int, site_index: int) -> Batch:
+        players = sample_skewed_ids(generator, len(self.skills), count, 2, 3, offset=300)
+        conditions = 1 + sample_normal(generator, count, 4)
+        labels = self._compute_margins(self.skills[players], conditions)
+        labels += 0.3 * sample_normal(generator, count)
+        return {"players": players, "conditions": conditions, "labels": labels}
+
+    def predict_labels(self, model: nn.Module, batch: Batch) -> Tensor:
+        return self._compute_margins(model["players"](batch["players"]), batch["conditions"])

@@ -4,7 +4,8 @@ The worker sleeps with its batch until another worker has begun a later step, wh
 the step closed without it. The workers share their progress in a memory-mapped file.
 
 A hop waits for a worker that has spent its own lateness budget. That worker's sleep times out, and
-it is then punctual until it has earned more late steps.
+it is then punctual until it has earned more late steps. If a model needs complete steps, every
+sleep is expected to time out, and the timeout is shorter.
 """
 
 import time
@@ -29,6 +30,7 @@ The first worker exceeds its own budget, so every third sleep times out.
 RECOVERY_STEP_COUNT = 34
 """A sender earns two late steps in this many. The load of the machine can spend one of them."""
 SLEEP_TIMEOUT_S = 3.0
+AWAITED_SLEEP_TIMEOUT_S = 0.4
 _POLL_INTERVAL_S = 0.002
 _PROGRESS = np.dtype([("step", "i8"), ("sleep_count", "i8"), ("late_count", "i8")])
 
@@ -44,7 +46,15 @@ def compute_late_ratio(path: Path) -> float:
 
 
 class LatenessInjector:
-    def __init__(self, path: Path, late_workers: LateWorkers, seed: int, step_count: int) -> None:
+    def __init__(
+        self,
+        path: Path,
+        late_workers: LateWorkers,
+        seed: int,
+        step_count: int,
+        is_awaited: bool = False,
+    ) -> None:
+        self._is_awaited = is_awaited
         self._progress = np.memmap(path, _PROGRESS, "r+")
         self._late_workers, self._seed = late_workers, seed
         # The last step has no successor that a late gradient could join.
@@ -68,10 +78,13 @@ class LatenessInjector:
         if not self.is_selected(worker_index, step):
             return
         own_progress["sleep_count"] += 1
-        deadline = time.monotonic() + SLEEP_TIMEOUT_S
+        deadline = time.monotonic() + (
+            AWAITED_SLEEP_TIMEOUT_S if self._is_awaited else SLEEP_TIMEOUT_S
+        )
         while self._progress["step"].max() <= step:
             if time.monotonic() > deadline:
-                self._late_steps = range(step + RECOVERY_STEP_COUNT, self._late_steps.stop)
+                if not self._is_awaited:
+                    self._late_steps = range(step + RECOVERY_STEP_COUNT, self._late_steps.stop)
                 return
             time.sleep(_POLL_INTERVAL_S)
         own_progress["late_count"] += 1

@@ -39,7 +39,7 @@ class Stores(RegressionTask):
 class Tenants(RegressionTask):
     """A shared layer, and a dense output layer per tenant. Each site has its own 16 tenants."""
 
-    batch_size = 1_536
+    batch_size, has_sparse_dense_gradients = 1_536, True
 
     def build_teacher(self, generator: Generator) -> None:
         self.weights = sample_normal(generator, 16, 12) / 4

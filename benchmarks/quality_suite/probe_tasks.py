@@ -47,6 +47,8 @@ class Experts(RegressionTask):
 class RoundRobin(RegressionTask):
     """Multi-task learning in which a step trains one of 4 heads. The others have no gradient."""
 
+    has_sparse_dense_gradients = True
+
     def build_teacher(self, generator: Generator) -> None:
         self.weights = sample_normal(generator, 16, 12) / 4
         self.heads = sample_normal(generator, 4, 12) / 12**0.5

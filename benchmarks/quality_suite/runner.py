@@ -129,7 +129,10 @@ def execute_run(run: Run, options: RunOptions) -> RunResult:
         if condition.late_workers:
             ratio = lateness.compute_late_ratio(directory / _PROGRESS_NAME)
             result.report["late_ratio"] = ratio
-            if ratio < lateness.MIN_LATE_RATIOS[condition.late_workers]:
+            if workload.needs_complete_steps:
+                if ratio:
+                    result.error = f"a step closed during {ratio:.1%} of the sleeps in {directory}"
+            elif ratio < lateness.MIN_LATE_RATIOS[condition.late_workers]:
                 result.error = f"only {ratio:.0%} of the sleeps in {directory} made a gradient late"
         if report["verdict"]["level"] != "good":
             result.error = f"the verdict of {job_directory} is {report['verdict']}"

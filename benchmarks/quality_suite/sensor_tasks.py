@@ -116,3 +116,62 @@ class Lots(TimeOrderedTask):
 
     def predict_labels(self, model: nn.Module, batch: Batch) -> Tensor:
         return (model["lots"](batch["lots"]) * batch["context"]).sum(1)
+
+
+class Boilers(RegressionTask):
+    """Like Kilns, with so many rows that each has a gradient in about 2 of 3 steps."""
+
+    batch_size, table_names = 1_536, ("boilers",)
+    row_count, reading_mean = 1_500, 3
+
+    def build_teacher(self, generator: Generator) -> None:
+        self.rows = sample_normal(generator, self.row_count, 8) / 4
+
+    def build_model(self) -> nn.Module:
+        return nn.ModuleDict({"boilers": build_table(self.row_count, 8, 0.01)})
+
+    def sample_for_ids(self, generator: Generator, boilers: Tensor) -> Batch:
+        readings = self.reading_mean + sample_normal(generator, len(boilers), 8)
+        noise = 0.05 * sample_normal(generator, len(boilers))
+        labels = (self.rows[boilers] * readings).sum(1) + noise
+        return {"boilers": boilers, "readings": readings, "labels": labels}
+
+    def sample_examples(self, generator: Generator, count: int, site_index: int) -> Batch:
+        return self.sample_for_ids(generator, sample_uniform_ids(generator, self.row_count, count))
+
+    def predict_labels(self, model: nn.Module, batch: Batch) -> Tensor:
+        return (model["boilers"](batch["boilers"]) * batch["readings"]).sum(1)
+
+
+class Shifts(Boilers):
+    """Steps alternate between two halves of the rows, which are private and have many writers."""
+
+    row_count, reading_mean = 24, 10
+
+    def sample_training_batch(
+        self, generator: Generator, count: int, site_index: int, step: int
+    ) -> Batch:
+        half_count = self.row_count // 2
+        ids = sample_uniform_ids(generator, half_count, count) + step % 2 * half_count
+        return self.sample_for_ids(generator, ids)
+
+
+class LargeShifts(Shifts):
+    """Its private messages have enough chunks for the loss limit to let a stage omit one."""
+
+    batch_size, row_count = 49_152, 12_000
+
+
+class DenseBoilers(Boilers):
+    """The rows are a dense parameter. With sorted sites, each has about one writer per site."""
+
+    table_names, has_sparse_dense_gradients = (), True
+    row_count, reading_mean = 50, 10
+
+    def build_model(self) -> nn.Module:
+        model = super().build_model()
+        model["boilers"].sparse = False
+        return model
+
+    def get_partition_keys(self, batch: Batch) -> Tensor:
+        return batch["boilers"]

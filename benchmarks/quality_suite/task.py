@@ -67,6 +67,8 @@ class Task(ABC):
     """The keys of the model's sparse tables, and of their ids in a batch."""
     max_gradient_norm: float | None = None
     """Clips the total norm of each step's gradient."""
+    has_sparse_dense_gradients = False
+    """Whether a worker's batch leaves a dense parameter, or most of one, without a gradient."""
 
     def __init__(self, has_drift: bool = False) -> None:
         generator = np.random.default_rng(1)

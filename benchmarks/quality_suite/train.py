@@ -20,7 +20,13 @@ def main() -> None:
     workload = build_workload(workload_name, condition_name, job.step_count)
     injector = None
     if late_workers := CONDITIONS[condition_name].late_workers:
-        injector = LatenessInjector(Path(progress_file), late_workers, job.seed, job.step_count)
+        injector = LatenessInjector(
+            Path(progress_file),
+            late_workers,
+            job.seed,
+            job.step_count,
+            workload.needs_complete_steps,
+        )
     model = workload.build_model(job.seed)
     get_ids = workload.get_ids if workload.task.table_names else None
     with ltps.torch.Trainer(model, *workload.build_optimizers(model), get_ids=get_ids) as trainer:

@@ -53,6 +53,12 @@ class Workload:
     def task(self) -> Task:
         return self.task_class(has_drift=self.pretraining is not None)
 
+    @property
+    def needs_complete_steps(self) -> bool:
+        """Whether ltps is expected to wait for every late worker."""
+        has_momentum = self.tables is not None and self.tables[0] in ("momentum", "sparse_adam")
+        return has_momentum or self.task.has_sparse_dense_gradients
+
     def build_model(self, seed: int) -> nn.Module:
         torch.manual_seed(seed)
         return self.task.build_model()

@@ -5,14 +5,19 @@ import functools
 import random
 import statistics
 
+import numpy as np
 import pytest
 
 from ltps.exchange import shard_update
-from ltps.exchange.push.late_estimate import NO_ROWS
+from ltps.exchange.push.late_estimate import add_estimate
 from ltps.exchange.push.lateness import BUDGET_FRACTION
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
 from ltps.simulation.training_script import TrainingScript
+from ltps.simulation.workload import EMBEDDING_SEGMENT
+from ltps.tensors.layout import Layout
+from ltps.tensors.model import DynamicOptions, GroupSpec, Initializer, ModelSpec, ParameterSpec
+from ltps.tensors.shard_state import ShardState
 
 WORKER_COUNT, STEP_COUNT = 24, 60
 SETTINGS = {
@@ -29,20 +34,33 @@ WORKLOAD = WorkloadOptions(
 TOPOLOGIES = {"direct": 0, "one_relay": 1, "twelve_relays": 12}
 
 
-def run_job(monkeypatch, is_late, relay_count=0, settings=(), faults=(), part="_push_gradient"):
+def run_job(
+    monkeypatch,
+    is_late,
+    relay_count=0,
+    settings=(),
+    faults=(),
+    part="_push_gradient",
+    drop=0.0,
+    **options,
+):
     """Each computation takes 100 ms, and 60 ms more if `is_late(worker_index, step)`.
 
     That time precedes the script's method `part`. Steps are split if that is "_end_step".
     """
     method = getattr(TrainingScript, part)
-    workload = dataclasses.replace(WORKLOAD, weight_gradient_fraction=0.3 * (part == "_end_step"))
+    workload = dataclasses.replace(
+        WORKLOAD, weight_gradient_fraction=0.3 * (part == "_end_step"), **options
+    )
 
     def call_after_delay(script, start, *arguments):
         delay_s = 0.1 + 0.06 * is_late(script._identity.index, start.step)
         script._call_later(delay_s, functools.partial(method, script, start, *arguments[:-1]))
 
     config = create_config(SETTINGS | {"transport.host_relay": bool(relay_count)} | dict(settings))
-    rules = [FaultRule(source=role, delay_ms=15) for role in ("server", "relay", "worker")]
+    rules = [
+        FaultRule(source=role, delay_ms=15, drop=drop) for role in ("server", "relay", "worker")
+    ]
     with monkeypatch.context() as patch:
         patch.setattr(TrainingScript, part, call_after_delay)
         scenario = Scenario(
@@ -126,6 +144,116 @@ def test_worker_that_always_misses_the_timer_sets_the_pace_without_a_deadline(
     assert 0 < len(steps) <= 3 + BUDGET_FRACTION * STEP_COUNT
 
 
+@pytest.fixture
+def row_gradients(monkeypatch):
+    """What the optimizer gets for embedding row 0, by update. Each worker's gradient of it is 1."""
+    apply_rows, gradients = ShardState.apply_rows, {}
+
+    def record_gradient(state, segment, ids, gradient, hyperparameters, step, *arguments):
+        if segment == EMBEDDING_SEGMENT and 0 in ids:
+            gradients[step] = gradient[ids == 0, 0].item()
+        apply_rows(state, segment, ids, gradient, hyperparameters, step, *arguments)
+
+    monkeypatch.setattr(ShardState, "apply_rows", record_gradient)
+    monkeypatch.setattr(
+        "ltps.simulation.workload._draw_rows", lambda _, *shape: np.ones(shape, np.float32)
+    )
+    return gradients
+
+
+@pytest.mark.parametrize("part", ["_push_gradient", "_end_step"])
+@pytest.mark.parametrize("topology", TOPOLOGIES)
+def test_row_with_momentum_gets_the_mean_gradient_in_every_step(
+    monkeypatch, row_gradients, topology, part
+):
+    """Workers catch up within a step. Otherwise a gradient can be later than its estimate."""
+
+    def is_late(worker_index, step):
+        return 0.4 * (step % 2 and worker_index == 7 * step % WORKER_COUNT)
+
+    settings, relay_count = {"transport.encoding": "fp32"}, TOPOLOGIES[topology]
+    result = run_job(
+        monkeypatch, is_late, relay_count, settings, part=part, has_table_momentum=True
+    )
+    assert result.violations == []
+    assert result.counts["estimates"] > 10
+    assert list(row_gradients.values()) == pytest.approx([1] * STEP_COUNT)
+
+
+def test_handover_keeps_the_correction_of_a_row_with_momentum(monkeypatch, row_gradients):
+    settings = {"transport.encoding": "fp32", "cluster.server_count": 3, "cluster.shard_count": 1}
+    faults = [Fault("drain", "server:0", 5, delay_s=2)]
+    result = run_job(
+        monkeypatch,
+        lambda index, step: index == step % 24,
+        0,
+        settings,
+        faults,
+        has_table_momentum=True,
+    )
+    assert result.violations == []
+    assert result.counts["moved_shards"] and result.counts["estimates"] > 0.8 * STEP_COUNT
+    assert list(row_gradients.values()) == pytest.approx([1] * STEP_COUNT)
+
+
+@pytest.mark.parametrize(("deadline_ms", "delay_factor"), [(600, 1), (None, 10)])
+@pytest.mark.parametrize("part", ["_push_gradient", "_end_step"])
+@pytest.mark.parametrize("topology", TOPOLOGIES)
+def test_no_worker_is_omitted_from_a_model_that_needs_complete_steps(
+    monkeypatch, topology, part, deadline_ms, delay_factor
+):
+    """Without a deadline, the late workers also miss the timer."""
+    result = run_job(
+        monkeypatch,
+        lambda index, step: delay_factor * (step > 20 and is_randomly_late(index, step)),
+        TOPOLOGIES[topology],
+        {"sync.step_deadline_ms": deadline_ms},
+        part=part,
+        needs_complete_steps=True,
+    )
+    assert result.violations == []
+    assert [item["sites"][0]["missing"] for item in list_shard_steps(result)] == [0] * STEP_COUNT
+
+
+def test_deadline_prevails_over_complete_steps(monkeypatch):
+    result = run_job(
+        monkeypatch, lambda index, step: 10 * (index == 5 and step == 30), needs_complete_steps=True
+    )
+    assert result.violations == []
+    assert max(item["interval_ms"] for item in list_shard_steps(result)[1:]) < 600
+
+
+@pytest.mark.parametrize("needs_complete_steps", [False, True])
+def test_lost_private_rows_are_awaited_only_for_complete_steps(monkeypatch, needs_complete_steps):
+    settings = {"sync.step_deadline_ms": None, "transport.error_correction": False}
+    result = run_job(
+        monkeypatch,
+        lambda *_: False,
+        0,
+        settings,
+        drop=0.02,
+        needs_complete_steps=needs_complete_steps,
+    )
+    assert result.violations == []
+    missing_count = sum(item["sites"][0]["missing"] for item in list_shard_steps(result))
+    assert (missing_count == 0) == needs_complete_steps
+
+
+def test_estimate_omits_the_ids_that_a_dynamic_table_has_not_admitted():
+    options = DynamicOptions(admission_use_count=2)
+    table = ParameterSpec(
+        "table", (0, 1), 0, True, Initializer("constant", (0.0,)), dynamic=options
+    )
+    hyperparameters = [{"lr": 1.0, "momentum": 0.5}]
+    state = ShardState(Layout(ModelSpec((table,), (GroupSpec("sgd", hyperparameters[0]),)), 1), 0)
+    for step in range(2):
+        state.apply_rows(1, np.array([7]), np.ones((1, 1), np.float32), hyperparameters, step)
+    rows = {1: (np.array([5, 7]), np.ones((2, 1), np.float32))}
+    ids, correction = add_estimate(state, rows, 0.125)[1]
+    assert (ids.tolist(), correction.tolist()) == ([7], [[-0.125]])
+    assert rows[1][1].tolist() == [[1], [1.125]]
+
+
 def test_checkpoints_and_handovers_keep_the_weight_of_every_batch(monkeypatch):
     settings = {"checkpoint.interval_s": 0.7, "cluster.server_count": 3}
     faults = [Fault("drain", "server:0", 5, delay_s=2)]
@@ -139,9 +267,8 @@ def test_checkpoints_and_handovers_keep_the_weight_of_every_batch(monkeypatch):
 
 
 def test_oracle_finds_an_estimate_that_is_not_subtracted(monkeypatch):
-    add_estimate = shard_update.add_estimate
     monkeypatch.setattr(
-        shard_update, "add_estimate", lambda rows, _, ratio: add_estimate(rows, NO_ROWS, ratio)
+        shard_update, "add_estimate", lambda *arguments: add_estimate(*arguments) and {}
     )
     result = run_job(monkeypatch, lambda index, step: index < 2 and step % 5 == 0)
     assert any("no worker has an unapplied increment" in item for item in result.oracle_violations)

@@ -37,7 +37,8 @@ def test_catalog_covers_every_optimizer_and_holds_out_a_third():
 
 def test_every_workload_trains_and_has_finite_metrics(tmp_path):
     for name, workload in catalog.WORKLOADS.items():
-        workload = dataclasses.replace(workload, step_count=2, pretraining=None)
+        step_count = 20 if workload.task.has_sparse_dense_gradients else 2
+        workload = dataclasses.replace(workload, step_count=step_count, pretraining=None)
         path = train_reference(tmp_path, workload, seed=0, worker_count=3)
         initial_state = workload.build_model(seed=0).state_dict()
         assert not any(value.equal(initial_state[key]) for key, value in load_file(path).items())

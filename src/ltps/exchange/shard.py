@@ -22,17 +22,28 @@ from ltps.exchange.push.gradient_norms import (
     compute_clipping_scale,
     compute_norm,
 )
-from ltps.exchange.push.late_estimate import NO_ROWS
 from ltps.exchange.push.step_sum import StepSum
 from ltps.exchange.service import Service
-from ltps.exchange.shard_update import Update, apply_update, average_rows, complete_rows
-from ltps.exchange.sparse_rows import SegmentRows, decode_rows, encode_rows
+from ltps.exchange.shard_update import (
+    Update,
+    apply_update,
+    average_rows,
+    complete_rows,
+    updates_dense_rows,
+)
+from ltps.exchange.sparse_rows import (
+    EncodedSegments,
+    SegmentRows,
+    add_segments,
+    decode_segments,
+    encode_segments,
+)
 from ltps.exchange.update_log import UpdateLog
 from ltps.exchange.wire.chunks import Stage
-from ltps.exchange.wire.messages import EndMarker, PartialNorm, RowRequest, RowUses
+from ltps.exchange.wire.messages import PartialNorm, RowRequest, RowUses
 from ltps.link.interfaces import Peer, PeerId
 from ltps.logs.exchange_events import ShardCaptured
-from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH
+from ltps.tensors.layout import DENSE_SEGMENT
 from ltps.tensors.model import Hyperparameters
 from ltps.tensors.shard_state import ShardState
 
@@ -50,7 +61,7 @@ class FrozenShard(msgspec.Struct):
     aggregators: list[Peer]
     history: RejoinHistory
     clipping: ClippingHistory
-    correction: tuple[bytes, bytes]
+    correction: EncodedSegments
     lacks_batches: bool
 
 
@@ -76,12 +87,12 @@ class Shard:
         self._dense.versions[shard] = self.version
         self._dense.values[:] = state.parameters[DENSE_SEGMENT]
         self._clipping = frozen.clipping if frozen else ClippingHistory()
-        self._correction = NO_ROWS
+        self._correction: SegmentRows = {}
         """The negated estimate of the previous step."""
         self.lacks_batches = bool(frozen and frozen.lacks_batches)
         """Whether the last closed step omitted workers, whose gradients may still arrive."""
         if frozen:
-            self._correction = decode_rows(frozen.correction, DENSE_WIDTH)
+            self._correction = decode_segments(frozen.correction, context.stripes.row_widths)
             self._hyperparameters = frozen.hyperparameters
             self._dense.values.flat[:] = np.frombuffer(frozen.published_dense, np.float32)
             self.service.clients.history.by_index = frozen.history.by_index
@@ -141,7 +152,7 @@ class Shard:
                 clients.list_aggregators(),
                 clients.history,
                 self._clipping,
-                encode_rows(self._correction),
+                encode_segments(self._correction),
                 self.lacks_batches,
             )
             on_frozen(msgspec.msgpack.encode(frozen))
@@ -169,15 +180,14 @@ class Shard:
         rows = average_rows(self._context, self._shard, closed)
         is_first = marker.stage == Stage.FIRST
         self.lacks_batches = marker.omitted_count > 0 or (self.lacks_batches and not is_first)
-        update = Update(marker, self._hyperparameters)
+        update = Update(marker, self._hyperparameters, closed.estimate_ratio)
         for segment in list(self._withheld_rows):
             if (segment == DENSE_SEGMENT) == (marker.stage == Stage.DENSE):
                 update.added_rows[segment] = self._withheld_rows.pop(segment)
-        if _updates_dense_rows(marker):
-            update.correction, update.estimate_ratio = self._correction, closed.estimate_ratio
-            self._correction = complete_rows(rows, update)
-        else:
-            complete_rows(rows, update)
+        for segment in list(self._correction):
+            if updates_dense_rows(marker) if segment == DENSE_SEGMENT else is_first:
+                add_segments(update.added_rows, {segment: self._correction.pop(segment)})
+        self._correction |= complete_rows(self._state, rows, update)
         self._unapplied = closed.gradient, update, rows
         if marker.norm_limit:
             norm = compute_norm([values for _, values in rows.values()], marker.norm_limit[1])
@@ -205,7 +215,7 @@ class Shard:
             self.update_log.add_update(gradient, update)
         self._unapplied = None
         self._withheld_rows |= apply_update(self._state, rows, update)
-        if _updates_dense_rows(marker):
+        if updates_dense_rows(marker):
             self._publish_dense_rows(update)
         self.version += not marker.later_stages
         self._rows.record_update(rows, self.version, self.published_version, self._is_flush)
@@ -223,8 +233,5 @@ class Shard:
         bound = self._context.config.sync.staleness_bound
         scales = self._clipping.record_step(update.clipping_scale, bound)
         self.service.receiver.set_scales(scales)
-        self._correction = self._correction[0], self._correction[1] * scales[1]
-
-
-def _updates_dense_rows(marker: EndMarker) -> bool:
-    return marker.stage != Stage.PRIVATE and Stage.DENSE not in marker.later_stages
+        for _, correction in self._correction.values():
+            correction *= scales[1]

@@ -8,13 +8,14 @@ from ltps.exchange.context import DataContext
 from ltps.exchange.pull.row_plan import Mask
 from ltps.exchange.push.closed_step import ClosedStep
 from ltps.exchange.push.discards import log_discarded_blocks
-from ltps.exchange.push.late_estimate import NO_ROWS, add_estimate
-from ltps.exchange.sparse_rows import SegmentRows, SparseRows, add_rows
+from ltps.exchange.push.late_estimate import add_estimate
+from ltps.exchange.sparse_rows import SegmentRows, add_segments
 from ltps.exchange.wire.chunks import Stage
 from ltps.exchange.wire.messages import EndMarker
 from ltps.tensors.codec import find_finite_rows
+from ltps.tensors.layout import DENSE_SEGMENT
 from ltps.tensors.model import Hyperparameters
-from ltps.tensors.shard_state import ShardState
+from ltps.tensors.shard_state import ShardState, has_table_momentum
 
 
 @dataclass(slots=True)
@@ -23,12 +24,10 @@ class Update:
 
     marker: EndMarker
     hyperparameters: Hyperparameters
-    correction: SparseRows = NO_ROWS
     estimate_ratio: float = 0.0
-    """With `correction`, the arguments of `add_estimate`."""
     clipping_scale: float = 1.0
     added_rows: SegmentRows = field(default_factory=dict)
-    """What the step's first stage has withheld for this one."""
+    """The previous step's negated estimate, and what the first stage has withheld for this one."""
     withheld_masks: dict[int, Mask] = field(default_factory=dict)
     """Rows in a first message that belong to a later stage. They wait, to get one update."""
 
@@ -52,11 +51,25 @@ def average_rows(
     return rows
 
 
-def complete_rows(rows: SegmentRows, update: Update) -> SparseRows:
+def updates_dense_rows(marker: EndMarker) -> bool:
+    return marker.stage != Stage.PRIVATE and Stage.DENSE not in marker.later_stages
+
+
+def _is_estimated(state: ShardState, segment: int, update: Update) -> bool:
+    """Return whether the stage of `update` is the one in which `segment` can get an estimate."""
+    if segment == DENSE_SEGMENT:
+        return updates_dense_rows(update.marker)
+    is_first = update.marker.stage == Stage.FIRST
+    return is_first and has_table_momentum(state.layout, segment, update.hyperparameters)
+
+
+def complete_rows(state: ShardState, rows: SegmentRows, update: Update) -> SegmentRows:
     """Add what earlier stages have left, and the estimate. Return the next step's correction."""
-    for segment, added in update.added_rows.items():
-        rows[segment] = add_rows(rows[segment], added) if segment in rows else added
-    return add_estimate(rows, update.correction, update.estimate_ratio)
+    add_segments(rows, update.added_rows)
+    if not update.estimate_ratio:
+        return {}
+    estimated = {key: item for key, item in rows.items() if _is_estimated(state, key, update)}
+    return add_estimate(state, estimated, update.estimate_ratio)
 
 
 def apply_update(state: ShardState, rows: SegmentRows, update: Update) -> SegmentRows:

@@ -7,6 +7,7 @@ from ltps.tensors.layout import Ids, Values
 
 SparseRows = tuple[Ids, Values]
 SegmentRows = dict[int, SparseRows]
+EncodedSegments = dict[int, tuple[bytes, bytes]]
 
 
 def add_rows(first: SparseRows, second: SparseRows) -> SparseRows:
@@ -20,10 +21,23 @@ def add_rows(first: SparseRows, second: SparseRows) -> SparseRows:
     return index.ids.copy(), values
 
 
-def encode_rows(rows: SparseRows) -> tuple[bytes, bytes]:
-    return rows[0].tobytes(), rows[1].tobytes()
+def add_segments(rows: SegmentRows, added: SegmentRows) -> None:
+    """Add `added` to `rows`, which then shares no values with it."""
+    for segment, (ids, values) in added.items():
+        rows[segment] = (
+            add_rows(rows[segment], (ids, values)) if segment in rows else (ids, values.copy())
+        )
 
 
-def decode_rows(data: tuple[bytes, bytes], width: int) -> SparseRows:
-    ids, values = np.frombuffer(data[0], np.int64), np.frombuffer(data[1], np.float32)
-    return ids.copy(), values.reshape(-1, width).copy()
+def encode_segments(rows: SegmentRows) -> EncodedSegments:
+    return {segment: (ids.tobytes(), values.tobytes()) for segment, (ids, values) in rows.items()}
+
+
+def decode_segments(data: EncodedSegments, row_widths: list[int]) -> SegmentRows:
+    return {
+        segment: (
+            np.frombuffer(ids, np.int64).copy(),
+            np.frombuffer(values, np.float32).reshape(-1, row_widths[segment]).copy(),
+        )
+        for segment, (ids, values) in data.items()
+    }

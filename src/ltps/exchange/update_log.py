@@ -14,10 +14,9 @@ from ltps.exchange.context import DataContext
 from ltps.exchange.push.closed_step import ClosedStep
 from ltps.exchange.push.step_sum import StepSum
 from ltps.exchange.shard_update import Update, apply_update, average_rows, complete_rows
-from ltps.exchange.sparse_rows import decode_rows, encode_rows
+from ltps.exchange.sparse_rows import EncodedSegments, decode_segments, encode_segments
 from ltps.exchange.wire.messages import EndMarker
 from ltps.link.interfaces import ChunkBatch
-from ltps.tensors.layout import DENSE_WIDTH
 from ltps.tensors.model import Hyperparameters
 from ltps.tensors.shard_state import ShardState
 
@@ -28,27 +27,22 @@ _RECORD_SIZE = struct.Struct("<Q")
 class _UpdateHeader(msgspec.Struct, array_like=True):
     marker: EndMarker
     hyperparameters: Hyperparameters
-    correction: tuple[bytes, bytes]
     estimate_ratio: float
     clipping_scale: float
-    added_rows: dict[int, tuple[bytes, bytes]]
+    added_rows: EncodedSegments
     withheld_masks: dict[int, bytes]
     scales: list[float]
     batch_shapes: list[tuple[int, int]]
     """In the order of summation."""
 
     def decode_update(self, context: DataContext) -> Update:
-        widths = context.stripes.row_widths
-        added_rows = {key: decode_rows(item, widths[key]) for key, item in self.added_rows.items()}
-        correction = decode_rows(self.correction, DENSE_WIDTH)
         masks = {key: np.frombuffer(mask, np.bool_) for key, mask in self.withheld_masks.items()}
         return Update(
             self.marker,
             self.hyperparameters,
-            correction,
             self.estimate_ratio,
             self.clipping_scale,
-            added_rows,
+            decode_segments(self.added_rows, context.stripes.row_widths),
             masks,
         )
 
@@ -69,10 +63,9 @@ class UpdateLog:
         fields = _UpdateHeader(
             update.marker,
             update.hyperparameters,
-            encode_rows(update.correction),
             update.estimate_ratio,
             float(update.clipping_scale),
-            {key: encode_rows(rows) for key, rows in update.added_rows.items()},
+            encode_segments(update.added_rows),
             {key: mask.tobytes() for key, mask in update.withheld_masks.items() if mask.any()},
             gradient.scales.tolist(),
             [(len(batch), batch.payloads.shape[1]) for batch in batches],
@@ -115,5 +108,5 @@ def replay_updates(
         closed = ClosedStep(header.marker, total, [])
         rows = average_rows(context, state.shard, closed, logs_discards=False)
         update = header.decode_update(context)
-        complete_rows(rows, update)
+        complete_rows(state, rows, update)
         apply_update(state, rows, update)

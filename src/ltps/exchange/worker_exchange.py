@@ -45,6 +45,7 @@ class WorkerExchange:
         """The current step's argument of `push_rows`."""
         self._first_marker: EndMarker | None = None
         """Set while the first message of the current step has left, and its dense one has not."""
+        self._needs_complete_steps = False
         self._last_shard: int | None = None
         self._is_computing = False
         """Whether the script runs: from `start_step`, past the push, until `end_computation`."""
@@ -240,6 +241,7 @@ class WorkerExchange:
             else b"",
             segments=sorted(item for part in parts for item in part.segments),
             later_stages=marker.later_stages + [Stage.PRIVATE] * defers_rows,
+            needs_complete_steps=self._needs_complete_steps,
         )
         batches = [part.critical for part in parts]
         if defers_rows and not context.relay:  # A relay separates the private rows itself.
@@ -271,6 +273,7 @@ class WorkerExchange:
         context, upstream, step = self.context, self._upstream, self.step
         is_late = self._is_late() or not self.is_established
         self._skip_policy.record_push(is_late, now - (self._push_time or now) - self.wait_s)
+        self._needs_complete_steps |= gradient.needs_complete_steps
         is_last = is_last or step + 1 >= self._stop_step
         if block_count := gradient.non_finite_block_count:
             upstream.account.computed += block_count

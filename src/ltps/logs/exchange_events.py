@@ -87,7 +87,9 @@ class StepClosed(Event, tag="step_closed"):
     """How long before the close the first, median and last message of the step ended."""
     last_sender: str | None = None
     estimate_ratio: float = 0.0
-    """A shard added this multiple of its dense sum, and subtracts it in the next step."""
+    """A shard added this multiple of its dense sum, and subtracts it in the next step.
+
+    Tables with SGD momentum get the ratio of the step's first stage."""
     private_stage_ms: float | None = None
     """How long after the close the private stage ended, if the step had one."""
     dense_stage_ms: float | None = None

@@ -71,6 +71,8 @@ def generate_scenario(seed: int, has_relays: bool = False) -> Scenario:
         reads_final_rows=rng.random() < 0.5,
         stop_steps=tuple(stop_steps) if stop_steps else None,
         breaks_loop=seed % 2 == 1,
+        needs_complete_steps=seed % 7 == 3,
+        has_table_momentum=seed % 7 == 5,
     )
     hosts_per_site = rng.choice([1, 1, 2])
     if has_relays and worker_count <= hosts_per_site * len(config.cluster.sites):

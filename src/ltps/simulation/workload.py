@@ -47,6 +47,10 @@ class WorkloadOptions:
     """For finite data: the step at which each worker's data ends."""
     breaks_loop: bool = False
     """Whether a worker learns of its stop step only after the previous push, as with `break`."""
+    needs_complete_steps: bool = False
+    """As in `Gradient`."""
+    has_table_momentum: bool = False
+    """Whether `embeddings` has SGD with momentum instead of SparseAdam."""
 
 
 class CountingWorkload:
@@ -70,7 +74,9 @@ class CountingWorkload:
             (
                 GroupSpec("sgd", {"lr": 1.0}),
                 GroupSpec("adam", adam_options),
-                GroupSpec("sparse_adam", adam_options),
+                GroupSpec("sgd", {"lr": 1.0, "momentum": 0.5})
+                if options.has_table_momentum
+                else GroupSpec("sparse_adam", adam_options),
             ),
         )
         self.layout = Layout(self.model, config.cluster.shard_count)
@@ -109,6 +115,7 @@ class CountingWorkload:
                 ROW_COUNTERS: (counter_rows, counter_values),
                 EMBEDDINGS: (ids, _draw_rows(rng, len(ids), options.embedding_width)),
             },
+            needs_complete_steps=options.needs_complete_steps,
         )
 
 

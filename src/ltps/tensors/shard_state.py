@@ -259,12 +259,22 @@ def _is_one_group(groups: list[tuple[int, range]], rows: Ids) -> bool:
     return groups[0][1].start <= int(rows.min()) and int(rows.max()) < groups[0][1].stop
 
 
+def _get_table(layout: Layout, segment: int) -> ParameterSpec:
+    return [parameter for parameter in layout.model.parameters if parameter.is_table][segment - 1]
+
+
+def has_table_momentum(layout: Layout, segment: int, hyperparameters: Hyperparameters) -> bool:
+    """Return whether a table has SGD momentum, which also moves the rows without a gradient."""
+    index = _get_table(layout, segment).group_index
+    return index is not None and bool(hyperparameters[index].get("momentum"))
+
+
 def can_split_step(layout: Layout, segment: int, hyperparameters: Hyperparameters) -> bool:
     """Return whether `apply_rows` takes continuations for a table: its rows are independent."""
-    table = [parameter for parameter in layout.model.parameters if parameter.is_table][segment - 1]
-    if table.dynamic and (table.dynamic.expiry_step_count or table.dynamic.max_row_count):
+    dynamic = _get_table(layout, segment).dynamic
+    if dynamic and (dynamic.expiry_step_count or dynamic.max_row_count):
         return False
-    return table.group_index is None or not hyperparameters[table.group_index].get("momentum")
+    return not has_table_momentum(layout, segment, hyperparameters)
 
 
 def get_parameter_rows(layout: Layout, parameter: ParameterSpec) -> tuple[int, range]:

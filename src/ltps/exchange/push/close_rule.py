@@ -40,6 +40,7 @@ class CloseRule:
         self.has_changed = True
         """Set this when anything changes that the rule depends on."""
         self._budgets: dict[str, LatenessBudget] = defaultdict(lambda: LatenessBudget(sync))
+        self._needs_complete_steps = False
         self._quorum_times: dict[str, float] = {}
         self._delay_causes: dict[tuple[str, DelayCause], None] = {}
         self._evaluation_time = -math.inf
@@ -79,6 +80,7 @@ class CloseRule:
     def _record_flush(self, message: IncomingMessage) -> None:
         """Wait for every sender in a worker's last step, and in its first after a pause."""
         marker = message.marker
+        self._needs_complete_steps |= marker.needs_complete_steps
         needs_all = marker.is_flush or marker.awaits_all_workers
         if needs_all and marker.worker_count and message.sender.peer.role != "server":
             self.is_flushing = True
@@ -142,6 +144,8 @@ class CloseRule:
            No estimate stands in for it, so it would make momentum oscillate.
         5. A gradient that is still being computed is waited for in the last step that it may join.
         6. Without a deadline, a late worker that has spent its own budget is waited for.
+        7. A model that needs complete steps has no quorum, and its lost private rows are waited
+           for too. Without a deadline, the timer ends neither wait.
         """
         expiry_time = self._get_expiry_time()
         if status.late_count and status.is_awaited and now < expiry_time:
@@ -155,9 +159,18 @@ class CloseRule:
         if cause := self._enforce_loss_limit(status, inbox):
             self._log_delay(status, cause, now >= expiry_time or cause != "absent_senders")
             return math.inf
-        end_times = [item.end_time or now for item in status.messages if item.missing_count]
-        if end_times and status.stage != Stage.PRIVATE:
-            close_time = max(expiry_time, max(end_times) + GRACE_FRACTION * self.timer.timeout_s)
+        incomplete = [item for item in status.messages if item.missing_count]
+        if self._needs_complete_steps:
+            for message in incomplete:
+                inbox.request_chunks(message, message.missing_count)
+            is_pending = bool(self._get_pending_senders(status.counts.site))
+            if (is_pending or incomplete) and not self._sync.step_deadline_ms:
+                cause = "absent_senders" if is_pending else "loss"
+                self._log_delay(status, cause, now >= expiry_time)
+                return math.inf
+        if incomplete and (status.stage != Stage.PRIVATE or self._needs_complete_steps):
+            end_time = max(item.end_time or now for item in incomplete)
+            close_time = max(expiry_time, end_time + GRACE_FRACTION * self.timer.timeout_s)
             if now < close_time:
                 return close_time
         if status.stage == Stage.FIRST and (
@@ -178,6 +191,7 @@ class CloseRule:
         budget, late_fraction = self._budgets[site], status.late_count / status.worker_count
         if (
             status.stage == Stage.PRIVATE  # It delays no step, so it spends no budget.
+            or self._needs_complete_steps
             or status.counts.missing > limit * status.counts.expected
             or status.absent_count > limit * status.worker_count
             or not budget.covers(late_fraction, status.late_names)

@@ -67,6 +67,7 @@ def combine_markers(
         sorted({segment for message in messages for segment in message.marker.segments}),
         is_flush=all(marker.is_flush for marker in markers) if markers else not worker_count,
         awaits_all_workers=all(marker.is_flush or marker.awaits_all_workers for marker in markers),
+        needs_complete_steps=any(marker.needs_complete_steps for marker in markers),
         later_stages=sorted({stage for marker in markers for stage in marker.later_stages}),
         norm_limit=norm_limits[-1] if norm_limits else None,
         worker_count=worker_count,

@@ -38,6 +38,7 @@ class EncodedGradient:
         segments: list[int],
         private_segments: list[int],
         non_finite_block_count: int = 0,
+        needs_complete_steps: bool = False,
     ) -> None:
         self.critical = critical
         self._encode_private = functools.cache(encode_private)
@@ -45,6 +46,7 @@ class EncodedGradient:
         self.segments = segments
         self.private_segments = private_segments
         self.non_finite_block_count = non_finite_block_count
+        self.needs_complete_steps = needs_complete_steps
 
     def encode_private(self) -> list[ChunkBatch]:
         """Safe on any thread. The first call reads the `Gradient`, so it precedes the next step."""
@@ -158,7 +160,13 @@ class GradientEncoder:
             return private.build_messages()
 
         segments = [key for key, indices in private_indices.items() if len(indices)]
-        return EncodedGradient(critical.build_messages(), encode_private, sorted(rows), segments)
+        return EncodedGradient(
+            critical.build_messages(),
+            encode_private,
+            sorted(rows),
+            segments,
+            needs_complete_steps=gradient.needs_complete_steps,
+        )
 
     def _encode_views(
         self, views: list[tuple[int, Values]], step: int, send_slice: SliceCallback | None

@@ -198,13 +198,14 @@ class GradientReceiver:
             later, closed = self._close_first_stage(statuses)
         marker, event = closed.marker, later.event
         self.rule.end_stage(statuses, marker.stage, now)
+        if self._hop == "shard" and marker.step + 1 != self.exact_version:
+            closed.estimate_ratio = compute_estimate_ratio(marker)
         if marker.stage == Stage.PRIVATE:
             event.private_stage_ms = round(1000 * (now - later.close_time), 3)
         elif Stage.DENSE not in marker.later_stages:
             event.interval_ms = self.rule.record_close(statuses, now)
             add_arrival_times(event, statuses, now)
-            if self._hop == "shard" and marker.step + 1 != self.exact_version:
-                closed.estimate_ratio = event.estimate_ratio = compute_estimate_ratio(marker)
+            event.estimate_ratio = closed.estimate_ratio
         if marker.stage == Stage.DENSE:
             event.dense_stage_ms = round(1000 * (now - later.close_time), 3)
         # A relay's workers send their private rows with the others.

@@ -91,6 +91,8 @@ class EndMarker(ShardMessage, frozen=True, tag=7):
     chunk_count: int = 0
     max_age: int = 0
     """The most steps by which a chunk's origin precedes `step`."""
+    needs_complete_steps: bool = False
+    """As in `Gradient`. It holds for all later steps of the receiver."""
 
 
 class RetransmitRequest(ShardMessage, frozen=True, tag=8):
