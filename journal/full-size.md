@@ -108,3 +108,42 @@ Open:
 - **The first step** waits for the host that gets its initial parameters last. A barrier would only move that wait out of the step.
 - **Bytes.** At 400 Mbit/s, a relay's push and pull take about 37 ms, which leaves 13 ms of a 400 ms step for everything else.
 - **Per-datagram cost.** A server sends 6,000 datagrams per step, and a relay 4,500.
+
+## Current reads in stages
+
+Three sets of 128 machines, one run per row, in ms. [full-size-0.2.0.md](full-size-0.2.0.md) has the previous release's tables.
+The script takes 370 ms with the padding by layer, and took 356 in b3ec22c.
+
+| Machines | Code | Condition | Mean | p50 | p99 |
+|---|---|---|---|---|---|
+| First | `c4c1adb` | MTU 9000, 2% loss, 39 steps | 552 | 529 | 902 |
+| First | The same, traced | MTU 9000, bursts | 634 | 602 | 1,256 |
+| Second | b3ec22c, stale rows | MTU 1500, bursts | 511 | 507 | 628 |
+| Second | With the change of `92e597b`, traced | MTU 9000, 2% loss | 707 | 610 | 1,713 |
+| Second | The same, not traced | MTU 9000, bursts, 13 steps | 682 | 583 | 1,212 |
+| Second | The same | MTU 1500, bursts | 677 | 683 | 1,019 |
+| Second | The timing prototype, 8 steps | MTU 9000, bursts | 412 | 408 | 464 |
+| Third | `9074317` with `92e597b` and `66a3b91` | The step times in docs/full-size.md | | | |
+
+The run with failures was on the second set. Variants alternated within one traced run on the third, at 2% loss:
+
+| Variant | Mean | p50 |
+|---|---|---|
+| Default | 618 | 610 |
+| Private gradients leave when the step timer expires, even if the version is on its way | 644 | 638 |
+| No budget per sender | 603 | 600 |
+| No lateness budget, and a grace of 4 ms; 7% of the gradient is late | 591 | 572 |
+
+The guess was that waiting for slow hosts dominated. But closing as early as the loss limit allows gains only 27 ms of the 200 above the prototype.
+Four worker hosts alone take 425 ms. The traces show:
+
+- From the shards' dense close until the relays have everything, 100-110 ms pass. A relay then receives 2.3 MB of final rows and 1.15 MB of deltas,
+  and the rows queue ahead of the deltas. Servers report much `rate_limited_s`, so rate control limits critical traffic.
+- The first stage closes about 130 ms after its push, when the weight gradients have ended, so the split hides little.
+- The private stage ends late in the computation, and precedes the next first stage.
+- Row requests wait about 130 ms in two merge delays.
+- Early replies are sent twice, 47 per shard instead of 24, which costs a server 17 ms.
+- A server sends 11 MB per step; a relay sends 5.8 and receives 7.7.
+
+The stall of 5.1 s after the loss of a worker host has no proven cause. That run lacked `66a3b91` and `949b20d`, without which absent hosts could hold up
+a later stage. With the first, neither the simulator (21 hosts per site) nor 21 hosts on loopback show a shard's step over the deadline after such a loss.

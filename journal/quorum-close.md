@@ -70,3 +70,9 @@ Three of 10,080 seeds stalled, because a later stage waited for a sender that ha
 Fixing each wait would leave the next: a worker may also skip the step. So the messages that the first stage announced must
 suffice. The others count with at most their share of the first stage, and its absent workers stay accepted.
 `floor(0.35 * 180)` is 62, so the limit also needs a rounding tolerance for that to hold.
+
+## A budget per sender
+
+The site's budget let one sender be late in every step, and no estimate stands in for parameters that only it writes. So each sender
+has a budget of its own: 6% of the steps, of which it saves 3 omissions. With 2, the 24-worker case above was 6.8% slower than without lateness, which misses its target.
+At full size this budget costs about 15 ms per step ([full-size.md](full-size.md#current-reads-in-stages)).
