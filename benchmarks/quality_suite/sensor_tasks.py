@@ -146,7 +146,7 @@ class Boilers(RegressionTask):
 class Shifts(Boilers):
     """Steps alternate between two halves of the rows, which are private and have many writers."""
 
-    row_count, reading_mean = 24, 10
+    batch_size, row_count, reading_mean = 49_152, 12_000, 10
 
     def sample_training_batch(
         self, generator: Generator, count: int, site_index: int, step: int
@@ -154,12 +154,6 @@ class Shifts(Boilers):
         half_count = self.row_count // 2
         ids = sample_uniform_ids(generator, half_count, count) + step % 2 * half_count
         return self.sample_for_ids(generator, ids)
-
-
-class LargeShifts(Shifts):
-    """Its private messages have enough chunks for the loss limit to let a stage omit one."""
-
-    batch_size, row_count = 49_152, 12_000
 
 
 class DenseBoilers(Boilers):

@@ -14,11 +14,13 @@ from ltps.tensors.model import ModelSpec, ParameterSpec
 GENERATION = 70_000
 
 
-def create_context(row_count=5000, width=8, dense_row_count=0, shard_count=1, chunk_size=1400):
+def create_context(
+    row_count=5000, width=8, dense_row_count=0, shard_count=1, chunk_size=1400, table_group=None
+):
     """Return a context without I/O for a model with one table."""
     parameters = (
         ParameterSpec("tower", (dense_row_count, 64), None),
-        ParameterSpec("table", (row_count, width), None, is_table=True),
+        ParameterSpec("table", (row_count, width), table_group and 0, is_table=True),
     )
     cluster = ClusterSection(worker_count=1, shard_count=shard_count)
     config = JobConfig(job=JobSection(script=Path(__file__)), cluster=cluster)
@@ -26,7 +28,10 @@ def create_context(row_count=5000, width=8, dense_row_count=0, shard_count=1, ch
     node_context = NodeContext(config, SimpleNamespace(), None, None, [], "main", "", 0)
     assignment = Assignment(GENERATION, 0, chunk_size, [peer] * shard_count, [], frozenset(), [])
     return DataContext(
-        node_context, peer, assignment, Layout(ModelSpec(parameters, ()), shard_count)
+        node_context,
+        peer,
+        assignment,
+        Layout(ModelSpec(parameters, (table_group,) if table_group else ()), shard_count),
     )
 
 

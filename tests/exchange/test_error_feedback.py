@@ -8,6 +8,7 @@ from ltps.exchange.push.gradient_encoder import GradientEncoder
 from ltps.exchange.push.step_sum import StepSum
 from ltps.exchange.push.worker_gradient import Gradient
 from ltps.exchange.wire.chunks import concatenate_chunks
+from ltps.tensors.model import GroupSpec
 from tests.exchange.support import create_context, decode_chunks
 
 DENSE_ROW_COUNT, ROW_COUNT, HOT_IDS = 40, 5000, np.arange(0, 60, 3)
@@ -90,3 +91,21 @@ def test_zeros_skipped_steps_and_late_blocks_get_no_error():
     total.add_batch(batches[0])
     forwarded = encoder.encode_sum(total.blocks, 14)
     assert np.array_equal(flatten_chunks(context, forwarded), flatten_chunks(context, batches))
+
+
+@pytest.mark.parametrize(
+    ("group", "is_bf16"),
+    [
+        (GroupSpec("sparse_adam", {}), True),
+        (GroupSpec("sgd", {"momentum": 0.9}), True),
+        (GroupSpec("adagrad", {}), False),
+    ],
+)
+def test_only_the_rows_of_a_table_with_momentum_are_bf16(group, is_bf16):
+    context = create_context(width=100, dense_row_count=DENSE_ROW_COUNT, table_group=group)
+    gradient = draw_gradient(np.random.default_rng(0), 100, cold_count=500)
+    batches = GradientEncoder(context, [0]).encode_gradient(gradient, 0, mark_no_rows).critical
+    errors = np.abs(flatten_chunks(context, batches) / flatten_gradient(gradient) - 1)
+    dense_errors, row_errors = np.split(errors, [64 * DENSE_ROW_COUNT])
+    assert dense_errors.max() > 2**-5
+    assert (row_errors.max() <= 2**-8) == is_bf16

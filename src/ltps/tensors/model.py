@@ -82,6 +82,11 @@ class GroupSpec(msgspec.Struct, frozen=True):
     options: dict[str, Any]
     """The group's hyperparameters at step 0."""
 
+    @property
+    def has_momentum(self) -> bool:
+        is_adam = self.optimizer in ("adam", "adamw", "sparse_adam")
+        return is_adam or bool(self.options.get("momentum"))
+
 
 class ModelSpec(msgspec.Struct, frozen=True):
     parameters: tuple[ParameterSpec, ...]

@@ -15,7 +15,6 @@ or more, so this includes a parameter whose rows are divided evenly among them."
 DENSITY_STEP_NUMBER = 4
 """The one step whose density is measured. Earlier, layers that start at zero block gradients.
 Later, ReLUs that are inactive for all workers would make a gradient look sparse."""
-_ADAM_KINDS = ("adam", "adamw", "sparse_adam")
 
 
 class SparseMomentumDetector:
@@ -28,12 +27,11 @@ class SparseMomentumDetector:
             if parameter.group_index is None:
                 continue
             group = model.groups[parameter.group_index]
+            if group.has_momentum:
+                self._momentum_names.add(parameter.name)
+                self.is_detected |= parameter.is_table
             if group.options.get("momentum"):
                 self._unbounded_names.add(parameter.name)
-            elif group.optimizer not in _ADAM_KINDS:
-                continue
-            self._momentum_names.add(parameter.name)
-            self.is_detected |= parameter.is_table
         self._previous_names: set[str] = set()
         self._step_count = 0
 

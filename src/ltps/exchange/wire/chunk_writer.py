@@ -116,7 +116,7 @@ def _store_error(block: Values, encoded: Bytes, encoding: int, error: Values) ->
 @njit(
     "UniTuple(i8, 2)(u1[:, ::1], i8[:, ::1], i8, i8[:, ::1], i8, i8[::1], i8[::1], i8[::1],"
     " f4[:, ::1], i8[::1], i8[::1], i8[::1], f4[:, ::1], f4[:, ::1], i8[::1], i8[::1], f4,"
-    " f4[::1], i8, i8)",
+    " f4[::1], i8[::1], i8)",
     cache=True,
     nogil=True,
     **NO_ALLOCATION,
@@ -140,7 +140,7 @@ def _write_records(
     targets: Ids,
     error_scale: float,
     scratch: Values,
-    requested_encoding: int,
+    encodings: Ids,
     seed: int,
 ) -> tuple[int, int]:
     """Write blocks from `start` on until the pool is full. Return the next, and the chunk count."""
@@ -171,7 +171,7 @@ def _write_records(
         elif source_row >= 0:
             _add_error(block, errors[source_row], error_scale, scratch)
         source = view_elements(scratch, 0, width) if len(reference) or source_row >= 0 else block
-        encoding = BF16 if source_row >= 0 and error_scale < 1 else requested_encoding
+        encoding = BF16 if source_row >= 0 and error_scale < 1 else encodings[stripe]
         phase = seed + index * MAX_BLOCK_WIDTH if seed else 0
         encoding = encode_block(source, encoding, phase, encoded)
         if len(reference):
@@ -251,6 +251,10 @@ class ChunkWriter:
     ) -> None:
         """A nonzero `seed` shuffles the chunks, and is the first `phase` of `encode_block`."""
         self._encoding = encoding
+        self._encodings = np.full(len(context.stripes.widths), encoding, np.int64)
+        """By stripe."""
+        if encoding == E4M3:
+            self._encodings[context.stripes.needs_bf16] = BF16
         self._context = context
         self._chunk_size = RELAY_CHUNK_SIZE if context.relay else context.chunk_size
         self._kind = int(kind)
@@ -283,7 +287,7 @@ class ChunkWriter:
             self._reserve_chunks(len(ids) - start)
             state = self._pool, self._chunk_states, self._chunk_count, self._bucket_states
             start, self._chunk_count = _write_records(
-                *state, start, *source, *feedback, scratch, self._encoding, self._seed
+                *state, start, *source, *feedback, scratch, self._encodings, self._seed
             )
         self._seed += self._seed and len(ids) * MAX_BLOCK_WIDTH
 

@@ -31,6 +31,13 @@ class Stripes:
                 fields.append((index, column, width, row_count))
         self.segments, self.columns, self.widths, self.row_counts = np.array(fields).T.copy()
         self.row_widths = [segment.row_width for segment in layout.segments]
+        self.needs_bf16 = np.zeros(len(fields), np.bool_)
+        """Of the gradients of tables with momentum. It accumulates the rounding errors of E4M3,
+        which get no feedback in a row that the next step lacks (journal/number-formats.md)."""
+        for item in layout.model.parameters:
+            if item.is_table and item.group_index is not None:
+                stripes = self.by_segment[layout.table_segments[item.name]]
+                self.needs_bf16[stripes] = layout.model.groups[item.group_index].has_momentum
 
     def list_keys(self, segment: int, ids: Ids) -> tuple[Ids, Ids]:
         """Return the stripe and the id of each block of the rows `ids`, stripe by stripe."""
