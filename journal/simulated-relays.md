@@ -14,6 +14,7 @@ so that the other seeds keep their meaning. About 460 seeds found these faults, 
 | A rejoining worker without data stayed "loading", and the job waited for it | `finish` ends that state |
 | With `staleness_bound = 1`, a late shard's rows also lacked its cold stage | Cold messages need a bound of 2 |
 | Servers fenced a relay whose workers were all evicted, but one of them restarted into a new generation first, so it kept running and the job stalled | It checks for surviving workers before it changes the generation |
+| The same, but the restarted worker finished without a step, which kept the relay running, and ended with old parameters (`713377 --relays`) | After an eviction, only a worker that the servers have confirmed keeps it running |
 
 A test on real processes found one more: an absent worker counted as a whole chunk of a message of one
 or two, so one of six exceeded a loss limit of 0.3. Counting fractions of chunks left the absence out

@@ -120,3 +120,17 @@ def test_fenced_relay_exits_although_it_waits_for_a_restarted_worker():
     ]
     config = create_config(SETTINGS | {"sync.staleness_bound": 0})
     run_to_end(Simulation(Scenario(config=config, faults=faults)))
+
+
+@pytest.mark.parametrize("index", [0, 1])
+def test_fenced_relay_exits_although_a_restarted_worker_has_finished_without_a_step(index):
+    """The relay learns only of the first of the two evictions."""
+    faults = [
+        Fault("pause", "worker:0,worker:1", 3, delay_s=0.2),
+        Fault("kill", f"worker:{index}", 0.1, delay_s=2),
+    ]
+    settings = {"cluster.worker_count": 4, "cluster.server_count": 2, "job.step_count": None}
+    config = create_config(SETTINGS | settings | {"sync.loss_limit": 0.6})
+    workload = WorkloadOptions(compute_s=0.1, stop_steps=(0, 0, 70, 70), reads_final_rows=True)
+    result = run_to_end(Simulation(Scenario(0, config, workload, faults=faults, hosts_per_site=2)))
+    assert result.counts["final_rows"] == 4 * workload.embedding_row_count

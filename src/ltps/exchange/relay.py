@@ -62,7 +62,7 @@ class RelayNode:
         """
         self._connected_workers.discard(peer_id)
         if peer_id in self._workers:
-            self._exit_without_workers(self._connected_workers)
+            self._exit_without_workers(self._connected_workers, is_eviction=False)
             self._remove_evicted_workers()
 
     def _remove_evicted_workers(self) -> None:
@@ -76,14 +76,15 @@ class RelayNode:
             self._announce_workers(self._aggregator)
             self._exit_without_workers(self._connected_workers)
 
-    def _exit_without_workers(self, worker_ids: set[PeerId]) -> None:
+    def _exit_without_workers(self, worker_ids: set[PeerId], is_eviction: bool = True) -> None:
         service = self._aggregator and self._aggregator.service
         senders = service.receiver.senders if service else {}
         version = self._aggregator.upstream.dense.get_oldest_version() if self._aggregator else 0
-        # A worker that has finished without a step may still read the final rows.
-        # The servers may not know of a joining worker yet, and then fence this process.
+        # The servers may not know of a joining worker yet, and then an eviction fences this
+        # process. Otherwise, one that has finished without a step may still read the final rows.
         if not any(
-            key in self._confirmed_workers or senders[key].stop_step <= version
+            key in self._confirmed_workers
+            or (not is_eviction and senders[key].stop_step <= version)
             for key in senders.keys() & worker_ids
         ):
             self._close_aggregator("shutdown")
