@@ -169,3 +169,27 @@ class DenseBoilers(Boilers):
 
     def get_partition_keys(self, batch: Batch) -> Tensor:
         return batch["boilers"]
+
+
+class DenseShifts(Shifts):
+    """Steps alternate between two rows of a dense parameter. The other row's gradient is zero."""
+
+    batch_size, table_names, row_count = 1_536, (), 2
+
+    def build_model(self) -> nn.Module:
+        model = super().build_model()
+        model["boilers"].sparse = False
+        return model
+
+
+class ShiftHeads(DenseShifts):
+    """Each row is a layer of its own, so that the other one has no gradient."""
+
+    has_sparse_dense_gradients = True
+
+    def build_model(self) -> nn.Module:
+        return nn.ModuleList(nn.Linear(8, 1) for _ in range(self.row_count))
+
+    def predict_labels(self, model: nn.Module, batch: Batch) -> Tensor:
+        ids, readings = batch["boilers"], batch["readings"]
+        return sum(model[index](readings)[:, 0] * (ids == index) for index in ids.unique())

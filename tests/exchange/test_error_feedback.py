@@ -78,14 +78,38 @@ def test_error_of_a_clipped_outlier_is_clipped_too(is_norm_known):
     assert abs(errors[1] + is_norm_known * errors[0]).max() < 2**-7
 
 
-def test_zeros_skipped_steps_and_late_blocks_get_no_error():
+@pytest.mark.parametrize("sends_zeros", [False, True])
+def test_dense_values_keep_their_errors_through_steps_without_a_gradient(sends_zeros):
+    context, generator = create_context(dense_row_count=DENSE_ROW_COUNT), np.random.default_rng(0)
+    encoder, error = GradientEncoder(context, [0]), 0
+    for step in range(0, 300, 1 if sends_zeros else 3):
+        gradient = draw_gradient(generator, 8, scale=float(step % 3 == 0))
+        batches = encoder.encode_gradient(gradient, step, mark_no_rows).critical
+        error += flatten_chunks(context, batches) - flatten_gradient(gradient)
+    assert abs(error[: 64 * DENSE_ROW_COUNT]).max() < 0.126  # About 1 without feedback.
+
+
+@pytest.mark.parametrize("sends_zeros", [False, True])
+def test_error_of_a_clipped_outlier_reaches_no_later_step(sends_zeros):
+    context, generator = create_context(dense_row_count=DENSE_ROW_COUNT), np.random.default_rng(0)
+    norms = {0: 1e6, 1: 0.0}
+    encoder = GradientEncoder(context, [0], lambda: (step - 1, norms.get(step - 1, 0.0)))
+    encoder.errors.norm_limit = 1.0, 2.0
+    for step, scale in [(0, 1e6), *[(1, 0.0)] * sends_zeros, (2, 1.0)]:
+        gradient = draw_gradient(generator, 8, scale=scale)
+        batches = encoder.encode_gradient(gradient, step, mark_no_rows).critical
+    assert flatten_chunks(context, batches) == pytest.approx(flatten_gradient(gradient), 0.13)
+
+
+def test_zeros_skipped_table_rows_and_late_blocks_get_no_error():
     context, generator = create_context(dense_row_count=DENSE_ROW_COUNT), np.random.default_rng(0)
     encoder = GradientEncoder(context, [0])
-    for step, later_step, scale in (0, 1, 0.0), (10, 12, 1.0):
+    for step, later_step, scale, start in (0, 1, 0.0, 0), (10, 12, 1.0, 64 * DENSE_ROW_COUNT):
         encoder.encode_gradient(draw_gradient(generator, 8, scale=1e6), step, mark_no_rows)
         gradient = draw_gradient(generator, 8, scale=scale)
         batches = encoder.encode_gradient(gradient, later_step, mark_no_rows).critical
-        assert flatten_chunks(context, batches) == pytest.approx(flatten_gradient(gradient), 0.13)
+        expected = flatten_gradient(gradient)[start:]
+        assert flatten_chunks(context, batches)[start:] == pytest.approx(expected, 0.13)
     encoder.encode_gradient(draw_gradient(generator, 8, scale=1e6), 13, mark_no_rows)
     total = StepSum(context, 14, "aggregator")
     total.add_batch(batches[0])

@@ -1,7 +1,8 @@
 """Error feedback: a sender adds each block's rounding error to that block of its next step.
 
 Otherwise the errors are a random walk in the directions of low curvature, as with uncentered
-features (journal/number-formats.md). The error of a value that the next step lacks is dropped,
+features (journal/number-formats.md). A dense value keeps its error until its next nonzero gradient,
+unless clipping intervenes. The error of a table's block that the next step lacks is dropped,
 which is unbiased, because the rounding is stochastic.
 """
 
@@ -23,20 +24,27 @@ AveragedNormGetter = Callable[[], tuple[int, float] | None]
 
 
 @njit(
-    "void(i4[::1], i8, i8, i8[::1], i8[::1], i8[::1], i8[::1])",
+    "void(i4[::1], i8, i8, i8, i8[::1], i8[::1], i8[::1], i8[::1])",
     cache=True,
     nogil=True,
     **NO_ALLOCATION,
 )
 def _locate_dense_errors(
-    steps: np.ndarray, divisor: int, step: int, stripes: Ids, ids: Ids, sources: Ids, targets: Ids
+    steps: np.ndarray,
+    divisor: int,
+    min_step: int,
+    step: int,
+    stripes: Ids,
+    ids: Ids,
+    sources: Ids,
+    targets: Ids,
 ) -> None:
     """`steps` holds the step of each dense row's error. Other blocks get ABSENT."""
     for index in range(len(ids)):
         sources[index] = targets[index] = ABSENT
         if stripes[index] == DENSE_STRIPE:
             row = targets[index] = np.uint64(ids[index]) // np.uint64(divisor)
-            sources[index] = targets[index] if steps[row] >= step - 1 else ABSENT
+            sources[index] = targets[index] if steps[row] >= min_step else ABSENT
             steps[row] = step
 
 
@@ -53,13 +61,15 @@ class RoundingErrors:
         """The dense blocks, and then those of tables by position, alternating between two steps."""
         self._keys, self._previous_keys = IdIndex(), IdIndex()
         self._step, self._scale = -2, 1.0
+        self._min_step = 0
+        """Of the dense errors that are still valid."""
 
     def locate_errors(self, step: int, stripes: Ids, ids: Ids) -> Feedback:
         """Return the feedback for blocks of `step`. One with a negative stripe gets none."""
         if step != self._step:
             self._begin_step(step)
         sources, targets = np.empty((2, len(ids)), np.int64)
-        dense_state = self._dense_steps, self._id_divisor
+        dense_state = self._dense_steps, self._id_divisor, self._min_step
         _locate_dense_errors(*dense_state, step, stripes, ids, sources, targets)
         if len(indices := (stripes > DENSE_STRIPE).nonzero()[0]):
             keys, start = (ids[indices], stripes[indices]), len(self._dense_steps)
@@ -75,8 +85,12 @@ class RoundingErrors:
 
     def _begin_step(self, step: int) -> None:
         self._previous_keys = self._keys if step == self._step + 1 else IdIndex()
+        # Only the previous step's errors get its scale, and only in this step.
+        drops_errors = self._scale < 1 or (bool(self.norm_limit) and step != self._step + 1)
         self._step, self._keys, self._scale = step, IdIndex(), 1.0
         if self.norm_limit:  # Clipping has scaled the previous step's errors with its gradient.
             norm_step, norm = self._get_norm() or (None, 0.0)
             is_known = norm_step == step - 1
             self._scale = compute_clipping_scale(self.norm_limit[0], norm) if is_known else 0.0
+        if drops_errors or self._scale < 1:
+            self._min_step = step - 1

@@ -104,11 +104,17 @@ def _add_error(block: Values, error: Values, scale: float, total: Values) -> Non
 
 
 @njit(**INLINED)
-def _store_error(block: Values, encoded: Bytes, encoding: int, error: Values) -> None:
-    """Other encodings leave no error, so that a non-finite value cannot persist."""
+def _store_error(
+    block: Values, total: Values, encoded: Bytes, encoding: int, keeps_errors: bool, error: Values
+) -> None:
+    """Other encodings leave no error, so that a non-finite value cannot persist.
+
+    With `keeps_errors`, the zeros of `block` keep the `error` that `total` has omitted.
+    """
     for column in range(len(block)):
-        value = block[column]
-        error[column] = value if encoding == E4M3 else np.float32(0)
+        value, previous = total[column], error[column]
+        value = value if encoding == E4M3 else np.float32(0)
+        error[column] = previous if keeps_errors & (block[column] == 0) else value
     if encoding == E4M3:
         add_block(encoded, E4M3, np.float32(-1), error)
 
@@ -177,7 +183,9 @@ def _write_records(
         if len(reference):
             add_block(encoded, encoding, np.float32(1), reference_row)
         elif target_row >= 0:
-            _store_error(source, encoded, encoding, view_elements(errors[target_row], 0, width))
+            error = view_elements(errors[target_row], 0, width)
+            keeps_errors = source_row == target_row and error_scale == 1
+            _store_error(block, source, encoded, encoding, keeps_errors, error)
         size = get_encoded_size(encoding, width)
         if offset + size > chunk_size:  # Move the record to a new chunk.
             chunk = chunk_count
