@@ -1,11 +1,13 @@
 """A later stage closes without the senders that missed the first: they may wait for it in turn."""
 
 import itertools
+import math
 
 import msgspec
 import pytest
 
 from ltps.config.schema import SyncSection
+from ltps.exchange.push.close_rule import CloseRule
 from ltps.exchange.push.inbox import IncomingMessage, Sender
 from ltps.exchange.push.later_stages import LaterStages
 from ltps.exchange.push.loss_limit import enforce_loss_limit, measure_site
@@ -45,6 +47,7 @@ def open_later_stage(senders, stage, loss_limit):
     fields = dict.fromkeys(StepClosed.__struct_fields__) | {"sites": [status.counts]}
     stages = LaterStages(EndMarker(0, STEP), StepClosed(**fields), [status], [], False)
     stages.open_stage(stage, None, 0)
+    stages.select_senders(senders)
     return stages
 
 
@@ -107,3 +110,18 @@ def test_stage_waits_for_a_further_absent_worker(stage):
     status = open_later_stage(senders, stage, 0.25).measure_site("a", 0)
     assert status.is_awaited
     assert find_delay_cause(status, 0.25) == "absent_senders"
+
+
+@pytest.mark.parametrize(("is_silent", "expected"), [(True, []), (False, ["worker:0"])])
+def test_only_the_first_stage_decides_whether_its_absent_worker_was_omitted(is_silent, expected):
+    senders, rule = create_senders(10), CloseRule(create_context(), 0, "shard", STEP)
+    senders[0].silence_time = -math.inf if is_silent else math.inf
+    for sender in senders[1:]:
+        add_message(sender, Stage.FIRST, 1)
+        add_message(sender, Stage.DENSE, 1)
+    rule.later_stages = open_later_stage(senders, Stage.DENSE, 0.125)
+    senders[0].silence_time = math.inf  # It reports that it is computing.
+    (status,) = statuses = rule.measure_sites(0)
+    rule.record_close(statuses, 0)
+    assert status.counts.omitted_senders == expected
+    assert status.counts.omitted_worker_fraction == len(expected) / 10

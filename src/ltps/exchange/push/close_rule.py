@@ -264,8 +264,9 @@ class CloseRule:
             site = status.counts.site
             first = self.later_stages.first_statuses[site] if self.later_stages else status
             # The stages have different parameters, so the larger fraction holds for each.
-            late_fraction = max(status.late_count, first.late_count) / max(status.worker_count, 1)
-            names = sorted({*status.late_names, *first.late_names})
+            last = status if status.is_awaited else first  # A silent worker may have returned.
+            late_fraction = max(last.late_count, first.late_count) / max(status.worker_count, 1)
+            names = sorted({*last.late_names, *first.late_names})
             self._budgets[site].record_step(late_fraction, names)
             if now < self.timer.expiry_time:
                 status.counts.omitted_worker_fraction = round(late_fraction, 5)
