@@ -45,6 +45,7 @@ if the coordinator stops after each of its messages found the others:
 | A relay dropped an exited worker after three failure timeouts | Only an assignment or a server removes it |
 | Substitution ended, and the returning worker was not admitted yet | The others train only up to the step that its admission needs |
 | A new leader ended the wait before the rejoining worker had reported to it | It keeps its predecessor's order while the unknown workers could exceed the limit |
+| A new leader ended the substitutions at once, but a paused worker kept it from counting the unread partitions for the servers (`714095 --restarts`) | Its predecessor's substitutions continue until the servers have acknowledged that count |
 | A worker counted as a reader once it pushed, although the push reached no server | It counts once every hop has answered `Establish`; a relay asks its own hops first |
 | The others trained up to an estimate of a rejoining worker's first step, which then moved further | They train only up to reported first steps |
 | Each restart before the first push skipped another `staleness_bound + 1` batches | A hop fences steps only for a worker that it has waited for |

@@ -160,3 +160,16 @@ def test_seed_with_restarts_keeps_the_promises(seed):
 def test_regression_seed_with_relays_keeps_the_promises(seed):
     scenario = generate_restart_scenario(seed, has_relays=True)
     assert not Simulation(scenario, keeps_records=False).run().violations
+
+
+def test_substitutions_continue_until_a_new_leader_has_told_the_servers_of_their_end():
+    """The paused worker keeps that leader from counting the partitions without a reader."""
+    faults = [
+        Fault("kill", "worker:1,worker:5", 0.3, delay_s=0.1),
+        Fault("pause", "worker:0", 1.5, delay_s=0.1, trigger_event="node_lost"),
+        Fault("kill", "coordinator", 0.1, delay_s=0.05),
+    ]
+    settings = {"cluster.worker_count": 6, "data.scope": "site", "sync.loss_limit": 0.35}
+    result = run_to_end(create_simulation(faults, settings | {"sync.staleness_bound": 2}))
+    steps = result.get_records("worker_step")
+    assert len({item["incarnation"] for item in steps if item["node"] == "worker:5"}) == 2

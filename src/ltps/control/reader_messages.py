@@ -17,6 +17,8 @@ class PartitionsAssigned(Message, frozen=True):
     """The first step that needs a rejoining worker, if such workers' pushes end the wait."""
     may_rejoin: bool = False
     """Whether rejoining workers may start `stop_step`: all that it needs have been admitted."""
+    keeps_substitutions: bool = False
+    """Whether those of previous leaders continue too, since hops do not count their partitions."""
 
 
 class ReaderStatus(Message, frozen=True):

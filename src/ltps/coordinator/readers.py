@@ -6,7 +6,7 @@ Invariants:
 - The coordinator may fail between any two messages. Hops wait for a lost worker until they learn of
   its eviction, so that is withheld until every reader has acknowledged the wait that replaces it.
 - Hops count every partition without a reader against the loss limit. They learn of one together
-  with the eviction, or before its substitution ends.
+  with the eviction, or before its substitution ends, even if a previous leader began that.
 """
 
 from collections import defaultdict
@@ -51,6 +51,8 @@ class ReaderTracker:
         """Of the last PartitionsAssigned that ended a substitution."""
         self._substituted = set(range(len(self._sites)))
         """Partitions that another worker may have chosen. A new leader must assume all."""
+        self._keeps_substitutions = True
+        """Those of previous leaders, until the servers have this one's `unread_count`."""
         self._has_updated = False
         self._first_substitution_steps: dict[int, int] = {}
         """By absent partition: its fence step as of its own worker's eviction."""
@@ -60,7 +62,7 @@ class ReaderTracker:
 
     def start_generation(self, workers: Collection[int]) -> None:
         """Nobody has read the partitions that lack one of the first `workers`."""
-        self._is_adopted = False
+        self._is_adopted = self._keeps_substitutions = False
         self._substituted.clear()
         self._absent = set(range(len(self._sites))).difference(workers)
         self._first_substitution_steps = dict.fromkeys(self._absent, self._logged.step)
@@ -106,7 +108,9 @@ class ReaderTracker:
 
     def _find_admission_step(self, partition: int) -> int | None:
         """Return the step after the last one in which another worker can have read `partition`."""
-        if not self._acknowledgments or partition in self._assigned.substitutions:
+        assigned = self._assigned
+        is_substituted = assigned.keeps_substitutions or partition in assigned.substitutions
+        if is_substituted or not self._acknowledgments:
             return None
         scope = self._get_scope(partition)
         indexes = {index for index in range(len(self._sites)) if self._get_scope(index) == scope}
@@ -127,6 +131,7 @@ class ReaderTracker:
         self._absent = absent = set(range(len(self._sites))).difference(workers, self._finished)
         returning, self._returning, self._has_updated = self._returning & absent, set(), True
         is_known = bool(self._acknowledgments) and self.unread_count is not None
+        self._keeps_substitutions &= not is_known
         self._released = returning & (self._counted if is_known else self._released)
         substitutions = self._select_substitutions(returning)
         self._substituted = self._substituted.difference(workers).union(substitutions)
@@ -272,10 +277,12 @@ class ReaderTracker:
         stop_step: int | None,
         may_rejoin: bool,
     ) -> None:
-        previous, fields = self._assigned, (substitutions, is_waiting, stop_step, may_rejoin)
+        previous = self._assigned
+        fields = substitutions, is_waiting, stop_step, may_rejoin, self._keeps_substitutions
         if PartitionsAssigned(previous.generation, previous.number, *fields) != previous:
             self._assigned = PartitionsAssigned(previous.generation, previous.number + 1, *fields)
-        if previous.substitutions.keys() - substitutions.keys():
+        has_dropped_inherited = previous.keeps_substitutions and not self._keeps_substitutions
+        if has_dropped_inherited or previous.substitutions.keys() - substitutions.keys():
             self._substitution_number = self._assigned.number
         if is_waiting != previous.is_waiting:
             self._wait_number = self._assigned.number

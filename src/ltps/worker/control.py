@@ -243,6 +243,9 @@ class WorkerControl(ScriptSession):
 
     def _handle_reader_orders(self, orders: PartitionsAssigned) -> None:
         previous, term, now = self.reader_orders, self._reply.term, self._clock.now
+        if orders.keeps_substitutions and orders.generation == previous.generation:
+            substitutions = orders.substitutions | previous.substitutions
+            orders = msgspec.structs.replace(orders, substitutions=substitutions)
         if orders.generation != previous.generation:
             self._wait_start = None
         elif orders.is_waiting is None:
