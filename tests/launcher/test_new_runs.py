@@ -64,6 +64,33 @@ def test_retry_after_stop_job_keeps_the_model_that_starts_the_next_job(jobs):
     assert "no such file" in third.read_output()
 
 
+@pytest.mark.parametrize("key", ["job.initial_checkpoint", "job.initial_state"])
+def test_job_whose_warm_start_was_corrected_does_not_resume(jobs, key):
+    job_file = jobs.write_job(SCRIPT, SETTINGS)
+    parent = jobs.run_job(job_file, output_name="parent").output_directory
+    source = parent / "model.safetensors" if key == "job.initial_state" else parent
+    assert_weight(jobs.run_job(job_file, overrides={key: source, "job.step_count": 1}), 106)
+    jobs.start_job(
+        job_file, "--restart", overrides=SECOND_NIGHT, output_name="parent"
+    ).wait_for_exit()
+    overrides = {key: source, "job.step_count": 2}
+    output = jobs.run_job(job_file, ExitCode.INVALID_INPUT, overrides=overrides).read_output()
+    assert "the model at the path of the warm start changed since step 1" in output
+    (job := jobs.start_job(job_file, "--restart", overrides=overrides)).wait_for_exit()
+    assert_weight(job, 207)
+
+
+def test_scores_of_another_evaluation_script_are_not_compared(jobs, tmp_path):
+    source = "from ltps.evaluation import *; open_checkpoint().log_metrics(dict(error={}))"
+    (script := tmp_path / "evaluate.py").write_text(source.format(0))
+    settings = {"checkpoint.best_metric": "error", "checkpoint.best_mode": "min"}
+    job_file = jobs.write_job(SCRIPT, SETTINGS | settings | {"job.evaluation_script": str(script)})
+    jobs.run_job(job_file)
+    script.write_text(source.format(1))
+    job = jobs.run_job(job_file, ExitCode.INVALID_INPUT, overrides={"job.step_count": 6})
+    assert "job.evaluation_script changed since step 5" in job.read_output()
+
+
 def test_failed_jobs_start_no_other_job(jobs):
     job_file = jobs.write_job(
         create_script("source = [0] * int(os.environ.get('ITEM_COUNT', 0))"), SETTINGS

@@ -6,7 +6,9 @@ import msgspec
 
 from ltps.checkpoint.records import RunRecord
 
-DATA_KEYS = ("job.arguments", "job.seed", "job.initial_state", "job.initial_checkpoint")
+JOB_KEYS = ("job.arguments", "job.seed", "job.initial_state", "job.initial_checkpoint")
+WARM_START_KEY = "the model at the path of the warm start"
+DATA_KEYS = (*JOB_KEYS, WARM_START_KEY)
 """The inputs besides the digests of the script and its modules."""
 
 
