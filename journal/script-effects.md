@@ -97,6 +97,21 @@ False reports of the first version came from the loops of the script's callers, 
 only the remainder is used, and from a variable that a later step assigns anyway. A finding is part of the
 checkpoint, because the verdict reads only the last launch's notices.
 
+## State inside objects
+
+An independent check compared preempted jobs with uninterrupted ones, in exact mode. These ended with other
+weights (by 0.03 to 0.15) and the verdict `good`: a second loader read with `next`, the script's own random
+generator, a dropout rate set at one step, a counter in another file's class, a teacher model, and a memory bank.
+
+| State | Treatment | Reason |
+|---|---|---|
+| A random generator that the step names; `requires_grad`, `training`, dropout rates | Restored, at the point where variables are compared | They guard no other value. A warning would fail the gate of most scripts that sample negatives |
+| Attributes and globals of the script's classes and modules | The same slice, over all their functions; only cumulative ones are compared | Comparing every attribute would report lazy caches |
+| Another module | A checksum of a sample of its tensors | Its updates usually go through loop variables, which no slice follows |
+| An iterator | The number of steps for which it has existed | Its position cannot be read |
+
+A generator that the loader also holds stays with the loader's position, which accounts for reading ahead.
+
 ## A checkpoint within an iteration
 
 A worker that is busy after `trainer.step()` is saved from the state of its push. With a validation every

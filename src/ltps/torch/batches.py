@@ -11,6 +11,7 @@ from typing import Any, Protocol
 from torch import Tensor
 
 from ltps.config.loading import ConfigError
+from ltps.config.schema import JobConfig
 from ltps.tensors.layout import Ids
 from ltps.tensors.model import get_plain_name
 from ltps.torch.batch_copy import UncopyableBatchError, copy_batch
@@ -68,6 +69,13 @@ class BatchSource(Protocol):
         """Return a value that changes when an earlier position no longer predicts the batches."""
 
 
+def compute_input_crc(config: JobConfig) -> int:
+    """A user who changes one of these inputs, and resumes, may intend other batches or settings."""
+    job, source_crc = config.job, os.environ.get(SOURCE_CRC_VARIABLE)
+    inputs = config.cluster.worker_count, job.arguments, job.seed, source_crc
+    return zlib.crc32(ascii(inputs).encode())
+
+
 class FunctionSource:
     """Batches from `load_batch(partition_index, step)`, which ends them with StopIteration."""
 
@@ -79,11 +87,8 @@ class FunctionSource:
         self._load_batch = load_batch
         self._client = client
         self._worker_index = worker_index
-        job, worker_count = client.config.job, client.config.cluster.worker_count
-        inputs = worker_count, job.arguments, job.seed, os.environ.get(SOURCE_CRC_VARIABLE)
-        self._input_crc = zlib.crc32(ascii(inputs).encode())
-        """A user who changes one of these, and resumes, may intend other batches."""
-        self._step_count = job.step_count
+        self._input_crc = compute_input_crc(client.config)
+        self._step_count = client.config.job.step_count
         self._batches: dict[tuple[int, int], Batch | None] = {}
         self._is_batch_taken = False
         self._signals = StopSignalMonitor()

@@ -157,6 +157,10 @@ class LoaderSource:
         is_known = batch_count is not None and 0 < batch_count < math.inf
         return math.ceil(batch_count / self._batches_per_step) if batch_count and is_known else None
 
+    def has_generator(self, generator: object) -> bool:
+        """Return whether a position holds the state of `generator`."""
+        return bool(self._stop_epoch) and generator in self._adapter.generators
+
     def get_revision(self) -> tuple[int, ...]:
         return self._next_epoch, len(self._adapter.log.entries), self._batches_per_step
 

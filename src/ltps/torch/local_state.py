@@ -36,7 +36,7 @@ class LocalState:
                 "`state` must be a dict, or have state_dict() and load_state_dict(); "
                 f"got {type(user_state).__name__}"
             )
-        self._model = model
+        self.model = model
         self._schedule = schedule
         self._managed_ids = set(
             map(id, (*model.modules(), *schedule.optimizers, *schedule.schedulers))
@@ -100,7 +100,7 @@ class LocalState:
         self._load_buffers(safetensors.torch.load(state.buffers), "the checkpoint")
 
     def _get_buffers(self) -> dict[str, Tensor]:
-        entries = self._model.state_dict(keep_vars=True)
+        entries = self.model.state_dict(keep_vars=True)
         buffers = {
             name: value
             for name, value in entries.items()
@@ -123,7 +123,7 @@ class LocalState:
             )
         if buffers:
             try:
-                self._model.load_state_dict(
+                self.model.load_state_dict(
                     {keys[name]: buffers[name] for name in names}, strict=False
                 )
             except RuntimeError as error:

@@ -7,7 +7,7 @@ from typing import Any
 
 from ltps.exchange.assignment import WorkerState
 from ltps.logs.training_events import BatchesSkipped
-from ltps.torch.batches import BatchRecord, FunctionSource
+from ltps.torch.batches import BatchRecord, FunctionSource, compute_input_crc
 from ltps.torch.divergence import DivergenceMonitor
 from ltps.torch.loader_position import Position, parse_position
 from ltps.torch.loader_source import LoaderSource
@@ -43,7 +43,9 @@ class LoopState:
         self.source: FunctionSource | LoaderSource | None = None
         self.counters: LoopCounters | None = None
         self.divergence = DivergenceMonitor()
-        self.variables = VariableMonitor(local_state.list_restored_objects(), client.events.emit)
+        self.variables = VariableMonitor(
+            local_state, compute_input_crc(client.config), self._has_generator, client.events.emit
+        )
         self.generation = 0
         self.next_step = 0
         """The step that the data position belongs to."""
@@ -117,9 +119,8 @@ class LoopState:
             is_own, state = True, self._initial_state
         values = self._local_state.restore_state(state)
         self.divergence = DivergenceMonitor(values["divergence"])
-        self.variables.load_record(
-            VariableRecord(**values.get("variable_record", {}) if is_own else {})
-        )
+        record = VariableRecord(**values.get("variable_record", {}))
+        self.variables.load_record(record if is_own else record.select_shared_fields())
         self._was_single_loop = values.get("is_single_loop", True)
         self._was_mid_iteration = values.get("is_mid_iteration", False)
         # A worker whose data had ended owes nothing for the steps that followed.
@@ -236,6 +237,12 @@ class LoopState:
         self._local_state.restore_state(state)
         yield from samples
         self._local_state.restore_state(state)
+
+    def _has_generator(self, generator: object) -> bool:
+        """Return whether a snapshot holds the state of `generator` outside the variable record."""
+        if isinstance(self.source, LoaderSource):
+            return self.source.has_generator(generator)
+        return generator in self._generators
 
     def _select_state(self, states: Mapping[int, WorkerState]) -> WorkerState | None:
         return states.get(self._worker_index) or (states[min(states)] if states else None)

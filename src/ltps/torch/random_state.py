@@ -38,7 +38,7 @@ def get_generator_state(generator: Any) -> Any:
     return _pack_arrays(generator.get_state(legacy=False))
 
 
-def _set_generator_state(generator: Any, state: Any) -> None:
+def set_generator_state(generator: Any, state: Any) -> None:
     if isinstance(generator, torch.Generator):
         generator.set_state(torch.frombuffer(bytearray(state), dtype=torch.uint8))
     elif generator is random or isinstance(generator, random.Random):
@@ -67,6 +67,9 @@ class GeneratorSet:
     def __init__(self, others: Mapping[str, Any] | None = None) -> None:
         self._generators = {**GLOBAL_GENERATORS, **(others or {})}
 
+    def __contains__(self, generator: object) -> bool:
+        return any(item is generator for item in self._generators.values())
+
     def get_states(self) -> States:
         return {name: get_generator_state(item) for name, item in self._generators.items()}
 
@@ -74,7 +77,7 @@ class GeneratorSet:
         """Load `states`, except those of generators that this set lacks."""
         for name, state in states.items():
             if name in self._generators:
-                _set_generator_state(self._generators[name], state)
+                set_generator_state(self._generators[name], state)
 
     def reseed_generators(self, names: Iterable[str], salt: int) -> None:
         """Move each generator to an unrelated stream that depends on its state and on `salt`."""

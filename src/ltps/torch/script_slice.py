@@ -5,9 +5,11 @@ the end of a loop. One that is only logged is not (journal/script-effects.md).
 """
 
 import ast
+import enum
 import functools
 import linecache
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence, Set
+from types import CodeType
 from typing import NamedTuple
 
 AccessPath = tuple[object, ...]
@@ -24,12 +26,23 @@ _CLOCK_FUNCTIONS = {"monotonic", "now", "perf_counter", "time"}
 _MAX_CALL_DEPTH = 2
 
 
+class Store(enum.IntEnum):
+    """How a statement changes a variable. Of several kinds, the highest counts."""
+
+    ELEMENT = enum.auto()
+    """`bank[ids] = values`. It counts only for an array, since a dict is usually a cache."""
+    ASSIGNMENT = enum.auto()
+    ZIP = enum.auto()
+    """A loop reads it through `zip`, so a restore advances it by the batches of that loop only."""
+    CUMULATIVE = enum.auto()
+    """The new value is computed from the previous one, as by `+=` or `next`."""
+
+
 class CarriedVariable(NamedTuple):
     path: AccessPath
-    modulus: AccessPath | int | None
-    is_cumulative: bool
-    """Whether a new value is computed from the previous one."""
-    is_used_after_loop: bool
+    store: Store
+    modulus: AccessPath | int | None = None
+    is_used_after_loop: bool = True
 
 
 @functools.cache
@@ -44,18 +57,60 @@ def find_carried_variables(file_name: str, line: int) -> frozenset[CarriedVariab
         if _contains_line(statement, line) and not hasattr(statement, "body"):
             uses = uses & later_uses
     return frozenset(
-        CarriedVariable(path, use[1], is_cumulative, use in slicer.later_uses[loops[-1]])
-        for path, is_cumulative in slicer.stores.items()
+        CarriedVariable(path, store, use[1], use in slicer.later_uses[loops[-1]])
+        for path, store in slicer.stores.items()
         for use in uses
         if _is_overlapping(path, use[0])
     )
 
 
+@functools.cache
+def find_step_inputs(file_name: str, line: int) -> frozenset[AccessPath]:
+    """Return the paths from outside the innermost loop around `line` that its body trains with."""
+    if not (loops := _find_loops(file_name, line)) or _has_yield(loops[-1]):
+        return frozenset()
+    return frozenset(
+        path for path, _ in _Slicer(_parse_file(file_name)).slice_body(loops[-1], set())
+    )
+
+
+@functools.cache
+def find_member_inputs(
+    members: tuple[CodeType, ...], name: object
+) -> tuple[frozenset[AccessPath], frozenset[AccessPath]]:
+    """Slice the functions of a class or a module, which a script may call in any order.
+
+    Returns the paths that the attribute or the result of the function `name` depends on, and
+    those of them that the functions change cumulatively. Attributes start with "self".
+    """
+    functions = [item for code in members if (item := _find_function(code))]
+    slicer = _Slicer(ast.Module(list(functions), []))
+    uses: set[_Use] = {(("self", name), None), ((name,), None)}
+    previous_uses = None
+    while uses != previous_uses:
+        previous_uses = uses
+        for function in functions:
+            is_property = bool(function.decorator_list) and (("self", function.name), None) in uses
+            uses = uses | slicer.slice_call(function, uses, is_property or function.name == name)
+    inputs = frozenset(path for path, _ in uses)
+    return inputs, frozenset(
+        path
+        for path, store in slicer.stores.items()
+        if store is Store.CUMULATIVE and any(_is_overlapping(path, use) for use in inputs)
+    )
+
+
+@functools.cache
+def list_advanced_iterators(file_name: str, line: int) -> list[AccessPath]:
+    """Return the arguments of the calls of `next` at `line`."""
+    calls = (node for node in ast.walk(_parse_file(file_name)) if isinstance(node, ast.Call))
+    return [path for call in calls if call.lineno == line for path in _list_arguments(call, "next")]
+
+
 def is_in_loop_without_yield(file_name: str, line: int) -> bool:
     """Return whether a generator at `line` consumes that loop's items itself."""
     return any(
-        not any(isinstance(node, ast.Yield | ast.YieldFrom) for node in ast.walk(loop))
-        and bool({"step", "minimize_loss"} & _list_called_names(loop))
+        not _has_yield(loop) and bool({"step", "minimize_loss"} & _list_called_names(loop))
         for loop in _find_loops(file_name, line)[-1:]
     )
 
@@ -66,14 +121,14 @@ class _Slicer:
     def __init__(self, module: ast.Module) -> None:
         self.later_uses: dict[ast.stmt, set[_Use]] = {}
         self.uses_at_loop_head: dict[ast.stmt, set[_Use]] = {}
-        self.stores: dict[AccessPath, bool] = {}
-        """`is_cumulative` of each path that a statement of the slice assigns."""
+        self.stores: dict[AccessPath, Store] = {}
+        """The paths that the statements of the slice change."""
         self._functions = {n.name: n for n in ast.walk(module) if isinstance(n, ast.FunctionDef)}
         self._statement_count = self._count_at_loop_end = 0
         self._is_result_used: list[bool] = []
         """Of each call in progress."""
 
-    def slice_block(self, statements: list[ast.stmt], uses: set[_Use]) -> set[_Use]:
+    def slice_block(self, statements: Sequence[ast.stmt], uses: set[_Use]) -> set[_Use]:
         for statement in reversed(statements):
             self.later_uses[statement] = uses
             match statement:
@@ -90,46 +145,67 @@ class _Slicer:
         return uses
 
     def _slice_loop(self, loop: ast.For | ast.While, uses: set[_Use]) -> set[_Use]:
+        header = loop.iter if isinstance(loop, ast.For) else loop.test
+        for path in _list_arguments(header, "zip"):
+            self._add_store(path, Store.ZIP)
+        return self.slice_body(loop, uses, set(_generate_uses(header)))
+
+    def slice_body(
+        self, loop: ast.For | ast.While, uses: set[_Use], header_uses: set[_Use] | None = None
+    ) -> set[_Use]:
         previous_uses, outer_count = None, self._count_at_loop_end
         targets = _list_targets(loop.target) if isinstance(loop, ast.For) else []
         while uses != previous_uses:
             previous_uses, self._count_at_loop_end = uses, self._statement_count
             uses = uses | _remove_paths(self.slice_block(loop.body, uses), targets)
             if self._statement_count > self._count_at_loop_end:
-                uses |= set(_generate_uses(loop.iter if isinstance(loop, ast.For) else loop.test))
+                uses |= header_uses or set()
         self.uses_at_loop_head[loop], self._count_at_loop_end = uses, outer_count
         return uses
 
     def _slice_statement(self, statement: ast.stmt, uses: set[_Use]) -> set[_Use]:
         targets, own_uses = _list_targets(statement), set(_generate_uses(statement))
-        stores = [path for path in targets if any(_is_overlapping(path, use) for use, _ in uses)]
-        cumulative = [path for path in stores if _remove_paths(own_uses, [path]) != own_uses]
+        stores = {
+            path: store if _remove_paths(own_uses, [path]) == own_uses else Store.CUMULATIVE
+            for path, store in dict.fromkeys(targets, Store.ASSIGNMENT).items()
+        } | _find_element_stores(statement)
+        stores = {p: stores[p] for p in stores if any(_is_overlapping(p, use) for use, _ in uses)}
+        cumulative = [path for path in targets if stores.get(path) is Store.CUMULATIVE]
         if is_in_slice := bool(stores) or self._has_training_effect(statement, targets):
             self._statement_count += 1
             replaced = [path for path in targets if path not in cumulative]
             uses = _remove_paths(uses, replaced) | _remove_paths(own_uses, cumulative)
+            stores |= dict.fromkeys(_list_arguments(statement, "next"), Store.CUMULATIVE)
         called_names = _list_called_names(statement)
-        for path in () if called_names & _CLOCK_FUNCTIONS else stores:
-            self.stores[path] = self.stores.get(path) or path in cumulative
+        for path, store in () if called_names & _CLOCK_FUNCTIONS else stores.items():
+            self._add_store(path, store)
         # The tests around a step matter, but the argument of `trainer.step` is only logged.
         self._statement_count += "step" in called_names
         if len(self._is_result_used) < _MAX_CALL_DEPTH:
             for name in sorted(called_names & self._functions.keys()):
-                self._is_result_used.append(is_in_slice)
-                uses = self._slice_call(self._functions[name], uses, own_uses)
-                self._is_result_used.pop()
+                uses = self.slice_call(self._functions[name], uses, is_in_slice, own_uses)
         return uses
 
-    def _slice_call(
-        self, function: ast.FunctionDef, uses: set[_Use], argument_uses: set[_Use]
+    def _add_store(self, path: AccessPath, store: Store) -> None:
+        self.stores[path] = max(self.stores.get(path, store), store)
+
+    def slice_call(
+        self,
+        function: ast.FunctionDef,
+        uses: set[_Use],
+        is_result_used: bool,
+        argument_uses: Set[_Use] = frozenset(),
     ) -> set[_Use]:
         local_paths, outer_stores, self.stores = _list_local_paths(function), self.stores, {}
         shared_uses = _remove_paths(uses, local_paths)
+        self._is_result_used.append(is_result_used)
         inner_uses = self.slice_block(function.body, shared_uses)
-        for path, is_cumulative in self.stores.items():
+        self._is_result_used.pop()
+        inner_stores, self.stores = self.stores, outer_stores
+        for path, store in inner_stores.items():
             if path[:1] not in local_paths:
-                outer_stores[path] = outer_stores.get(path) or is_cumulative
-        self.stores, free_uses = outer_stores, _remove_paths(inner_uses, local_paths)
+                self._add_store(path, store)
+        free_uses = _remove_paths(inner_uses, local_paths)
         return uses - shared_uses | free_uses | (argument_uses if inner_uses > free_uses else set())
 
     def _has_training_effect(self, statement: ast.stmt, targets: list[AccessPath]) -> bool:
@@ -152,9 +228,23 @@ def _parse_file(file_name: str) -> ast.Module:
         return ast.Module([], [])
 
 
-def _find_loops(file_name: str, line: int) -> list[ast.stmt]:
+@functools.cache
+def _find_function(code: CodeType) -> ast.FunctionDef | None:
+    for node in ast.walk(_parse_file(code.co_filename)):
+        if isinstance(node, ast.FunctionDef) and node.name == code.co_name:
+            first_line = node.decorator_list[0].lineno if node.decorator_list else node.lineno
+            if first_line == code.co_firstlineno:
+                return node
+    return None
+
+
+def _has_yield(loop: ast.stmt) -> bool:
+    return any(isinstance(node, ast.Yield | ast.YieldFrom) for node in ast.walk(loop))
+
+
+def _find_loops(file_name: str, line: int) -> list[ast.For | ast.While]:
     """Return those around `line` within its function, from the outermost to the innermost."""
-    loops: list[ast.stmt] = []
+    loops: list[ast.For | ast.While] = []
     for node in ast.walk(_parse_file(file_name)):
         if isinstance(node, ast.For | ast.While | ast.FunctionDef) and _contains_line(node, line):
             loops = [] if isinstance(node, ast.FunctionDef) else [*loops, node]
@@ -198,6 +288,31 @@ def _list_targets(statement: ast.AST) -> list[AccessPath]:
         node = method.value
         nodes += [node] if method.attr.endswith("_") or method.attr in _MUTATING_METHODS else []
     return list(filter(None, map(_get_path, nodes)))
+
+
+@functools.cache
+def _find_element_stores(statement: ast.stmt) -> dict[AccessPath, Store]:
+    """Return the containers of which `statement` assigns elements by a computed index."""
+    stores = {}
+    for node in ast.walk(statement):
+        if isinstance(node, ast.Subscript) and isinstance(node.ctx, ast.Store):
+            is_computed = not isinstance(node.slice, ast.Constant | ast.Slice | ast.Tuple)
+            if is_computed and (path := _get_path(node.value)):
+                is_update = isinstance(statement, ast.AugAssign)
+                stores[path] = Store.CUMULATIVE if is_update else Store.ELEMENT
+    return stores
+
+
+@functools.cache
+def _list_arguments(root: ast.AST, function_name: str) -> list[AccessPath]:
+    """Return the paths that are passed to the built-in function."""
+    return [
+        path
+        for node in ast.walk(root)
+        if isinstance(node, ast.Call) and _get_path(node.func) == (function_name,)
+        for argument in node.args
+        if (path := _get_path(argument))
+    ]
 
 
 @functools.cache

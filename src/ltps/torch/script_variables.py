@@ -1,22 +1,42 @@
-"""Finds the variables that decide the training, and that a restore has not returned to."""
+"""Returns a script's loop to a checkpoint beyond `state`, or names what has another value.
+
+Random generators and the model's settings are restored. Any other variable may depend on further
+ones, so it is only compared (journal/script-effects.md).
+"""
 
 import dataclasses
+import functools
 import sys
 import traceback
 import zlib
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterator
 from types import CodeType, FrameType
-from typing import Any
+from typing import Any, NamedTuple, Self
 
 import numpy as np
-from torch import Tensor
+import torch
+from torch import Tensor, nn
 
 from ltps.logs.table_events import ModelNotice
-from ltps.torch.script_slice import AccessPath, CarriedVariable, find_carried_variables
+from ltps.torch.local_state import LocalState
+from ltps.torch.model_settings import ModelSettings
+from ltps.torch.random_state import States, get_generator_state, set_generator_state
+from ltps.torch.script_objects import ObjectState, get_member, is_library
+from ltps.torch.script_slice import (
+    AccessPath,
+    CarriedVariable,
+    Store,
+    find_carried_variables,
+    find_step_inputs,
+    list_advanced_iterators,
+)
 
-_LIBRARY_NAMES = {"ltps", "torch", *sys.stdlib_module_names} - {"__main__"}
-_SAMPLE_SIZE = 64
+_SAMPLE_SIZE = 4096
+"""Of a larger array, this many values are compared, at equal intervals."""
+_MODULE_SAMPLE_SIZE = 8
+"""Likewise for a module's parameters, and for its buffers."""
+_MAX_TEXT_LENGTH = 64
 
 
 @dataclasses.dataclass(frozen=True)
@@ -27,26 +47,58 @@ class VariableRecord:
     values: dict[str, str] = dataclasses.field(default_factory=dict)
     differences: dict[str, str] = dataclasses.field(default_factory=dict)
     """A description of each variable with whose wrong value a step has been trained."""
+    random_states: States = dataclasses.field(default_factory=dict)
+    settings: dict[str, Any] | None = None
+    input_crc: int = 0
+
+    def select_shared_fields(self) -> Self:
+        """Return what also holds for a worker other than the one that saved the record."""
+        return dataclasses.replace(self, values={}, differences={}, random_states={})
+
+
+class _FirstSight(NamedTuple):
+    iterator: Iterator[Any]
+    step_count: int
 
 
 class VariableMonitor:
     def __init__(
-        self, restored_objects: Iterable[object], emit_notice: Callable[[ModelNotice], None]
+        self,
+        local_state: LocalState,
+        input_crc: int,
+        is_restored_generator: Callable[[object], bool],
+        emit_notice: Callable[[ModelNotice], None],
     ) -> None:
         self.record = VariableRecord()
         self.outermost_code: CodeType | None = None
         """That of the Trainer's `with` block. Its callers' loops are not part of the job."""
-        self._restored_ids = set(map(id, restored_objects))
+        self._model = local_state.model
+        self._model_parameter_ids = set(map(id, self._model.parameters()))
+        self._restored_ids = set(map(id, local_state.list_restored_objects()))
+        self._input_crc = input_crc
+        self._is_restored_generator = is_restored_generator
         self._emit_notice = emit_notice
         self._loop_count = self._push_count = 0
+        self._step_count = self._ended_loop_step_count = 0
+        """The steps of this run of the script, undone ones included."""
         self._is_restoring = False
         self._variables: dict[str, CarriedVariable] = {}
         self._pending_differences: dict[str, tuple[str, str]] = {}
         """The saved and the actual value of each variable."""
+        self._objects: dict[AccessPath, ObjectState] = {}
+        self._iterators: dict[str, _FirstSight] = {}
+        self._batch_iterator_ids: set[int] = set()
+        """Of those that yield the Trainer's batches."""
 
     def begin_loop(self) -> None:
-        self._loop_count += 1
+        self._loop_count, self._ended_loop_step_count = self._loop_count + 1, self._step_count
+        self._batch_iterator_ids = {
+            id(self._resolve_path(frame, path))
+            for frame, line in self._generate_frames()
+            for path in list_advanced_iterators(frame.f_code.co_filename, line)
+        }
         if self._loop_count == 1:
+            self._settings = ModelSettings(self._model)
             self.observe_values()
 
     def load_record(self, record: VariableRecord) -> None:
@@ -55,12 +107,23 @@ class VariableMonitor:
         self._report_differences(record.differences)
 
     def observe_values(self, is_loop_end: bool = False) -> None:
-        """Record the values, or compare them once the script is in the loop of a loaded record."""
+        """Record the values. In the loop of a loaded record, first restore or compare them."""
         saved = self.record
+        if is_loop_end:
+            self._ended_loop_step_count = self._step_count
         if self._is_restoring and self._loop_count < saved.loop_count:
             return
+        is_comparable = self._is_restoring and self._loop_count == saved.loop_count
+        if is_comparable and saved.settings is not None:
+            self._settings.load_changes(saved.settings, saved.input_crc != self._input_crc)
         values = self._read_values()
-        if self._is_restoring and self._loop_count == saved.loop_count:
+        generators = {
+            name: generator
+            for item in self._objects.values()
+            for name, generator in item.generators.items()
+            if not self._is_restored_generator(generator)
+        }
+        if is_comparable:
             self._pending_differences = {
                 name: (expected, values[name])
                 for name, expected in saved.values.items()
@@ -68,18 +131,28 @@ class VariableMonitor:
                 and (self._variables[name].is_used_after_loop or not is_loop_end)
                 and name not in saved.differences
             }
-        self.record = VariableRecord(self._loop_count, values, saved.differences)
+            for name in generators.keys() & saved.random_states.keys():
+                set_generator_state(generators[name], saved.random_states[name])
+        self.record = VariableRecord(
+            self._loop_count,
+            values,
+            saved.differences,
+            {name: get_generator_state(item) for name, item in generators.items()},
+            self._settings.get_changes(),
+            self._input_crc,
+        )
         self._is_restoring = False
 
     def record_push(self) -> None:
         """Report the differences, except of variables that the script assigns in every step."""
-        self._push_count += 1
+        self._push_count, self._step_count = self._push_count + 1, self._step_count + 1
         if not self._pending_differences:
             return
         values, differences = self._read_values(), {}
         for name, (expected, actual) in list(self._pending_differences.items()):
             is_assigned = values.get(name, actual) != actual
-            if self._variables[name].is_cumulative or (self._push_count > 1 and not is_assigned):
+            is_cumulative = self._variables[name].store is not Store.ASSIGNMENT
+            if is_cumulative or (self._push_count > 1 and not is_assigned):
                 differences[name] = f"{name} was {actual} instead of {expected}"
             if is_assigned or name in differences:
                 del self._pending_differences[name]
@@ -93,15 +166,21 @@ class VariableMonitor:
             message = (
                 f"after a restore, the script's {', and '.join(sorted(differences.values()))}, "
                 "which changes the training. Keep such a variable in `state`, or compute it from "
-                "trainer.step_index"
+                "trainer.step_index; read a second loader within the source of iterate_batches"
             )
             self._emit_notice(ModelNotice(message, is_warning=True, may_harm_model=True))
 
+    def _generate_frames(self) -> Iterator[tuple[FrameType, int]]:
+        for frame, line in traceback.walk_stack(sys._getframe()):
+            if not is_library(frame.f_globals.get("__name__", "")):
+                yield frame, line
+                if frame.f_code is self.outermost_code or frame.f_code.co_name == "<module>":
+                    return
+
     def _read_values(self) -> dict[str, str]:
         values: dict[str, str] = {}
-        for frame, line in traceback.walk_stack(sys._getframe()):
-            if frame.f_globals.get("__name__", "").partition(".")[0] in _LIBRARY_NAMES:
-                continue
+        has_objects = False
+        for frame, line in self._generate_frames():
             for variable in find_carried_variables(frame.f_code.co_filename, line):
                 name = ".".join(map(str, variable.path))
                 value, modulus = self._resolve_path(frame, variable.path), variable.modulus
@@ -109,37 +188,93 @@ class VariableMonitor:
                     modulus = self._resolve_path(frame, modulus)
                 if modulus and isinstance(value, int) and isinstance(modulus, int):
                     name, value = f"{name} % {modulus}", value % modulus
-                if description := _describe_value(value):
-                    values.setdefault(name, description)
-                    self._variables[name] = variable
-            if frame.f_code is self.outermost_code or frame.f_code.co_name == "<module>":
-                break
+                self._add_value(values, name, value, variable)
+            if not has_objects and (paths := find_step_inputs(frame.f_code.co_filename, line)):
+                self._find_objects(frame, paths)
+                has_objects = True
+        for item in self._objects.values():
+            for name, (owner, keys) in item.attributes.items():
+                value = functools.reduce(get_member, keys, owner)
+                self._add_value(values, name, value, CarriedVariable(keys, Store.CUMULATIVE))
+            for name, module in item.modules.items():
+                self._add_value(values, name, module, CarriedVariable((), Store.CUMULATIVE))
         return values
+
+    def _find_objects(self, frame: FrameType, paths: frozenset[AccessPath]) -> None:
+        previous, self._objects = self._objects, {}
+        for path in paths:
+            name, root = str(path[0]), _get_variable(frame, path[0])
+            if (item := previous.get(path)) is None or item.root is not root:
+                item = ObjectState(name, root, path[1:], self._model, frame.f_globals)
+            self._objects[path] = item
+
+    def _add_value(
+        self, values: dict[str, str], name: str, value: object, variable: CarriedVariable
+    ) -> None:
+        description = None
+        if isinstance(value, Iterator):
+            description = self._describe_iterator(name, value, variable.store)
+        elif isinstance(value, nn.Module):
+            description = None if variable.path else self._describe_module(value)
+        elif variable.store is Store.ELEMENT:
+            description = _describe_value(value) if isinstance(value, Tensor | np.ndarray) else None
+        elif variable.store is not Store.ZIP:
+            description = _describe_value(value)
+        if description:
+            values.setdefault(name, description)
+            self._variables[name] = variable
+
+    def _describe_iterator(self, name: str, iterator: Iterator[Any], store: Store) -> str | None:
+        """Its position is unknown, so this counts the steps that it has existed for."""
+        if store < Store.ZIP or id(iterator) in self._batch_iterator_ids | self._restored_ids:
+            return None
+        if name not in self._iterators or self._iterators[name].iterator is not iterator:
+            self._iterators[name] = _FirstSight(iterator, self._step_count)
+        step_count = self._ended_loop_step_count if store is Store.ZIP else self._step_count
+        return f"read for {max(step_count - self._iterators[name].step_count, 0)} steps"
+
+    def _describe_module(self, module: nn.Module) -> str:
+        samples = []
+        for tensors in module.parameters(), module.buffers():
+            own = [item for item in tensors if id(item) not in self._model_parameter_ids]
+            samples += own[:: 1 + len(own) // _MODULE_SAMPLE_SIZE]
+        descriptions = [
+            _describe_value(item.data) for item in samples if type(item) in (Tensor, nn.Parameter)
+        ]
+        return f"a module with checksum {zlib.crc32(ascii(descriptions).encode()):08x}"
 
     def _resolve_path(self, frame: FrameType, path: AccessPath) -> Any:
         """Run no code of the script. Return Ellipsis for an unknown or a restored value."""
-        value = frame.f_locals.get(str(path[0]), frame.f_globals.get(str(path[0]), ...))
+        value = _get_variable(frame, path[0])
         for key in path[1:]:
             if id(value) in self._restored_ids:
                 return ...
-            if isinstance(value, list) and isinstance(key, int):
-                value = dict(enumerate(value[key : key + 1], key))
-            members = value if isinstance(value, dict) else getattr(value, "__dict__", {})
-            value = members.get(key, ...)
+            value = get_member(value, key)
         return ... if id(value) in self._restored_ids else value
+
+
+def _get_variable(frame: FrameType, name: Any) -> Any:
+    return frame.f_locals.get(name, frame.f_globals.get(name, ...))
 
 
 def _describe_value(value: object) -> str | None:
     if type(value) is Tensor or type(value) is np.ndarray:
         try:
-            items = value.reshape(-1)[:_SAMPLE_SIZE].tolist()
-        except RuntimeError:  # The tensor is sparse or nested.
+            items = value.reshape(-1)
+            items = items[:: 1 + len(items) // _SAMPLE_SIZE]
+            if isinstance(items, Tensor):
+                items = (items.float() if items.dtype is torch.bfloat16 else items).numpy(
+                    force=True
+                )
+        except (RuntimeError, TypeError):  # The tensor is sparse or nested, or has no values.
+            return None
+        if items.dtype.hasobject:
             return None
         if len(items) != 1:
-            return f"an array with checksum {zlib.crc32(ascii(items).encode()):08x}"
-        value = items[0]
+            return f"an array with checksum {zlib.crc32(items.tobytes()):08x}"
+        value = items.item()
     if isinstance(value, float | np.floating):
         return f"{value:.6g}"
     if isinstance(value, int | np.integer | str | None):
-        return repr(value)[:_SAMPLE_SIZE]
+        return repr(value)[:_MAX_TEXT_LENGTH]
     return f"of length {len(value)}" if isinstance(value, list | set | dict | deque) else None

@@ -1,0 +1,220 @@
+"""State in the objects that a step trains with is restored, or named."""
+
+import runpy
+import sys
+import textwrap
+
+import pytest
+
+from ltps.worker.child_processes import SOURCE_CRC_VARIABLE
+from tests.training.test_script_effects import RecordingClient
+from tests.training.test_script_variables import FAULTS, train_script
+
+pytestmark = pytest.mark.usefixtures("frozen_heap")
+
+LIBRARY = """
+import random, torch
+from torch import nn
+
+call_count = 0
+
+def compute_weight():
+    global call_count
+    call_count += 1
+    return 1 / call_count
+
+class Annealer:
+    def __init__(self):
+        self.count = self.logged_count = 0
+        self.value = 1.0
+    def advance(self):
+        self.count += 1
+        self.value = 1 / self.count
+    def record_call(self):
+        self.logged_count += 1
+    def get_weight(self):
+        return 0.9**self.count
+    def get_logged_count(self):
+        return self.logged_count
+    @property
+    def weight(self):
+        return self.get_weight()
+    def state_dict(self):
+        return {"count": self.count}
+    def load_state_dict(self, values):
+        self.count = values["count"]
+
+class Sampler:
+    def __init__(self):
+        self.generator = random.Random(0)
+    def draw_value(self):
+        return self.generator.random()
+
+class Warmup(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.count = 0
+    def forward(self, values):
+        self.count += 1
+        return values * self.count
+
+class Centering(nn.Module):
+    def __init__(self, is_persistent):
+        super().__init__()
+        self.register_buffer("mean", torch.zeros(1), persistent=is_persistent)
+    def forward(self, values):
+        self.mean.lerp_(values.detach(), 0.5)
+        return values - self.mean
+
+class Cached(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.call_count, self.scales, self.table, self.last_values = 0, {}, None, None
+    def forward(self, values):
+        self.call_count += 1
+        self.last_values = values * 2
+        if self.table is None:
+            self.table = torch.ones(1)
+        key = values.item()
+        if key not in self.scales:
+            self.scales[key] = key / 2
+        return self.last_values * self.table * self.scales[key]
+"""
+SCRIPT = """
+import itertools, sys, numpy as np, torch, ltps
+from torch import nn
+sys.modules.pop("script_library", None)
+import script_library as library
+
+torch.manual_seed(0)
+model = nn.Sequential({layer}, nn.Linear(1, 8), nn.Dropout(0), nn.Linear(8, 1))
+optimizer, state = torch.optim.SGD(model.parameters()), dict()
+batches = torch.arange(1.0, 7.0)[:, None]
+{setup}
+with ltps.torch.Trainer(model, optimizer, state=state) as trainer:
+    for epoch in range(3):
+        {prologue}
+        for {target} in {source}:
+{body}
+            trainer.minimize_loss({loss})
+"""
+SOURCE = "trainer.iterate_batches(batches)"
+CYCLE = "other = itertools.cycle(range(100))"
+ZIP = {"target": "batch, index", "source": f"zip({SOURCE}, other)", "body": "batch = batch + index"}
+ANNEALER = "item = library.Annealer()"
+LOST_STATES = {
+    "model.0.count": {"layer": "library.Warmup()"},
+    "model.0.mean": {"layer": "library.Centering(False)"},
+    "item.count": {"setup": ANNEALER, "body": "item.advance(); batch = batch * item.get_weight()"},
+    "item.count by attribute": {
+        "setup": ANNEALER,
+        "body": "item.advance(); batch = batch * item.value",
+    },
+    "item.count by property": {
+        "setup": ANNEALER,
+        "body": "item.advance(); batch = batch * item.weight",
+    },
+    "script_library.call_count": {"body": "batch = batch * library.compute_weight()"},
+    "script_library.call_count by name": {
+        "setup": "from script_library import compute_weight",
+        "body": "batch = batch * compute_weight()",
+    },
+    "teacher": {
+        "setup": "teacher = nn.Linear(1, 1)",
+        "body": "for parameter in teacher.parameters(): parameter.data.lerp_(batch[0], 0.1)",
+        "loss": "model(teacher(batch).detach())",
+    },
+    "other": {"setup": CYCLE, "body": "batch = batch + next(other)"},
+    "bank": {
+        "setup": "bank = torch.zeros(1000)",
+        "body": "bank[500 + trainer.step_index] = 1; batch = batch + bank.sum()",
+    },
+}
+RESTORED_STATES = [
+    {"setup": "generator = np.random.default_rng(0)", "body": "batch = batch * generator.random()"},
+    {
+        "setup": "generator = torch.Generator().manual_seed(0)",
+        "body": "batch = batch * torch.rand(1, generator=generator)",
+    },
+    {"setup": "sampler = library.Sampler()", "body": "batch = batch * sampler.draw_value()"},
+    {
+        "setup": "generator = torch.Generator().manual_seed(0)\n"
+        "batches = torch.utils.data.DataLoader(batches[:, 0], shuffle=True, generator=generator)",
+        "body": "batch = batch * torch.rand(1, generator=generator)",
+    },
+    {"body": "if trainer.step_index in (3, 9): model[1].requires_grad_(trainer.step_index > 3)"},
+    {"body": "if trainer.step_index in (3, 9): model[2].p = trainer.step_index / 20"},
+    {
+        "setup": "model[2].p = 0.5",
+        "body": "if trainer.step_index in (3, 9): model[2].train(trainer.step_index > 3)",
+    },
+    {"layer": "library.Centering(True)"},
+    {"layer": "library.Cached()"},
+    {"setup": ANNEALER, "body": "item.record_call(); batch = batch * item.get_weight()"},
+    {
+        "setup": f"state['item'] = {ANNEALER}",
+        "body": "item.advance(); batch = batch * item.get_weight()",
+    },
+    {"setup": "teacher = nn.Linear(1, 1)", "loss": "model(teacher(batch).detach())"},
+    {"setup": "wrapper = nn.Sequential(model)", "loss": "wrapper(batch)"},
+    {"setup": CYCLE, "body": "trainer.log_metrics(dict(index=next(other)))"},
+    {"setup": "cache = {}", "body": "cache[batch.item()] = batch; batch = cache[batch.item()]"},
+    {"prologue": CYCLE, **ZIP},
+    {"prologue": f"iterator = {SOURCE}", "source": "iter(lambda: next(iterator, None), None)"},
+]
+
+
+@pytest.fixture
+def write_script(tmp_path, monkeypatch):
+    (tmp_path / "script_library.py").write_text(LIBRARY)
+    monkeypatch.syspath_prepend(tmp_path)
+
+    def write_file(body="", **parts):
+        defaults = {"layer": "nn.Identity()", "setup": "", "prologue": "", "target": "batch"}
+        parts = defaults | {"source": SOURCE, "loss": "model(batch)"} | parts
+        path = tmp_path / "train.py"
+        path.write_text(SCRIPT.format(body=textwrap.indent(body, " " * 12), **parts))
+        return path
+
+    yield write_file
+    sys.modules.pop("script_library", None)
+
+
+@pytest.mark.parametrize("faults", FAULTS)
+@pytest.mark.parametrize("case", LOST_STATES)
+def test_state_that_changes_the_training_is_named(write_script, case, faults):
+    path = write_script(**LOST_STATES[case])
+    expected_steps, warnings = train_script(path, {})
+    assert warnings == []
+    steps, [warning] = train_script(path, faults)
+    assert steps != expected_steps
+    assert f"{case.split()[0]} was " in warning
+
+
+@pytest.mark.parametrize("faults", FAULTS)
+@pytest.mark.parametrize("parts", RESTORED_STATES)
+def test_restore_trains_the_same_steps_without_a_warning(write_script, parts, faults):
+    path = write_script(**parts)
+    assert train_script(path, faults) == (train_script(path, {})[0], [])
+
+
+@pytest.mark.parametrize(("step", "is_restored"), [(4, True), (6, True), (8, False)])
+def test_zip_advances_an_iterator_only_within_the_first_epoch(write_script, step, is_restored):
+    path = write_script(setup=CYCLE, **ZIP)
+    steps, warnings = train_script(path, {step: "preemption"})
+    assert (steps == train_script(path, {})[0]) == is_restored
+    assert ["the script's other was " in item for item in warnings] == [True] * (not is_restored)
+
+
+def test_setting_of_an_edited_script_replaces_the_saved_one(write_script, monkeypatch):
+    def train_with_rate(rate, saved_state=None):
+        path = write_script(prologue=f"if epoch == 1: model[2].p = {rate}")
+        monkeypatch.setenv(SOURCE_CRC_VARIABLE, str(rate))
+        client = RecordingClient({8: "checkpoint"}, saved_state=saved_state)
+        variables = {}
+        client.run_script(lambda: variables.update(runpy.run_path(str(path))))
+        return client, variables["model"]
+
+    client, _ = train_with_rate(0.3)
+    _, model = train_with_rate(0.1, client.checkpoint)
+    assert model[2].p == 0.1
