@@ -56,7 +56,7 @@ A LambdaLR whose function read `factor`, which the script lowered after a valida
 | Compare the rates on resume (not built) | Cannot tell a lost variable from an edited schedule, and fails only once the value is lost |
 | Call the function again to test its purity (not built) | Changes the schedule of one that reads an iterator |
 | Restore its variables (not built) | Would overwrite a loop variable while earlier epochs are skipped |
-| **Refuse a change of a number that it names** | Stops at the first change. It misses a variable that only a called function reads |
+| **Refuse a change of a number that it names** | Stops at the first change. It misses a variable that only a method or another file's function reads |
 
 ## Gradients: linear changes only
 

@@ -405,13 +405,19 @@ def test_table_in_an_earlier_state_dict_is_refused(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "source", ["state", "epoch", "closure", "attribute", "item", "unset", "global", "product"]
+    "source",
+    ["state", "epoch", "closure", "attribute", "item", "unset", "global", "product", "call"],
 )
 def test_variable_of_a_lambda_scheduler_is_restored_or_refused(source, monkeypatch):
     def run_script():
         epoch, factor, start_step = 0, 1, None
         state, options, factors = {"factor": 1}, SimpleNamespace(factor=1, rate=1, loss=0), [1]
+
+        def compute_factor(depth):
+            return compute_factor(depth - 1) if depth else factor
+
         function = {
+            "call": lambda _: compute_factor(1),
             "state": lambda _: state["factor"],
             "product": lambda _: state["factor"],
             "global": lambda _: rate,

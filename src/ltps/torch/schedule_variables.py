@@ -26,7 +26,7 @@ def read_schedule_variables(
     for scheduler in schedulers:
         is_restorable = isinstance(scheduler, LambdaLR) or id(scheduler) in saved_ids
         for function in filter(inspect.isfunction, getattr(scheduler, "lr_lambdas", ())):
-            for name, owner, value in _generate_variables(function):
+            for name, owner, value in _generate_variables(function, {function}):
                 is_epoch = name.rpartition(".")[2] == "epoch"
                 is_restored = is_restorable and (is_epoch or id(owner) in saved_ids)
                 if isinstance(value, int | float | None) and not is_restored:
@@ -34,8 +34,13 @@ def read_schedule_variables(
     return values
 
 
-def _generate_variables(function: FunctionType) -> Iterator[tuple[str, object, Any]]:
-    """Yield the name, the container and the value of each variable, and of its named members."""
+def _generate_variables(
+    function: FunctionType, visited: set[FunctionType]
+) -> Iterator[tuple[str, object, Any]]:
+    """Yield the name, the container and the value of each variable, and of its named members.
+
+    That includes the variables of the functions of the same file that `function` names.
+    """
     code = function.__code__
     variables = {name: function.__globals__.get(name) for name in _list_global_names(code)}
     for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
@@ -43,6 +48,10 @@ def _generate_variables(function: FunctionType) -> Iterator[tuple[str, object, A
             variables[name] = cell.cell_contents
     for name, value in variables.items():
         yield name, None, value
+        if isinstance(value, FunctionType) and value not in visited:
+            visited.add(value)
+            is_in_file = value.__globals__ is function.__globals__
+            yield from _generate_variables(value, visited) if is_in_file else ()
         members = dict(enumerate(value[:2])) if isinstance(value, list) else value
         members = members if isinstance(members, dict) else getattr(value, "__dict__", {})
         for key in (*code.co_names, *code.co_consts):
