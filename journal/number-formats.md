@@ -6,7 +6,7 @@ int4 blocks with adaptive widening (last in b3ec22c) erased a minority of small 
 models with unequal feature scales. Error feedback carried the rounding error of a clipped outlier into
 the next steps: 11%. int8 rows cost a precise warm start 4.4%.
 
-## Gradients: E4M3, stochastic, without error feedback
+## Gradients: E4M3, stochastic
 
 The plan was E4M3 with error feedback, multiplied by the clip factor. That needs the factor at every
 sender, and an array per encoder. Stochastic rounding is unbiased without any state, so a clipped step
@@ -16,6 +16,23 @@ feedback beside it; without it, all 73 cases of the suite pass.
 The scale is a power of two, so encoding adds a dither to the fp32 bits and shifts them. There are no
 subnormals. A gradient block whose nonzero values span more than 2^15 is sent as bf16, so the bound on
 the relative error has no exception. The price is that blocks do not have one fixed size.
+
+### Error feedback
+
+It was added after all. Unbiased errors are a random walk in the directions of low curvature, which cost models with uncentered features up to 100%.
+At first an error reached only the next step. That left out values that have a gradient in every second step. Real jobs, excess by seed:
+
+| Workload | Before | Change | After |
+|---|---|---|---|
+| `shift_heads:momentum` (no gradient) | +15, +13% | A dense value keeps its error | +0.1, +0.1% |
+| `dense_shifts:momentum` (a zero gradient) | +16, -11% | The same | +0.2, +0.8% |
+| `shifts:sparse_adam` | +6.6%; +7.0% with fp32 rows | bf16 for tables with momentum | +1.1% |
+
+Keeping every table row's error would take the table's memory in each sender. Tables without momentum need neither: emulated noise of 4% cost
+14 such models, with SGD and Adagrad, at most 0.5%.
+
+A `shifts` with 24 rows gave +19% and +41% with E4M3, and +19, +1, -4 and +6% with bf16. It is not in the suite: a 1% perturbation of its
+initial values moves one seed by 2.4% in PyTorch, and gradient noise of 0.2% by 4%. `kilns:sparse_adam` is as sensitive. Halving their rates makes them stable, but 20-100% worse.
 
 ## Dense deltas: E4M3, not E4M1
 
