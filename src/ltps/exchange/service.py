@@ -48,6 +48,7 @@ class Service:
     def handle_request(self, source: PeerId, request: Request, now: float) -> None:
         if isinstance(request, Subscribe):
             self.clients.subscribe_client(request)
+            self.receiver.record_subscription(source, now)
         elif (sender := self.receiver.senders.get(source)) is None:
             return
         elif isinstance(request, EndMarker):

@@ -99,6 +99,12 @@ class GradientReceiver:
         if (scales != 1).any():
             self._sum = StepSum(self._context, self.open_step, self._hop, self._sum, scales)
 
+    def record_subscription(self, peer_id: PeerId, now: float) -> None:
+        """A rerouted worker that is behind has reported its computation only to its old hop."""
+        sender = self.senders.get(peer_id)
+        if sender and sender.peer.role == "worker" and sender.first_step < self.open_step:
+            self.rule.record_computation(sender, int(sender.first_step), now)
+
     def handle_marker(self, sender: Sender, marker: EndMarker, now: float) -> None:
         later = self.later_stages
         open_step = later.step if later and later.stage <= marker.stage else self.open_step
