@@ -10,11 +10,10 @@ from ltps.analysis.summary_file import load_summary, replace_file
 from ltps.checkpoint.discovery import COLLECTED_STORE_NAME, find_stores, select_run
 from ltps.checkpoint.format import CheckpointId
 from ltps.checkpoint.records import RunEnding, RunRecord, StopRequest
-from ltps.checkpoint.warm_start.provider import WarmStartProvider
 from ltps.config.loading import ConfigError
 from ltps.config.schema import JobConfig
 from ltps.config.script_config import LAUNCH_RECORD_NAME
-from ltps.coordinator.run_request import JOB_KEYS, WARM_START_KEY, RunRequest
+from ltps.coordinator.run_request import JOB_KEYS, RunRequest
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.launcher.directories import MODEL_FILE_NAME
 from ltps.launcher.sources import SourceSnapshot
@@ -29,7 +28,6 @@ def complete_run_request(
 ) -> RunRequest:
     """Add the inputs and what the directory shows. Call it before the launch record is replaced."""
     inputs = _select_inputs(config.job.model_dump(mode="json")) | sources.compute_digests()
-    inputs |= _identify_files(config)
     request = msgspec.structs.replace(
         request,
         inputs=inputs,
@@ -48,18 +46,6 @@ def check_warm_start_exists(config: JobConfig) -> None:
     path = config.job.initial_checkpoint or config.job.initial_state
     if path and not path.exists():
         raise ConfigError(f"{config.job.describe_warm_start()}: no such file or directory")
-
-
-def _identify_files(config: JobConfig) -> dict[str, str]:
-    """Describe what is at the job's paths, as far as this host has it."""
-    inputs = {}
-    if fingerprint := WarmStartProvider(config).inspect_source(None).fingerprint:
-        inputs[WARM_START_KEY] = fingerprint
-    if config.checkpoint.best_metric and (script := config.job.evaluation_script):
-        # The best checkpoint's score is comparable only with those of the same script.
-        digests = SourceSnapshot(script).compute_digests()
-        inputs |= {key.replace(".script", ".evaluation_script", 1): digests[key] for key in digests}
-    return inputs
 
 
 def _select_inputs(job_section: dict[str, Any]) -> dict[str, Any]:

@@ -94,8 +94,11 @@ def launch_host(record: LaunchRecord, options: HostOptions) -> int:
     with print_if_slow("loading kernels; the first run after an installation compiles them"):
         from ltps.launcher.connection import Connection
         from ltps.launcher.host import HostLauncher
+        from ltps.launcher.input_files import add_input_files
         from ltps.launcher.launch import Launch
 
+    if coordinator_address:
+        request = add_input_files(request, record.config)
     launch = Launch(
         Connection(record),
         output_directory,
