@@ -42,6 +42,8 @@ batches of that one step keep a weight of at most 8/7, which is promise 7's limi
 A worker reports that it is computing only once it has seen its step close, so a punctual one sends nothing.
 A hop counts a newly absent worker as computing for one step timeout, which covers the report's way. So does a new hop with a worker
 that subscribes from behind: a shard that moved during such a wait took it for silent, and refused its gradient (`716691 --handovers`).
+A moved shard's timer started at its first message. A relay sends that only after its own timeout if a worker is late, so the two waits added up
+to a missed deadline (`922102 --relays --handovers`). The timer now also starts at the first subscription.
 
 A script that holds the GIL stops those reports: 0 of 8 such batches were applied. Its relay now asks the
 operating system whether the process is stopped. A worker without a relay still turns silent; a link thread

@@ -37,6 +37,10 @@ def test_rows_of_a_late_shard_stay_within_a_staleness_bound_of_one():
     run_to_end(Simulation(generate_handover_scenario(169, has_relays=True)))
 
 
+def test_moved_shard_adds_no_wait_to_that_of_a_relay_for_a_late_worker():
+    run_to_end(Simulation(generate_handover_scenario(922102, has_relays=True)))
+
+
 def test_workers_restart_with_their_relay():
     faults = [Fault("kill", "relay", delay_s=0.5)]
     result = run_to_end(Simulation(Scenario(config=create_config(SETTINGS), faults=faults)))

@@ -101,6 +101,7 @@ class GradientReceiver:
 
     def record_subscription(self, peer_id: PeerId, now: float) -> None:
         """A rerouted worker that is behind has reported its computation only to its old hop."""
+        self.rule.timer.record_subscription(now)
         sender = self.senders.get(peer_id)
         if sender and sender.peer.role == "worker" and sender.first_step < self.open_step:
             self.rule.record_computation(sender, int(sender.first_step), now)

@@ -35,6 +35,7 @@ class StepTimer:
         self.timeout_s = get_min_timeout(config) if deadline_ms else math.inf
         self.expiry_time = math.inf
         self._first_step_timeout_s = max(self.timeout_s, config.cluster.failure_timeout_s)
+        self._has_moved = has_moved
         if has_moved:  # The first message follows the computation, which has used the other half.
             self._first_step_timeout_s = self.timeout_s / 2
         self._close_time: float | None = None
@@ -44,6 +45,11 @@ class StepTimer:
         """The shorter of the last two intervals between closes."""
         self._last_interval_s = math.inf
         self._intervals_s: deque[float] = deque(maxlen=WARM_UP_STEP_COUNT)
+
+    def record_subscription(self, now: float) -> None:
+        """Start a moved hop's timer, since its first message can follow a relay's whole timeout."""
+        if self._has_moved and self._close_time is None:
+            self.expiry_time = min(self.expiry_time, now + self.timeout_s)
 
     def record_message(self, now: float) -> None:
         """Start the first step's timer, which is longer because workers start unevenly.
