@@ -44,6 +44,8 @@ class BatchOracle:
         """By step: those of the workers that began it, and those for which they took turns."""
         self._due_workers: dict[int, set[Peer]] = defaultdict(set)
         """By step: the processes that pushed the previous one, or joined for this one."""
+        self._evicted_workers: dict[tuple[int, int], set[Peer]] = defaultdict(set)
+        """By shard and step: the due workers that their site's aggregator had evicted."""
         self._shard_steps: dict[int, int] = {}
         sync = config.sync
         min_fraction = 1 - sync.loss_limit
@@ -59,6 +61,12 @@ class BatchOracle:
 
     def record_due_worker(self, worker: Peer, step: int) -> None:
         self._due_workers[step].add(worker)
+
+    def record_aggregation(self, shard: int, step: int, site: str, members: list[Peer]) -> None:
+        """An aggregator of `site` can learn of an eviction before the shard's server does."""
+        due = {worker for worker in self._due_workers.get(step, ()) if worker.site == site}
+        if evicted := due.difference(members):
+            self._evicted_workers[shard, step] |= evicted
 
     def check_increment(self, batch: Batch, change: float) -> None:
         """Check an applied part of `batch`, whose gradient of -1 changed a value by `change`."""
@@ -78,7 +86,8 @@ class BatchOracle:
     def check_closed_step(self, shard: int, step: int, members: list[Peer]) -> None:
         """`members` are the workers that the shard's server has not evicted."""
         cluster, sync = self._config.cluster, self._config.sync
-        self._check_readers(shard, step, members)
+        evicted = self._evicted_workers.pop((shard, step), ())
+        self._check_readers(shard, step, [worker for worker in members if worker not in evicted])
         self._shard_steps[shard] = step
         if len(self._shard_steps) == cluster.shard_count:
             for by_step in self._trained, self._read_partitions, self._due_workers:

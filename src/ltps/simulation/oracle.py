@@ -92,6 +92,13 @@ class Oracle:
                 generation.closed_steps[event.shard] = event
                 members = generation.members[process.peer_id]
                 generation.batches.check_closed_step(event.shard, event.step, members)
+            case StepClosed(hop="aggregator") if identity := process.endpoint.identity:
+                self.observe_shards(process)
+                generation = self._get_generation(event.generation)
+                members = generation.members[process.peer_id]
+                generation.batches.record_aggregation(
+                    event.shard, event.step, identity.site, members
+                )
             case ShardActivated(shard=shard):
                 generation = self._get_generation(event.generation)
                 generation.frozen_versions[shard, generation.servers[shard]] = event.step
