@@ -40,6 +40,15 @@ values equals PyTorch to 1e-4.
 - Row requests had a lower priority than gradients. Behind a slow uplink, a worker then waited for its
   rows inside the step, and 18-31% of its relay's gradient expired. With the highest priority: none.
 
+## The threshold
+
+`sync.current_row_threshold` leaves an announced row private if fewer workers read it than that fraction of the readers of its table's most used row
+on the shard. Hops that merge requests report the use counts, so the choice does not depend on the merging.
+
+At 0.25 it cost `routes:rowwise_adagrad` 4.3% and `news:sgd` nothing, so it is off by default. On half a site at MTU 9000 it gained
+nothing: a p50 of 479 ms, against 465 for the default's steps without a stalled host (one run each). There the final rows arrive before the
+dense deltas. At full size they queue ahead of the deltas, but the threshold was not measured there.
+
 ## Deleted
 
 The last commit with each of these is b3ec22c: the hot-row detector, pipelining, extrapolation and

@@ -147,3 +147,22 @@ Four worker hosts alone take 425 ms. The traces show:
 
 The stall of 5.1 s after the loss of a worker host has no proven cause. That run lacked `66a3b91` and `949b20d`, without which absent hosts could hold up
 a later stage. With the first, neither the simulator (21 hosts per site) nor 21 hosts on loopback show a shard's step over the deadline after such a loss.
+
+### Half a site with current reads
+
+11 worker hosts and 32 servers, 2% loss, about commit `545e6b2`. One run per MTU, in which the variants alternated. One host stalled at times,
+which made steps last until the timer, so the table has the p50 of the other steps, in ms. With those steps it was 519 and 527.
+
+| Variant | MTU 9000 | MTU 1500 |
+|---|---|---|
+| Default | 465 | 489 |
+| Critical traffic within the site is not paced | 469 | 472-476 |
+| Background traffic is not paced either | 480 | |
+| Early replies are sent once | 457 | |
+| A shorter merge delay | 463 | |
+
+None was adopted: a gain of this size needs more than one run, and unpaced traffic risks incast. The median script took 385 ms, of which 320 are
+padding, so the job computes for longer than its specified 350 ms. The slowest host's relay closed at 421, and the exchange took 45 more.
+Servers' rates within the site fell to 20-30 MB/s without congestion.
+
+Not built: letting the first stage's timer expire earlier by the time of the weight gradients, so that the rows stay hidden when a host is late.
