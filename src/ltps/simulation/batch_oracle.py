@@ -44,7 +44,9 @@ class BatchOracle:
         """By step: those of the workers that began it, and those for which they took turns."""
         self._due_workers: dict[int, set[Peer]] = defaultdict(set)
         """By step: the processes that pushed the previous one, or joined for this one."""
-        self._evicted_workers: dict[tuple[int, int], set[Peer]] = defaultdict(set)
+        self._evicted_workers: set[Peer] = set()
+        """Those that any server has removed. An assignment also lacks a worker before it joins."""
+        self._unaggregated_workers: dict[tuple[int, int], set[Peer]] = defaultdict(set)
         """By shard and step: the due workers that their site's aggregator had evicted."""
         self._shard_steps: dict[int, int] = {}
         sync = config.sync
@@ -62,11 +64,14 @@ class BatchOracle:
     def record_due_worker(self, worker: Peer, step: int) -> None:
         self._due_workers[step].add(worker)
 
+    def record_evictions(self, workers: set[Peer]) -> None:
+        self._evicted_workers |= workers
+
     def record_aggregation(self, shard: int, step: int, site: str, members: list[Peer]) -> None:
         """An aggregator of `site` can learn of an eviction before the shard's server does."""
         due = {worker for worker in self._due_workers.get(step, ()) if worker.site == site}
-        if evicted := due.difference(members):
-            self._evicted_workers[shard, step] |= evicted
+        if evicted := due.difference(members) & self._evicted_workers:
+            self._unaggregated_workers[shard, step] |= evicted
 
     def check_increment(self, batch: Batch, change: float) -> None:
         """Check an applied part of `batch`, whose gradient of -1 changed a value by `change`."""
@@ -86,7 +91,7 @@ class BatchOracle:
     def check_closed_step(self, shard: int, step: int, members: list[Peer]) -> None:
         """`members` are the workers that the shard's server has not evicted."""
         cluster, sync = self._config.cluster, self._config.sync
-        evicted = self._evicted_workers.pop((shard, step), ())
+        evicted = self._unaggregated_workers.pop((shard, step), ())
         self._check_readers(shard, step, [worker for worker in members if worker not in evicted])
         self._shard_steps[shard] = step
         if len(self._shard_steps) == cluster.shard_count:
@@ -100,7 +105,8 @@ class BatchOracle:
         due = self._due_workers[step]
         read = self._read_partitions[step] | {worker.index for worker in due}
         # A lost worker may have begun the step with any partition that it can read.
-        groups = {self._get_reader_group(worker.index) for worker in due.difference(members)}
+        lost = due.difference(members) & self._evicted_workers
+        groups = {self._get_reader_group(worker.index) for worker in lost}
         unread = [
             partition
             for partition in range(count)

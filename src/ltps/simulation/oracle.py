@@ -124,10 +124,11 @@ class Oracle:
             for worker in plane.assignment.workers:
                 if worker.peer_id in plane.assignment.initial_workers:
                     generation.batches.record_due_worker(worker, plane.assignment.first_step)
+            evicted = set(workers or ()).difference(plane.assignment.workers)
+            generation.batches.record_evictions(evicted)
             # A server cannot tell whether a relay holds the open step of an evicted worker.
             # That step is the published version, which leads `get_steps` between its stages.
-            relayed = set(workers or ()) if self._config.transport.host_relay else set()
-            for worker in relayed.difference(plane.assignment.workers):
+            for worker in evicted if self._config.transport.host_relay else ():
                 for shard in plane.get_steps():
                     generation.batches.record_due_worker(worker, plane.get_published_version(shard))
         for shard, version in plane.get_steps().items():
