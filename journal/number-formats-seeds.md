@@ -64,3 +64,18 @@ The workloads stay in the suite too, and its manual says what to do if one seed 
 - "fp32 is at most 24% worse" was a sample of 220 runs at a rate of 0.6%.
 - A perturbation of 1e-6 is a control only for a chaotic workload. It changed none of the counts of `factorization`, which
   made every quantized outlier look caused. The right control is the distribution over seeds.
+
+## Workloads that any rounding moves
+
+`assays:rmsprop` went from -0.4% to +16.5% between two runs of the suite, and `kilns:sparse_adam` fails with +3.5%. The guess was a defect in the error feedback.
+Mean excess over 37 seeds, with the standard deviation of one seed's:
+
+| Variant | `assays:rmsprop` | `kilns:sparse_adam` |
+|---|---|---|
+| ltps at 10% loss | -3.3%, 22 points | +0.3%, 4.1 |
+| ltps with `transport.encoding = "fp32"`, 7 seeds | 0.0%, 0.0 | +0.2%, 0.3 |
+| PyTorch, initial values perturbed by 1% | -0.3%, 23 | -0.1%, 2.3 |
+| PyTorch, the summed gradient rounded to bf16 | -5.2%, 11 | +0.7%, 3.1 |
+
+So there is no sign of a bias, and three seeds cannot resolve 2%: the earlier pass was chance. A wider format would not help, short of fp32.
+The tuning accepted both rates because it perturbs by only 1e-6. We changed neither the rates, the seeds nor the limit, so the suite reports both as failed.

@@ -31,6 +31,11 @@ At first an error reached only the next step. That left out values that have a g
 Keeping every table row's error would take the table's memory in each sender. Tables without momentum need neither: emulated noise of 4% cost
 14 such models, with SGD and Adagrad, at most 0.5%.
 
+Late blocks had no feedback at first, so a late dense gradient was rounded without it at the relay and again at the aggregator. With 6% late workers,
+`temperatures:adam` ended 1.6% worse on eight seeds, and 1.3% once late dense blocks shared the hop's errors. That difference is within the noise of 0.35 points,
+but an emulation with 24 seeds gives 0.6 ± 0.2% for one such rounding. There, the E4M3 differences alone cost 0.8%, and lateness in fp32 nothing, even by two steps.
+Sending late blocks as bf16 was not built: it would double the bytes of a host that is already late.
+
 A `shifts` with 24 rows gave +19% and +41% with E4M3, and +19, +1, -4 and +6% with bf16. It is not in the suite: a 1% perturbation of its
 initial values moves one seed by 2.4% in PyTorch, and gradient noise of 0.2% by 4%. `kilns:sparse_adam` is as sensitive. Halving their rates makes them stable, but 20-100% worse.
 

@@ -101,7 +101,7 @@ def test_error_of_a_clipped_outlier_reaches_no_later_step(sends_zeros):
     assert flatten_chunks(context, batches) == pytest.approx(flatten_gradient(gradient), 0.13)
 
 
-def test_zeros_skipped_table_rows_and_late_blocks_get_no_error():
+def test_zeros_and_skipped_or_late_table_rows_get_no_error():
     context, generator = create_context(dense_row_count=DENSE_ROW_COUNT), np.random.default_rng(0)
     encoder = GradientEncoder(context, [0])
     for step, later_step, scale, start in (0, 1, 0.0, 0), (10, 12, 1.0, 64 * DENSE_ROW_COUNT):
@@ -114,7 +114,8 @@ def test_zeros_skipped_table_rows_and_late_blocks_get_no_error():
     total = StepSum(context, 14, "aggregator")
     total.add_batch(batches[0])
     forwarded = encoder.encode_sum(total.blocks, 14)
-    assert np.array_equal(flatten_chunks(context, forwarded), flatten_chunks(context, batches))
+    rows, expected = (flatten_chunks(context, item)[start:] for item in (forwarded, batches))
+    assert np.array_equal(rows, expected)
 
 
 @pytest.mark.parametrize(
@@ -133,3 +134,29 @@ def test_only_the_rows_of_a_table_with_momentum_are_bf16(group, is_bf16):
     dense_errors, row_errors = np.split(errors, [64 * DENSE_ROW_COUNT])
     assert dense_errors.max() > 2**-5
     assert (row_errors.max() <= 2**-8) == is_bf16
+
+
+@pytest.mark.parametrize("is_forwarded_alone", [False, True])
+@pytest.mark.parametrize("slice_size", [7, gradient_encoder.SLICE_ROW_COUNT])
+def test_errors_of_late_dense_gradients_do_not_accumulate(
+    is_forwarded_alone, slice_size, monkeypatch
+):
+    """A relay forwards a late gradient by itself, and an aggregator with the open step's."""
+    monkeypatch.setattr(gradient_encoder, "SLICE_ROW_COUNT", slice_size)
+    context, generator = create_context(dense_row_count=DENSE_ROW_COUNT), np.random.default_rng(0)
+    punctual, late, hop = (GradientEncoder(context, [0]) for _ in range(3))
+    hop.encode_sum(StepSum(context, 0, "aggregator").blocks, 0)
+    error = 0
+    for step in range(1, 100):
+        total = StepSum(context, step, "aggregator")
+        late_total = StepSum(context, step - 1, "aggregator") if is_forwarded_alone else total
+        for worker, origin, target in (late, step - 1, late_total), (punctual, step, total):
+            gradient = draw_gradient(generator, 8)
+            (chunks,) = worker.encode_gradient(gradient, origin, mark_no_rows).critical
+            target.add_batch(chunks)
+            error -= 1.1 * flatten_chunks(context, [chunks])
+        for target in {total, late_total}:
+            target.blocks.values[: target.blocks.count] *= 1.1
+        batches = hop.encode_sum(late_total.blocks) if is_forwarded_alone else []
+        error += flatten_chunks(context, batches + hop.encode_sum(total.blocks, step))
+    assert abs(error[: 64 * DENSE_ROW_COUNT]).max() < 0.126  # About 1 without feedback.

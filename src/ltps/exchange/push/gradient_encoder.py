@@ -82,40 +82,50 @@ class GradientEncoder:
         seed = 0 if self._context.relay else 1 + int(self._generator.random() * 2**32)
         return ChunkWriter(self._context, ChunkKind.GRADIENT, self._encoding, buckets, seed)
 
-    def _locate_errors(self, step: int | None, stripes: Ids, ids: Ids) -> Feedback:
-        if step is None or self._encoding != E4M3:
+    def _locate_errors(self, stripes: Ids, ids: Ids, includes_tables: bool = True) -> Feedback:
+        if self._encoding != E4M3:
             return NO_FEEDBACK
-        return self.errors.locate_errors(step, stripes, ids)
+        return self.errors.locate_errors(stripes, ids, includes_tables)
 
     def encode_sum(self, table: BlockTable, step: int | None = None) -> list[ChunkBatch]:
         """Encode a table of `StepSum`. Blocks of different origin steps share no chunk.
 
-        Those of `step` get error feedback. Omit it for private rows, which the next step lacks.
+        Dense blocks get error feedback, and so do the table blocks of `step`. Omit it for a late
+        message, and for private rows, which the next step lacks.
         """
         origins, stripes = table.groups // ORIGIN_FACTOR, table.groups & ORIGIN_FACTOR - 1
         steps = range(origins.min(), origins.max() + 1) if table.count else range(1)
-        ids, positions = table.ids.copy(), np.arange(table.count)
-        feedback = self._locate_errors(step, table.groups - (step or 0) * ORIGIN_FACTOR, ids)
+        if step is not None and self._encoding == E4M3:
+            self.errors.begin_step(step)
 
-        def encode_slice(writer: ChunkWriter, part: slice) -> list[ChunkBatch]:
-            buckets = locate_shards(self._context, self._shards, ids[part])
+        def add_blocks(writer: ChunkWriter, positions: Ids, feedback: Feedback) -> None:
+            ids = table.ids[positions]
+            buckets = locate_shards(self._context, self._shards, ids)
             if len(steps) > 1:
-                buckets = buckets * len(steps) + origins[part] - steps.start
-            errors = feedback._replace(
-                sources=feedback.sources[part], targets=feedback.targets[part]
-            )
-            blocks = stripes[part], ids[part], buckets, table.values, positions[part]
-            writer.add_blocks(*blocks, feedback=errors)
-            return writer.build_messages(len(steps))
+                buckets = buckets * len(steps) + origins[positions] - steps.start
+            blocks = stripes[positions], ids, buckets, table.values, positions
+            writer.add_blocks(*blocks, feedback=feedback)
 
-        if table.count < 2 * SLICE_ROW_COUNT:
-            return encode_slice(self._create_writer(steps, 0), slice(None))
-        starts = range(0, table.count, SLICE_ROW_COUNT)
-        parts = [slice(start, start + SLICE_ROW_COUNT) for start in starts]
-        writers = [self._create_writer(steps, 0) for _ in parts]
+        writers = [self._create_writer(steps, 0)]
+        # A dense row has one error for all origin steps, so those are encoded in turn.
+        for origin in reversed(steps):
+            positions = (origins == origin).nonzero()[0]
+            keys = stripes[positions], table.ids[positions]
+            feedback = self._locate_errors(*keys, includes_tables=origin == step)
+            if len(positions) < 2 * SLICE_ROW_COUNT:
+                add_blocks(writers[0], positions, feedback)
+                continue
+            starts = range(0, len(positions), SLICE_ROW_COUNT)
+            parts = [slice(start, start + SLICE_ROW_COUNT) for start in starts]
+            writers += [self._create_writer(steps, 0) for _ in parts]
+            slices = [positions[part] for part in parts], map(feedback.select_blocks, parts)
+            with ThreadPoolExecutor(SUM_THREAD_COUNT) as pool:
+                list(pool.map(add_blocks, writers[-len(parts) :], *slices))
+        if len(writers) == 1:
+            return writers[0].build_messages(len(steps))
         with ThreadPoolExecutor(SUM_THREAD_COUNT) as pool:
-            by_shard = zip(*pool.map(encode_slice, writers, parts), strict=True)
-            return list(pool.map(concatenate_chunks, map(list, by_shard)))
+            messages = pool.map(lambda writer: writer.build_messages(len(steps)), writers)
+            return list(pool.map(concatenate_chunks, map(list, zip(*messages, strict=True))))
 
     def encode_gradient(
         self,
@@ -142,21 +152,23 @@ class GradientEncoder:
                 len(ids) * layout.segments[i].blocks_per_row for i, (ids, _) in rows.items()
             )
             return EncodedGradient(critical.build_messages(), private.build_messages, [], [], count)
+        if self._encoding == E4M3:
+            self.errors.begin_step(step)
         if views:
             critical = self._encode_views(views, step, send_slice)
         private_indices = {}
         for segment, (ids, values) in rows.items():
             if segment == DENSE_SEGMENT:
-                self._add_dense_rows(critical, ids, values, step)
+                self._add_dense_rows(critical, ids, values)
             else:
                 is_private = find_private_rows(layout.segments[segment].name, ids)
                 indices = (~is_private).nonzero()[0]
-                self._add_table_rows(critical, segment, ids, values, indices, step)
+                self._add_table_rows(critical, segment, ids, values, indices, True)
                 private_indices[segment] = is_private.nonzero()[0]
 
         def encode_private() -> list[ChunkBatch]:
             for segment, indices in private_indices.items():
-                self._add_table_rows(private, segment, *rows[segment], indices, None)
+                self._add_table_rows(private, segment, *rows[segment], indices, False)
             return private.build_messages()
 
         segments = [key for key, indices in private_indices.items() if len(indices)]
@@ -190,17 +202,17 @@ class GradientEncoder:
                 shards = locate_shards(self._context, self._shards, ids)
                 self._view_shards[key] = shards.astype(np.uint16)
             buckets, stripes = self._view_shards[key].astype(np.int64), np.zeros_like(ids)
-            feedback = self._locate_errors(step, stripes, ids)
+            feedback = self._locate_errors(stripes, ids)
             writer.add_blocks(stripes, ids, buckets, values, indices, feedback=feedback)
             row_count += len(ids)
         return writer
 
-    def _add_dense_rows(self, writer: ChunkWriter, ids: Ids, values: Values, step: int) -> None:
+    def _add_dense_rows(self, writer: ChunkWriter, ids: Ids, values: Values) -> None:
         if not np.array_equal(ids, self._dense_keys[1]):
             buckets = locate_shards(self._context, self._shards, ids)
             self._dense_keys = np.zeros_like(ids), ids.copy(), buckets, np.arange(len(ids))
         stripes, ids, buckets, indices = self._dense_keys
-        feedback = self._locate_errors(step, stripes, ids)
+        feedback = self._locate_errors(stripes, ids)
         writer.add_blocks(stripes, ids, buckets, values, indices, feedback=feedback)
 
     def _add_table_rows(
@@ -210,13 +222,13 @@ class GradientEncoder:
         ids: Ids,
         values: Values,
         indices: Ids,
-        step: int | None,
+        has_feedback: bool,
     ) -> None:
         if len(indices):
             stripes, indices = self._context.stripes.list_keys(segment, indices)
             ids = ids.take(indices)
             buckets = locate_shards(self._context, self._shards, ids)
-            feedback = self._locate_errors(step, stripes, ids)
+            feedback = self._locate_errors(stripes, ids) if has_feedback else NO_FEEDBACK
             writer.add_blocks(stripes, ids, buckets, values, indices, feedback=feedback)
 
 

@@ -2,8 +2,8 @@
 
 Otherwise the errors are a random walk in the directions of low curvature, as with uncentered
 features (journal/number-formats.md). A dense value keeps its error until its next nonzero gradient,
-unless clipping intervenes. The error of a table's block that the next step lacks is dropped,
-which is unbiased, because the rounding is stochastic.
+late or not, unless clipping intervenes. The error of a table's block that the next step lacks is
+dropped, which is unbiased, because the rounding is stochastic.
 """
 
 from collections.abc import Callable
@@ -64,14 +64,13 @@ class RoundingErrors:
         self._min_step = 0
         """Of the dense errors that are still valid."""
 
-    def locate_errors(self, step: int, stripes: Ids, ids: Ids) -> Feedback:
-        """Return the feedback for blocks of `step`. One with a negative stripe gets none."""
-        if step != self._step:
-            self._begin_step(step)
+    def locate_errors(self, stripes: Ids, ids: Ids, includes_tables: bool) -> Feedback:
+        """Return the feedback for distinct blocks, which are encoded before the next call."""
+        step = self._step
         sources, targets = np.empty((2, len(ids)), np.int64)
         dense_state = self._dense_steps, self._id_divisor, self._min_step
         _locate_dense_errors(*dense_state, step, stripes, ids, sources, targets)
-        if len(indices := (stripes > DENSE_STRIPE).nonzero()[0]):
+        if includes_tables and len(indices := (stripes > DENSE_STRIPE).nonzero()[0]):
             keys, start = (ids[indices], stripes[indices]), len(self._dense_steps)
             positions = self._previous_keys.find_positions(*keys)
             rows = start + 2 * positions + (step - 1) % 2
@@ -83,7 +82,9 @@ class RoundingErrors:
                 self._values[: len(stored)] = stored
         return Feedback(self._values, sources, targets, self._scale)
 
-    def _begin_step(self, step: int) -> None:
+    def begin_step(self, step: int) -> None:
+        if step == self._step:
+            return
         self._previous_keys = self._keys if step == self._step + 1 else IdIndex()
         # Only the previous step's errors get its scale, and only in this step.
         drops_errors = self._scale < 1 or (bool(self.norm_limit) and step != self._step + 1)

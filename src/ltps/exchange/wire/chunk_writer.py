@@ -74,6 +74,9 @@ class Feedback(NamedTuple):
     targets: Ids
     scale: float
 
+    def select_blocks(self, part: slice) -> "Feedback":
+        return self._replace(sources=self.sources[part], targets=self.targets[part])
+
 
 NO_FEEDBACK = Feedback(NO_VALUES, np.empty(0, np.int64), np.empty(0, np.int64), 1.0)
 
