@@ -105,6 +105,12 @@ the size of its site; and one worker's waits under two lost leaders were not sum
 The first idea for lagging workers was to count any worker that never waits. With pipelining that is every
 worker, so a message that ltps itself had delayed would have been excused.
 
+## Which process forwarded a step
+
+Next hops log a sender's name, not its incarnation. A killed aggregator and its successor both closed step 5, and the checker took
+both sums for applied (`1017156 --relays --restarts`). For relays it had taken neither, which could hide a real duplicate. A step that
+both closed now counts for the successor. Comparing only the predecessor's last step failed (`1101843`): an exiting relay closes one more.
+
 ## Promise 7
 
 The coordinator's `readers_changed` events have the step of the latest heartbeats, which in a fast job is many

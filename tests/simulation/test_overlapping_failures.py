@@ -8,7 +8,8 @@ from ltps.control.peer_list import AssignmentDecoder
 from ltps.coordinator.readers import ReaderTracker
 from ltps.exchange.client_table import ClientTable
 from ltps.link.transport.faults_file import FaultRule
-from ltps.simulation import Fault, WorkloadOptions
+from ltps.simulation import Fault, Simulation, WorkloadOptions
+from ltps.simulation.restart_generator import generate_restart_scenario
 from tests.simulation.test_reader_waits import count_batches, create_simulation, run_to_end
 
 TOPOLOGIES = {
@@ -115,6 +116,19 @@ def test_message_that_only_a_lost_relay_accepted_is_not_accepted_twice():
     assert not verify_records(result.records).violations
     [applied] = [item for item in closed if item["hop"] == "shard"]
     applied["messages"][0]["senders"].append([7, 7])
+    assert any("both accepted" in item for item in verify_records(result.records).violations)
+
+
+@pytest.mark.parametrize(("seed", "hop"), [(1017156, "aggregator"), (1101843, "relay")])
+def test_only_the_successor_of_a_lost_hop_has_forwarded_the_step_that_both_closed(seed, hop):
+    result = Simulation(generate_restart_scenario(seed, has_relays=True)).run()
+    assert not result.violations
+    closed = [item for item in result.get_records("step_closed") if item["step"] == 5]
+    *others, successor = [item for item in closed if item["hop"] == hop and item["messages"]]
+    assert successor["node"] in [item["node"] for item in others]
+    # It is a violation if the shard also accepts a message that the successor has forwarded.
+    applied = next(item for item in closed if item["hop"] == "shard")
+    applied["messages"].append(successor["messages"][0])
     assert any("both accepted" in item for item in verify_records(result.records).violations)
 
 

@@ -192,7 +192,7 @@ class AtMostOnceCheck(PromiseCheck):
     def _is_passed_on(self, generation: int, log: ProcessLog, shard: int, step: int) -> bool:
         """A relay or an aggregator that is lost or fenced takes what it has accepted with it."""
         is_shard = step in self._receivers[generation][log, shard].shard_steps
-        return is_shard or self.history.forwarding[generation].is_forwarded(log.node, step)
+        return is_shard or self.history.forwarding[generation].is_forwarded(log.header, shard, step)
 
     def is_delivered(self, generation: int, worker: int, step: int) -> bool:
         """Return whether a hop accepted and passed on a message. Needs `check_across_logs`."""

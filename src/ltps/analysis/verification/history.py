@@ -97,7 +97,7 @@ class History:
             log.version = (event.generation, event.step)
             log.generations.add(event.generation)
             if isinstance(event, StepClosed):
-                self.forwarding[event.generation].add_closed_step(log.node, event)
+                self.forwarding[event.generation].add_closed_step(log.header, event)
         elif isinstance(event, ProcessStarted):
             log.host = event.host
         elif isinstance(event, JobEnded):
