@@ -48,6 +48,7 @@ if the coordinator stops after each of its messages found the others:
 | A new leader ended the substitutions at once, but a paused worker kept it from counting the unread partitions for the servers (`714095 --restarts`) | Its predecessor's substitutions continue until the servers have acknowledged that count |
 | A worker counted as a reader once it pushed, although the push reached no server | It counts once every hop has answered `Establish`; a relay asks its own hops first |
 | The others trained up to an estimate of a rejoining worker's first step, which then moved further | They train only up to reported first steps |
+| A rejoining worker skipped its first step, and used its permission for the next, which needed a worker that was not admitted yet (`1021169 --relays --handovers`) | The permission covers one step, and a worker checks the order to wait again after a skip |
 | Each restart before the first push skipped another `staleness_bound + 1` batches | A hop fences steps only for a worker that it has waited for |
 
 Rejected without building them: a lease on the permission to train stalls the job whenever the coordinator is

@@ -5,6 +5,7 @@ import pytest
 from ltps.exchange.assignment import ExitCode
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Fault, Scenario, Simulation, WorkloadOptions, create_config
+from ltps.simulation.handover_generator import generate_handover_scenario
 from ltps.simulation.restart_generator import generate_restart_scenario
 
 SETTINGS = {
@@ -174,3 +175,10 @@ def test_substitutions_continue_until_a_new_leader_has_told_the_servers_of_their
     result = run_to_end(create_simulation(faults, settings | {"sync.staleness_bound": 2}))
     steps = result.get_records("worker_step")
     assert len({item["incarnation"] for item in steps if item["node"] == "worker:5"}) == 2
+
+
+def test_rejoining_worker_that_skips_its_first_step_waits_for_the_readers_of_the_next():
+    scenario = generate_handover_scenario(1021169, has_relays=True)
+    result = Simulation(scenario).run()
+    assert not result.violations
+    assert result.get_records("steps_skipped")

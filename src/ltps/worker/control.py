@@ -95,8 +95,9 @@ class WorkerControl(ScriptSession):
         return orders.stop_step or 0
 
     def must_wait_for_readers(self, step: int) -> bool:
+        """`may_rejoin` covers one step: a later one can need a worker that is not admitted yet."""
         is_rejoining = self.reader_orders.may_rejoin and self._is_loading and self.step is None
-        return step >= self.get_wait_step() and not is_rejoining
+        return step >= self.get_wait_step() + is_rejoining
 
     @property
     def is_initial_worker(self) -> bool:

@@ -141,8 +141,8 @@ class WorkerNode:
         def try_begin(now: float) -> float | None:
             if (plane := self._data_plane) is None or not self._may_proceed(plane):
                 return math.inf
-            plane.skip_closed_steps(now)
-            if plane.has_steps_left and not plane.can_start_step():
+            plane.skip_closed_steps(now)  # The new step may lack readers.
+            if plane.has_steps_left and not (self._may_proceed(plane) and plane.can_start_step()):
                 return math.inf
             step_start = self._start_step(plane) if plane.has_steps_left else None
             if step_start is None and self._caller_generation != plane.context.generation:
