@@ -63,6 +63,9 @@ Runs of 300 steps gave 135 ms and a p99 of 194; the cause of the difference is n
 a step. In traces on a loaded machine, 3.4 MB of early rows took 70 ms where the links need 28, and were still in transit at the
 next push of rows. Fewer bytes, or a better use of the links by background traffic, would be the next gain.
 
+A relay that missed the first stage could still deliver the dense one, and name an absent worker in it. The hop then listed both
+as absent but counted one share, and waited for that worker (`1019064 --relays`). Later stages now take names only from the punctual senders.
+
 ## Script code in the backward pass
 
 The first plan was to keep only a hooked weight in the ordinary order. But any hook can read any other weight's `.grad`, a

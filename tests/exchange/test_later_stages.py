@@ -77,6 +77,17 @@ def test_dense_stage_closes_without_the_late_worker_of_a_relay():
     assert find_delay_cause(status, 0.125) is None
 
 
+def test_relay_that_missed_the_first_stage_stands_for_its_absent_worker_in_the_dense_stage():
+    relays = create_senders(2, "relay")
+    add_message(relays[0], Stage.FIRST, 1, worker_count=3)
+    stages = open_later_stage(relays, Stage.DENSE, 1)
+    add_message(relays[0], Stage.DENSE, 1, worker_count=3)
+    add_message(relays[1], Stage.DENSE, 1, worker_count=2, absent_workers=["worker:4"])
+    status = stages.measure_site("a", 0)
+    assert (status.counts.absent, status.counts.absent_senders) == (1, ["relay:1"])
+    assert not status.is_awaited
+
+
 @pytest.mark.parametrize("stage", LATER_STAGES)
 def test_stage_closes_after_unread_partitions_have_lowered_the_limit(stage):
     senders = create_senders(4)

@@ -74,19 +74,13 @@ class LaterStages:
             return self.stage in message.marker.later_stages
         return sender.first_step <= self.step < sender.stop_step
 
-    def _count_absent_chunks(self, counts: SiteCounts, now: float) -> int:
+    def _count_absent_chunks(self, counts: SiteCounts, on_time: SiteCounts) -> int:
         """Count the workers that missed the first stage with at most their share of that stage.
 
         In the private stage, they count with that share: no marker announces the private rows
         that travel in a late first message.
         """
-        site = counts.site
-        first, senders = self.first_statuses[site].counts, self._announcers[site]
-        if not first.absent:
-            return counts.absent
-        on_time = measure_site(
-            site, senders, self.step, now, self.stage, set(first.absent_senders)
-        ).counts
+        first = self.first_statuses[counts.site].counts
         arrived_count = (counts.expected - counts.absent) - (on_time.expected - on_time.absent)
         share_count = on_time.expected * first.absent // max(first.expected - first.absent, 1)
         late_count = share_count - arrived_count
@@ -96,23 +90,26 @@ class LaterStages:
 
     def measure_site(self, site: str, now: float) -> SiteStatus:
         senders = self._announcers[site] + list(filter(self._may_send, self._late_senders[site]))
-        status = measure_site(site, senders, self.step, now, self.stage)
+        status = on_time = measure_site(site, senders, self.step, now, self.stage)
+        first = self.first_statuses[site]
+        # The name of a relay that missed the first stage stands for all of its workers.
+        if names := set(first.counts.absent_senders):
+            on_time = measure_site(site, self._announcers[site], self.step, now, self.stage, names)
+        status.is_awaited = bool(on_time.late_names)
         counts, earlier = (
             status.counts,
             next(item for item in self.event.sites if item.site == site),
         )
-        absent_count = self._count_absent_chunks(counts, now)
+        absent_count = self._count_absent_chunks(counts, on_time.counts)
         status.counts = msgspec.structs.replace(
             earlier,
             expected=earlier.expected + counts.expected - counts.absent + absent_count,
             absent=earlier.absent + absent_count,
             lost=earlier.lost + counts.lost,
             missing=earlier.missing + counts.missing - counts.absent + absent_count,
-            absent_senders=sorted({*earlier.absent_senders, *counts.absent_senders}),
+            absent_senders=sorted({*earlier.absent_senders, *on_time.counts.absent_senders}),
         )
-        first = self.first_statuses[site]
         status.worker_count, status.accepted_absent_count = first.worker_count, first.absent_count
-        status.is_awaited = not set(status.late_names) <= set(first.counts.absent_senders)
         return status
 
     def seal_messages(self, statuses: list[SiteStatus], inbox: Inbox) -> list[SealedMessage]:
