@@ -55,3 +55,6 @@ Most of the early failures were its own expectations.
 - It held that no pause below the failure timeout causes a rollback. A 0.88 s pause with a 1 s
   timeout did, at 20% loss, because adjacent heartbeats were lost. No finite margin excludes that,
   so on a lossy network the check covers outages up to half of the timeout.
+- It expected an evicted worker to learn of the job's end. Loss in bursts hid a new leader from two workers until
+  the job had ended (seed 1012040). The launcher kills such a worker after three failure timeouts, which was neither
+  modelled nor tested. The model covers only evicted workers, so the leader still has to tell every member.

@@ -4,12 +4,14 @@ import msgspec
 import pytest
 
 from ltps.analysis.verification.verifier import verify_records
+from ltps.control.messages import EndJob
 from ltps.control.peer_list import AssignmentDecoder
 from ltps.coordinator.readers import ReaderTracker
 from ltps.exchange.client_table import ClientTable
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Fault, Simulation, WorkloadOptions
 from ltps.simulation.restart_generator import generate_restart_scenario
+from ltps.worker.control import WorkerControl
 from tests.simulation.test_reader_waits import count_batches, create_simulation, run_to_end
 
 TOPOLOGIES = {
@@ -226,6 +228,25 @@ def test_launcher_kills_a_restarted_worker_that_never_registers():
     simulation = create_simulation(faults, {"sync.loss_limit": 0.6}, rules=rules)
     run_to_end(simulation)
     assert not any(slot.process for slot in simulation.cluster.slots)
+
+
+def test_launcher_kills_an_evicted_worker_that_cannot_learn_of_the_end():
+    rules = [FaultRule(source="worker:0", start_s=0.1, drop=1)]
+    simulation = create_simulation([], {"sync.loss_limit": 0.6}, rules=rules)
+    assert run_to_end(simulation).get_records("node_lost")
+    assert not any(slot.process for slot in simulation.cluster.slots)
+
+
+def test_member_that_does_not_learn_of_the_end_is_found(monkeypatch):
+    handle_message = WorkerControl.handle_message
+
+    def handle_unless_end(control, source, message, now):
+        if not (isinstance(message, EndJob) and control.identity.index == 0):
+            handle_message(control, source, message, now)
+
+    monkeypatch.setattr(WorkerControl, "handle_message", handle_unless_end)
+    [violation] = create_simulation([]).run().violations
+    assert "'worker:0'" in violation and "did not exit" in violation
 
 
 def test_last_worker_rejoins_for_the_last_step_through_a_relay_of_finished_workers():

@@ -12,7 +12,8 @@ from ltps.coordinator.node import Coordinator
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.exchange.relay import RelayNode
 from ltps.launcher.host import OUTCOME_TIMEOUT_S
-from ltps.link.interfaces import Address, Network, NodeContext, Peer, Role
+from ltps.launcher.supervisor import END_TIMEOUT_COUNT
+from ltps.link.interfaces import Address, Network, NodeContext, Peer, PeerId, Role
 from ltps.link.transport.faults import matches_selector
 from ltps.server.node import ServerNode
 from ltps.simulation.disk import SimulatedDisk
@@ -65,6 +66,8 @@ class Cluster:
         self._oracle = oracle
         self.metadata = MetadataService(environment.scheduler)
         self.has_job_ended = False
+        self._evicted_ids: set[PeerId] = set()
+        """The processes that a leader had evicted when it ended the job."""
         cluster = scenario.config.cluster
         sites = [site for site in cluster.sites for _ in range(scenario.hosts_per_site)]
         self.hosts = [self._create_host(index, site) for index, site in enumerate(sites)]
@@ -115,6 +118,11 @@ class Cluster:
         for slot in self.slots:
             self.kill_process(slot)
             self.schedule_start(slot)
+
+    def record_job_end(self, leader: SimulatedProcess) -> None:
+        self.has_job_ended = True
+        if isinstance(leader.node, Coordinator) and (job := leader.node.job):
+            self._evicted_ids.update(job.cluster.membership.eviction_reasons)
 
     def schedule_start(self, slot: Slot) -> None:
         delay_s = self._rng.uniform(0, MAX_START_DELAY_S)
@@ -194,6 +202,8 @@ class Cluster:
         if process.outcome and process.outcome.exit_code != ExitCode.EVICTED:
             if self.has_job_ended:
                 self._end_unregistered_processes(slot, process.outcome)
+                if slot.role == "launcher":
+                    self._end_evicted_workers(slot.host)
             return
         self.schedule_start(slot)
         for launcher in (other.process for other in self.slots if other.host is slot.host):
@@ -215,6 +225,22 @@ class Cluster:
                 process.call_later(OUTCOME_TIMEOUT_S, adopt_outcome)
             elif exited.role == "launcher":
                 self.kill_process(slot)
+
+    def _end_evicted_workers(self, host: Host) -> None:
+        """Model `Supervisor`, which kills the workers that do not learn of the job's end.
+
+        Only evicted ones are killed here, since the leader has to tell all others.
+        """
+        delay_s = END_TIMEOUT_COUNT * self._scenario.config.cluster.failure_timeout_s
+        for slot in self.select_slots("worker"):
+            if slot.host is host and slot.process and slot.process.peer_id in self._evicted_ids:
+                self._environment.scheduler.call_later(delay_s, _kill_uninformed, slot.process)
+
+
+def _kill_uninformed(process: SimulatedProcess) -> None:
+    node = process.node
+    if process.is_alive and isinstance(node, WorkerNode) and node.control.job_outcome is None:
+        process.kill()
 
 
 def _adopt_outcome(client: CoordinatorClient, outcome: Outcome, now: float) -> None:

@@ -193,7 +193,7 @@ class Simulation:
             case JobEnded():
                 self.outcome = self.outcome or Outcome(ExitCode(event.exit_code), event.reason)
                 self._final_saved_step = event.saved_step or 0
-                self.cluster.has_job_ended = True
+                self.cluster.record_job_end(process)
             case GenerationStarted() if self.highest_version and not self._may_roll_back():
                 self._report_violation(f"no fault so far justifies a rollback: {event.reason}")
 
