@@ -105,6 +105,10 @@ the size of its site; and one worker's waits under two lost leaders were not sum
 The first idea for lagging workers was to count any worker that never waits. With pipelining that is every
 worker, so a message that ltps itself had delayed would have been excused.
 
+A wait for readers that lasted from step 6 to step 10 was logged as one interval, so the checker had it only at step 10, and could not
+explain a miss at step 7 (`1004399 --restarts`). The leader now logs each step that a wait reaches. Crediting the whole wait to each step would have
+excused too much. Those 376 ms remain: after its pause, a worker needs three unanswered heartbeats to look for the new leader.
+
 ## Which process forwarded a step
 
 Next hops log a sender's name, not its incarnation. A killed aggregator and its successor both closed step 5, and the checker took

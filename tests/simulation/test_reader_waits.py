@@ -182,3 +182,11 @@ def test_rejoining_worker_that_skips_its_first_step_waits_for_the_readers_of_the
     result = Simulation(scenario).run()
     assert not result.violations
     assert result.get_records("steps_skipped")
+
+
+def test_wait_that_spans_several_steps_is_logged_at_each_step_that_it_delays():
+    """The new leader waits for the paused worker in step 7, and for a rejoining one in step 10."""
+    result = Simulation(generate_restart_scenario(1004399)).run()
+    assert not result.violations
+    waits = [item for item in result.get_records("readers_changed") if item["is_waiting"]]
+    assert 7 in [item["step"] for item in waits[1:]]

@@ -265,7 +265,9 @@ class ReaderTracker:
             self._group_by_site(unread),
             is_waiting,
         )
-        if view != (logged.absent, logged.unread, logged.is_waiting):
+        # Training proceeds during a wait for rejoining workers, so each step's part is logged.
+        has_advanced = is_waiting and step > logged.step
+        if has_advanced or view != (logged.absent, logged.unread, logged.is_waiting):
             self._logged = ReadersChanged(logged.generation, step, *view, scope)
             self._cluster.events.emit(self._logged)
 

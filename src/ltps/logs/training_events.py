@@ -67,7 +67,7 @@ class DataEnded(Event, tag="data_ended"):
 class ReadersChanged(Event, tag="readers_changed"):
     """The coordinator's view of the unfinished partitions, until the generation's next such event.
 
-    A generation starts with none absent.
+    A generation starts with none absent. While training waits, a higher `step` is logged too.
     """
 
     generation: int
