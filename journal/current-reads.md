@@ -39,6 +39,9 @@ values equals PyTorch to 1e-4.
   checkpoint of zeros found it. Decoding a block without a value now raises an error.
 - Row requests had a lower priority than gradients. Behind a slow uplink, a worker then waited for its
   rows inside the step, and 18-31% of its relay's gradient expired. With the highest priority: none.
+- An aggregator held its private message for up to 20 ms while reads of the next step were pending, also for an unannounced
+  read, which waits for that message. That cost a deadline (`1008106 --handovers`). Such a read now releases the message: in a
+  simulated job of 16 workers, the longest wait of a worker fell from 33 ms to below 20.
 
 ## The threshold
 

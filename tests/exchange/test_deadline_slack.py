@@ -2,6 +2,8 @@
 
 import dataclasses
 
+import pytest
+
 from ltps.exchange.aggregator import MAX_PRIVATE_DELAY_S
 from ltps.exchange.push.step_timer import DEADLINE_FRACTION
 from tests.exchange.test_late_workers import SETTINGS, TOPOLOGIES, WORKLOAD, delay_method, run_job
@@ -21,6 +23,15 @@ def test_private_rows_do_not_wait_for_the_version_of_a_step_that_the_timer_close
     records = [item for step in (7, 8, 9) for item in list_closed_steps(result, "shard", step)]
     times_ms = [record["private_stage_ms"] for record in records]
     assert max(times_ms) < 1000 * MAX_PRIVATE_DELAY_S / 2
+
+
+@pytest.mark.parametrize("topology", ["aggregators", "relays"])
+def test_private_rows_do_not_wait_for_a_read_that_waits_for_them(topology):
+    """Every fourth step reads a row that was not announced."""
+    settings = TOPOLOGIES[topology] | {"job.step_count": 14}
+    result = run_job(settings, workload=dataclasses.replace(WORKLOAD, lag_factors={}))
+    waits_ms = [item["wait_ms"] for item in result.get_records("worker_step") if item["step"] > 2]
+    assert max(waits_ms) < 1000 * MAX_PRIVATE_DELAY_S
 
 
 def test_relay_forwards_a_gradient_at_the_staleness_bound_before_its_timer_expires(monkeypatch):

@@ -208,8 +208,9 @@ class Aggregator:
         if self._private_time <= now:
             self.send_pending_private_message()
         elif self._unsent_private and self.dense_version > (step := self._unsent_private[0].step):
-            # The rows of a read that was not announced wait for the private message in turn.
             must_wait = self._rows.has_pending_reads(step + 1) or not is_idle
+            # A read that was not announced waits for the private message in turn.
+            must_wait &= not self._rows.has_pending_unannounced_reads(step + 1)
             # The next poll follows the sending of the rows.
             self._private_time = min(self._private_time, now + MAX_PRIVATE_DELAY_S * must_wait)
         return min(timer, self._private_time, self._retirement_time)

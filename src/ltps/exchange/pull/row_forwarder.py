@@ -50,6 +50,9 @@ class RowForwarder:
     def has_pending_reads(self, step: int) -> bool:
         return step in self._steps and bool(self._steps[step].reads)
 
+    def has_pending_unannounced_reads(self, step: int) -> bool:
+        return self.has_pending_reads(step) and not self._steps[step].is_prefetch
+
     def add_request(
         self, client_id: PeerId, request: RowRequest | RowUses, client_count: int, now: float
     ) -> None:
