@@ -10,6 +10,8 @@ from safetensors.numpy import load_file
 from ltps.checkpoint.warm_start.checkpoint_source import CheckpointSource
 from ltps.checkpoint.warm_start.state_source import StateSource
 from ltps.exchange.assignment import ExitCode
+from ltps.launcher.addresses import LOOPBACK_HOST, find_free_port
+from tests.support.etcd import EtcdCluster
 from tests.support.jobs import run_ltps, wait_until
 from tests.training.settings import EXACT_MODE
 
@@ -157,6 +159,43 @@ def test_best_checkpoint_of_a_running_a_killed_and_a_copied_job(jobs, is_whole_c
     job.wait_for_exit()
     assert read_best(job) == ({"step": 15, "metrics": {"error": 1}}, 15)
     assert [path.name for path in copy.glob("best*")] == ["best"]
+
+
+def test_coordinator_host_that_was_down_during_the_best_epoch_collects_it(jobs, tmp_path):
+    script = f"""{HEADER}
+        import pathlib
+        for epoch, error in enumerate([5, 1, 6, 7]):
+            while not pathlib.Path({str(tmp_path)!r}, f"start-{{epoch}}").exists():
+                time.sleep(0.02)
+            train_steps(3)
+            trainer.average_metrics({{"error": error}})
+    """
+
+    def run_epoch(epoch, host):
+        (tmp_path / f"start-{epoch}").touch()
+        wait_for_best(host, 3 * epoch + 3)
+
+    def wait_for_best(host, step):
+        path = host.output_directory / "best/metrics.json"
+        wait_until(lambda: path.exists() and json.loads(path.read_text())["step"] == step)
+
+    with EtcdCluster(tmp_path / "etcd") as etcd:
+        job_file = jobs.write_job(script, SELECTION | {"metadata.etcd_endpoints": etcd.endpoints})
+        jobs.coordinator += f",{LOOPBACK_HOST}:{find_free_port()}"
+        first = jobs.start_node(job_file, "first", run_coordinator=True)
+        cluster = jobs.start_node(job_file, "cluster", worker_count=2, server_count=2)
+        run_epoch(0, first)
+        standby = jobs.start_node(job_file, "standby", run_coordinator=True)
+        wait_for_best(standby, 3)
+        first.kill_host()
+        run_epoch(1, standby)
+        first = jobs.start_node(job_file, "first", run_coordinator=True)
+        wait_for_best(first, 6)
+        for epoch in 2, 3:
+            (tmp_path / f"start-{epoch}").touch()
+        for host in first, standby, cluster:
+            host.wait_for_exit()
+    assert read_best(first) == read_best(standby) == ({"step": 6, "metrics": {"error": 1}}, 6)
 
 
 def test_diverged_job_keeps_its_best_checkpoint_for_the_next_job(jobs):
