@@ -102,6 +102,9 @@ was named after 17 s (58% against 2%).
 - A final worker state that reached shard 0's old owner after the freeze was lost, and the last
   checkpoint never completed. Workers now repeat their recent states to the new owner.
 
+An aggregator sealed a late worker's dense message but not its first one, and was lost. The repeated first message still announced
+the dense stage, so the new aggregator waited for it forever (`1105240 --handovers`). A marker now omits the stages that have a receipt.
+
 ## Measurements
 
 These precede the exchange of [current reads](current-reads.md).

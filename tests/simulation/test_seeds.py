@@ -19,6 +19,10 @@ def test_seed_keeps_the_promises(seed):
     assert not result.violations, f"python -m ltps.simulation {seed} --trace"
 
 
+def test_repeated_first_message_announces_no_stage_that_a_lost_aggregator_sealed():
+    assert not Simulation(generate_handover_scenario(1105240), keeps_records=False).run().violations
+
+
 def test_seeds_cover_every_fault_kind_and_vary_every_data_plane_setting():
     scenarios = [generate_scenario(seed) for seed in SEEDS]
     scenarios.append(generate_handover_scenario(0, has_relays=True))  # Run by test_relays.py.

@@ -85,6 +85,8 @@ class _Message:
     sent_marker: EndMarker | None = None
     is_partial: bool = False
     """It has only slices so far, and `marker` is a placeholder."""
+    sealed_stages: list[Stage] = field(default_factory=list)
+    """Later stages of its step that have a receipt. A new receiver must not wait for them."""
 
 
 class GradientSender:
@@ -151,7 +153,11 @@ class GradientSender:
                 self._discard_chunks(batches, "lost_server")
                 batches = []
             self._sent[key] = _Message(
-                message.marker, batches, sum(map(len, batches)), is_partial=message.is_partial
+                message.marker,
+                batches,
+                sum(map(len, batches)),
+                is_partial=message.is_partial,
+                sealed_stages=message.sealed_stages,
             )
 
     def send_slice(self, step: int, stage: Stage, chunks: ChunkBatch) -> None:
@@ -257,6 +263,9 @@ class GradientSender:
                 marker = msgspec.structs.replace(
                     marker,
                     shard=self._shard,
+                    later_stages=[
+                        stage for stage in marker.later_stages if stage not in message.sealed_stages
+                    ],
                     chunk_count=message.chunk_count,
                     max_age=max(marker.step - message.oldest_step, 0),
                     discarded_fraction=marker.discarded_fraction + fraction,
@@ -273,6 +282,8 @@ class GradientSender:
     def handle_receipt(self, receipt: Receipt) -> None:
         context, account = self._context, self._account
         message = self._sent.pop((receipt.step, receipt.stage))
+        if first := self._sent.get((receipt.step, Stage.FIRST)):
+            first.sealed_stages.append(receipt.stage)
         accepted, accepted_count = (
             message.batches,
             receipt.chunk_count - len(receipt.missing_indices),
