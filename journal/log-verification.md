@@ -109,6 +109,9 @@ A wait for readers that lasted from step 6 to step 10 was logged as one interval
 explain a miss at step 7 (`1004399 --restarts`). The leader now logs each step that a wait reaches. Crediting the whole wait to each step would have
 excused too much. Those 376 ms remain: after its pause, a worker needs three unanswered heartbeats to look for the new leader.
 
+Open (seed 1103520): a flush waited for a worker that is 1.5 times slower in every step, and a row pull at 10% loss then exceeded the deadline by 5 ms.
+The checker measures a straggler against its own median, so it does not count that worker as one.
+
 ## Which process forwarded a step
 
 Next hops log a sender's name, not its incarnation. A killed aggregator and its successor both closed step 5, and the checker took

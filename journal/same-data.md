@@ -62,6 +62,10 @@ Random faults rarely hit these windows. With faults aimed at each phase of a res
 
 [rejoin-fence.md](rejoin-fence.md) closes that gap, and replaces the fence of `staleness_bound + 1` steps.
 
+Open (`1105004 --restarts`): a late message makes the shard request its open step from all aggregators. One without workers closes that step
+during a wait for readers, so its site's returning worker starts one step later, and the others train the step without its partition.
+The request also applies the late gradients at the end of a job, so it cannot simply be dropped.
+
 ## Random state
 
 The loader and the script share the global generators, so any reordering of reads changes both. Seeding
