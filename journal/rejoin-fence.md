@@ -58,6 +58,10 @@ that the coordinator's wait permits.
 A returning worker counted as unread before its admission step if its site had no admitted worker. The others
 then never trained up to that step, which was a deadlock (seed 211372).
 
+A late message requested the step that it joined, so that it is applied even if no worker trains again. An aggregator without workers
+then closed that step during a wait for readers, and its returning worker lost it (seed 1105004). The request now follows only
+once no worker of that hop can start the step.
+
 ## False findings
 
 | Finding | Cause | Change |

@@ -8,6 +8,7 @@ import pytest
 from ltps.config.schema import SyncSection, TransportSection
 from ltps.simulation import Simulation, generate_scenario
 from ltps.simulation.handover_generator import generate_handover_scenario
+from ltps.simulation.restart_generator import generate_restart_scenario
 from ltps.simulation.scenario import FaultKind, has_correlated_loss, is_congested
 
 SEEDS = range(200)
@@ -21,6 +22,10 @@ def test_seed_keeps_the_promises(seed):
 
 def test_repeated_first_message_announces_no_stage_that_a_lost_aggregator_sealed():
     assert not Simulation(generate_handover_scenario(1105240), keeps_records=False).run().violations
+
+
+def test_late_message_closes_no_step_at_an_aggregator_whose_worker_is_rejoining():
+    assert not Simulation(generate_restart_scenario(1105004), keeps_records=False).run().violations
 
 
 def test_seeds_cover_every_fault_kind_and_vary_every_data_plane_setting():

@@ -188,7 +188,7 @@ class Aggregator:
         if self._shard == ALL_SHARDS:
             self._report_idle_step(self.service)
         expiry_time = self.service.receiver.rule.timer.expiry_time
-        if closed := self.service.receiver.poll(now):
+        if closed := self.service.poll(now):
             if closed.marker.stage != Stage.PRIVATE:
                 self._close_time = now
                 self._overdue_time = max(expiry_time, now + 2 * min(self._version_waits_s))

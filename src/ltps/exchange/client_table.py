@@ -171,6 +171,24 @@ class ClientTable:
             for sender in self._receiver.senders.values():
                 self._send_step_request(sender.peer)
 
+    def request_step_for_late_messages(self) -> None:
+        """Request the step that they have joined, unless a worker's own message for it will.
+
+        An earlier request would close that step at an aggregator whose workers are about to rejoin.
+        """
+        step = self._receiver.open_step
+        if self._requested_stop_step > step or not self._receiver.has_joined_messages:
+            return
+        if not any(
+            sender.peer.role != "server"
+            and sender.is_established
+            and sender.first_step <= step < sender.stop_step
+            and peer_id not in self._idle_steps
+            and not sender.get_ended_message(step)
+            for peer_id, sender in self._receiver.senders.items()
+        ):
+            self.request_steps(step + 1)
+
     def _send_step_request(self, peer: Peer) -> None:
         is_idle = self._idle_steps.get(peer.peer_id, math.inf) < self._requested_stop_step
         if is_idle or (peer.role == "server" and peer.peer_id in self.subscribers):

@@ -6,6 +6,7 @@ from ltps.exchange.client_table import ClientTable
 from ltps.exchange.context import DataContext
 from ltps.exchange.pull.dense_copy import DenseCopy
 from ltps.exchange.pull.dense_publisher import DensePublisher
+from ltps.exchange.push.closed_step import ClosedStep
 from ltps.exchange.push.gradient_receiver import GradientReceiver
 from ltps.exchange.wire.chunks import STAGES_BY_KIND, MessageKey, Stage
 from ltps.exchange.wire.messages import (
@@ -45,6 +46,11 @@ class Service:
         self.publisher = DensePublisher(context, dense)
         self.clients = ClientTable(context, shard, self.receiver, self.publisher, dense)
 
+    def poll(self, now: float) -> ClosedStep | None:
+        closed = self.receiver.poll(now)
+        self.clients.request_step_for_late_messages()
+        return closed
+
     def handle_request(self, source: PeerId, request: Request, now: float) -> None:
         if isinstance(request, Subscribe):
             self.clients.subscribe_client(request)
@@ -55,7 +61,7 @@ class Service:
             if source in self.clients.subscribers:
                 self.receiver.handle_marker(sender, request, now)
                 if request.worker_count and request.stage == Stage.FIRST:
-                    self.clients.request_steps(max(request.step, self.receiver.open_step) + 1)
+                    self.clients.request_steps(request.step + 1)
         elif isinstance(request, RowRequest | RowUses):
             if source in self.clients.subscribers:
                 self._owner.handle_row_request(source, request, now)

@@ -163,7 +163,7 @@ class Shard:
         if self._on_frozen and not self._unapplied and receiver.rule.timer.is_overdue(now):
             self._serve_freeze_request()
         if not (self._is_frozen or self._unapplied):
-            if closed := receiver.poll(now):
+            if closed := self.service.poll(now):
                 self._prepare_update(closed)
             timer = min(
                 receiver.get_timer(), now + FREEZE_POLL_INTERVAL_S if self._on_frozen else timer

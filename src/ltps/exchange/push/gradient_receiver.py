@@ -84,6 +84,10 @@ class GradientReceiver:
         return self.rule.later_stages
 
     @property
+    def has_joined_messages(self) -> bool:
+        return bool(self._joined_messages)
+
+    @property
     def has_accepted_messages(self) -> bool:
         """Whether a late message has joined the open step, or a step is between its stages."""
         return bool(self._joined_messages or self.later_stages)
