@@ -193,6 +193,13 @@ A cold message that missed its stage was refused whole and sent again, so the ne
 and late too. Once residuals of cold rows joined the cold message, 87% of a direct worker's blocks expired
 at 600 kB/s, and 89% of a relay's. A late cold message now joins the open step: 0% and 3.3%.
 
+## Two wrong checks
+
+| Failure | Cause | Change |
+|---|---|---|
+| "Batch trained twice" under worker churn | A substitute was killed before it pushed, and its successor pushed that step with another partition. Both share an element, so both counted as trained. The relay's log had only the successor's message | Scripts record that they push. An element belongs to the last process that pushed it; two applied pushes remain "not a single update" |
+| A planted estimate ratio was found, but not as "not a single update" | That finding depends on which read comes last, and process ids are random | The test expects "changed twice", which does not |
+
 ## Not covered
 
 - A killed process's oldest pending step is the product's own figure, and a killed relay's applies to its

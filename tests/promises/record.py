@@ -84,20 +84,28 @@ class WorkerStep(msgspec.Struct, array_like=True):
     is_exact: bool
     """If False, `values` only tells which elements were nonzero."""
     values: bytes
+    is_pushed: bool = False
+    """Whether the script went on to call `Trainer.step`; set by `read_steps`."""
 
 
-def append_step(directory: Path, step: WorkerStep) -> None:
+def append_step(directory: Path, process_id: str, step: WorkerStep | None) -> None:
+    """None records that the process is about to push the step that it appended last."""
     data = msgspec.msgpack.encode(step)
-    with (directory / f"worker-{step.process_id}.record").open("ab", buffering=0) as file:
+    with (directory / f"worker-{process_id}.record").open("ab", buffering=0) as file:
         file.write(len(data).to_bytes(4) + data)
 
 
 def read_steps(directory: Path) -> Iterator[WorkerStep]:
     """Yield each process's steps in order. Subdirectories are included."""
     for path in sorted(directory.rglob("worker-*.record")):
+        steps = []
         with path.open("rb") as file:
             while (size := int.from_bytes(file.read(4))) and len(data := file.read(size)) == size:
-                yield msgspec.msgpack.decode(data, type=WorkerStep)
+                if step := msgspec.msgpack.decode(data, type=WorkerStep | None):
+                    steps.append(step)
+                else:
+                    steps[-1].is_pushed = True
+        yield from steps
 
 
 def _write_atomically(path: Path, data: bytes) -> None:

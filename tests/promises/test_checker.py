@@ -13,6 +13,7 @@ from tests.promises import record
 from tests.promises.checks import PromiseChecker
 from tests.promises.cluster import WORKER_COUNT, TracedCluster
 from tests.promises.history import NEVER
+from tests.promises.same_data import check_batches
 from tests.promises.test_promises import LOSSY_NETWORK, ROW_SETTINGS
 from tests.support.jobs import JobRunner
 
@@ -64,7 +65,8 @@ def test_late_workers_of_a_large_site_get_estimates_that_leave_no_trace(jobs):
     claims = checker.claims
     claims.estimate_ratios = {key: 1.01 * ratio for key, ratio in claims.estimate_ratios.items()}
     violations = PromiseChecker(jobs.directory / "record", claims).find_violations()
-    assert "not a single update" in list_kinds(violations)
+    # The read that holds the unexplained estimate differs from the later, corrected ones.
+    assert "changed twice" in list_kinds(violations)
 
 
 def test_values_alone_reveal_a_job_that_exceeds_the_loss_limit(jobs):
@@ -112,6 +114,25 @@ def test_checker_detects_planted_reads_and_batches(lossy_checker):
         "uncounted batches",
         "uneven data called good",
     }
+
+
+def test_checker_attributes_a_repeated_step_to_the_last_process_that_pushed_it(lossy_checker):
+    for time_offset_s, is_pushed, is_violation in [
+        (-1, False, False),
+        (-1, True, False),
+        (1, False, False),
+        (1, True, True),
+    ]:
+        checker = copy.deepcopy(lossy_checker)
+        history = checker.history
+        history.decode_elements()
+        assert all(step.is_pushed for step in history.steps)
+        step = copy.copy(history.steps[55])
+        step.partition_index = (step.partition_index + 1) % WORKER_COUNT
+        step.time, step.is_pushed = step.time + time_offset_s, is_pushed
+        history.steps.append(step)
+        kinds = list_kinds(check_batches(history, checker.claims))
+        assert kinds == ({"batch trained twice"} if is_violation else set())
 
 
 def test_checker_allows_each_hop_its_limit_and_only_logged_loss(lossy_checker):

@@ -73,6 +73,7 @@ with ltps.torch.Trainer(model, optimizer, scheduler, state, get_ids=get_ids) as 
         )
         record.append_step(
             arguments.directory,
+            process_id,
             record.WorkerStep(
                 *(generation, step, index, partition_index, trainer.site, host, process_id),
                 time.monotonic(),
@@ -86,4 +87,5 @@ with ltps.torch.Trainer(model, optimizer, scheduler, state, get_ids=get_ids) as 
         time.sleep(record.THROTTLED_STEP_TIME_S if is_throttled else arguments.step_time_s)
         time.sleep(arguments.straggle_s * (index == 0 and step % 30 == 15))
         state["previous_push"] = [generation, step]
+        record.append_step(arguments.directory, process_id, None)
         trainer.step()
