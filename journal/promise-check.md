@@ -197,7 +197,7 @@ at 600 kB/s, and 89% of a relay's. A late cold message now joins the open step: 
 
 | Failure | Cause | Change |
 |---|---|---|
-| "Batch trained twice" under worker churn | A substitute was killed before it pushed, and its successor pushed that step with another partition. Both share an element, so both counted as trained. The relay's log had only the successor's message | Scripts record that they push. An element belongs to the last process that pushed it; two applied pushes remain "not a single update" |
+| "Batch trained twice" under worker churn | A substitute was killed before it pushed, and its successor pushed that step with another partition. Both share an element, so both counted as trained. The relay's log had only the successor's message | Scripts record that they push. An element belongs to each process that pushed it. Counting only the last one was rejected in review: it hides an applied first push if the second is lost. A kill between that record and the push's acceptance can still give a false finding |
 | A planted estimate ratio was found, but not as "not a single update" | That finding depends on which read comes last, and process ids are random | The test expects "changed twice", which does not |
 
 ## Not covered

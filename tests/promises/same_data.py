@@ -7,7 +7,6 @@ import numpy as np
 
 from tests.promises.claims import Claims
 from tests.promises.history import History
-from tests.promises.record import WorkerStep
 
 MAX_EVEN_FRACTION = 0.05
 """Of a partition's batches: the skips beyond another partition's that docs/monitoring.md allows."""
@@ -23,18 +22,16 @@ def find_skipped_batches(history: History) -> np.ndarray:
     return is_skipped
 
 
-def get_push_order(step: WorkerStep) -> tuple[bool, float]:
-    return step.is_pushed, step.time
-
-
 def check_batches(history: History, claims: Claims) -> Iterator[str]:
-    # The processes of one worker index share an element, whose weight is checked to be that of one
-    # push. A successor repeats a step only if the hops have dropped its predecessor's push.
-    partitions = {
-        (step.generation, step.step, step.worker_index): step.partition_index
-        for step in sorted(filter(history.is_trained, history.steps), key=get_push_order)
+    # The processes of one worker index share an element, whose weight is checked.
+    trained = list(filter(history.is_trained, history.steps))
+    pushed = {(step.generation, step.step, step.worker_index) for step in trained if step.is_pushed}
+    updates = {
+        (step.generation, step.step, step.partition_index, step.worker_index)
+        for step in trained
+        if step.is_pushed or (step.generation, step.step, step.worker_index) not in pushed
     }
-    batches = Counter((*key[:2], partition) for key, partition in partitions.items())
+    batches = Counter(update[:3] for update in updates)
     for key, count in batches.items():
         if count > 1:
             yield f"batch trained twice: (generation, step, partition)={key}"

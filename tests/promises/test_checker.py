@@ -116,23 +116,18 @@ def test_checker_detects_planted_reads_and_batches(lossy_checker):
     }
 
 
-def test_checker_attributes_a_repeated_step_to_the_last_process_that_pushed_it(lossy_checker):
-    for time_offset_s, is_pushed, is_violation in [
-        (-1, False, False),
-        (-1, True, False),
-        (1, False, False),
-        (1, True, True),
-    ]:
+def test_checker_attributes_a_repeated_step_to_each_process_that_pushed_it(lossy_checker):
+    for is_pushed in False, True:
         checker = copy.deepcopy(lossy_checker)
         history = checker.history
         history.decode_elements()
         assert all(step.is_pushed for step in history.steps)
         step = copy.copy(history.steps[55])
         step.partition_index = (step.partition_index + 1) % WORKER_COUNT
-        step.time, step.is_pushed = step.time + time_offset_s, is_pushed
+        step.is_pushed = is_pushed
         history.steps.append(step)
         kinds = list_kinds(check_batches(history, checker.claims))
-        assert kinds == ({"batch trained twice"} if is_violation else set())
+        assert kinds == ({"batch trained twice"} if is_pushed else set())
 
 
 def test_checker_allows_each_hop_its_limit_and_only_logged_loss(lossy_checker):
