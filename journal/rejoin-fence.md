@@ -62,6 +62,9 @@ A late message requested the step that it joined, so that it is applied even if 
 then closed that step during a wait for readers, and its returning worker lost it (seed 1105004). The request now follows only
 once no worker of that hop can start the step.
 
+A relay dropped an evicted worker for good. If that worker was paused, and then the server and the leader lost power, the next
+generation admitted the same process and waited for it forever (seed 1203285). An eviction now binds a relay for one generation.
+
 ## False findings
 
 | Finding | Cause | Change |

@@ -28,6 +28,10 @@ def test_late_message_closes_no_step_at_an_aggregator_whose_worker_is_rejoining(
     assert not Simulation(generate_restart_scenario(1105004), keeps_records=False).run().violations
 
 
+def test_relay_serves_an_evicted_worker_that_a_later_generation_admits_again():
+    assert not Simulation(generate_scenario(1203285, True), keeps_records=False).run().violations
+
+
 def test_seeds_cover_every_fault_kind_and_vary_every_data_plane_setting():
     scenarios = [generate_scenario(seed) for seed in SEEDS]
     scenarios.append(generate_handover_scenario(0, has_relays=True))  # Run by test_relays.py.

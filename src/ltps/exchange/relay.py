@@ -39,6 +39,8 @@ class RelayNode:
         self._check_time = 0.0
         self._identity: Peer | None = None
         self._connected_workers: set[PeerId] = set()
+        self._removed_workers: set[PeerId] = set()
+        """Those that left `_connected_workers` by an eviction, and whose processes still run."""
         self._workers: dict[PeerId, Peer] = {}
         """Those of `_connected_workers` that belong to the generation."""
         self._members: set[PeerId] = set()
@@ -61,6 +63,7 @@ class RelayNode:
         Otherwise steps would exceed the loss limit, before its partition has another reader.
         """
         self._connected_workers.discard(peer_id)
+        self._removed_workers.discard(peer_id)
         if peer_id in self._workers:
             self._exit_without_workers(self._connected_workers, is_eviction=False)
             self._remove_evicted_workers()
@@ -71,6 +74,7 @@ class RelayNode:
             self._remove_member(peer_id)
 
     def _remove_member(self, peer_id: PeerId) -> None:
+        self._removed_workers |= self._connected_workers & {peer_id}
         self._connected_workers.discard(peer_id)
         if self._workers.pop(peer_id, None) and self._aggregator:
             self._announce_workers(self._aggregator)
@@ -114,6 +118,9 @@ class RelayNode:
             if self._workers.keys() - self._members:  # Servers fence a relay that lost all workers.
                 self._exit_without_workers(self._connected_workers & self._members)
             self._close_aggregator("rollback")
+            # A leader that has not learned of an eviction admits the same process again.
+            self._connected_workers |= self._removed_workers & self._members
+            self._removed_workers -= self._members
         self._remove_evicted_workers()
         if self.outcome:
             return
