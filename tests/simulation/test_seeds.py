@@ -32,6 +32,12 @@ def test_relay_serves_an_evicted_worker_that_a_later_generation_admits_again():
     assert not Simulation(generate_scenario(1203285, True), keeps_records=False).run().violations
 
 
+@pytest.mark.parametrize(("seed", "has_relays"), [(1209546, False), (1210771, True)])
+def test_wait_for_readers_counts_until_a_paused_leader_has_told_the_workers(seed, has_relays):
+    scenario = generate_restart_scenario(seed, has_relays)
+    assert not Simulation(scenario, keeps_records=False).run().violations
+
+
 def test_seeds_cover_every_fault_kind_and_vary_every_data_plane_setting():
     scenarios = [generate_scenario(seed) for seed in SEEDS]
     scenarios.append(generate_handover_scenario(0, has_relays=True))  # Run by test_relays.py.

@@ -83,9 +83,8 @@ class ReadersChanged(Event, tag="readers_changed"):
     """`data.scope`, unless the script's data source restricts it to "worker"."""
 
 
-class ReaderWaitInherited(Event, tag="reader_wait_inherited"):
-    """A new leader has decided on a wait for readers that an earlier one had ordered."""
+class ReadersAwaited(Event, tag="readers_awaited"):
+    """A wait for readers has kept a worker from starting its next step."""
 
     generation: int
     duration_ms: float
-    """From the order to the decision."""

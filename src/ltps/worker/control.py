@@ -14,7 +14,6 @@ from ltps.control import messages
 from ltps.control.reader_messages import PartitionsAssigned, ReaderStatus
 from ltps.exchange.assignment import Assignment, ExitCode, Outcome, WorkerState
 from ltps.link.interfaces import Message, NodeContext, Peer, PeerId, Priority
-from ltps.logs.training_events import ReaderWaitInherited
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import ModelSpec
 from ltps.worker.initial_value_source import InitialValueSource
@@ -51,8 +50,6 @@ class WorkerControl(ScriptSession):
         self._rotation: PartitionRotation | None = None
         self._data_scope: DataScope = "worker"
         self.reader_orders = PartitionsAssigned(0, 0, {}, False)
-        self._wait_start: tuple[int, float] | None = None
-        """The term and the time of the order to wait for readers."""
         self._is_loading = False
         self.first_step: int | None = None
         """Of a rejoining worker."""
@@ -243,22 +240,14 @@ class WorkerControl(ScriptSession):
                 super()._handle_leader_message(message)
 
     def _handle_reader_orders(self, orders: PartitionsAssigned) -> None:
-        previous, term, now = self.reader_orders, self._reply.term, self._clock.now
+        previous = self.reader_orders
         if orders.keeps_substitutions and orders.generation == previous.generation:
             substitutions = orders.substitutions | previous.substitutions
             orders = msgspec.structs.replace(orders, substitutions=substitutions)
-        if orders.generation != previous.generation:
-            self._wait_start = None
-        elif orders.is_waiting is None:
+        if orders.is_waiting is None and orders.generation == previous.generation:
             orders = msgspec.structs.replace(
                 previous, number=orders.number, substitutions=orders.substitutions
             )
-            term = self._wait_start[0] if self._wait_start else term
-        if self._wait_start and self._wait_start[0] != term:
-            duration_ms, self._wait_start = round((now - self._wait_start[1]) * 1000, 3), None
-            self._context.events.emit(ReaderWaitInherited(orders.generation, duration_ms))
-        is_waiting = orders.is_waiting is not False
-        self._wait_start = (self._wait_start or (term, now)) if is_waiting else None
         self.reader_orders = orders
         self._report_reader_status()
 

@@ -24,7 +24,7 @@ from ltps.link.interfaces import (
     Peer,
     PeerId,
 )
-from ltps.logs.training_events import BatchesSkipped
+from ltps.logs.training_events import BatchesSkipped, ReadersAwaited
 from ltps.tensors.alignment import allocate_rows
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, ModelSpec
@@ -63,6 +63,7 @@ class WorkerNode:
         self.control.has_passed_step = self._has_passed_step
         self._is_idle = False
         """Whether the caller waits for readers or for the end of the job."""
+        self._reader_wait_start_time: float | None = None
         self.control.is_script_waiting = lambda: self._operation is not None
         self._assignment: Assignment | None = None
         self._data_plane: WorkerExchange | None = None
@@ -124,9 +125,15 @@ class WorkerNode:
         plane = self._get_caller_data_plane()
         return plane.dense_copy.averaged_norm if plane else None
 
-    def _may_proceed(self, plane: WorkerExchange) -> bool:
+    def _may_proceed(self, plane: WorkerExchange, now: float) -> bool:
         """Return whether a step may start or, if none is left, the last one's result is read."""
         self._is_idle = plane.has_steps_left and self.control.must_wait_for_readers(plane.step)
+        start_time = self._reader_wait_start_time
+        if self._is_idle and start_time is None:
+            self._reader_wait_start_time = now
+        elif not self._is_idle and start_time is not None:
+            duration_ms, self._reader_wait_start_time = round((now - start_time) * 1000, 3), None
+            self.context.events.emit(ReadersAwaited(plane.context.generation, duration_ms))
         if plane.has_steps_left:
             return not self._is_idle
         if has_result := self._has_version(plane.step):
@@ -139,10 +146,12 @@ class WorkerNode:
             self._data_plane.end_computation()
 
         def try_begin(now: float) -> float | None:
-            if (plane := self._data_plane) is None or not self._may_proceed(plane):
+            if (plane := self._data_plane) is None or not self._may_proceed(plane, now):
                 return math.inf
             plane.skip_closed_steps(now)  # The new step may lack readers.
-            if plane.has_steps_left and not (self._may_proceed(plane) and plane.can_start_step()):
+            if plane.has_steps_left and not (
+                self._may_proceed(plane, now) and plane.can_start_step()
+            ):
                 return math.inf
             step_start = self._start_step(plane) if plane.has_steps_left else None
             if step_start is None and self._caller_generation != plane.context.generation:
@@ -360,7 +369,7 @@ class WorkerNode:
             self._data_plane.close("rollback")
         context = DataContext(self.context, identity, assignment, self._layout)
         self._data_plane = WorkerExchange(context, identity.peer_id in assignment.initial_workers)
-        self._wait_start_time = None
+        self._wait_start_time = self._reader_wait_start_time = None
 
     def poll(self, now: float) -> float:
         timer = math.inf

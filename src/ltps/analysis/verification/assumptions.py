@@ -196,14 +196,14 @@ class DeadlineMiss:
         return is_empty and not is_pushed and evidence.first_absence_step <= step
 
     def _sum_reader_waits(self) -> float:
-        """In milliseconds. Leaders time the waits that they end, and workers the others."""
+        """In milliseconds. Only a leader times a wait in which no worker is left."""
         window = self._window.values()
-        inherited_ms: dict[str, float] = defaultdict(float)
+        blocked_ms: dict[str, float] = defaultdict(float)
         for evidence in window:
-            for node, wait_ms in evidence.inherited_waits_ms:
-                inherited_ms[node] += wait_ms
+            for node, wait_ms in evidence.blocked_times_ms:
+                blocked_ms[node] += wait_ms
         timed_ms = sum(evidence.reader_wait_ms for evidence in window)
-        return max(inherited_ms.values(), default=0.0) + timed_ms
+        return max([timed_ms, *blocked_ms.values()])
 
     def _find_participants(self) -> tuple[dict[str, str], set[str], set[str]]:
         """Return the site of each node that the step waited for, the absent ones among them,

@@ -37,7 +37,7 @@ from ltps.logs.exchange_events import (
     WorkerStep,
 )
 from ltps.logs.link_events import PeerUnresponsive, ProcessStalled, TransportCounters
-from ltps.logs.training_events import ReadersChanged, ReaderWaitInherited
+from ltps.logs.training_events import ReadersAwaited, ReadersChanged
 
 LINK_WINDOW_DECAY = 0.98
 MAX_RTT_DEADLINE_FRACTION = 0.125
@@ -80,8 +80,8 @@ class StepEvidence:
     is_flush: bool = False
     reader_wait_ms: float = 0.0
     """Of the waits for readers that ended at this step."""
-    inherited_waits_ms: tuple[tuple[str, float], ...] = ()
-    """How long each named worker waited before this step on the orders of lost leaders."""
+    blocked_times_ms: tuple[tuple[str, float], ...] = ()
+    """How long a wait for readers blocked each named worker before this step."""
     path_fault: str | None = None
     excess_loss: tuple[float, str] = (0.0, "")
     """The highest log-likelihood ratio of any link, and its description."""
@@ -137,7 +137,7 @@ class EvidenceCollector:
         self._history = history
         self.generations: dict[int, GenerationEvidence] = defaultdict(GenerationEvidence)
         self._counters: dict[ProcessLog, tuple[float, TransportCounters]] = {}
-        self._inherited_waits_ms: dict[tuple[ProcessLog, int], float] = defaultdict(float)
+        self._blocked_times_ms: dict[tuple[ProcessLog, int], float] = defaultdict(float)
         """By log and generation: those since the worker's last step."""
         self._recent_stalls: dict[ProcessLog, deque[Delay]] = defaultdict(lambda: deque(maxlen=4))
         """Those since the log's last step, in case its next step is its first in a generation."""
@@ -165,8 +165,8 @@ class EvidenceCollector:
             first_step = participation.spans[-1][1] + 1
         paused_ms = self._add_step(log, event.generation, event.step).final_pause_ms
         generation.max_staleness = max(generation.max_staleness, event.step - event.dense_version)
-        if wait_ms := self._inherited_waits_ms.pop((log, event.generation), 0.0):
-            generation.steps[event.step].inherited_waits_ms += ((log.node, wait_ms),)
+        if wait_ms := self._blocked_times_ms.pop((log, event.generation), 0.0):
+            generation.steps[event.step].blocked_times_ms += ((log.node, wait_ms),)
         if event.is_flush:
             generation.steps[event.step].is_flush = True
         script_ms = get_script_ms(event)
@@ -228,8 +228,8 @@ class EvidenceCollector:
             self._add_counters(log, event)
         elif isinstance(event, ReadersChanged):
             self.generations[event.generation].add_readers(log, event)
-        elif isinstance(event, ReaderWaitInherited):
-            self._inherited_waits_ms[log, event.generation] += event.duration_ms
+        elif isinstance(event, ReadersAwaited):
+            self._blocked_times_ms[log, event.generation] += event.duration_ms
         elif isinstance(event, StepDelayed):
             evidence = self.generations[event.generation].steps[event.step]
             evidence.awaited_nodes = evidence.awaited_nodes.union(event.absent_senders)
