@@ -72,7 +72,7 @@ generation admitted the same process and waited for it forever (seed 1203285). A
 | A message or a batch accepted twice | A lost relay had accepted one copy | A copy counts once a next hop has accepted that relay's step |
 | A miss after a server joined | Receivers held bundles for an epoch that changed nothing for them | Bundles carry the last epoch that changed a route or an owner |
 | A miss at a worker that found the new leader late | No leader timed that wait | The worker logs it. The unlimited allowance for such waits is gone |
-| A miss after a leader was paused between ending a wait and saying so, or had ordered one that it could not log (seeds 1210771, 1209546) | Workers timed only the orders of lost leaders | Workers time every wait that blocks them. The longer of that and the leader's time counts, no longer their sum |
+| A miss after a leader was paused between ending a wait and saying so, or had ordered one that it could not log (seeds 1210771, 1209546) | Workers timed only the orders of lost leaders | Workers time every wait that blocks them. It counts beyond the leader's time only as far as the leader was lost or paused. Without that bound, the checker excused a wait without an absent worker, and a worker that ignored the end of a wait |
 | A miss of 10 ms by a script that was 65 ms slower | The checker assumed that the timer leaves 25% of the deadline; it leaves 15% | The checker uses 15% |
 | Totals of accepted chunks that differ by a few | The discard of a message without blocks was not logged | It is logged with a count of 0 |
 | A miss while the coordinator was lost between telling the servers and the workers of a new route | Only frozen shards counted as evidence | A process logs the placement for which it held messages |

@@ -211,14 +211,15 @@ def test_finished_worker_does_not_count_toward_the_size_of_its_site(monkeypatch)
     assert_cause(result, "worker:1 (1 of 1")
 
 
-def test_consecutive_waits_for_readers_of_one_worker_add_up():
+def test_consecutive_waits_for_readers_under_lost_leaders_add_up():
     result = run_job()
     records, durations_ms = result.records, {5: 600.0, 6: 300.0}
     result.get_records("step_closed")[5]["interval_ms"] = 1150.0
     steps = [item for item in result.get_records("worker_step") if item["step"] in durations_ms]
 
     def add_wait(step_record):
-        wait = {"event": "readers_awaited", "duration_ms": durations_ms[step_record["step"]]}
+        wait_ms = durations_ms[step_record["step"]]
+        wait = {"event": "readers_awaited", "duration_ms": wait_ms, "inherited_ms": wait_ms}
         index = records.index(step_record)
         records.insert(index, step_record | wait)
         for record in records[index + 1 :]:

@@ -2,11 +2,13 @@
 
 import pytest
 
+from ltps.coordinator.readers import ReaderTracker
 from ltps.exchange.assignment import ExitCode
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Fault, Scenario, Simulation, WorkloadOptions, create_config
 from ltps.simulation.handover_generator import generate_handover_scenario
 from ltps.simulation.restart_generator import generate_restart_scenario
+from ltps.worker.control import WorkerControl
 
 SETTINGS = {
     "cluster.worker_count": 3,
@@ -190,3 +192,47 @@ def test_wait_that_spans_several_steps_is_logged_at_each_step_that_it_delays():
     assert not result.violations
     waits = [item for item in result.get_records("readers_changed") if item["is_waiting"]]
     assert 7 in [item["step"] for item in waits[1:]]
+
+
+def assert_unexplained_miss(simulation):
+    result = simulation.run()
+    assert result.outcome.exit_code == ExitCode.FINISHED
+    assert any("promise 3" in violation for violation in result.violations)
+
+
+@pytest.mark.parametrize("faults", [[], [Fault("kill", "worker:0", 3)]])
+def test_wait_without_an_unread_partition_is_a_violation(monkeypatch, faults):
+    simulation = create_simulation(faults, {"data.scope": "global"})
+    simulation.run_until_version(10)
+    send_assignment = ReaderTracker._send_assignment
+
+    def send_wait(tracker, members, substitutions, *_):
+        send_assignment(tracker, members, substitutions, True, None, False)
+
+    monkeypatch.setattr(ReaderTracker, "_send_assignment", send_wait)
+    simulation.scheduler.call_later(0.8, monkeypatch.undo)
+    assert_unexplained_miss(simulation)
+
+
+def test_worker_that_delays_the_end_of_a_wait_is_a_violation(monkeypatch):
+    """The leader's pause of 408 ms does not account for a worker's further 600 ms."""
+    simulation = Simulation(generate_restart_scenario(1209546))
+    simulation.run_until_version(40)
+    # A leader would time the whole delay as a wait for the rejoining worker.
+    monkeypatch.setattr(ReaderTracker, "reclaim_partition", lambda *_: False)
+    must_wait, end_times = WorkerControl.must_wait_for_readers, {}
+
+    def extend_wait(control, step):
+        now, is_waiting = simulation.scheduler.now, must_wait(control, step)
+        if is_waiting:
+            end_times[control] = now + 0.6
+        return is_waiting or now < end_times.get(control, 0)
+
+    monkeypatch.setattr(WorkerControl, "must_wait_for_readers", extend_wait)
+    assert_unexplained_miss(simulation)
+
+
+def test_wait_counts_until_a_new_leader_decides_on_it():
+    result = Simulation(generate_restart_scenario(1209510)).run()
+    assert not result.violations
+    assert max(item["inherited_ms"] for item in result.get_records("readers_awaited")) > 2000

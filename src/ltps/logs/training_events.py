@@ -88,3 +88,5 @@ class ReadersAwaited(Event, tag="readers_awaited"):
 
     generation: int
     duration_ms: float
+    inherited_ms: float = 0.0
+    """The part of `duration_ms` before a new leader decided on an earlier leader's order."""

@@ -50,6 +50,10 @@ class WorkerControl(ScriptSession):
         self._rotation: PartitionRotation | None = None
         self._data_scope: DataScope = "worker"
         self.reader_orders = PartitionsAssigned(0, 0, {}, False)
+        self._order_term = 0
+        """Of the leader that decided `reader_orders.is_waiting`."""
+        self.inherited_wait_count = 0
+        """How often a new leader has decided on an earlier leader's wait for readers."""
         self._is_loading = False
         self.first_step: int | None = None
         """Of a rejoining worker."""
@@ -248,6 +252,9 @@ class WorkerControl(ScriptSession):
             orders = msgspec.structs.replace(
                 previous, number=orders.number, substitutions=orders.substitutions
             )
+        elif self._order_term != self._reply.term:
+            self._order_term = self._reply.term
+            self.inherited_wait_count += previous.is_waiting is not False
         self.reader_orders = orders
         self._report_reader_status()
 

@@ -64,6 +64,8 @@ class WorkerNode:
         self._is_idle = False
         """Whether the caller waits for readers or for the end of the job."""
         self._reader_wait_start_time: float | None = None
+        self._inherited_wait_count = 0
+        self._inherited_wait_end_time = -math.inf
         self.control.is_script_waiting = lambda: self._operation is not None
         self._assignment: Assignment | None = None
         self._data_plane: WorkerExchange | None = None
@@ -128,12 +130,16 @@ class WorkerNode:
     def _may_proceed(self, plane: WorkerExchange, now: float) -> bool:
         """Return whether a step may start or, if none is left, the last one's result is read."""
         self._is_idle = plane.has_steps_left and self.control.must_wait_for_readers(plane.step)
+        if (count := self.control.inherited_wait_count) != self._inherited_wait_count:
+            self._inherited_wait_count, self._inherited_wait_end_time = count, now
         start_time = self._reader_wait_start_time
         if self._is_idle and start_time is None:
             self._reader_wait_start_time = now
         elif not self._is_idle and start_time is not None:
             duration_ms, self._reader_wait_start_time = round((now - start_time) * 1000, 3), None
-            self.context.events.emit(ReadersAwaited(plane.context.generation, duration_ms))
+            inherited_ms = round(max(0.0, self._inherited_wait_end_time - start_time) * 1000, 3)
+            generation = plane.context.generation
+            self.context.events.emit(ReadersAwaited(generation, duration_ms, inherited_ms))
         if plane.has_steps_left:
             return not self._is_idle
         if has_result := self._has_version(plane.step):

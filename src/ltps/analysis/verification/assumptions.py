@@ -196,14 +196,21 @@ class DeadlineMiss:
         return is_empty and not is_pushed and evidence.first_absence_step <= step
 
     def _sum_reader_waits(self) -> float:
-        """In milliseconds. Only a leader times a wait in which no worker is left."""
+        """In milliseconds. Only a leader times a wait in which no worker is left.
+
+        A worker's longer time counts only as far as a lost or paused leader accounts for it.
+        """
         window = self._window.values()
         blocked_ms: dict[str, float] = defaultdict(float)
+        inherited_ms: dict[str, float] = defaultdict(float)
         for evidence in window:
-            for node, wait_ms in evidence.blocked_times_ms:
-                blocked_ms[node] += wait_ms
+            for node, wait in evidence.worker_waits:
+                blocked_ms[node] += wait.duration_ms
+                inherited_ms[node] += wait.inherited_ms
         timed_ms = sum(evidence.reader_wait_ms for evidence in window)
-        return max([timed_ms, *blocked_ms.values()])
+        leader_ms = timed_ms + sum(evidence.leader_pause_ms for evidence in window)
+        waits_ms = (min(ms, leader_ms + inherited_ms[node]) for node, ms in blocked_ms.items())
+        return max([timed_ms, *waits_ms])
 
     def _find_participants(self) -> tuple[dict[str, str], set[str], set[str]]:
         """Return the site of each node that the step waited for, the absent ones among them,

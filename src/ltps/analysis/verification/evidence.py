@@ -80,8 +80,10 @@ class StepEvidence:
     is_flush: bool = False
     reader_wait_ms: float = 0.0
     """Of the waits for readers that ended at this step."""
-    blocked_times_ms: tuple[tuple[str, float], ...] = ()
-    """How long a wait for readers blocked each named worker before this step."""
+    worker_waits: tuple[tuple[str, ReadersAwaited], ...] = ()
+    """The waits for readers that blocked each named worker before this step."""
+    leader_pause_ms: float = 0.0
+    """Of a leader that had logged a change of readers at this step, and was not timing a wait."""
     path_fault: str | None = None
     excess_loss: tuple[float, str] = (0.0, "")
     """The highest log-likelihood ratio of any link, and its description."""
@@ -122,8 +124,15 @@ class GenerationEvidence:
         """The step and the time since which a coordinator has been waiting for readers."""
         self.first_absence_step = math.inf
         """The first step at which a coordinator logged an absent worker."""
+        self._reader_change_steps: dict[ProcessLog, int] = {}
+        """The step of each coordinator's last `readers_changed`."""
+
+    def add_leader_pause(self, log: ProcessLog, duration_ms: float) -> None:
+        if log in self._reader_change_steps and log not in self.reader_waits:
+            self.steps[self._reader_change_steps[log]].leader_pause_ms += duration_ms
 
     def add_readers(self, log: ProcessLog, event: ReadersChanged) -> None:
+        self._reader_change_steps[log] = event.step
         if wait := self.reader_waits.pop(log, None):
             self.steps[event.step].reader_wait_ms += (log.header.monotonic - wait[1]) * 1000
         if event.absent:
@@ -137,7 +146,7 @@ class EvidenceCollector:
         self._history = history
         self.generations: dict[int, GenerationEvidence] = defaultdict(GenerationEvidence)
         self._counters: dict[ProcessLog, tuple[float, TransportCounters]] = {}
-        self._blocked_times_ms: dict[tuple[ProcessLog, int], float] = defaultdict(float)
+        self._worker_waits: dict[tuple[ProcessLog, int], list[ReadersAwaited]] = defaultdict(list)
         """By log and generation: those since the worker's last step."""
         self._recent_stalls: dict[ProcessLog, deque[Delay]] = defaultdict(lambda: deque(maxlen=4))
         """Those since the log's last step, in case its next step is its first in a generation."""
@@ -165,8 +174,8 @@ class EvidenceCollector:
             first_step = participation.spans[-1][1] + 1
         paused_ms = self._add_step(log, event.generation, event.step).final_pause_ms
         generation.max_staleness = max(generation.max_staleness, event.step - event.dense_version)
-        if wait_ms := self._blocked_times_ms.pop((log, event.generation), 0.0):
-            generation.steps[event.step].blocked_times_ms += ((log.node, wait_ms),)
+        for wait in self._worker_waits.pop((log, event.generation), ()):
+            generation.steps[event.step].worker_waits += ((log.node, wait),)
         if event.is_flush:
             generation.steps[event.step].is_flush = True
         script_ms = get_script_ms(event)
@@ -229,7 +238,7 @@ class EvidenceCollector:
         elif isinstance(event, ReadersChanged):
             self.generations[event.generation].add_readers(log, event)
         elif isinstance(event, ReadersAwaited):
-            self._blocked_times_ms[log, event.generation] += event.duration_ms
+            self._worker_waits[log, event.generation].append(event)
         elif isinstance(event, StepDelayed):
             evidence = self.generations[event.generation].steps[event.step]
             evidence.awaited_nodes = evidence.awaited_nodes.union(event.absent_senders)
@@ -243,6 +252,8 @@ class EvidenceCollector:
         elif isinstance(event, ProcessStalled | JobStarted) and log.node.startswith("coordinator"):
             for generation in self.generations.values():
                 generation.handovers.add_event(log, event)
+                if isinstance(event, ProcessStalled):
+                    generation.add_leader_pause(log, event.duration_ms)
         elif isinstance(event, ProcessStalled):
             delay = Delay(log.node, paused_ms=event.duration_ms, busy_ms=event.busy_ms)
             self._recent_stalls[log].append(delay)
