@@ -65,11 +65,17 @@ once no worker of that hop can start the step.
 A relay dropped an evicted worker for good. If that worker was paused, and then the server and the leader lost power, the next
 generation admitted the same process and waited for it forever (seed 1203285). An eviction now binds a relay for one generation.
 
+A wait that let training proceed to a step became immediate after a further loss. Only a change of `is_waiting` needed an
+acknowledgment, so the eviction was announced while a partitioned worker still trained (seed 1308257). Any stricter wait now needs one.
+
+A relayed worker that was lost at the final version got a fence beyond `job.step_count`, and nobody was admitted again (seed 1311610).
+
 ## False findings
 
 | Finding | Cause | Change |
 |---|---|---|
 | A message or a batch accepted twice | A lost relay had accepted one copy | A copy counts once a next hop has accepted that relay's step |
+| A relay's message accepted twice (seed 1302438) | Its successor's empty message was logged in the same group | Empty messages form their own group |
 | A miss after a server joined | Receivers held bundles for an epoch that changed nothing for them | Bundles carry the last epoch that changed a route or an owner |
 | A miss at a worker that found the new leader late | No leader timed that wait | The worker logs it. The unlimited allowance for such waits is gone |
 | A miss after a leader was paused between ending a wait and saying so, or had ordered one that it could not log (seeds 1210771, 1209546) | Workers timed only the orders of lost leaders | Workers time every wait that blocks them. It counts beyond the leader's time only as far as the leader was lost or paused. Without that bound, the checker excused a wait without an absent worker, and a worker that ignored the end of a wait |

@@ -38,6 +38,19 @@ def test_wait_for_readers_counts_until_a_paused_leader_has_told_the_workers(seed
     assert not Simulation(scenario, keeps_records=False).run().violations
 
 
+def test_eviction_is_announced_only_once_the_readers_know_of_a_stricter_wait():
+    assert not Simulation(generate_restart_scenario(1308257), keeps_records=False).run().violations
+
+
+def test_workers_rejoin_after_a_relayed_worker_was_lost_at_the_final_version():
+    scenario = generate_restart_scenario(1311610, True)
+    assert not Simulation(scenario, keeps_records=False).run().violations
+
+
+def test_empty_message_of_a_restarted_relay_is_logged_apart_from_its_predecessor():
+    assert not Simulation(generate_scenario(1302438, True), keeps_records=False).run().violations
+
+
 def test_seeds_cover_every_fault_kind_and_vary_every_data_plane_setting():
     scenarios = [generate_scenario(seed) for seed in SEEDS]
     scenarios.append(generate_handover_scenario(0, has_relays=True))  # Run by test_relays.py.

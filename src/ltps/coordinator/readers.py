@@ -46,7 +46,7 @@ class ReaderTracker:
         """The partitions whose worker this leader has admitted to the running generation."""
         self._is_adopted = True
         self._wait_number = 0
-        """Of the first PartitionsAssigned with the current `is_waiting`."""
+        """Of the last PartitionsAssigned that changed `is_waiting`, or made the wait stricter."""
         self._substitution_number = 0
         """Of the last PartitionsAssigned that ended a substitution."""
         self._substituted = set(range(len(self._sites)))
@@ -78,7 +78,8 @@ class ReaderTracker:
 
     def _get_fence_step(self, index: int) -> int:
         """Return the step after the last one that evicted workers of `index` can have trained."""
-        return max(self._highest_version, self._fence_steps.get(index, 0))
+        step = max(self._highest_version, self._fence_steps.get(index, 0))
+        return min(step, self._cluster.config.job.step_count or step)
 
     def list_open_fence_steps(self) -> dict[int, int]:
         """Return those that can matter: a hop refuses steps beyond the staleness bound."""
@@ -286,7 +287,8 @@ class ReaderTracker:
         has_dropped_inherited = previous.keeps_substitutions and not self._keeps_substitutions
         if has_dropped_inherited or previous.substitutions.keys() - substitutions.keys():
             self._substitution_number = self._assigned.number
-        if is_waiting != previous.is_waiting:
+        is_earlier = (stop_step or 0) < (previous.stop_step or 0)
+        if is_waiting != previous.is_waiting or is_earlier or may_rejoin < previous.may_rejoin:
             self._wait_number = self._assigned.number
         for member in members:
             if member and self._sent.get(member) is not self._assigned:

@@ -103,7 +103,9 @@ def group_messages(messages: list[SealedMessage]) -> list[MessageGroup]:
     groups = defaultdict(list)
     for message in messages:
         peer, marker = message.peer, message.marker
-        groups[peer.site, marker.step, peer.role, marker.stage].append(message)
+        # A restarted relay's empty message has the index and step of its predecessor's message.
+        is_empty = not (marker.worker_count or marker.chunk_count)
+        groups[peer.site, marker.step, peer.role, marker.stage, is_empty].append(message)
     return [
         MessageGroup(
             *key[:3],
