@@ -51,6 +51,10 @@ def test_empty_message_of_a_restarted_relay_is_logged_apart_from_its_predecessor
     assert not Simulation(generate_scenario(1302438, True), keeps_records=False).run().violations
 
 
+def test_restarted_server_logs_a_replica_that_its_predecessor_had_only_renamed():
+    assert not Simulation(generate_handover_scenario(1405421), keeps_records=False).run().violations
+
+
 def test_seeds_cover_every_fault_kind_and_vary_every_data_plane_setting():
     scenarios = [generate_scenario(seed) for seed in SEEDS]
     scenarios.append(generate_handover_scenario(0, has_relays=True))  # Run by test_relays.py.

@@ -9,6 +9,7 @@ from ltps.checkpoint.format import (
     CheckpointId,
     CorruptDataError,
     Manifest,
+    PartInfo,
     compute_checksum,
     get_part_names,
 )
@@ -156,3 +157,23 @@ def test_retention_never_removes_the_newest_manifest(disk):
 def test_invalid_part_name_is_refused(disk):
     with pytest.raises(CheckpointError, match="invalid part name"):
         open_store(disk).write_part(CHECKPOINT_ID, "../shard-0", [b"data"])
+
+
+def test_part_that_was_only_renamed_is_confirmed_once_it_is_durable(disk, monkeypatch):
+    store, data = open_store(disk), b"state"
+    info = PartInfo(len(data), compute_checksum([data]))
+    path, sync_directory = store.get_part_path(CHECKPOINT_ID, "workers"), disk.sync_directory
+
+    def fail_last_sync(directory):
+        if directory == path.parent:
+            raise OSError("input/output error")
+        sync_directory(directory)
+
+    monkeypatch.setattr(disk, "sync_directory", fail_last_sync)
+    with pytest.raises(OSError, match="input/output error"):
+        store.write_part(CHECKPOINT_ID, "workers", [data])
+    assert store.verify_part(CHECKPOINT_ID, "workers", info)
+    assert not store.confirm_part(CHECKPOINT_ID, "workers", info)
+    monkeypatch.undo()
+    assert store.confirm_part(CHECKPOINT_ID, "workers", info)
+    assert str(path) in dict(disk.list_files(is_synced_only=True))

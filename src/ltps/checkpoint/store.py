@@ -246,6 +246,14 @@ class CheckpointStore(StoreReader):
     ) -> PartInfo:
         return self._write_file(self.get_part_path(checkpoint_id, part), pieces)
 
+    def confirm_part(self, checkpoint_id: CheckpointId, part: str, info: PartInfo) -> bool:
+        """Return whether the part is intact and durable. Its writer may have only renamed it."""
+        try:
+            self._file_system.sync_directory(self._get_directory(checkpoint_id))
+        except OSError:
+            return False
+        return self.verify_part(checkpoint_id, part, info)
+
     def write_manifest(self, manifest: Manifest, generation: int) -> None:
         """`generation` is the writer's; it exceeds the manifest's when a store catches up."""
         self._check_generation(generation)

@@ -150,6 +150,11 @@ class StoreService:
                 self._events.emit(StoreFailed(store.store_id, error))
             report_result(error)
 
+        def confirm_part() -> bool:
+            if is_stored := store.confirm_part(checkpoint_id, part, info):
+                self._log_part(*key, info)  # Its writer may have been killed before it did.
+            return is_stored
+
         def finish_verification(is_intact: Future[bool], now: float) -> None:
             if self._copies.get(key) is not download:
                 return
@@ -163,9 +168,7 @@ class StoreService:
         sink = StoreSink(store, location, functools.partial(self._log_part, *key))
         download = Download(location, sink, finish_download)
         self._copies[key] = download
-        self._executor.submit(
-            lambda: store.verify_part(checkpoint_id, part, info), finish_verification
-        )
+        self._executor.submit(confirm_part, finish_verification)
 
     def _log_part(
         self, checkpoint_id: CheckpointId, part: str, store_id: str, info: PartInfo
