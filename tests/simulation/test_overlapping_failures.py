@@ -1,11 +1,15 @@
 """Promise 7 under failures that overlap, and the checkers' view of the same runs."""
 
+import functools
+
 import msgspec
 import pytest
 
 from ltps.analysis.verification.verifier import verify_records
-from ltps.control.messages import EndJob
+from ltps.control.messages import AssignmentChanged, EndJob, UnreadCountChanged
 from ltps.control.peer_list import AssignmentDecoder
+from ltps.control.reader_messages import PartitionsAssigned
+from ltps.coordinator.membership import Membership
 from ltps.coordinator.readers import ReaderTracker
 from ltps.exchange.client_table import ClientTable
 from ltps.link.transport.faults_file import FaultRule
@@ -40,6 +44,37 @@ def assert_both_checkers_find_unread_partitions(simulation):
 @pytest.mark.parametrize("has_relay", [False, True])
 def test_evicted_and_silent_workers_share_one_loss_limit(has_relay, has_coordinator):
     assert count_batches(run_to_end(create_second_loss(has_relay, has_coordinator)), 1) == 60
+
+
+@pytest.mark.parametrize(
+    ("scope", "receivers"), [("worker", "server:0"), ("worker", "server:1"), ("global", "worker")]
+)
+def test_limit_is_shared_if_the_leader_stops_while_it_announces_an_eviction(
+    monkeypatch, scope, receivers
+):
+    """Site a loses two workers, of which `receivers` learn late, and then site b loses one."""
+    faults = [
+        Fault("kill", "worker:0,worker:1", 4, delay_s=0.1),
+        Fault("pause", "coordinator", 1.5, delay_s=0.1),
+        Fault("pause", "worker:4", 0.9, delay_s=0.01),
+    ]
+    settings = {"cluster.sites": ["a", "b"], "cluster.server_count": 2, "data.scope": scope}
+    settings |= {"cluster.worker_count": 6, "sync.loss_limit": 0.35}
+    simulation = create_simulation(faults, settings)
+    send_message = Membership.send_message
+
+    def send_late(membership, member, message):
+        delay_s = 1.8 - simulation.scheduler.now
+        is_change = isinstance(message, AssignmentChanged | UnreadCountChanged | PartitionsAssigned)
+        is_delayed = is_change and member.peer.name.startswith(receivers)
+        if is_delayed and membership.eviction_reasons and delay_s > 0:
+            send = functools.partial(send_message, membership, member, message)
+            simulation.scheduler.call_later(delay_s, send)
+        else:
+            send_message(membership, member, message)
+
+    monkeypatch.setattr(Membership, "send_message", send_late)
+    run_to_end(simulation)
 
 
 def test_checkers_find_hops_that_ignore_evicted_workers(monkeypatch):

@@ -276,6 +276,14 @@ class AssignmentChanged(Message, frozen=True):
     """Shards reach it with empty steps, since an admission needs it and no worker is left."""
 
 
+class UnreadCountChanged(Message, frozen=True):
+    """Precedes an eviction. A server changes nothing else, and answers with AssignmentApplied."""
+
+    generation: int
+    number: int
+    unread_count: int
+
+
 class AssignmentApplied(Message, frozen=True):
     generation: int
     number: int

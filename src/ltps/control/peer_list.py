@@ -41,7 +41,7 @@ class AssignmentDecoder:
         self.placement: Placement | None = None
         self.workers: PeerList = {}
         self.initial_workers: list[PeerId] = []
-        self._unread_count = 0
+        self.unread_count = 0
         self._fence_steps: dict[int, int] = {}
 
     def apply_change(self, change: AssignmentChanged) -> Assignment:
@@ -49,10 +49,10 @@ class AssignmentDecoder:
         if change.placement:
             if self.placement is None or self.placement.generation != change.placement.generation:
                 self.initial_workers = list(self.workers) if change.is_initial else []
-                self._unread_count, self._fence_steps = 0, {}
+                self.unread_count, self._fence_steps = 0, {}
             self.placement = change.placement
         if change.unread_count is not None:
-            self._unread_count = change.unread_count
+            self.unread_count = change.unread_count
         self._fence_steps = self._fence_steps | (change.fence_steps or {})
         if self.placement is None:
             raise ValueError("the first AssignmentChanged message has no placement")
@@ -71,6 +71,6 @@ class AssignmentDecoder:
                 site: [servers[index] for index in indexes]
                 for site, indexes in self.placement.routes.items()
             },
-            unread_count=self._unread_count,
+            unread_count=self.unread_count,
             fence_steps=self._fence_steps,
         )

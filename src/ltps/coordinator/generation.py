@@ -99,10 +99,10 @@ class RunningGeneration:
         return lost
 
     def is_assignment_applied(self) -> bool:
-        return bool(self._list_acknowledgments())
+        return not self._has_unannounced_evictions and bool(self._list_acknowledgments())
 
     def _list_acknowledgments(self) -> list[messages.AssignmentApplied]:
-        """Return those of the current assignment, once all servers have sent one."""
+        """Return those of the latest change, once all servers have sent one."""
         received = filter(None, map(self._acknowledgments.get, self.servers))
         current = [item for item in received if item.number == self._change_number]
         return current if len(current) == len(self.servers) else []
@@ -174,12 +174,13 @@ class RunningGeneration:
         workers = {
             key: peer for key, peer in encoder.peers.items() if self._retain_worker(peer, indexes)
         }
-        has_evictions = len(workers) < len(encoder.peers)
-        self.readers.set_acknowledgments([] if has_evictions else self._list_acknowledgments())
+        self._has_unannounced_evictions |= len(workers) < len(encoder.peers)
+        self.readers.set_acknowledgments(
+            [] if self._has_unannounced_evictions else self._list_acknowledgments()
+        )
         if self.get_final_step() is None:
             self._admit_workers(workers)
         if workers != encoder.peers:
-            self._has_unannounced_evictions |= bool(encoder.peers.keys() - workers.keys())
             encoder = DeltaEncoder(workers)
             self._change_number += 1
         self._workers = encoder
@@ -189,8 +190,12 @@ class RunningGeneration:
             self.get_step_range()[0] if self.has_step_reports() or not self.is_adopted else None,
         )
         self._change_number += previous != (self.readers.unread_count, self.readers.min_version)
-        if not self._has_unannounced_evictions or self.readers.may_announce_evictions():
-            self._has_unannounced_evictions = False
+        if self._has_unannounced_evictions:
+            self._send_unread_count()
+            if self._list_acknowledgments() and self.readers.may_announce_evictions():
+                self._has_unannounced_evictions = False
+                self._change_number += 1
+        if not self._has_unannounced_evictions:
             self._send_changes(self.servers, encoder)
         if self.is_assignment_applied():
             self._send_changes(self.get_worker_members() + self.get_server_members(), encoder)
@@ -339,6 +344,15 @@ class RunningGeneration:
             ):
                 workers[member.peer.peer_id] = member.peer
                 self._finish_steps.pop(member.peer.index, None)
+
+    def _send_unread_count(self) -> None:
+        if (count := self.readers.unread_count) is None:
+            return
+        change = messages.UnreadCountChanged(self.number, self._change_number, count)
+        for member in self.servers:
+            if self._sent_numbers.get(member) != change.number:
+                self._sent_numbers[member] = change.number
+                self._membership.send_message(member, change)
 
     def _send_changes(self, members: list[Member], workers: DeltaEncoder) -> None:
         fence_steps = self.readers.list_open_fence_steps()

@@ -5,8 +5,9 @@ Invariants:
   trained, and before the first one of that worker's next incarnation.
 - The coordinator may fail between any two messages. Hops wait for a lost worker until they learn of
   its eviction, so that is withheld until every reader has acknowledged the wait that replaces it.
-- Hops count every partition without a reader against the loss limit. They learn of one together
-  with the eviction, or before its substitution ends, even if a previous leader began that.
+- Hops count every partition without a reader against the loss limit. All of them learn of one
+  before any learns of the eviction, or before its substitution ends, even if a previous leader
+  began that. They count it until every reader has acknowledged a substitution.
 """
 
 from collections import defaultdict
@@ -38,6 +39,8 @@ class ReaderTracker:
         """The returning partitions that `unread_count` includes."""
         self._released: set[int] = set()
         """Those of `_counted` that the servers know of, so that their substitution has ended."""
+        self._confirmed: set[int] = set()
+        """The partitions whose current substitution every reader has acknowledged."""
         self.unread_count: int | None = None
         """For the servers; None until a new leader knows it."""
         self.min_version = 0
@@ -136,6 +139,9 @@ class ReaderTracker:
         self._released = returning & (self._counted if is_known else self._released)
         substitutions = self._select_substitutions(returning)
         self._substituted = self._substituted.difference(workers).union(substitutions)
+        if substitutions.keys() - self._confirmed and self._is_acknowledged(self._assigned.number):
+            self._confirmed = set(self._assigned.substitutions)
+        self._confirmed.intersection_update(substitutions)
 
         # Nobody substitutes for a rejoining worker, and no hop waits for it before its first push.
         admitted = {*workers, *self._finished}
@@ -173,7 +179,8 @@ class ReaderTracker:
             is_possible = self._exceeds_limit(list_unread_without({*first_steps, *unknown}))
             is_waiting = None if is_possible else False
         if self.unread_count is not None or unknown.issubset(first_steps):
-            self.unread_count = len(list_unread_without({*first_steps, *returning}))
+            unconfirmed = substitutions.keys() - self._confirmed
+            self.unread_count = len(list_unread_without({*first_steps, *returning, *unconfirmed}))
             self._counted = returning
         self._send_assignment(workers.values(), substitutions, is_waiting, stop_step, may_rejoin)
 
@@ -183,8 +190,12 @@ class ReaderTracker:
             return False
         if not self._assigned.is_waiting:
             return self._assigned.is_waiting is not None
+        return self._is_acknowledged(self._wait_number)
+
+    def _is_acknowledged(self, number: int) -> bool:
+        """Return whether every reader has the PartitionsAssigned with `number`, or a later one."""
         statuses = (member and self._statuses.get(member) for member in self._readers.values())
-        return all(status and status.number >= self._wait_number for status in statuses)
+        return all(status and status.number >= number for status in statuses)
 
     def _find_rejoining_workers(
         self, returning: set[int], lowest_step: int | None

@@ -4,6 +4,8 @@ import gc
 import math
 from collections.abc import Sequence
 
+import msgspec
+
 from ltps.checkpoint.store import CheckpointStore
 from ltps.control import messages, placement_messages
 from ltps.control.session import SessionNode
@@ -139,6 +141,8 @@ class ServerNode(SessionNode):
                 self._start_restore(message)
             case messages.AssignmentChanged():
                 self._change_assignment(message)
+            case messages.UnreadCountChanged():
+                self._change_unread_count(message)
             case messages.CheckpointAnnounced():
                 if self._part_creator and message.checkpoint_id.generation == self._generation:
                     self._part_creator.handle_announcement(message)
@@ -222,12 +226,20 @@ class ServerNode(SessionNode):
         self._update_probed_servers()
         if plane := self.data_plane:
             plane.advance_to(change.min_version)
-            version = max(map(plane.get_published_version, plane.states), default=0)
-            self._send_to_leader(
-                messages.AssignmentApplied(
-                    assignment.generation, change.number, version, plane.fence_steps
-                )
-            )
+            self._acknowledge_change(plane, change.number)
+
+    def _change_unread_count(self, change: messages.UnreadCountChanged) -> None:
+        if (plane := self.data_plane) and change.generation == plane.assignment.generation:
+            self._assignments.unread_count = count = change.unread_count
+            plane.update_assignment(msgspec.structs.replace(plane.assignment, unread_count=count))
+            self._acknowledge_change(plane, change.number)
+
+    def _acknowledge_change(self, plane: ServerExchange, number: int) -> None:
+        generation = plane.assignment.generation
+        version = max(map(plane.get_published_version, plane.states), default=0)
+        self._send_to_leader(
+            messages.AssignmentApplied(generation, number, version, plane.fence_steps)
+        )
 
     def _start_data_plane(self, assignment: Assignment, restore: ShardRestore) -> None:
         if self.identity is None:
