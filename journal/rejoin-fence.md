@@ -80,6 +80,8 @@ A relayed worker that was lost at the final version got a fence beyond `job.step
 | A miss at a worker that found the new leader late | No leader timed that wait | The worker logs it. The unlimited allowance for such waits is gone |
 | A miss after a leader was paused between ending a wait and saying so, or had ordered one that it could not log (seeds 1210771, 1209546) | Workers timed only the orders of lost leaders | Workers time every wait that blocks them. It counts beyond the leader's time only as far as the leader was lost or paused. Without that bound, the checker excused a wait without an absent worker, and a worker that ignored the end of a wait |
 | A miss of 10 ms by a script that was 65 ms slower | The checker assumed that the timer leaves 25% of the deadline; it leaves 15% | The checker uses 15% |
+| A miss while a relayed worker was still computing at the staleness bound (seed 1303646) | Servers name only the relay | The workers that this relay awaited in the step count, by their script time |
+| A miss of a worker that was cut off and then skipped 21 steps (seed 1305550) | The evidence is at the first skipped step | None. Diagnosing that step too was reverted: it blamed a drained server whose log ends there |
 | Totals of accepted chunks that differ by a few | The discard of a message without blocks was not logged | It is logged with a count of 0 |
 | A miss while the coordinator was lost between telling the servers and the workers of a new route | Only frozen shards counted as evidence | A process logs the placement for which it held messages |
 | An unread partition after an eviction in a private stage (seed 223408) | The oracle took the shard's complete version for the step in doubt, but workers start on the published one | The oracle uses the published version instead |

@@ -11,6 +11,7 @@ from ltps.exchange.assignment import ExitCode
 from ltps.link.transport.faults_file import FaultRule
 from ltps.logs.exchange_events import MessageGroup
 from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
+from ltps.simulation.generator import generate_scenario
 from ltps.simulation.training_script import TrainingScript
 
 SETTINGS = {
@@ -231,3 +232,12 @@ def test_consecutive_waits_for_readers_under_lost_leaders_add_up():
     assert_unexplained_miss(5, records)
     add_wait(by_worker["worker:0", 6])
     assert not verify_records(records).violations
+
+
+def test_step_waits_at_the_staleness_bound_for_a_worker_of_a_relay():
+    result = run_scenario(generate_scenario(1303646, has_relays=True))
+    assert not result.violations
+    assert_cause(result, "worker:2 was still computing")
+    for record in result.get_records("worker_step"):
+        record["script_ms"] = 100.0
+    assert_unexplained_miss(8, result.records)

@@ -181,8 +181,9 @@ class DeadlineMiss:
         for step in self._step - 1, self._step:
             origin = self._evidence.steps.get(step - self._settings.staleness_bound)
             if origin and step in self._window:
+                workers = self._window[step].find_computing_workers()
                 for delay in origin.delays:
-                    if delay.node in self._window[step].computing_nodes:
+                    if delay.node in workers:
                         result = max(result, (delay.script_ms, delay.node))
         return result
 

@@ -73,6 +73,8 @@ class StepEvidence:
     """The absent senders that `step_delayed` events name."""
     computing_nodes: frozenset[str] = frozenset()
     """Those of `awaited_nodes` that were waited for at the staleness bound."""
+    relayed_workers: tuple[tuple[str, str], ...] = ()
+    """Each relay and worker of `awaited_nodes` that it named."""
     late_messages: tuple[MessageGroup, ...] = ()
     """Of workers, for earlier steps."""
     has_no_workers: bool = False
@@ -88,6 +90,11 @@ class StepEvidence:
     excess_loss: tuple[float, str] = (0.0, "")
     """The highest log-likelihood ratio of any link, and its description."""
     unresponsive_peers: tuple[PeerUnresponsive, ...] = ()
+
+    def find_computing_workers(self) -> frozenset[str]:
+        """A server names only the relay of such a worker."""
+        nodes = self.computing_nodes
+        return nodes.union(worker for relay, worker in self.relayed_workers if relay in nodes)
 
 
 @dataclass
@@ -242,6 +249,8 @@ class EvidenceCollector:
         elif isinstance(event, StepDelayed):
             evidence = self.generations[event.generation].steps[event.step]
             evidence.awaited_nodes = evidence.awaited_nodes.union(event.absent_senders)
+            if event.hop == "relay":
+                evidence.relayed_workers += tuple((log.node, name) for name in event.absent_senders)
             if event.cause == "computing_workers":
                 evidence.computing_nodes = evidence.computing_nodes.union(event.absent_senders)
         elif isinstance(
