@@ -77,6 +77,22 @@ def test_limit_is_shared_if_the_leader_stops_while_it_announces_an_eviction(
     run_to_end(simulation)
 
 
+@pytest.mark.parametrize("has_relay", [False, True])
+@pytest.mark.parametrize("silent_node", ["leader", "reader"])
+def test_loss_within_the_limit_waits_for_no_silent_node(silent_node, has_relay):
+    faults = [
+        Fault("kill", "worker:7", 30, delay_s=0.5),
+        Fault("pause", "coordinator", 2, delay_s=1e-5, trigger_event="node_lost"),
+    ]
+    if silent_node == "reader":
+        faults = [Fault("pause", "worker:1", 2, 0.5), Fault("kill", "worker:7", 30, 0.01)]
+    settings = {"cluster.worker_count": 9, "cluster.failure_timeout_s": 10.0}
+    settings |= {"data.scope": "global", "sync.staleness_bound": 2}
+    result = run_to_end(create_simulation(faults, settings | {"transport.host_relay": has_relay}))
+    steps = [item for item in result.get_records("step_closed") if item["hop"] == "shard"]
+    assert max(item["interval_ms"] for item in steps[1:-1]) <= 300  # The last waits for everyone.
+
+
 def test_checkers_find_hops_that_ignore_evicted_workers(monkeypatch):
     apply_change = AssignmentDecoder.apply_change
 

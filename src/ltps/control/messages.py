@@ -282,6 +282,8 @@ class UnreadCountChanged(Message, frozen=True):
     generation: int
     number: int
     unread_count: int
+    lost_worker_counts: dict[str, int]
+    """See `Assignment`."""
 
 
 class AssignmentApplied(Message, frozen=True):

@@ -1,5 +1,7 @@
 """A running generation: its workers, and the failures that end it."""
 
+from collections import Counter
+
 from ltps.control import messages
 from ltps.control.peer_list import DeltaEncoder, PeerList
 from ltps.coordinator.cluster import Cluster
@@ -34,7 +36,7 @@ class RunningGeneration:
         self._workers: DeltaEncoder | None = None
         self._initial_workers: set[PeerId] = set()
         self._change_number = 0
-        self._has_unannounced_evictions = False
+        self._unannounced_evictions: list[Peer] = []
         self._acknowledgments: dict[Member, messages.AssignmentApplied] = {}
         self._sent_numbers: dict[Member, int] = {}
         self._finish_steps: dict[int, int] = {}
@@ -99,7 +101,7 @@ class RunningGeneration:
         return lost
 
     def is_assignment_applied(self) -> bool:
-        return not self._has_unannounced_evictions and bool(self._list_acknowledgments())
+        return not self._unannounced_evictions and bool(self._list_acknowledgments())
 
     def _list_acknowledgments(self) -> list[messages.AssignmentApplied]:
         """Return those of the latest change, once all servers have sent one."""
@@ -174,9 +176,11 @@ class RunningGeneration:
         workers = {
             key: peer for key, peer in encoder.peers.items() if self._retain_worker(peer, indexes)
         }
-        self._has_unannounced_evictions |= len(workers) < len(encoder.peers)
+        self._unannounced_evictions += [
+            peer for key, peer in encoder.peers.items() if key not in workers
+        ]
         self.readers.set_acknowledgments(
-            [] if self._has_unannounced_evictions else self._list_acknowledgments()
+            [] if self._unannounced_evictions else self._list_acknowledgments()
         )
         if self.get_final_step() is None:
             self._admit_workers(workers)
@@ -190,12 +194,12 @@ class RunningGeneration:
             self.get_step_range()[0] if self.has_step_reports() or not self.is_adopted else None,
         )
         self._change_number += previous != (self.readers.unread_count, self.readers.min_version)
-        if self._has_unannounced_evictions:
+        if self._unannounced_evictions:
             self._send_unread_count()
             if self._list_acknowledgments() and self.readers.may_announce_evictions():
-                self._has_unannounced_evictions = False
+                self._unannounced_evictions.clear()
                 self._change_number += 1
-        if not self._has_unannounced_evictions:
+        if not self._unannounced_evictions:
             self._send_changes(self.servers, encoder)
         if self.is_assignment_applied():
             self._send_changes(self.get_worker_members() + self.get_server_members(), encoder)
@@ -348,7 +352,11 @@ class RunningGeneration:
     def _send_unread_count(self) -> None:
         if (count := self.readers.unread_count) is None:
             return
-        change = messages.UnreadCountChanged(self.number, self._change_number, count)
+        lost = (
+            peer for peer in self._unannounced_evictions if peer.index not in self._finish_steps
+        )
+        lost_counts = dict(Counter(peer.site for peer in lost))
+        change = messages.UnreadCountChanged(self.number, self._change_number, count, lost_counts)
         for member in self.servers:
             if self._sent_numbers.get(member) != change.number:
                 self._sent_numbers[member] = change.number

@@ -7,7 +7,7 @@ Invariants:
   its eviction, so that is withheld until every reader has acknowledged the wait that replaces it.
 - Hops count every partition without a reader against the loss limit. All of them learn of one
   before any learns of the eviction, or before its substitution ends, even if a previous leader
-  began that. They count it until every reader has acknowledged a substitution.
+  began that. They count it until the readers have acknowledged a substitution.
 """
 
 from collections import defaultdict
@@ -40,7 +40,7 @@ class ReaderTracker:
         self._released: set[int] = set()
         """Those of `_counted` that the servers know of, so that their substitution has ended."""
         self._confirmed: set[int] = set()
-        """The partitions whose current substitution every reader has acknowledged."""
+        """The partitions whose current substitution enough readers have acknowledged."""
         self.unread_count: int | None = None
         """For the servers; None until a new leader knows it."""
         self.min_version = 0
@@ -139,8 +139,8 @@ class ReaderTracker:
         self._released = returning & (self._counted if is_known else self._released)
         substitutions = self._select_substitutions(returning)
         self._substituted = self._substituted.difference(workers).union(substitutions)
-        if substitutions.keys() - self._confirmed and self._is_acknowledged(self._assigned.number):
-            self._confirmed = set(self._assigned.substitutions)
+        if substitutions.keys() - self._confirmed:
+            self._confirm_substitutions()
         self._confirmed.intersection_update(substitutions)
 
         # Nobody substitutes for a rejoining worker, and no hop waits for it before its first push.
@@ -190,12 +190,22 @@ class ReaderTracker:
             return False
         if not self._assigned.is_waiting:
             return self._assigned.is_waiting is not None
-        return self._is_acknowledged(self._wait_number)
+        return all(self._has_number(item, self._wait_number) for item in self._readers.values())
 
-    def _is_acknowledged(self, number: int) -> bool:
-        """Return whether every reader has the PartitionsAssigned with `number`, or a later one."""
-        statuses = (member and self._statuses.get(member) for member in self._readers.values())
-        return all(status and status.number >= number for status in statuses)
+    def _has_number(self, member: Member | None, number: int) -> bool:
+        """Return whether `member` has acknowledged that PartitionsAssigned, or a later one."""
+        status = self._statuses.get(member) if member else None
+        return status is not None and status.number >= number
+
+    def _confirm_substitutions(self) -> None:
+        """A step may omit the readers that lack the order, and cannot omit all that have it."""
+        by_scope, limit = defaultdict(list), self._cluster.config.sync.loss_limit
+        for index, member in self._readers.items():
+            by_scope[self._get_scope(index)].append(self._has_number(member, self._assigned.number))
+        for partition in self._assigned.substitutions:
+            answers = by_scope[self._get_scope(partition)]
+            if all(answers) or answers.count(False) <= limit * len(answers) < answers.count(True):
+                self._confirmed.add(partition)
 
     def _find_rejoining_workers(
         self, returning: set[int], lowest_step: int | None

@@ -231,7 +231,10 @@ class ServerNode(SessionNode):
     def _change_unread_count(self, change: messages.UnreadCountChanged) -> None:
         if (plane := self.data_plane) and change.generation == plane.assignment.generation:
             self._assignments.unread_count = count = change.unread_count
-            plane.update_assignment(msgspec.structs.replace(plane.assignment, unread_count=count))
+            assignment = msgspec.structs.replace(
+                plane.assignment, unread_count=count, lost_worker_counts=change.lost_worker_counts
+            )
+            plane.update_assignment(assignment)
             self._acknowledge_change(plane, change.number)
 
     def _acknowledge_change(self, plane: ServerExchange, number: int) -> None:

@@ -18,6 +18,7 @@ from ltps.analysis.verification.loss_statistics import (
     compute_log_likelihood_ratio,
     describe_excess_loss,
 )
+from ltps.analysis.verification.masks import create_mask
 from ltps.logs.exchange_events import MessageGroup
 
 MAX_WORKER_WEIGHT = 2
@@ -179,13 +180,26 @@ class DeadlineMiss:
         """
         result = (0.0, "")
         for step in self._step - 1, self._step:
-            origin = self._evidence.steps.get(step - self._settings.staleness_bound)
-            if origin and step in self._window:
-                workers = self._window[step].find_computing_workers()
+            origin_step = step - self._settings.staleness_bound
+            if (origin := self._evidence.steps.get(origin_step)) and step in self._window:
+                workers = self._list_computing_workers(step, origin_step)
                 for delay in origin.delays:
                     if delay.node in workers:
                         result = max(result, (delay.script_ms, delay.node))
         return result
+
+    def _list_computing_workers(self, step: int, origin_step: int) -> frozenset[str]:
+        """A server names only the relay of a worker whose gradient of `origin_step` is due."""
+        evidence = self._window[step]
+        groups = [
+            item for item in self._list_undelivered_messages(step) if item.step == origin_step
+        ]
+        mask = create_mask(span for group in groups for span in group.senders)
+        return evidence.computing_nodes.union(
+            worker
+            for relay, worker in evidence.relayed_workers
+            if relay in evidence.computing_nodes and mask >> parse_node_index(worker) & 1
+        )
 
     def _has_only_absent_workers(self) -> bool:
         evidence, step = self._evidence, self._step

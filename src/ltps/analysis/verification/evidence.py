@@ -91,11 +91,6 @@ class StepEvidence:
     """The highest log-likelihood ratio of any link, and its description."""
     unresponsive_peers: tuple[PeerUnresponsive, ...] = ()
 
-    def find_computing_workers(self) -> frozenset[str]:
-        """A server names only the relay of such a worker."""
-        nodes = self.computing_nodes
-        return nodes.union(worker for relay, worker in self.relayed_workers if relay in nodes)
-
 
 @dataclass
 class Participation:
