@@ -44,6 +44,7 @@ if the coordinator stops after each of its messages found the others:
 | Servers got the eviction, and workers did not get the order to wait | The eviction is withheld until every reader has acknowledged that order |
 | One site's server got the eviction, and another's did not get the count of unread partitions that came with it, so each site used the whole limit (`1408442 --restarts`) | All servers acknowledge the count first, which costs one round trip. An assignment without changes cannot carry it: from a new leader, that cancels handovers which another server may have committed |
 | Servers stopped counting a partition once its substitution was decided, although the order reached no worker: 22 steps lacked 3 of 6 partitions (`1411579 --restarts --relays`) | It counts until the readers have acknowledged the order, except as many as a step may omit. Waiting for all let one paused reader of 9 stop training for 5 s |
+| A further eviction needed no wait because of earlier substitutions, which had reached no worker (`1601377 --restarts --relays`) | It is withheld until they are acknowledged |
 | The early count made a lost worker both unread and absent, so 1 of 8 stopped training for the 4 s without a leader. No seed failed, since `ltps verify` excuses any miss near a worker's death | The count names each site's part, which a hop subtracts for that site |
 | A relay dropped an exited worker after three failure timeouts | Only an assignment or a server removes it |
 | Substitution ended, and the returning worker was not admitted yet | The others train only up to the step that its admission needs |

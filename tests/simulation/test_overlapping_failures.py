@@ -1,5 +1,6 @@
 """Promise 7 under failures that overlap, and the checkers' view of the same runs."""
 
+import dataclasses
 import functools
 
 import msgspec
@@ -172,11 +173,19 @@ def test_message_that_only_a_lost_relay_accepted_is_not_accepted_twice():
     assert any("both accepted" in item for item in verify_records(result.records).violations)
 
 
-@pytest.mark.parametrize(("seed", "hop"), [(1017156, "aggregator"), (1101843, "relay")])
-def test_only_the_successor_of_a_lost_hop_has_forwarded_the_step_that_both_closed(seed, hop):
-    result = Simulation(generate_restart_scenario(seed, has_relays=True)).run()
+@pytest.mark.parametrize(
+    ("scenario", "hop", "step"),
+    [
+        (dataclasses.replace(generate_restart_scenario(1017156, True), seed=3), "aggregator", 5),
+        (generate_restart_scenario(1600582, True), "relay", 9),
+    ],
+)
+def test_only_the_successor_of_a_lost_hop_has_forwarded_the_step_that_both_closed(
+    scenario, hop, step
+):
+    result = Simulation(scenario).run()
     assert not result.violations
-    closed = [item for item in result.get_records("step_closed") if item["step"] == 5]
+    closed = [item for item in result.get_records("step_closed") if item["step"] == step]
     *others, successor = [item for item in closed if item["hop"] == hop and item["messages"]]
     assert successor["node"] in [item["node"] for item in others]
     # It is a violation if the shard also accepts a message that the successor has forwarded.

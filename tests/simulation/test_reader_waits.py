@@ -181,6 +181,7 @@ def test_substitutions_continue_until_a_new_leader_has_told_the_servers_of_their
 
 def test_rejoining_worker_that_skips_its_first_step_waits_for_the_readers_of_the_next():
     scenario = generate_handover_scenario(1021169, has_relays=True)
+    scenario.faults[1] = Fault("kill", "relay:0", 0.035, 0.0055, trigger_event="shard_staged")
     result = Simulation(scenario).run()
     assert not result.violations
     assert result.get_records("steps_skipped")

@@ -42,6 +42,11 @@ def test_eviction_is_announced_only_once_the_readers_know_of_a_stricter_wait():
     assert not Simulation(generate_restart_scenario(1308257), keeps_records=False).run().violations
 
 
+def test_eviction_is_announced_only_once_the_readers_know_of_the_earlier_substitutions():
+    scenario = generate_restart_scenario(1601377, True)
+    assert not Simulation(scenario, keeps_records=False).run().violations
+
+
 def test_workers_rejoin_after_a_relayed_worker_was_lost_at_the_final_version():
     scenario = generate_restart_scenario(1311610, True)
     assert not Simulation(scenario, keeps_records=False).run().violations

@@ -41,6 +41,8 @@ class ReaderTracker:
         """Those of `_counted` that the servers know of, so that their substitution has ended."""
         self._confirmed: set[int] = set()
         """The partitions whose current substitution enough readers have acknowledged."""
+        self._needs_confirmation = False
+        """Whether training would have to wait without the other substitutions."""
         self.unread_count: int | None = None
         """For the servers; None until a new leader knows it."""
         self.min_version = 0
@@ -178,8 +180,11 @@ class ReaderTracker:
         elif not is_waiting and unknown:
             is_possible = self._exceeds_limit(list_unread_without({*first_steps, *unknown}))
             is_waiting = None if is_possible else False
+        unconfirmed = substitutions.keys() - self._confirmed
+        self._needs_confirmation = bool(unconfirmed) and self._exceeds_limit(
+            list_unread_without({*first_steps, *unconfirmed})
+        )
         if self.unread_count is not None or unknown.issubset(first_steps):
-            unconfirmed = substitutions.keys() - self._confirmed
             self.unread_count = len(list_unread_without({*first_steps, *returning, *unconfirmed}))
             self._counted = returning
         self._send_assignment(workers.values(), substitutions, is_waiting, stop_step, may_rejoin)
@@ -189,7 +194,7 @@ class ReaderTracker:
         if self.unread_count is None:
             return False
         if not self._assigned.is_waiting:
-            return self._assigned.is_waiting is not None
+            return self._assigned.is_waiting is not None and not self._needs_confirmation
         return all(self._has_number(item, self._wait_number) for item in self._readers.values())
 
     def _has_number(self, member: Member | None, number: int) -> bool:
