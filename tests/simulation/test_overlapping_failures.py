@@ -177,7 +177,7 @@ def test_message_that_only_a_lost_relay_accepted_is_not_accepted_twice():
     ("scenario", "hop", "step"),
     [
         (dataclasses.replace(generate_restart_scenario(1017156, True), seed=3), "aggregator", 5),
-        (generate_restart_scenario(1600582, True), "relay", 9),
+        (generate_restart_scenario(1600837, True), "relay", 8),
     ],
 )
 def test_only_the_successor_of_a_lost_hop_has_forwarded_the_step_that_both_closed(
