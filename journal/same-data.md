@@ -45,7 +45,7 @@ if the coordinator stops after each of its messages found the others:
 | One site's server got the eviction, and another's did not get the count of unread partitions that came with it, so each site used the whole limit (`1408442 --restarts`) | All servers acknowledge the count first, which costs one round trip. An assignment without changes cannot carry it: from a new leader, that cancels handovers which another server may have committed |
 | Servers stopped counting a partition once its substitution was decided, although the order reached no worker: 22 steps lacked 3 of 6 partitions (`1411579 --restarts --relays`) | It counts until the readers have acknowledged the order, except as many as a step may omit. Waiting for all let one paused reader of 9 stop training for 5 s |
 | A further eviction needed no wait because of earlier substitutions, which had reached no worker (`1601377 --restarts --relays`) | It is withheld until they are acknowledged |
-| The early count made a lost worker both unread and absent, so 1 of 8 stopped training for the 4 s without a leader. No seed failed, since `ltps verify` excuses any miss near a worker's death | The count names each site's part, which a hop subtracts for that site |
+| The early count made a lost worker both unread and absent, so 1 of 8 stopped training for the 4 s without a leader. No seed failed, since `ltps verify` excuses any miss near a worker's death | The count comes with the lost workers' names, and a hop subtracts those that it counts as absent. Subtracting a count per site ignored a worker that was lost before its first push |
 | A relay dropped an exited worker after three failure timeouts | Only an assignment or a server removes it |
 | Substitution ended, and the returning worker was not admitted yet | The others train only up to the step that its admission needs |
 | A new leader ended the wait before the rejoining worker had reported to it | It keeps its predecessor's order while the unknown workers could exceed the limit |
@@ -106,3 +106,12 @@ a copy only on demand.
 With 21 parameters and no network, the Trainer takes 0.5 ms of CPU time per step with a function, and
 1.1 ms with a DataLoader. About 0.4 ms of the latter are the two copies; comparing generator states is
 most of the rest.
+
+## Open findings
+
+Each of these lacks readers in one step.
+
+- `1601803 --restarts --relays`: a rejoining worker had chosen a returning worker's partition for a step, and was then lost. The
+  admission needs that step closed, and the others trained it. Making them wait is the deadlock of seed 211372; closing it empty was not tried.
+- `1208698 --restarts`: a substitution ended and began again, so a whole rotation passed without a substitute. Only `ltps verify` reports it.
+- `1700737 --restarts`: not examined. Only `ltps verify` reports it.

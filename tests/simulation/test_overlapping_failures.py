@@ -79,12 +79,14 @@ def test_limit_is_shared_if_the_leader_stops_while_it_announces_an_eviction(
 
 
 @pytest.mark.parametrize("has_relay", [False, True])
-@pytest.mark.parametrize("silent_node", ["leader", "reader"])
+@pytest.mark.parametrize("silent_node", ["leader", "restarting_leader", "reader"])
 def test_loss_within_the_limit_waits_for_no_silent_node(silent_node, has_relay):
     faults = [
         Fault("kill", "worker:7", 30, delay_s=0.5),
         Fault("pause", "coordinator", 2, delay_s=1e-5, trigger_event="node_lost"),
     ]
+    if silent_node == "restarting_leader":
+        faults[1] = Fault("kill", "coordinator", 0.3, delay_s=1e-5, trigger_event="node_lost")
     if silent_node == "reader":
         faults = [Fault("pause", "worker:1", 2, 0.5), Fault("kill", "worker:7", 30, 0.01)]
     settings = {"cluster.worker_count": 9, "cluster.failure_timeout_s": 10.0}
@@ -92,6 +94,17 @@ def test_loss_within_the_limit_waits_for_no_silent_node(silent_node, has_relay):
     result = run_to_end(create_simulation(faults, settings | {"transport.host_relay": has_relay}))
     steps = [item for item in result.get_records("step_closed") if item["hop"] == "shard"]
     assert max(item["interval_ms"] for item in steps[1:-1]) <= 300  # The last waits for everyone.
+
+
+def test_worker_that_is_lost_before_its_first_push_counts_until_its_eviction_is_announced():
+    faults = [
+        Fault("kill", "worker:5", 0.2, delay_s=0.3),
+        Fault("kill", "worker:5", 30, delay_s=0.01, trigger_event="node_joined"),
+        Fault("pause", "coordinator", 3, delay_s=1e-5, trigger_event="node_lost"),
+        Fault("pause", "worker:1", 1, delay_s=0.01),
+    ]
+    settings = {"cluster.worker_count": 6, "sync.loss_limit": 0.25, "sync.staleness_bound": 2}
+    run_to_end(create_simulation(faults, settings))
 
 
 def test_checkers_find_hops_that_ignore_evicted_workers(monkeypatch):

@@ -282,7 +282,7 @@ class UnreadCountChanged(Message, frozen=True):
     generation: int
     number: int
     unread_count: int
-    lost_worker_counts: dict[str, int]
+    lost_workers: list[str]
     """See `Assignment`."""
 
 

@@ -1,6 +1,8 @@
 """Peer lists that the coordinator replicates to nodes as deltas."""
 
-from ltps.control.messages import AssignmentChanged, PeerDelta, Placement
+import msgspec
+
+from ltps.control.messages import AssignmentChanged, PeerDelta, Placement, UnreadCountChanged
 from ltps.exchange.assignment import Assignment
 from ltps.link.interfaces import Peer, PeerId
 
@@ -41,18 +43,25 @@ class AssignmentDecoder:
         self.placement: Placement | None = None
         self.workers: PeerList = {}
         self.initial_workers: list[PeerId] = []
-        self.unread_count = 0
+        self._unread_count = 0
+        self._lost_workers: frozenset[str] = frozenset()
         self._fence_steps: dict[int, int] = {}
+
+    def apply_unread_count(self, change: UnreadCountChanged, assignment: Assignment) -> Assignment:
+        self._unread_count, self._lost_workers = change.unread_count, frozenset(change.lost_workers)
+        return msgspec.structs.replace(
+            assignment, unread_count=self._unread_count, lost_workers=self._lost_workers
+        )
 
     def apply_change(self, change: AssignmentChanged) -> Assignment:
         self.workers = apply_delta(self.workers, change.workers)
         if change.placement:
             if self.placement is None or self.placement.generation != change.placement.generation:
                 self.initial_workers = list(self.workers) if change.is_initial else []
-                self.unread_count, self._fence_steps = 0, {}
+                self._unread_count, self._lost_workers, self._fence_steps = 0, frozenset(), {}
             self.placement = change.placement
         if change.unread_count is not None:
-            self.unread_count = change.unread_count
+            self._unread_count, self._lost_workers = change.unread_count, frozenset()
         self._fence_steps = self._fence_steps | (change.fence_steps or {})
         if self.placement is None:
             raise ValueError("the first AssignmentChanged message has no placement")
@@ -71,6 +80,7 @@ class AssignmentDecoder:
                 site: [servers[index] for index in indexes]
                 for site, indexes in self.placement.routes.items()
             },
-            unread_count=self.unread_count,
+            unread_count=self._unread_count,
+            lost_workers=self._lost_workers,
             fence_steps=self._fence_steps,
         )

@@ -1,7 +1,5 @@
 """A running generation: its workers, and the failures that end it."""
 
-from collections import Counter
-
 from ltps.control import messages
 from ltps.control.peer_list import DeltaEncoder, PeerList
 from ltps.coordinator.cluster import Cluster
@@ -355,8 +353,8 @@ class RunningGeneration:
         lost = (
             peer for peer in self._unannounced_evictions if peer.index not in self._finish_steps
         )
-        lost_counts = dict(Counter(peer.site for peer in lost))
-        change = messages.UnreadCountChanged(self.number, self._change_number, count, lost_counts)
+        names = sorted(peer.name for peer in lost)
+        change = messages.UnreadCountChanged(self.number, self._change_number, count, names)
         for member in self.servers:
             if self._sent_numbers.get(member) != change.number:
                 self._sent_numbers[member] = change.number

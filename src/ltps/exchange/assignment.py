@@ -38,8 +38,8 @@ class Assignment(msgspec.Struct, frozen=True):
     """
     unread_count: int = 0
     """Partitions without a reader, for which no hop waits. Only servers are told."""
-    lost_worker_counts: dict[str, int] = {}
-    """By site: the part of `unread_count` whose workers are still in `workers`."""
+    lost_workers: frozenset[str] = frozenset()
+    """The names of those that `unread_count` includes before their eviction is announced."""
     fence_steps: dict[int, int] = {}
     """By worker index: follows the last step that its evicted processes may have delivered."""
 

@@ -4,8 +4,6 @@ import gc
 import math
 from collections.abc import Sequence
 
-import msgspec
-
 from ltps.checkpoint.store import CheckpointStore
 from ltps.control import messages, placement_messages
 from ltps.control.session import SessionNode
@@ -230,11 +228,7 @@ class ServerNode(SessionNode):
 
     def _change_unread_count(self, change: messages.UnreadCountChanged) -> None:
         if (plane := self.data_plane) and change.generation == plane.assignment.generation:
-            self._assignments.unread_count = count = change.unread_count
-            assignment = msgspec.structs.replace(
-                plane.assignment, unread_count=count, lost_worker_counts=change.lost_worker_counts
-            )
-            plane.update_assignment(assignment)
+            plane.update_assignment(self._assignments.apply_unread_count(change, plane.assignment))
             self._acknowledge_change(plane, change.number)
 
     def _acknowledge_change(self, plane: ServerExchange, number: int) -> None:

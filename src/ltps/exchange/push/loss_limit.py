@@ -120,9 +120,9 @@ def has_enough_relayed_workers(status: SiteStatus, sync: SyncSection) -> bool:
     return not status.absent_senders or status.absent_count <= max_count
 
 
-def compute_absence_limit(loss_limit: float, assignment: Assignment, site: str) -> float:
-    """Return the fraction of `site` that may be absent. Unread partitions share the limit."""
-    unread_count = assignment.unread_count - assignment.lost_worker_counts.get(site, 0)
+def compute_absence_limit(loss_limit: float, assignment: Assignment, absent: list[str]) -> float:
+    """Return the fraction of workers that may be `absent`. Other unread partitions reduce it."""
+    unread_count = assignment.unread_count - len(assignment.lost_workers.intersection(absent))
     read_count = max(len(assignment.partition_sites) - unread_count, 1)
     return max(loss_limit - unread_count * (1 - loss_limit) / read_count, 0)
 
@@ -132,7 +132,7 @@ def enforce_loss_limit(
 ) -> DelayCause | None:
     """Return why the step cannot close, after requesting the retransmissions that can help."""
     allowed_count = math.floor(sync.loss_limit * status.counts.expected + ROUNDING_TOLERANCE)
-    absence_limit = compute_absence_limit(sync.loss_limit, assignment, status.counts.site)
+    absence_limit = compute_absence_limit(sync.loss_limit, assignment, status.counts.absent_senders)
     lacks_workers = (
         status.absent_count / max(1, status.worker_count) > absence_limit
         and status.absent_count > status.accepted_absent_count  # The limit may have fallen since.
