@@ -106,12 +106,3 @@ a copy only on demand.
 With 21 parameters and no network, the Trainer takes 0.5 ms of CPU time per step with a function, and
 1.1 ms with a DataLoader. About 0.4 ms of the latter are the two copies; comparing generator states is
 most of the rest.
-
-## Open findings
-
-Each of these lacks readers in one step.
-
-- `1601803 --restarts --relays`: a rejoining worker had chosen a returning worker's partition for a step, and was then lost. The
-  admission needs that step closed, and the others trained it. Making them wait is the deadlock of seed 211372; closing it empty was not tried.
-- `1208698 --restarts`: a substitution ended and began again, so a whole rotation passed without a substitute. Only `ltps verify` reports it.
-- `1700737 --restarts`: not examined. Only `ltps verify` reports it.
