@@ -122,8 +122,8 @@ class ReaderTracker:
         indexes = {index for index in range(len(self._sites)) if self._get_scope(index) == scope}
         steps = [self._get_fence_step(index) for index in indexes]
         for index in indexes.intersection(self._readers) - {partition}:
-            status = self._statuses.get(member) if (member := self._readers[index]) else None
-            if status is None or status.number < self._substitution_number:
+            status = self._get_status(self._readers[index], self._substitution_number)
+            if status is None:
                 return None
             steps.append(status.substitution_stop_steps.get(partition, 0))
         return max(steps)
@@ -195,18 +195,19 @@ class ReaderTracker:
             return False
         if not self._assigned.is_waiting:
             return self._assigned.is_waiting is not None and not self._needs_confirmation
-        return all(self._has_number(item, self._wait_number) for item in self._readers.values())
+        return all(self._get_status(item, self._wait_number) for item in self._readers.values())
 
-    def _has_number(self, member: Member | None, number: int) -> bool:
-        """Return whether `member` has acknowledged that PartitionsAssigned, or a later one."""
+    def _get_status(self, member: Member | None, min_number: int = 0) -> ReaderStatus | None:
+        """Return it if `member` has acknowledged PartitionsAssigned `min_number` or a later one."""
         status = self._statuses.get(member) if member else None
-        return status is not None and status.number >= number
+        return status if status and status.number >= min_number else None
 
     def _confirm_substitutions(self) -> None:
         """A step may omit the readers that lack the order, and cannot omit all that have it."""
         by_scope, limit = defaultdict(list), self._cluster.config.sync.loss_limit
         for index, member in self._readers.items():
-            by_scope[self._get_scope(index)].append(self._has_number(member, self._assigned.number))
+            status = self._get_status(member, self._assigned.number)
+            by_scope[self._get_scope(index)].append(status is not None)
         for partition in self._assigned.substitutions:
             answers = by_scope[self._get_scope(partition)]
             if all(answers) or answers.count(False) <= limit * len(answers) < answers.count(True):
@@ -221,7 +222,7 @@ class ReaderTracker:
         """
         first_steps: dict[int, int | None] = {}
         for index, member in self._readers.items():
-            if (status := self._statuses.get(member) if member else None) is None:
+            if (status := self._get_status(member)) is None:
                 if index in self._rejoined:
                     first_steps[index] = None
                 continue

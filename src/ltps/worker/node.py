@@ -130,6 +130,15 @@ class WorkerNode:
     def _may_proceed(self, plane: WorkerExchange, now: float) -> bool:
         """Return whether a step may start or, if none is left, the last one's result is read."""
         self._is_idle = plane.has_steps_left and self.control.must_wait_for_readers(plane.step)
+        self._log_reader_wait(plane.context.generation, now)
+        if plane.has_steps_left:
+            return not self._is_idle
+        if has_result := self._has_version(plane.step):
+            plane.read_dense(self.dense)
+        return has_result
+
+    def _log_reader_wait(self, generation: int, now: float) -> None:
+        """Time a wait for readers, and log it when it ends."""
         if (count := self.control.inherited_wait_count) != self._inherited_wait_count:
             self._inherited_wait_count, self._inherited_wait_end_time = count, now
         start_time = self._reader_wait_start_time
@@ -138,13 +147,7 @@ class WorkerNode:
         elif not self._is_idle and start_time is not None:
             duration_ms, self._reader_wait_start_time = round((now - start_time) * 1000, 3), None
             inherited_ms = round(max(0.0, self._inherited_wait_end_time - start_time) * 1000, 3)
-            generation = plane.context.generation
             self.context.events.emit(ReadersAwaited(generation, duration_ms, inherited_ms))
-        if plane.has_steps_left:
-            return not self._is_idle
-        if has_result := self._has_version(plane.step):
-            plane.read_dense(self.dense)
-        return has_result
 
     def begin_step(self, on_ready: Callable[[StepStart | None], None]) -> None:
         """Call `on_ready` once parameters are current, or with None if no step is left."""
