@@ -1,3 +1,4 @@
+import dataclasses
 import os
 import subprocess
 import sys
@@ -24,8 +25,10 @@ def test_repeated_first_message_announces_no_stage_that_a_lost_aggregator_sealed
     assert not Simulation(generate_handover_scenario(1105240), keeps_records=False).run().violations
 
 
-def test_late_message_closes_no_step_at_an_aggregator_whose_worker_is_rejoining():
-    assert not Simulation(generate_restart_scenario(1105004), keeps_records=False).run().violations
+@pytest.mark.parametrize("seed", [1105004, 133])
+def test_late_message_closes_no_step_at_an_aggregator_whose_worker_is_rejoining(seed):
+    scenario = dataclasses.replace(generate_restart_scenario(1105004), seed=seed)
+    assert not Simulation(scenario, keeps_records=False).run().violations
 
 
 def test_relay_serves_an_evicted_worker_that_a_later_generation_admits_again():
