@@ -99,3 +99,9 @@ shards took 8.0-8.2 s. They raised the mean step from 462-466 to 479-497 ms, and
 ```
 python -m benchmarks.shard_slice --spare-count 0 --host-mbit 300 --loss-percent 10 --checkpoint-count 3
 ```
+
+## A replica that a copy finds
+
+A server was killed between renaming a replica and logging it. Its successor found the file and reported it without a `part_stored`
+event, so the oracle saw one replica (`1405421 --handovers`). That file was durable, since a store syncs its directories when it opens.
+Logging alone would still have trusted a file whose directory sync had failed. A copy now syncs the directory, verifies the file and logs it.

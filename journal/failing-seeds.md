@@ -8,6 +8,7 @@ The seeds below still fail. "Oracle" marks those that the oracle reports; only `
 | Seed | Cause |
 |---|---|
 | `1601803 --restarts --relays` (oracle) | A rejoining worker had chosen a returning worker's partition for a step, and was then lost. The admission needs that step closed, and the others trained it. Making them wait is the deadlock of seed 211372; closing it empty was not tried |
+| `1105004 --restarts` with `Scenario.seed = 11` (oracle) | Not found. All workers restart under changing leaders, and an aggregator without workers closes the step before its worker has rejoined |
 | `1208698 --restarts` | A substitution ended and began again, so a whole rotation passed without a substitute |
 | `1700737 --restarts`, `1803540 --restarts --relays` | Not found. Both workers of a site were returning, and the leader had ordered a wait |
 
@@ -30,3 +31,8 @@ The seeds below still fail. "Oracle" marks those that the oracle reports; only `
 | `1806385 --relays` | A false duplicate. The checker takes a relay's sum for applied once an aggregator has accepted it, although that aggregator was lost with it |
 | `1506571 --relays` | Chunk totals differ, since a relay was killed before it had logged a step, and the checker takes the logs for complete |
 | `1505246` | A launcher received no datagram during a job of 0.4 s, and keeps trying to register |
+
+## Tests that pin a seed
+
+One more round trip per eviction moved three pinned seeds off their faults, and their tests passed without the fixes. Another network seed
+restored one. For the other two, 900 network seeds and over 800 shifted fault times each found nothing, so they also have direct tests of `ReaderTracker`.

@@ -106,3 +106,12 @@ a copy only on demand.
 With 21 parameters and no network, the Trainer takes 0.5 ms of CPU time per step with a function, and
 1.1 ms with a DataLoader. About 0.4 ms of the latter are the two copies; comparing generator states is
 most of the rest.
+
+## What the early count still costs
+
+Longest step in the simulator, before and after servers had to acknowledge the count of unread partitions:
+
+| Faults | Before | After |
+|---|---|---|
+| 1 of 8 workers is killed 40-60 ms after it rejoins, and the leader pauses for 3 s at that eviction | 0.04 s | 3.04 s |
+| At `loss_limit = 0.5`, 2 of 5 workers pause for 3 s and a third is killed | 0.21 s | 3.02 s |
