@@ -74,3 +74,18 @@ def test_isolated_coordinator_evicts_nobody(jobs, rule):
     assert len(job.read_events("process_started")) == 7
     assert len(job.read_events("generation_started")) == 1
     assert_states_match_reference(job)
+
+
+@pytest.mark.parametrize("destination", ["coordinator", "coordinator:0", "site:a"])
+def test_rule_for_the_coordinator_or_its_site_drops_heartbeats(jobs, destination):
+    job = jobs.start_job(write_job(jobs))
+    job.wait_for_step(1)
+    set_faults(jobs, job, [{"source": "worker:2", "destination": destination, "drop": 1.0}])
+    lost = job.wait_for_event("node_lost", timeout_s=60)
+    assert lost["name"] == "worker:2" and "heartbeat" in lost["reason"]
+
+
+def test_rule_selects_a_server_without_a_shard(jobs):
+    job_file = write_job(jobs, {"cluster.server_count": 4, "job.step_count": 5})
+    job = jobs.run_job(job_file, faults=[{"destination": "server:3", "duplicate": 1.0}])
+    assert job.get_report()["fault_counts"]["duplicated"] > 0

@@ -146,6 +146,8 @@ class HeartbeatReply(Message, frozen=True):
     saved_step: int | None
     is_stopping: bool
     version: str = "0.2.0 or older"
+    leader_index: int = 0
+    leader_site: str = ""
 
 
 class SessionProbe(Message, frozen=True):

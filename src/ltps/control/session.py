@@ -60,6 +60,8 @@ class SessionNode:
         self._persistent_messages: dict[type[Message], Message] = {}
         self._next_tick = -math.inf
         self._probed_server_count = self._reported_server_count = 0
+        index = -1 if context.requested_index is None else context.requested_index
+        self._set_label(self._network.peer_id, role, index, context.site)
 
     def request_stop(self, exit_code: ExitCode, reason: str, save: bool = True) -> None:
         """End the whole job, after a checkpoint if `save` is set."""
@@ -126,6 +128,9 @@ class SessionNode:
         """Return the servers in use. A node that is about to join a running job probes all."""
         is_joining = self.job_step is not None and self._slot.role != "launcher"
         return list(self._peers.values()) if is_joining else []
+
+    def _set_label(self, peer_id: PeerId, role: Role, index: int, site: str) -> None:
+        self._network.set_peer_label(Peer(peer_id, ("", 0), role, index, site))
 
     def _set_outcome(self, outcome: Outcome) -> None:
         self.outcome = self.outcome or outcome
@@ -222,7 +227,7 @@ class SessionNode:
         if reply.eviction_reason is not None:
             self._set_outcome(Outcome(ExitCode.EVICTED, f"evicted: {reply.eviction_reason}"))
         elif is_new_term:
-            self._network.set_peer_name(source, "coordinator")
+            self._set_label(source, "coordinator", reply.leader_index, reply.leader_site)
             self._session_number += 1
             self._is_registered = False
             self._begin_registration()  # Also with another version: the coordinator then logs it.

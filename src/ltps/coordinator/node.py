@@ -92,6 +92,8 @@ class Coordinator:
                 saved_step=job.saved_step,
                 is_stopping=job.is_stopping,
                 version=__version__,
+                leader_index=self.identity.index,
+                leader_site=self.identity.site,
             )
             self._context.network.send_unreliable(source, reply)
 

@@ -59,6 +59,7 @@ class Endpoint:
     ) -> None:
         """`receive_capacity` is in the units of `count_units`. `mtu` replaces `transport.mtu`."""
         self.peer_id = peer_id
+        self._own_label: Peer | None = None
         self.identity: Peer | None = None
         self.destinations: list[tuple[PeerId, Address]] = []
         """By connection index. Indices are never reused."""
@@ -129,16 +130,22 @@ class Endpoint:
             self._close_connection(index)
             self._count_peer(remote, -1)
 
-    def get_peer(self, peer_id: PeerId) -> Peer | None:
-        """Return what `add_peer` was given for `peer_id`, if anything."""
-        return self._remotes[self._indices.get(peer_id, NULL)].peer
+    def get_peer_label(self, peer_id: PeerId) -> Peer | None:
+        """Return what is known of the role, index and site of a peer or of this process."""
+        if peer_id == self.peer_id:
+            return self.identity or self._own_label
+        remote = self._remotes[self._indices.get(peer_id, NULL)]
+        return remote.peer or remote.label
 
     def get_address(self, peer_id: PeerId) -> Address:
         return self._removed_addresses.get(peer_id) or self._remotes[self._indices[peer_id]].address
 
-    def set_peer_name(self, peer_id: PeerId, name: str) -> None:
-        if index := self._find_connection(peer_id):
-            self._remotes[index].name = name
+    def set_peer_label(self, label: Peer) -> None:
+        if label.peer_id == self.peer_id:
+            self._own_label = label
+        elif index := self._find_connection(label.peer_id):
+            self._remotes[index].label = label
+        self.revision += 1
 
     def probe_path(self, peer_id: PeerId) -> None:
         if index := self._find_connection(peer_id):

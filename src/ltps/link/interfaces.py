@@ -94,8 +94,8 @@ class Network(Protocol):
     def get_address(self, peer_id: PeerId) -> Address:
         """Return the source address of the peer's datagrams."""
 
-    def set_peer_name(self, peer_id: PeerId, name: str) -> None:
-        """Use `name` instead of the address in the events about a source that has no `Peer`."""
+    def set_peer_label(self, label: Peer) -> None:
+        """Name a process in events and fault rules, until `add_peer` or `set_identity` does."""
 
     def probe_path(self, peer_id: PeerId) -> None:
         """Find the MTU of the path to `peer_id` and back, once. The node is polled at the end."""

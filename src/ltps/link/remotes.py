@@ -14,8 +14,8 @@ class Remote:
     peer_id: PeerId
     address: Address
     peer: Peer | None = None
-    name: str = ""
-    """For the logs, if there is no `peer`."""
+    label: Peer | None = None
+    """For the logs and the fault rules, if there is no `peer`."""
     has_contact: bool = False
     was_sent_chunks: bool = False
     is_closed: bool = False
@@ -23,7 +23,8 @@ class Remote:
     streams: dict[int, ReceiveStream] = field(default_factory=lambda: defaultdict(ReceiveStream))
 
     def get_name(self) -> str:
-        return self.peer.name if self.peer else self.name or f"{self.address[0]}:{self.address[1]}"
+        label = self.peer or self.label
+        return label.name if label else f"{self.address[0]}:{self.address[1]}"
 
     def get_site(self) -> str:
         return self.peer.site if self.peer else UNKNOWN_SITE

@@ -74,7 +74,7 @@ class FaultFile(Section):
 
     def find_unknown_selector(self, cluster: ClusterSection) -> str | None:
         """Return an error message for the first selector that matches no node of `cluster`."""
-        node_counts = {"worker": cluster.worker_count, "server": cluster.shard_count}
+        node_counts = {"worker": cluster.worker_count, "server": cluster.get_server_count()}
         for rule_index, rule in enumerate(self.rule):
             for key, selector in (("source", rule.source), ("destination", rule.destination)):
                 kind, _, value = selector.partition(":")

@@ -15,6 +15,7 @@ from ltps.link.transport.faults import FaultInjector
 from ltps.link.transport.socket_abi import pack_address
 
 UNKNOWN_SOURCE = -1
+_UNKNOWN_COORDINATOR = Peer(UNKNOWN_PEER_ID, ("", 0), "coordinator", -1, "")
 
 _resolve_address = functools.lru_cache(maxsize=16384)(pack_address)
 
@@ -67,9 +68,9 @@ class RouteTable:
             for index in range(known_count, len(self.routes)):
                 self._derive_key(self.routes[index], network.destinations[index][0])
                 self._set_address(network, index)
+            source = network.get_peer_label(network.peer_id)
             self.routes["fault_path"] = [
-                faults.find_path(network.identity, _get_label(network, peer_id))
-                for peer_id, _ in network.destinations
+                faults.find_path(source, label) for label in self._list_labels(network)
             ]
         for index in tuple(self._unresolved_indices):
             if self.routes[index].is_used:
@@ -92,8 +93,17 @@ class RouteTable:
             self.routes[index].address = _resolve_address(network.destinations[index][1])
             self._unresolved_indices.remove(index)
 
-
-def _get_label(network: Endpoint, peer_id: PeerId) -> Peer | None:
-    if peer_id == UNKNOWN_PEER_ID:  # Only coordinators are discovered.
-        return Peer(peer_id, ("", 0), "coordinator", -1, "")
-    return network.get_peer(peer_id)
+    def _list_labels(self, network: Endpoint) -> list[Peer | None]:
+        """A discovery connection has the label of the coordinator that answered at its address."""
+        peer_ids = [peer_id for peer_id, _ in network.destinations]
+        labels = list(map(network.get_peer_label, peer_ids))
+        addresses = self.routes["address"].tolist()
+        coordinators = {
+            address: label
+            for address, label in zip(addresses, labels, strict=True)
+            if label and label.role == "coordinator"
+        }
+        return [
+            coordinators.get(address, _UNKNOWN_COORDINATOR) if peer_id == UNKNOWN_PEER_ID else label
+            for peer_id, address, label in zip(peer_ids, addresses, labels, strict=True)
+        ]
