@@ -132,7 +132,8 @@ def create_plan(server_count: int, duration_s: float) -> ProcessPlan:
     )
     layout = Layout(ModelSpec(parameters, (GroupSpec("adagrad", OPTIONS),)), server_count)
     cluster = ClusterSection(worker_count=1, shard_count=server_count, sites=["0"])
-    config = JobConfig(job=JobSection(script=Path(__file__)), cluster=cluster)
+    job, transport = JobSection(script=Path(__file__)), {"encoding": "compact"}
+    config = JobConfig(job=job, cluster=cluster, transport=transport)
 
     def create_node(
         loop: EventLoop, identity: Peer, peers: list[Peer], start_time: float, result: ProcessResult

@@ -23,7 +23,8 @@ def create_context(
         ParameterSpec("table", (row_count, width), table_group and 0, is_table=True),
     )
     cluster = ClusterSection(worker_count=1, shard_count=shard_count)
-    config = JobConfig(job=JobSection(script=Path(__file__)), cluster=cluster)
+    job, transport = JobSection(script=Path(__file__)), {"encoding": "compact"}
+    config = JobConfig(job=job, cluster=cluster, transport=transport)
     peer = Peer(bytes(16), ("127.0.0.1", 1), "worker", 0, "main")
     node_context = NodeContext(config, SimpleNamespace(), None, None, [], "main", "", 0)
     assignment = Assignment(GENERATION, 0, chunk_size, [peer] * shard_count, [], frozenset(), [])

@@ -43,6 +43,7 @@ def test_large_parameter_follows_accumulated_edited_and_non_finite_gradients(tmp
     (tmp_path / "train.py").write_text(SCRIPT)
     (tmp_path / "job.toml").write_text(
         '[job]\nscript = "train.py"\nstep_count = 5\n[cluster]\nworker_count = 2\nshard_count = 3\n'
+        '[transport]\nencoding = "compact"\n'
     )
     run_ltps("run", tmp_path / "job.toml", "--output-directory", tmp_path / "output")
     model = safetensors.numpy.load_file(tmp_path / "output" / "model.safetensors")

@@ -4,7 +4,8 @@ from tests.support.jobs import JobRunner
 
 
 def test_servers_and_relays_recover_lost_chunks_from_parity(jobs: JobRunner):
-    job = jobs.run_job("demo", overrides={"job.step_count": 30}, faults=[{"drop": 0.1}])
+    overrides = {"job.step_count": 30, "transport.encoding": "compact"}
+    job = jobs.run_job("demo", overrides=overrides, faults=[{"drop": 0.1}])
     job.verify_logs()
     counters = {record["node"]: record for record in job.read_events("transport_counters")}
     for node in ("server:0", "relay:0"):

@@ -32,7 +32,12 @@ TIMEOUT_S = 300.0
 LTPS_COMMAND = (sys.executable, "-m", "ltps")
 PRIORITY_PREFIX = ("nice", "-n", "-20")
 """For a job whose test assumes that processes get a CPU when they need one, as promise 3 does."""
-DEFAULT_SETTINGS = {"cluster.worker_count": 2, "cluster.shard_count": 2}
+DEFAULT_SETTINGS = {
+    "cluster.worker_count": 2,
+    "cluster.shard_count": 2,
+    "transport.encoding": "compact",
+}
+"""A setting of None omits the key from the job file, which selects the default of ltps."""
 
 
 def wait_until(get_value: Callable[[], T | None], timeout_s: float = TIMEOUT_S) -> T:

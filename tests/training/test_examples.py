@@ -40,7 +40,8 @@ def test_port_matches_distributed_data_parallel(jobs, tmp_path, monkeypatch):
 
 def test_port_learns_through_packet_loss(jobs):
     directory = EXAMPLES_DIRECTORY / "ddp_port"
-    job = jobs.run_job(directory / "job.toml", faults=[{"drop": 0.05}])
+    overrides = {"transport.encoding": "compact"}
+    job = jobs.run_job(directory / "job.toml", overrides=overrides, faults=[{"drop": 0.05}])
     recommender = runpy.run_path(directory / "recommender.py")
     model = recommender["Recommender"]()
     model.load_state_dict(load_file(job.output_directory / "model.safetensors"), strict=True)

@@ -1,7 +1,7 @@
 """The keys of earlier releases whose mechanism no longer exists, and the upgrade step of each."""
 
 _CURRENT_READS = "delete it; every step now reads current parameters"
-_ENCODINGS = 'delete it; for exact values, set transport.encoding = "fp32"'
+_ENCODINGS = 'delete it; for rounded values, set transport.encoding = "compact"'
 _RESIDUALS = "delete it; a lost chunk joins the next step, or is sent again if it cannot"
 
 UPGRADE_STEPS = {

@@ -168,7 +168,7 @@ def _draw_settings(rng: random.Random) -> dict[str, Any]:
         "sync.prefetch_depth": rng.choice([0, 1, 2, 2, 2, 4]),
         "sync.current_row_threshold": 0.6 * (job_seed % 7 == 0),
         "sync.aggregation": rng.random() < 0.7,
-        "transport.encoding": rng.choice(["fp32", None, None]),
+        "transport.encoding": rng.choice(["fp32", "compact", "compact"]),
         "transport.error_correction": job_seed % 5 < 3,
         "transport.mtu": rng.choice([576, 576, 1500, 1500, 9000]),
         "transport.site_rate_mbit": max(rng.choice([0, 0, 0, 50]), 1000 * (rng.random() > 0.9))
