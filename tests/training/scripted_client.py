@@ -25,8 +25,8 @@ class ScriptedClient:
     """`faults` maps a version to what happens when the shards reach it for the first time.
 
     "checkpoint" saves it, and "rollback" restores the newest checkpoint. "step_count" and
-    "preemption" end the job, which is then resumed. After "lag" and "kill", the worker misses
-    ABSENT_STEP_COUNT steps.
+    "preemption" end the job, which is then resumed. After "lag" and "kill", a stateless loop misses
+    ABSENT_STEP_COUNT steps. In a sequential job, "lag" only delays steps, and "kill" rolls back.
     """
 
     def __init__(self, faults, worker_index=0, worker_count=1, saved_state=None):
@@ -42,6 +42,7 @@ class ScriptedClient:
         self._faults = dict(faults)
         self._index = worker_index
         self._generation = 0
+        self.is_sequential = False
         self._restore_checkpoint()
 
     def run_script(self, script):
@@ -56,7 +57,7 @@ class ScriptedClient:
                     self._restore_checkpoint()
 
     def _restore_checkpoint(self):
-        self._generation += 1
+        self._generation, self._jump_step = self._generation + 1, None
         self._newest_state = self.saved_state
         self._first_step = self._step = self.saved_state.step if self.saved_state else 0
         self.steps = {step: record for step, record in self.steps.items() if step < self._step}
@@ -75,10 +76,13 @@ class ScriptedClient:
         if self._start is None or self._start.step == self._step:
             return self._start
         fault = self._faults.pop(self._step, None)
-        self._step += ABSENT_STEP_COUNT * (fault in ("lag", "kill"))
+        if fault in ("lag", "kill") and not self.is_sequential:
+            self._jump_step = self._step = self._step + ABSENT_STEP_COUNT
         self._create_start(needs_state=fault == "checkpoint")
         if fault == "step_count":
             self._start = None
+        elif fault == "kill" and self.is_sequential:
+            self._restore_checkpoint()
         elif fault == "kill":
             self._create_start(self._newest_state, is_rejoining=True)
         elif fault == "preemption":
@@ -88,6 +92,12 @@ class ScriptedClient:
         if fault in ("kill", "preemption"):
             raise ProcessKilled
         return self._start
+
+    def require_sequential_steps(self, step):
+        self.is_sequential = True
+        if has_missed_step := self._jump_step is not None and self._jump_step > step:
+            self._restore_checkpoint()
+        return not has_missed_step
 
     def wait_for_identity(self):
         return Peer(b"", ("", 0), "worker", self._index, "main")

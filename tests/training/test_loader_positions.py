@@ -128,7 +128,7 @@ def test_loader_processes_that_skip_indices_repeat_no_random_number(monkeypatch)
     assert len({sample // 100 for sample in samples}) == len(samples)
 
 
-def test_restore_reloads_only_the_first_batch_and_lag_loads_none():
+def test_restore_reloads_only_the_first_batch_and_lag_skips_none():
     loaded = []
 
     def collate(items):
@@ -137,7 +137,7 @@ def test_restore_reloads_only_the_first_batch_and_lag_loads_none():
 
     client = ScriptedClient({5: "step_count", 10: "lag"})
     samples = train_samples(client, lambda: DataLoader(ITEMS, collate_fn=collate))
-    assert samples == [*range(10), *range(12, len(ITEMS))]
+    assert samples == list(ITEMS)
     assert loaded == [*samples[:5], 0, *samples[5:]]
 
 

@@ -55,12 +55,10 @@ def test_counter_of_a_function_survives_a_restore(name, faults):
     assert train_function(faults, name) == expected
 
 
-@pytest.mark.parametrize(
-    ("faults", "last_step"), [({2: "kill"}, 9), ({2: "lag", 5: "lag"}, 10), ({8: "lag"}, 10)]
-)
+@pytest.mark.parametrize("faults", [{2: "kill"}, {2: "lag", 5: "lag"}, {8: "lag"}])
 @pytest.mark.parametrize("name", COUNTERS)
-def test_worker_that_misses_steps_ends_its_loop_at_most_one_step_late(name, faults, last_step):
-    assert max(train_function(faults, name)) == last_step
+def test_counting_loop_of_a_killed_or_lagging_worker_misses_no_step(name, faults):
+    assert train_function(faults, name) == train_function({}, name)
 
 
 def generate_pairs(batches):

@@ -124,7 +124,9 @@ def test_loader_without_in_order_reads_each_sample_once(wrap):
     assert train_samples(ScriptedClient({5: "step_count"}), build_loader) == list(ITEMS)
 
 
-@pytest.mark.parametrize("faults", [{1: "step_count"}, {4: "preemption"}, {3: "kill"}])
+@pytest.mark.parametrize(
+    "faults", [{1: "step_count"}, {4: "preemption"}, {2: "checkpoint", 3: "kill"}]
+)
 @pytest.mark.parametrize(
     "build_loader",
     [
@@ -143,12 +145,12 @@ def test_other_order_is_refused(build_loader, faults, monkeypatch):
         train_samples(ScriptedClient(faults), build_loader)
 
 
-@pytest.mark.parametrize("faults", [{3: "step_count"}, {3: "kill"}])
+@pytest.mark.parametrize("faults", [{3: "step_count"}, {2: "checkpoint", 3: "kill"}])
 def test_unseeded_augmentation_of_a_map_style_dataset_is_accepted(faults):
     dataset = Samples(lambda index: index + 100 * UNSEEDED.randrange(10**6))
     samples = train_samples(ScriptedClient(faults), lambda: DataLoader(dataset, 4, shuffle=True))
     assert max(collections.Counter(sample % 100 for sample in samples).values()) == 1
-    assert len(samples) == len(ITEMS) - 8 * ("kill" in faults.values())
+    assert len(samples) == len(ITEMS)
 
 
 @pytest.mark.parametrize("fault", ["preemption", "rollback"])

@@ -10,6 +10,7 @@ from ltps.coordinator.replicas import REPLICA_COUNT
 from ltps.coordinator.rollbacks import RollbackHistory
 from ltps.coordinator.run_request import RunRequest
 from ltps.coordinator.run_tracker import RunTracker
+from ltps.coordinator.sequential_steps import SequentialSteps
 from ltps.link.interfaces import NodeContext
 from ltps.tensors.model import ModelSpec
 
@@ -32,6 +33,7 @@ class Cluster:
         self.run = RunTracker(request, self.membership, self.catalog, has_own_metadata)
         self.connectivity = Connectivity(self.membership, clock)
         self.rollbacks = RollbackHistory(context.config, clock)
+        self.sequential_steps = SequentialSteps(self.membership)
         self.servers: list[Member] = []
         """The responsive servers."""
         self.model: ModelSpec | None = None

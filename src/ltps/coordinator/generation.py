@@ -26,7 +26,10 @@ class RunningGeneration:
         self.is_adopted = True
         self.is_placement_known = False
         """False while a server that has not registered may hold a later epoch."""
+        self.evicted_workers: set[PeerId] = set()
+        """In a sequential job, these remain in `workers`."""
         self._cluster = cluster
+        self._sequential_steps = cluster.sequential_steps
         self._membership = cluster.membership
         self._server_peers = placement.servers
         self._idle_servers: set[Peer] = set()
@@ -154,6 +157,32 @@ class RunningGeneration:
             return self._cluster.connectivity.describe_failed_paths()
         return None
 
+    def find_worker_failure(self) -> str | None:
+        """Like `find_failure`, once every worker that a sequential job has lost is replaced."""
+        if not (self._sequential_steps.is_required and self.servers and self._workers):
+            return None
+        ready = self._cluster.get_ready_workers(self.servers)
+        indexes = {member.peer.index for member in ready}.union(self._finish_steps)
+        if len(indexes) < self._cluster.config.cluster.worker_count:
+            return None
+        return self._sequential_steps.find_rollback_reason(
+            self.number, ready, self.workers, self._initial_workers
+        )
+
+    def lacks_required_workers(self) -> bool:
+        """Return whether no later step can be saved until a worker starts."""
+        if self.servers and self._sequential_steps.is_required:
+            return bool(self._list_absent_indexes())
+        return bool(self.servers) and not self.workers
+
+    def _list_live_workers(self) -> list[Peer]:
+        return [peer for key, peer in self.workers.items() if key not in self.evicted_workers]
+
+    def _list_absent_indexes(self) -> list[int]:
+        """Return those of the unfinished workers that have no process in this generation."""
+        present = {peer.index for peer in self._list_live_workers()}.union(self._finish_steps)
+        return sorted(set(range(self._cluster.config.cluster.worker_count)) - present)
+
     def find_inefficiency(self) -> str | None:
         """Return a reason to replace this generation although it makes progress."""
         for member in self.servers + self.get_worker_members():
@@ -172,26 +201,34 @@ class RunningGeneration:
         encoder = self._workers or self._adopt_workers()
         indexes = {member.peer.index for member in self._membership.get_members("worker")}
         workers = {
-            key: peer for key, peer in encoder.peers.items() if self._retain_worker(peer, indexes)
+            key: peer
+            for key, peer in encoder.peers.items()
+            if key not in self.evicted_workers and self._retain_worker(peer, indexes)
         }
+        self.evicted_workers |= encoder.peers.keys() - workers.keys()
+        if is_sequential := self._sequential_steps.is_required:
+            workers = encoder.peers
         self._unannounced_evictions += [
             peer for key, peer in encoder.peers.items() if key not in workers
         ]
         self.readers.set_acknowledgments(
             [] if self._unannounced_evictions else self._list_acknowledgments()
         )
-        if self.get_final_step() is None:
+        if not is_sequential and self.get_final_step() is None:
             self._admit_workers(workers)
         if workers != encoder.peers:
             encoder = DeltaEncoder(workers)
             self._change_number += 1
         self._workers = encoder
         previous = self.readers.unread_count, self.readers.min_version
+        members = self._membership.members
         self.readers.update_readers(
-            {peer.index: self._membership.members.get(key) for key, peer in workers.items()},
+            {peer.index: members.get(peer.peer_id) for peer in self._list_live_workers()},
             self.get_step_range()[0] if self.has_step_reports() or not self.is_adopted else None,
         )
         self._change_number += previous != (self.readers.unread_count, self.readers.min_version)
+        if is_sequential:
+            self._confirm_sequential_steps()
         if self._unannounced_evictions:
             self._send_unread_count()
             if self._list_acknowledgments() and self.readers.may_announce_evictions():
@@ -203,6 +240,14 @@ class RunningGeneration:
             self._send_changes(self.get_worker_members() + self.get_server_members(), encoder)
         self._evict_hung_workers()
         self._check_partitions()
+
+    def _confirm_sequential_steps(self) -> None:
+        workers = self.get_worker_members()
+        self._sequential_steps.send_requirement(self.servers + workers)
+        if len(workers) == len(self._list_live_workers()) and not self._list_absent_indexes():
+            self._sequential_steps.confirm_generation(
+                self.number, self.servers, workers, self._initial_workers
+            )
 
     def get_final_step(self) -> int | None:
         """Return the step of the final checkpoint, once no worker has data left."""
@@ -218,7 +263,7 @@ class RunningGeneration:
 
     def describe_stall(self) -> str:
         members = self._membership.members
-        peers = [*self._server_peers, *self.workers.values()]
+        peers = [*self._server_peers, *self._list_live_workers()]
         if names := [
             peer.name
             for peer in peers
@@ -229,7 +274,7 @@ class RunningGeneration:
             return f"no heartbeat from {format_names(names)}{suffix}"
         if paths := self._cluster.connectivity.describe_failed_paths():
             return paths
-        if not self.workers:
+        if not self._list_live_workers():
             return "no worker is running"
         if wait := self.readers.describe_wait():
             return wait
@@ -391,6 +436,7 @@ class RunningGeneration:
             self._evict_peer(member.peer, reason)
 
     def _check_partitions(self) -> None:
-        unread = self.readers.find_unread_partitions(peer.index for peer in self.workers.values())
+        indexes = (peer.index for peer in self._list_live_workers())
+        unread = self.readers.find_unread_partitions(indexes)
         has_finished = bool(unread) and self.get_final_step() is not None
         self._unread_partitions.check_partitions(unread, has_finished)

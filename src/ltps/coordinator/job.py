@@ -13,6 +13,7 @@ from ltps.control.peer_list import PeerList
 from ltps.control.placement_messages import DrainRequested, HandoverReport
 from ltps.control.reader_messages import ReaderStatus
 from ltps.control.script_messages import ScriptRequest
+from ltps.control.sequential_messages import SequentialStepsRequired
 from ltps.control.warm_start_messages import WarmStartInspected
 from ltps.coordinator.best_checkpoint import BestCheckpointSelector
 from ltps.coordinator.checkpoints import CheckpointScheduler
@@ -157,6 +158,8 @@ class JobController:
                 self._generation.handle_acknowledgment(member, message)
             case ReaderStatus() if self._generation:
                 self._generation.readers.handle_status(member, message)
+            case SequentialStepsRequired():
+                self.cluster.sequential_steps.handle_requirement(member, message)
             case HandoverReport() if self._placement:
                 self._placement.handle_report(message)
             case DrainRequested():
@@ -252,6 +255,8 @@ class JobController:
         if self._generation is None and self._attempt is None:
             self._adopt_generation()
         failure = self._generation.find_failure() if self._generation else None
+        if self._generation and not (failure or self._stop):
+            failure = self._generation.find_worker_failure()
         if self._generation is None or failure:
             self._replace_generation(failure)
         elif not self._catalog.has_majority(self.cluster.servers):
@@ -307,12 +312,12 @@ class JobController:
     def _run_generation(
         self, generation: RunningGeneration, checkpoints: CheckpointScheduler
     ) -> None:
-        workers = generation.workers
+        eviction_count = len(generation.evicted_workers)
         try:
             generation.update_members()
         except JobError as error:
             self.request_stop(error.outcome, error.should_save)
-        if len(generation.workers) < len(workers) and self._eviction_step != self.step:
+        if len(generation.evicted_workers) > eviction_count and self._eviction_step != self.step:
             self._eviction_step, self._progress_time = self.step, self._clock.now
         if generation.has_step_reports():
             step = generation.get_step_range()[0]
@@ -422,13 +427,11 @@ class JobController:
         is_copying = self._checkpoints is not None and self._checkpoints.is_copying()
         last_activity = max(self._progress_time, self._activity_time)
         is_idle = not is_copying and self._clock.has_elapsed(last_activity, _STOP_TIMEOUT_COUNT)
-        has_no_workers = (
-            self._generation and self._generation.servers and not self._generation.workers
-        )
+        lacks_workers = self._generation and self._generation.lacks_required_workers()
         is_expired = (
             self._clock.now - self._activity_time > self.cluster.config.cluster.stall_timeout_s
         )
-        if is_idle or is_expired or (has_no_workers and not is_copying):
+        if is_idle or is_expired or (lacks_workers and not is_copying):
             cause = self._diagnose_stall().reason
             if is_copying and self._checkpoints:
                 cause = self._checkpoints.describe_wait()

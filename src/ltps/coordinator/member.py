@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from ltps.checkpoint.format import CheckpointId
 from ltps.control import messages
 from ltps.control.peer_list import PeerList
+from ltps.control.sequential_messages import SequentialStepsRequired
 from ltps.link.interfaces import Peer
 
 
@@ -37,6 +38,10 @@ class Member:
     known_workers: PeerList | None = None
     declaration: messages.ModelDeclared | None = None
     finish: messages.WorkerFinished | None = None
+    knows_sequential_requirement: bool = False
+    sequential_requirement: SequentialStepsRequired | None = None
+    confirmed_generation: int = 0
+    """Of the latest SequentialStepsConfirmed."""
     exclusion: messages.Exclusion | None = None
     keeps_replicas: bool = True
     """False for a server that is leaving or has a slow disk, if enough others remain."""

@@ -254,6 +254,8 @@ class ReaderTracker:
 
     def _get_scope(self, partition: int) -> int | str | None:
         """Return a key that is equal for the partitions that the same workers can read."""
+        if self._cluster.sequential_steps.is_required:
+            return partition
         scope = self._cluster.membership.data_scope
         return (
             partition if scope == "worker" else self._sites[partition] if scope == "site" else None
@@ -275,6 +277,8 @@ class ReaderTracker:
         }
 
     def _exceeds_limit(self, unread: list[int]) -> bool:
+        if self._cluster.sequential_steps.is_required:
+            return bool(unread)
         if len(unread) > self._cluster.config.sync.loss_limit * len(self._sites):
             return True
         by_site = self._group_by_site(unread)

@@ -49,8 +49,11 @@ class UnreadPartitionMonitor:
         partitions = partitions.difference(member.peer.index for member in workers)
         for record in membership.indexes.get_persistent_records():
             if record.slot.role == "worker" and record.index in partitions:
-                hosts = [item.slot.host_id for item in workers if item.peer.site == record.site]
-                if hosts := [host_id for host_id in hosts if host_id != record.slot.host_id]:
+                others = [item for item in workers if item.slot.host_id != record.slot.host_id]
+                candidates = [item for item in others if item.peer.site == record.site]
+                if membership.data_scope == "global":
+                    candidates = candidates or others
+                if hosts := [item.slot.host_id for item in candidates]:
                     host_id = min(hosts, key=counts.__getitem__)
                     counts[host_id] += 1
                     membership.send_message(launchers[host_id], WorkerRequested(record.index))

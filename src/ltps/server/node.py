@@ -6,6 +6,7 @@ from collections.abc import Sequence
 
 from ltps.checkpoint.store import CheckpointStore
 from ltps.control import messages, placement_messages
+from ltps.control.sequential_messages import SequentialStepsRequired
 from ltps.control.session import SessionNode
 from ltps.exchange.assignment import Assignment, ExitCode, Outcome
 from ltps.exchange.server_exchange import ServerExchange
@@ -144,6 +145,8 @@ class ServerNode(SessionNode):
             case messages.CheckpointAnnounced():
                 if self._part_creator and message.checkpoint_id.generation == self._generation:
                     self._part_creator.handle_announcement(message)
+            case SequentialStepsRequired():
+                self._send_persistent(message)
             case messages.CopyPart():
                 self._stores.copy_part(message)
             case placement_messages.StartHandover() if self._handovers:

@@ -1,5 +1,6 @@
 """`python -m ltps.simulation`: runs a range of seeds and prints those that violate a promise."""
 
+import dataclasses
 import functools
 import time
 from collections import Counter
@@ -8,12 +9,14 @@ from typing import Annotated
 
 import typer
 
+from ltps.control.sequential_messages import BEFORE_FIRST_STEP
 from ltps.simulation.generator import generate_scenario
 from ltps.simulation.handover_generator import generate_handover_scenario
 from ltps.simulation.restart_generator import generate_restart_scenario
 from ltps.simulation.runner import Simulation
 
 PRINTED_VIOLATION_COUNT = 4
+MAX_SEQUENTIAL_STEP = 30
 
 
 def run_seed(
@@ -22,11 +25,16 @@ def run_seed(
     has_handovers: bool = False,
     has_relays: bool = False,
     has_restarts: bool = False,
+    is_sequential: bool = False,
 ) -> tuple[list[str], Counter[str]]:
     """Return the violations of one seed, and its counters."""
     start_time = time.process_time()
     generate = generate_restart_scenario if has_restarts else generate_scenario
     scenario = (generate_handover_scenario if has_handovers else generate)(seed, has_relays)
+    if is_sequential:
+        step = BEFORE_FIRST_STEP if seed % 2 else seed // 2 % MAX_SEQUENTIAL_STEP
+        workload = dataclasses.replace(scenario.workload, sequential_step=step)
+        scenario = dataclasses.replace(scenario, workload=workload)
     if has_trace:
         print(scenario)
     result = Simulation(scenario, False, print if has_trace else None).run()
@@ -45,6 +53,7 @@ def run_seeds(
     handovers: Annotated[bool, typer.Option(help="Aim the faults at shard handovers.")] = False,
     restarts: Annotated[bool, typer.Option(help="Aim the faults at worker restarts.")] = False,
     relays: Annotated[bool, typer.Option(help="Give hosts several workers and a relay.")] = False,
+    sequential: Annotated[bool, typer.Option(help="Let no worker miss a step.")] = False,
 ) -> None:
     """Run simulated jobs under random faults. Exits with 1 if any seed violates a promise."""
     if handovers and restarts:
@@ -59,6 +68,7 @@ def run_seeds(
             has_handovers=handovers,
             has_relays=relays,
             has_restarts=restarts,
+            is_sequential=sequential,
         )
         results = (pool.map if process_count > 1 else map)(run, seeds)
         for seed, (violations, counts) in zip(seeds, results, strict=True):

@@ -232,6 +232,17 @@ class Oracle:
                     f"{worker.name} got {state} as that of worker {index} for step {start.step}"
                 )
 
+    def check_sequential_step(self, worker: Peer, start: StepStart, next_step: int) -> None:
+        """Check that `worker` has missed no iteration that changes its state."""
+        if start.is_restore:
+            state = start.restored_states.get(worker.index)
+            is_stateless = start.first_step <= (self.workload.options.sequential_step or 0) + 1
+            next_step = start.first_step if is_stateless else state.step if state else 0
+        if start.step != next_step:
+            self._report_violation(
+                f"{worker.name} began step {start.step} with the state of step {next_step}"
+            )
+
     def record_exit(self, process: SimulatedProcess) -> None:
         outcome, node = process.outcome, process.node
         if isinstance(node, WorkerNode) and outcome and outcome.exit_code == ExitCode.FINISHED:

@@ -198,15 +198,16 @@ class Simulation:
                 self._report_violation(f"no fault so far justifies a rollback: {event.reason}")
 
     def _may_roll_back(self) -> bool:
-        """A lost worker or coordinator, or an outage within the failure timeout, causes none."""
-        outage_s = 0.0
+        """A lost coordinator or stateless worker causes none, nor does a short outage."""
+        outage_s, is_sequential = 0.0, self.scenario.workload.sequential_step is not None
+        roles = ("server", "worker", "relay") if is_sequential else ("server",)
         for fault in self.faults.injected_faults:
-            has_servers = any(s.role == "server" for s in self.cluster.select_slots(fault.target))
+            has_state = any(s.role in roles for s in self.cluster.select_slots(fault.target))
             if fault.kind.endswith("partition") or fault.kind in ("pause", "loss_burst"):
                 outage_s += fault.duration_s
             elif fault.kind == "drain" or fault.trigger_event == "server_drained":
                 continue
-            elif has_servers and fault.kind not in STEP_NEUTRAL_FAULT_KINDS:
+            elif has_state and fault.kind not in STEP_NEUTRAL_FAULT_KINDS:
                 return True
         failure_timeout_s = self.scenario.config.cluster.failure_timeout_s
         if outage_s and any(

@@ -32,6 +32,7 @@ class TrainingScript:
         self._config = node.context.config
         self._rng = np.random.default_rng(list(node.context.network.peer_id))
         self._next_step = 0
+        self._is_sequential = False
         self._prefetched_step = -1
         self._substituted: dict[int, list[int]] = defaultdict(list)
         """By step: the partitions for which this worker took turns when it chose or began it."""
@@ -54,7 +55,28 @@ class TrainingScript:
         return Oracle.create_worker_state(self._identity.index, self._next_step)
 
     def _begin_step(self) -> None:
-        self._node.begin_step(self._pull_rows)
+        self._node.begin_step(self._require_sequential_steps)
+
+    def _require_sequential_steps(self, start: StepStart | None) -> None:
+        """The script changes its state at the end of the iteration of `sequential_step`."""
+        step = self._workload.options.sequential_step
+        if step is None or (start and start.step <= step):
+            self._pull_rows(start)
+            return
+
+        def continue_step(is_confirmed: bool) -> None:
+            self._is_sequential = True
+            if not is_confirmed:
+                self._begin_step()
+                return
+            if start and start.step < self._stop_step:
+                self._oracle.check_sequential_step(self._identity, start, self._next_step)
+            self._pull_rows(start)
+
+        if self._is_sequential:
+            continue_step(True)
+        else:
+            self._node.require_sequential_steps(step, continue_step)
 
     def _pull_rows(self, start: StepStart | None) -> None:
         node, workload = self._node, self._workload

@@ -49,6 +49,8 @@ class WorkloadOptions:
     """Whether a worker learns of its stop step only after the previous push, as with `break`."""
     needs_complete_steps: bool = False
     """As in `Gradient`."""
+    sequential_step: int | None = None
+    """From this step on, the script has state; -1 if it has from the start, as with a loader."""
     has_table_momentum: bool = False
     """Whether `embeddings` has SGD with momentum instead of SparseAdam."""
 

@@ -4,7 +4,7 @@ import contextlib
 import enum
 import os
 import zlib
-from collections.abc import Callable, Hashable, Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from typing import Any, Protocol
 
@@ -65,9 +65,6 @@ class BatchSource(Protocol):
     def get_position(self) -> Any:
         """Return an immutable, serializable record of what was consumed."""
 
-    def get_revision(self) -> Hashable:
-        """Return a value that changes when an earlier position no longer predicts the batches."""
-
 
 def compute_input_crc(config: JobConfig) -> int:
     """A user who changes one of these inputs, and resumes, may intend other batches or settings."""
@@ -120,9 +117,6 @@ class FunctionSource:
 
     def get_position(self) -> None:
         """The step is the position."""
-
-    def get_revision(self) -> None:
-        """The step predicts every batch."""
 
     def discard_batches(self) -> None:
         self._batches.clear()

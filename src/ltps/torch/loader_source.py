@@ -32,7 +32,7 @@ class LoaderSource:
         self.loop_batch_count = 0
         """The batches that the open loop has yielded or skipped."""
         self.owed_batch_count = 0
-        """The batches of steps that closed without this worker, which it has yet to skip."""
+        """The batches to skip after a position of release 0.3 or earlier, which may be outdated."""
         self.pending_position: Position | None = None
         """A restored position that `seek_position` has not applied yet."""
         self._partition = (worker_index, worker_count)
@@ -134,10 +134,7 @@ class LoaderSource:
 
     def skip_owed_batches(self, counters: LoopCounters) -> bool:
         """Return False if `counters` end the loop first."""
-        # Within a counting loop, one step stays owed, so that a test for the last index is reached.
-        is_counting = self.owed_batch_count and counters.count and counters.has_wrappers()
-        remaining_count = self._batches_per_step if is_counting else 0
-        while self.owed_batch_count > remaining_count:
+        while self.owed_batch_count:
             if not counters.advance_wrappers(1):
                 return False
             needs_batch = self._unverified_cursor or not (self._samples or counters.count)
@@ -160,9 +157,6 @@ class LoaderSource:
     def has_generator(self, generator: object) -> bool:
         """Return whether a position holds the state of `generator`."""
         return bool(self._stop_epoch) and generator in self._adapter.generators
-
-    def get_revision(self) -> tuple[int, ...]:
-        return self._next_epoch, len(self._adapter.log.entries), self._batches_per_step
 
     def get_position(self) -> Position:
         if self.pending_position:

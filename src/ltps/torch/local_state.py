@@ -29,8 +29,10 @@ UserState = Stateful | MutableMapping[str, Any]
 
 class LocalState:
     def __init__(
-        self, model: nn.Module, spec: ModelSpec, user_state: UserState, schedule: Schedule
+        self, model: nn.Module, spec: ModelSpec, user_state: UserState | None, schedule: Schedule
     ) -> None:
+        self._has_user_state = user_state is not None
+        user_state = {} if user_state is None else user_state
         if not isinstance(user_state, Stateful | MutableMapping):
             raise TypeError(
                 "`state` must be a dict, or have state_dict() and load_state_dict(); "
@@ -59,6 +61,10 @@ class LocalState:
         """Return those whose members `restore_state` sets."""
         groups = [group for item in self._schedule.optimizers for group in item.param_groups]
         return [*self._schedule.saved_objects, *groups]
+
+    def has_values(self) -> bool:
+        """Return whether the script has `state` or buffers, which any iteration may change."""
+        return self._has_user_state or bool(self._get_buffers())
 
     def take_snapshot(self, step: int, trainer_values: Any) -> Callable[[], WorkerState]:
         """Copy the state, and return a function that encodes the copy on any thread.

@@ -6,6 +6,7 @@ from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
 from typing import Any
 
 from ltps.exchange.assignment import WorkerState
+from ltps.logs.table_events import ModelNotice
 from ltps.logs.training_events import BatchesSkipped
 from ltps.torch.batches import BatchRecord, FunctionSource, compute_input_crc
 from ltps.torch.divergence import DivergenceMonitor
@@ -84,6 +85,14 @@ class LoopState:
         )
         return self._local_state.take_snapshot(self.next_step, values)
 
+    def is_stateful(self) -> bool:
+        """Return whether the step does not determine the data position, state and loop count."""
+        return (
+            isinstance(self.source, LoaderSource)
+            or self._local_state.has_values()
+            or (self.counters is not None and self.counters.has_wrappers())
+        )
+
     def record_initial_state(self) -> None:
         self._initial_state = self._initial_state or self.take_snapshot()()
 
@@ -93,20 +102,30 @@ class LoopState:
             self._local_state.restore_buffers(state)
 
     def restore_generation(self, start: StepStart) -> None:
-        """Load the checkpoint of `start`, and owe the batches of the steps since then."""
+        """Load the checkpoint of `start`. Only a stateless loop rejoins at a later step."""
         self.restore_states(start.restored_states, start.first_step)
         first_absent_step = max(start.first_absent_step, self.next_step)
-        gap = start.step - start.first_step
-        has_waited = first_absent_step == start.first_step and gap <= 1
-        # A function's batches belong to their steps, so it cannot make up for those of the gap.
-        if start.is_rejoining and has_waited and isinstance(self.source, LoaderSource):
-            self.next_step += gap  # Training waited for this process, so no batch needs skipping.
-        elif start.is_rejoining and start.step > first_absent_step:
+        if start.is_rejoining and start.step > first_absent_step:
             count = start.step - first_absent_step
             self._client.events.emit(
                 BatchesSkipped(first_absent_step, count, start.generation, self._worker_index)
             )
+        if start.step > self.next_step:
+            self._migrate_outdated_state(start.step)
         self.generation = start.generation
+
+    def _migrate_outdated_state(self, step: int) -> None:
+        """Up to release 0.3, a checkpoint of `step` held the last state of an absent worker."""
+        if isinstance(self.source, LoaderSource):
+            self.source.skip_steps(step - self.next_step)
+        elif not self._local_state.has_values():
+            return
+        message = (
+            f"the checkpoint of step {step}, from an earlier release, has the `state`, buffers and "
+            f"data position of worker:{self._worker_index} as of step {self.next_step}; that "
+            "worker keeps the first two, and skips an estimate of the batches in between"
+        )
+        self._client.events.emit(ModelNotice(message, is_warning=True, may_harm_model=True))
 
     def restore_states(self, states: Mapping[int, WorkerState], first_step: int) -> None:
         is_own, state = self._worker_index in states, self._select_state(states)
@@ -176,13 +195,11 @@ class LoopState:
         This may yield one batch with `is_skipping` set. That batch defines the variables, such as
         `loss`, that the script reads after its loop, and lets a counting loop test its index.
         """
-        source, counters = self.source, self.counters
-        skipped_step_count, self.next_step = max(step - self.next_step, 0), step
+        source, counters, self.next_step = self.source, self.counters, step
         assert source and counters
         if isinstance(source, FunctionSource):
             self._was_mid_iteration = False
             omitted_count = self._count_omitted_steps(counters)
-            # A lagging worker counts one step less, so that a test for the last index is reached.
             if not counters.advance_wrappers(omitted_count - 1):
                 yield END_OF_COUNT
             elif omitted_count and not counters.count:
@@ -190,7 +207,6 @@ class LoopState:
                     yield from self._yield_sample(source.reload_batch(step - 1))
                 self.end_skipping()
             return source.has_batch(step)
-        source.skip_steps(skipped_step_count)
         if source.pending_position:
             if (position := source.resolve_position()) is None:
                 if is_last_loop:

@@ -59,8 +59,6 @@ class Schedule:
     ) -> None:
         self.optimizers = optimizers
         self.schedulers = schedulers
-        self.revision = 0
-        """Increases when a step has an edit, unless the previous one had one too."""
         self._script_schedulers = [
             item
             for item in saved_objects
@@ -83,7 +81,6 @@ class Schedule:
         self._has_begun_loop = False
         self._edited_keys: set[tuple[int, str]] = set()
         """The group index and the option of each edit."""
-        self._last_edit_step = -2
         self._is_replaying_edits = False
         """After loading a checkpoint of release 0.2 or earlier: skipped epochs repeat the edits."""
         self._snapshots: deque[_Snapshot] = deque(maxlen=_SNAPSHOT_COUNT)
@@ -143,6 +140,10 @@ class Schedule:
         if step < self._step and self.schedulers:
             self._load_snapshot(step)
         self._advance_schedulers(step)
+
+    def has_edits(self) -> bool:
+        self._record_edits()
+        return bool(self._edited_keys)
 
     def save_edits(self) -> SavedEdits | None:
         if self._is_replaying_edits:
@@ -205,8 +206,7 @@ class Schedule:
             return
         for index, (old, new) in enumerate(zip(self._options, options, strict=True)):
             self._edited_keys.update((index, name) for name in new if new[name] != old[name])
-        self.revision += not 0 <= self._step - self._last_edit_step <= 1
-        self._options, self._last_edit_step = options, self._step
+        self._options = options
 
     def _advance_schedulers(self, step: int) -> None:
         for current_step in range(self._step, step) if self.schedulers else ():

@@ -81,7 +81,6 @@ class Trainer:
     ) -> None:
         self._client = open_client()
         self.config = self._client.config
-        state = {} if state is None else state
         optimizers = [optimizers] if isinstance(optimizers, Optimizer) else list(optimizers)
         schedulers = [schedulers] if isinstance(schedulers, LRScheduler) else list(schedulers)
         backward_optimizers = adopt_backward_optimizers(model)
@@ -91,7 +90,7 @@ class Trainer:
         self._schedule = Schedule(
             optimizers,
             schedulers,
-            [state, *(item for item in entries if isinstance(item, Stateful))],
+            [{} if state is None else state, *(e for e in entries if isinstance(e, Stateful))],
             get_parameter_names(model),
             self._client.events.emit,
         )
@@ -146,7 +145,7 @@ class Trainer:
 
     @property
     def step_index(self) -> int:
-        """The latest batch's step. It jumps when this worker lags, and rewinds on a rollback."""
+        """The latest batch's step. It rewinds on a rollback, and jumps only in a stateless loop."""
         return self._loop.step_index
 
     @property
@@ -320,6 +319,7 @@ class Trainer:
         if self.is_skipping:
             return scalars
         self._validation.begin_pause()
+        self._loop.begin_averaging()
         try:
             averages = self._client.average_metrics(scalars, weight)
         except JobEndedError:

@@ -2,11 +2,12 @@
 
 import itertools
 import math
-from collections.abc import Generator, Hashable, Iterable
+from collections.abc import Generator, Iterable
 from typing import Any, NoReturn
 
 import torch
 
+from ltps.control.sequential_messages import BEFORE_FIRST_STEP
 from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
 from ltps.logs.training_events import StepCountEstimated
 from ltps.tensors.layout import Ids
@@ -47,6 +48,7 @@ class TrainingLoop:
         self.is_finished = False
         self.is_entered = False
         """Whether the script is in the Trainer's `with` block."""
+        self.has_averaged_before_loop = False
         self.norm_limit: tuple[float, float] | None = None
         """The `max_norm` and `norm_type` with which the shards clip the open step."""
         self.norm_results = NormResults()
@@ -57,7 +59,8 @@ class TrainingLoop:
         self._start: StepStart | None = None
         """The step that the parameters are for; None once no step is left."""
         self._pending_states: list[WorkerState] = []
-        self._submitted_revision: Hashable = (None, 0)
+        self._is_sequential = False
+        self._initial_buffers: set[bytes] = set()
         self._estimated_step_count = 0
         self._empty_loop_counter = itertools.count(1)
         self._is_step_open = False
@@ -70,9 +73,9 @@ class TrainingLoop:
     def begin_first_step(self) -> None:
         start = self._begin_step()
         self.step_index = start.step if start else 0
-        self.state.restore_buffers(
-            start.restored_states if start else self._client.get_restored_states()
-        )
+        states = start.restored_states if start else self._client.get_restored_states()
+        self._initial_buffers = {state.buffers for state in states.values() if not state.step}
+        self.state.restore_buffers(states)
 
     def _open_source(self, source: Any, epoch_count: float | None) -> BatchSource:
         is_iterable, config, state = isinstance(source, Iterable), self._client.config, self.state
@@ -113,6 +116,8 @@ class TrainingLoop:
         state.counters = counters
         state.variables.begin_loop()
         if not self.is_finished:
+            if state.is_stateful():
+                self.require_sequential_steps(BEFORE_FIRST_STEP)
             state.record_initial_state()
             if self._start is None and not state.generation:  # It started after the last step.
                 state.restore_states(self._client.get_restored_states(), 0)
@@ -125,9 +130,29 @@ class TrainingLoop:
             state.is_skipping = True
             yield from itertools.islice(source, 1)
 
+    def require_sequential_steps(self, step: int) -> None:
+        """Make every worker run each iteration from `step` on, by a rollback if one has not."""
+        if not (self._is_sequential or self.is_finished):
+            if not self._client.require_sequential_steps(step):
+                self._begin_step()
+                self._client.restart_script()
+            self._is_sequential = True
+
+    def _check_carried_state(self) -> None:
+        """Call this before a gradient or a state leaves a loop that has been stateless so far."""
+        record, counters = self.state.variables.record, self.state.counters
+        if not self._is_sequential and (
+            self._schedule.has_edits()
+            or record.values
+            or record.settings
+            or not (counters and counters.is_single_loop)
+        ):
+            self.require_sequential_steps(self.step_index)
+
     def push_rows(self) -> None:
         """Send the tables' final gradients. If that is refused, `push_step` refuses them again."""
         if self._is_step_open and self.state.source:
+            self._check_carried_state()
             is_flush = self._is_final(self._end_step(self.state.source)) or self._awaits_all_workers
             with self._client.script_clock.exclude_time():
                 self._replica.check_unmodified()
@@ -158,6 +183,7 @@ class TrainingLoop:
         state = self.state
         if not self._is_step_open or state.source is None:
             raise RuntimeError("call trainer.step() at most once per batch of iterate_batches")
+        self._check_carried_state()
         end = self._end_step(state.source)
         with self._client.script_clock.exclude_time():
             self._push_gradient(loss, end)
@@ -181,6 +207,12 @@ class TrainingLoop:
         if self.state.is_repeating:
             self.state.end_skipping()
             self._offer_state(is_mid_iteration=True)
+
+    def begin_averaging(self) -> None:
+        """A mean needs the call of every worker, so none may miss this part of the script."""
+        if self.state.source is None:
+            self.has_averaged_before_loop = True
+        self.require_sequential_steps(self.step_index if self.state.source else BEFORE_FIRST_STEP)
 
     def request_finish(self, reason: str) -> None:
         if self._start and not (self.state.is_skipping or self.is_interrupted()):
@@ -207,6 +239,7 @@ class TrainingLoop:
         state = self.state
         if state.source is None:
             raise RuntimeError("the script left the Trainer without a loop over iterate_batches")
+        self.require_sequential_steps(self.step_index)  # No worker may have missed the `break`.
         if isinstance(state.source, LoaderSource):
             self._close_loop(state.source)
         if self._start is None or self._start.generation == state.generation:
@@ -293,11 +326,19 @@ class TrainingLoop:
         counters = self.state.counters
         if counters and counters.count and counters.is_single_loop and counters.has_wrappers():
             self._client.restart_script()  # The loop's count cannot be rewound.
+        if self.state.generation and self._must_repeat_setup(start):
+            self._client.restart_script()
         if isinstance(self.state.source, LoaderSource):
-            self._awaits_all_workers = not start.is_rejoining
+            self._awaits_all_workers = True
         self.step_index = start.step
-        self._pending_states, self._submitted_revision = [], (None, self._schedule.revision)
+        self._pending_states = []
         self.state.restore_generation(start)
+
+    def _must_repeat_setup(self, start: StepStart) -> bool:
+        """Return whether a restarted worker's code before its loop concerns this worker too."""
+        buffers = {state.buffers for state in start.restored_states.values()}
+        has_new_buffers = not start.step and not buffers <= self._initial_buffers
+        return self.has_averaged_before_loop or has_new_buffers
 
     def _open_step(self, start: StepStart, source: BatchSource) -> None:
         """Enter `start.step`, once the script has run all of its previous iteration."""
@@ -305,18 +346,15 @@ class TrainingLoop:
         self._schedule.seek_step(start.step)
         self._prefetcher.request_rows(source, start.step)
         self._offer_state()
-        # A restarted worker needs a state from which it can tell the batches that were trained.
-        revision = source.get_revision(), self._schedule.revision
-        if start.needs_state or revision != self._submitted_revision:
-            self._pending_states.append(self.state.take_snapshot()())
-            self._submitted_revision = revision
         if start.needs_state:
+            self._pending_states.append(self.state.take_snapshot()())
             self._schedule.save_snapshot()
         self._is_step_open, self._data_end = True, None
 
     def _offer_state(self, is_mid_iteration: bool = False) -> None:
         state = self.state
         state.variables.observe_values()
+        self._check_carried_state()
         if not state.is_skipping:
             is_bad = state.divergence.problem
             encode = None if is_bad else state.take_snapshot(is_mid_iteration=is_mid_iteration)

@@ -128,6 +128,12 @@ class WorkerClient:
         """Replace the `data_scope` of `declare_model` with a narrower one."""
         self._loop.call_soon(lambda _: self._node.restrict_data_scope(data_scope))
 
+    def require_sequential_steps(self, step: int) -> bool:
+        """Wait until no worker can miss an iteration from `step` on. False after a rollback."""
+        return self._control is None or self._run_operation(
+            lambda set_result, _: self._node.require_sequential_steps(step, set_result)
+        )
+
     def get_dense(self) -> Values:
         """Return the array that every StepStart refers to."""
         return self._node.dense

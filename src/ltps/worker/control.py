@@ -12,6 +12,7 @@ from ltps.checkpoint.replication import PartExchange, PartRangeRequest
 from ltps.config.schema import DataScope
 from ltps.control import messages
 from ltps.control.reader_messages import PartitionsAssigned, ReaderStatus
+from ltps.control.sequential_messages import SequentialStepsConfirmed, SequentialStepsRequired
 from ltps.exchange.assignment import Assignment, ExitCode, Outcome, WorkerState
 from ltps.link.interfaces import Message, NodeContext, Peer, PeerId, Priority
 from ltps.tensors.layout import Layout
@@ -57,6 +58,11 @@ class WorkerControl(ScriptSession):
         self._is_loading = False
         self.first_step: int | None = None
         """Of a rejoining worker."""
+        self.is_sequential = False
+        """Whether this worker may neither skip a step nor train in an unconfirmed generation."""
+        self.confirmed_generation = 0
+        self.last_jump = (0, 0)
+        """Set by the owner; see `SequentialStepsRequired`."""
         self._announcement_time = 0.0
         self._is_immediate = False
         self._sent_states: deque[tuple[WorkerState, bool]] = deque(maxlen=3)
@@ -87,6 +93,15 @@ class WorkerControl(ScriptSession):
         self._data_scope = data_scope
         self._send_persistent(messages.ModelDeclared(model, data_scope))
         self._create_rotation()
+
+    def require_sequential_steps(self, step: int) -> None:
+        if not self.is_sequential:
+            self.is_sequential = True
+            self._send_persistent(SequentialStepsRequired(step, self.last_jump))
+
+    @property
+    def is_awaiting_confirmation(self) -> bool:
+        return self.is_sequential and self.confirmed_generation != self._generation
 
     def get_wait_step(self) -> float:
         """Return the first step that lacks readers; infinite if training does not wait."""
@@ -238,6 +253,10 @@ class WorkerControl(ScriptSession):
                 self._announcement_time, self._is_immediate = self._clock.now, message.is_immediate
             case PartitionsAssigned():
                 self._handle_reader_orders(message)
+            case SequentialStepsRequired():
+                self.require_sequential_steps(message.step)
+            case SequentialStepsConfirmed():
+                self.confirmed_generation = message.generation
             case messages.EndJob():
                 self._defer_outcome(message.outcome)
             case _:

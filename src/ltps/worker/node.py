@@ -157,7 +157,9 @@ class WorkerNode:
         def try_begin(now: float) -> float | None:
             if (plane := self._data_plane) is None or not self._may_proceed(plane, now):
                 return math.inf
-            plane.skip_closed_steps(now)  # The new step may lack readers.
+            if self.control.is_awaiting_confirmation:
+                return math.inf
+            self._skip_closed_steps(plane, now)  # The new step may lack readers.
             if plane.has_steps_left and not (
                 self._may_proceed(plane, now) and plane.can_start_step()
             ):
@@ -165,11 +167,36 @@ class WorkerNode:
             step_start = self._start_step(plane) if plane.has_steps_left else None
             if step_start is None and self._caller_generation != plane.context.generation:
                 self._log_final_absence(plane)
+            if not (self.control.is_initial_worker or self._get_caller_data_plane()):
+                self.control.last_jump = plane.context.generation, plane.step
             self._caller_generation = plane.context.generation
             on_ready(step_start)
             return None
 
         self._operation = try_begin
+
+    def _skip_closed_steps(self, plane: WorkerExchange, now: float) -> None:
+        step = plane.step
+        if not self.control.is_sequential:
+            plane.skip_closed_steps(now)
+        if plane.step != step:
+            self.control.last_jump = plane.context.generation, plane.step
+
+    def require_sequential_steps(self, step: int, on_ready: Callable[[bool], None]) -> None:
+        """Make every worker run each iteration from `step` on; see `SequentialStepsRequired`.
+
+        Call `on_ready` with True once that is certain, or with False after a rollback.
+        """
+        self.control.require_sequential_steps(step)
+
+        def try_confirm(now: float) -> float | None:
+            is_current = self._get_caller_data_plane() is not None
+            if is_current and self.control.is_awaiting_confirmation:
+                return math.inf
+            on_ready(is_current)
+            return None
+
+        self._operation = try_confirm
 
     def _log_final_absence(self, plane: WorkerExchange) -> None:
         """A worker that rejoins with no step left gets no StepStart from which to log this."""

@@ -1,0 +1,23 @@
+"""The messages that make a job sequential; see coordinator/sequential_steps.py."""
+
+from ltps.link.interfaces import Message
+
+BEFORE_FIRST_STEP = -1
+
+
+class SequentialStepsRequired(Message, frozen=True):
+    """From a worker: it skips no further step. The leader passes it on to every worker and server.
+
+    Each of those returns it as a persistent message, so that every later leader knows it too.
+    """
+
+    step: int
+    """The first step whose iteration no worker may have missed, or BEFORE_FIRST_STEP."""
+    last_jump: tuple[int, int] = (0, 0)
+    """The generation and the step at which a worker last continued after skipping or rejoining."""
+
+
+class SequentialStepsConfirmed(Message, frozen=True):
+    """Every worker of `generation` has run, or will run, each iteration from the required one."""
+
+    generation: int

@@ -1,0 +1,90 @@
+"""Keeps the workers of a sequential job from missing a step (journal/bug-guessed-rejoin.md).
+
+A job is *sequential* once a script's iterations depend on earlier ones, as through a data position.
+
+Invariants:
+- A script pushes no gradient and submits no state with such a dependency before its generation is
+  confirmed. Every checkpoint therefore precedes whatever a worker has missed.
+- A generation is confirmed only once all of its workers have stopped skipping steps, and all of its
+  servers would tell a later leader.
+- A sequential job's generation admits no worker and announces no eviction. Steps, checkpoints and
+  means therefore wait for a lost worker, even without a leader, until a rollback replaces it.
+"""
+
+from collections.abc import Collection
+
+from ltps.control.peer_list import PeerList
+from ltps.control.sequential_messages import SequentialStepsConfirmed, SequentialStepsRequired
+from ltps.coordinator.errors import format_names
+from ltps.coordinator.member import Member
+from ltps.coordinator.membership import Membership
+from ltps.link.interfaces import PeerId
+
+
+class SequentialSteps:
+    def __init__(self, membership: Membership) -> None:
+        self._membership = membership
+        self._required_step: int | None = None
+
+    @property
+    def is_required(self) -> bool:
+        return self._required_step is not None
+
+    def handle_requirement(self, member: Member, requirement: SequentialStepsRequired) -> None:
+        member.sequential_requirement, member.knows_sequential_requirement = requirement, True
+        if self._required_step is None or requirement.step < self._required_step:
+            self._required_step = requirement.step
+
+    def send_requirement(self, members: list[Member]) -> None:
+        if (step := self._required_step) is None:
+            return
+        for member in members:
+            if not member.knows_sequential_requirement:
+                member.knows_sequential_requirement = True
+                self._membership.send_message(member, SequentialStepsRequired(step))
+
+    def confirm_generation(
+        self,
+        generation: int,
+        servers: list[Member],
+        workers: list[Member],
+        initial_workers: Collection[PeerId],
+    ) -> None:
+        """Release the scripts if possible. `workers` must cover every unfinished partition."""
+        unconfirmed = [member for member in workers if member.confirmed_generation != generation]
+        if (
+            unconfirmed
+            and all(member.sequential_requirement for member in servers + workers)
+            and not any(
+                self._has_missed_step(item, generation, initial_workers) for item in workers
+            )
+        ):
+            for member in unconfirmed:
+                member.confirmed_generation = generation
+                self._membership.send_message(member, SequentialStepsConfirmed(generation))
+
+    def find_rollback_reason(
+        self,
+        generation: int,
+        ready_workers: list[Member],
+        workers: PeerList,
+        initial_workers: Collection[PeerId],
+    ) -> str | None:
+        """Return one if any of `ready_workers` cannot continue among the generation's `workers`."""
+        names = format_names(
+            member.peer.name
+            for member in ready_workers
+            if member.peer.peer_id not in workers
+            or self._has_missed_step(member, generation, initial_workers)
+        )
+        return f"{names} missed steps that the script's state depends on" if names else None
+
+    def _has_missed_step(
+        self, worker: Member, generation: int, initial_workers: Collection[PeerId]
+    ) -> bool:
+        if worker.sequential_requirement is None or self._required_step is None:
+            return False
+        jump_generation, jump_step = worker.sequential_requirement.last_jump
+        if jump_generation == generation:
+            return jump_step > self._required_step
+        return worker.peer.peer_id not in initial_workers  # It has yet to start its first step.
