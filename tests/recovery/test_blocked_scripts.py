@@ -35,7 +35,8 @@ def test_script_that_stops_every_shard_is_restarted(jobs, sleep):
     job = jobs.run_job(write_job(jobs, statement, {"data.max_partition_absence_s": 10}))
     assert [record["name"] for record in job.read_events("node_lost")] == ["worker:1"]
     assert job.read_events("job_ended")[-1]["exit_code"] == ExitCode.FINISHED
-    assert len(job.read_events("generation_started")) == 1
+    assert len(job.read_events("generation_started")) == 2
+    np.testing.assert_allclose(job.load_model()["weight"], 2, rtol=1e-6)
 
 
 def test_script_that_holds_the_gil_beyond_the_failure_timeout_is_not_evicted(jobs):

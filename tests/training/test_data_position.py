@@ -48,32 +48,16 @@ def run_job_with_kill(jobs, loop_style, node):
 
 
 @pytest.mark.parametrize("loop_style", LOOP_STYLES)
-def test_rollback_restores_position_schedule_buffers_and_state(jobs, loop_style):
-    job = run_job_with_kill(jobs, loop_style, "server:1")
+@pytest.mark.parametrize("node", ["server:1", "worker:1"])
+def test_rollback_restores_position_schedule_buffers_and_state(jobs, loop_style, node):
+    job = run_job_with_kill(jobs, loop_style, node)
     assert STEP_COUNT / 3 < job.read_events("generation_started")[-1]["first_step"] < STEP_COUNT
     model = job.load_model()
     np.testing.assert_array_equal(model["counts.weight"], EPOCH_COUNT / 2)
     assert model["batch_count"] == PARTITION_SIZE * EPOCH_COUNT
     item_sums = [event["values"]["item_sum"] for event in job.read_events("metrics")]
     assert sum(item_sums) == EPOCH_COUNT * sum(range(2 * PARTITION_SIZE))
-
-
-@pytest.mark.parametrize("loop_style", LOOP_STYLES)
-def test_restarted_worker_continues_at_the_current_step(jobs, loop_style):
-    job = run_job_with_kill(jobs, loop_style, "worker:1")
-    assert len(job.read_events("generation_started")) == 1
-    steps = job.read_events("worker_step", node="worker:1")
-    assert len({event["incarnation"] for event in steps}) == 2
-    # The new process trains on exactly the batches from its first step on.
-    new_steps = [
-        event["step"] for event in steps if event["incarnation"] != steps[0]["incarnation"]
-    ]
-    assert len(new_steps) == STEP_COUNT - new_steps[0]
-    (skipped,) = job.read_events("batches_skipped")
-    assert skipped["first_step"] + skipped["step_count"] == new_steps[0]
-    assert skipped["step_count"] <= 2  # Training waited for the new process.
-    assert job.load_model()["counts.weight"].max() == EPOCH_COUNT / 2
-    assert job.get_report()["skipped_batch_count"] == skipped["step_count"]
+    assert job.get_report()["skipped_batch_count"] == 0
 
 
 @pytest.mark.parametrize("loop_style", LOOP_STYLES)

@@ -80,19 +80,22 @@ def test_job_waits_for_a_site_that_alone_can_read_its_data(jobs):
                 trainer.step()
     """
     settings = {"cluster.worker_count": 3, "cluster.sites": ["a", "b"], "sync.loss_limit": 0.4}
-    job_file = jobs.write_job(script, settings | {"data.max_partition_absence_s": 6})
+    settings |= {"data.max_partition_absence_s": 6, "checkpoint.interval_s": 1}
+    job_file = jobs.write_job(script, settings)
     job = jobs.start_node(
         job_file, "output", site="a", worker_count=2, server_count=2, run_coordinator=True
     )
     other = jobs.start_node(job_file, "other", site="b", worker_count=1)
     job.wait_for_event("worker_step", lambda event: event["step"] > 5, site="b")
+    saved_step = job.wait_for_event("checkpoint_saved")["step"]
     other.kill_host()
     job.wait_for_exit(ExitCode.STALLED)
     change = job.read_events("readers_changed")[-1]
     assert change["is_waiting"] and list(change["unread"]) == ["b"]
     closed = job.read_events("step_closed", hop="shard", shard=0)
     assert sum(event["time"] > change["time"] for event in closed) <= 2
-    assert job.read_events("checkpoint_saved")[-1]["step"] == closed[-1]["step"] + 1
+    # A checkpoint of a later step would lack the lost worker's data position.
+    assert saved_step <= job.read_events("job_ended")[-1]["saved_step"] <= closed[-1]["step"] + 1
 
 
 @pytest.mark.parametrize(

@@ -34,6 +34,5 @@ def test_remaining_host_reads_the_partition_of_one_that_has_left(jobs):
     leaving.wait_for_exit(ExitCode.TERMINATED)
     job_file.with_name("continue").touch()
     job.wait_for_exit()
-    counts = job.load_model()["weight"].ravel()
-    assert set(counts) <= {0, 1} and counts[[299, 599]].all()
-    assert 600 - counts.sum() <= job.get_report()["skipped_batch_count"] <= 2
+    assert set(job.load_model()["weight"].ravel()) == {1}
+    assert job.get_report()["skipped_batch_count"] == 0

@@ -19,14 +19,14 @@ def load_batch(partition, step):
     [
         (load_batch, 1, [1, 2, 3], [BatchesSkipped(0, 1, 1, 0)]),
         (range(4), 1, [0, 1, 2, 3], []),
-        (range(4), 2, [2, 3], [BatchesSkipped(0, 2, 1, 0)]),
+        (range(4), 2, [0, 1, 2, 3], []),
     ],
 )
 def test_every_batch_is_trained_or_counted_as_skipped(
     source, step, expected_batches, expected_events
 ):
     client, batches = ScriptedClient({}), []
-    client._step, client.get_partition = step, lambda step: 0
+    client._step, client._jump_step, client.get_partition = step, step, lambda step: 0
     client._create_start(is_rejoining=True)
 
     def train_model():
