@@ -78,6 +78,7 @@ TUNING_WORKLOADS = {
     "boilers:sparse_adam": Workload(sensor.Boilers, 300, tables=("sparse_adam", 0.08)),
     "dense_boilers:momentum": _build_sorted(sensor.DenseBoilers, 300, ("momentum", 0.064)),
     "shifts:sparse_adam": Workload(sensor.Shifts, 300, tables=("sparse_adam", 0.32)),
+    "few_shifts:sparse_adam": Workload(sensor.FewShifts, 300, tables=("sparse_adam", 0.32)),
     "dense_shifts:momentum": Workload(sensor.DenseShifts, 300, ("momentum", 0.001)),
     "shift_heads:momentum": Workload(sensor.ShiftHeads, 300, ("momentum", 0.002)),
     "round_robin:adam": Workload(probe.RoundRobin, 400, ("adam", 0.064)),

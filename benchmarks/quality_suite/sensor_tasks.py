@@ -156,6 +156,12 @@ class Shifts(Boilers):
         return self.sample_for_ids(generator, ids)
 
 
+class FewShifts(Shifts):
+    """With so few rows, gradient noise of 0.2% moves the result by 4%."""
+
+    batch_size, row_count = 1_536, 24
+
+
 class DenseBoilers(Boilers):
     """The rows are a dense parameter. With sorted sites, each has about one writer per site."""
 

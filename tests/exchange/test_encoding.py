@@ -5,12 +5,13 @@ import pytest
 
 from ltps.exchange.pull.dense_copy import DenseCopy
 from ltps.exchange.pull.row_keys import decode_keys, encode_keys
-from ltps.exchange.pull.row_precision import EXACT, RowPrecision
+from ltps.exchange.pull.row_precision import RowPrecision
 from ltps.exchange.push.gradient_encoder import GradientEncoder
 from ltps.exchange.push.step_sum import StepSum
 from ltps.exchange.push.worker_gradient import Gradient
 from ltps.exchange.wire.chunked_messages import SERIAL_COUNT, MessageAssembler, split_message
 from ltps.exchange.wire.chunks import concatenate_chunks
+from ltps.tensors.codec import FP32, INT16, select_integer_encoding
 from ltps.tensors.shard_state import ShardState
 from tests.exchange.support import create_context, decode_chunks
 
@@ -102,15 +103,15 @@ def test_precision_of_rows_follows_the_smallest_column_of_the_typical_row():
         precision.sample_rows({1: (ids, update)})
         state.parameters[1][ids] = state.parameters[1][ids] * (scale == 1) + scale * update
         precision.measure_updates()
-        return precision.get_max_errors(1, np.ones_like(update))[1]
+        return precision.get_max_errors()[1]
 
-    assert precision.get_max_errors(1, np.ones_like(update))[1] == 0
+    assert precision.get_max_errors()[1] == 0
     assert [apply_update(1) for _ in range(50)][-1] == pytest.approx(0.0025, rel=0.01)
     state.parameters[1][:] = 0
     assert apply_update(1e-3) == pytest.approx(2 * 0.0025e-3, rel=0.01)
 
 
-def measure_max_error(rows, update, step_count=50):
+def measure_max_error(update, step_count=50):
     context = create_context(width=8)
     state, ids = ShardState(context.layout, 0), np.arange(32)
     precision = RowPrecision(context.stripes, state)
@@ -119,24 +120,33 @@ def measure_max_error(rows, update, step_count=50):
         precision.sample_rows({1: (ids, update)})
         state.parameters[1][ids] = update
         precision.measure_updates()
-    return precision.get_max_errors(1, rows)[1]
+    return precision.get_max_errors()[1]
 
 
 @pytest.mark.parametrize(("smallest_update", "expected"), [(1e-3, 5e-4), (0.5, 0.25), (0, 0.25)])
 def test_majority_of_new_rows_does_not_coarsen_converged_rows(smallest_update, expected):
-    rows, update = np.ones((2, 32, 8), np.float32)
+    update = np.ones((32, 8), np.float32)
     update[::5] = smallest_update
-    assert measure_max_error(rows, update) == pytest.approx(expected, rel=0.01)
+    assert measure_max_error(update) == pytest.approx(expected, rel=0.01)
 
 
 @pytest.mark.parametrize(
     ("offset", "update", "step_count", "expected"),
-    [(1e5, 0, 0, EXACT), (1e5, 0.01, 50, EXACT), (1e5, 8, 50, 2), (10, 0, 0, 0)],
+    [(1e5, 0, 0, FP32), (1e5, 0.01, 50, FP32), (1e5, 8, 50, INT16), (10, 0, 0, FP32)],
 )
-def test_rows_are_fp32_only_if_int16_would_erase_a_small_column(
-    offset, update, step_count, expected
-):
-    rows = np.ones((32, 8), np.float32)
-    rows[:, 0] = offset
-    max_error = measure_max_error(rows, np.full_like(rows, update), step_count)
-    assert max_error == pytest.approx(expected, rel=0.01)
+def test_block_is_fp32_if_int16_would_exceed_the_error(offset, update, step_count, expected):
+    block = np.array([offset, *[1] * 7], np.float32)
+    max_error = measure_max_error(np.full((32, 8), update, np.float32), step_count)
+    assert max_error == pytest.approx(update / 4, rel=0.01)
+    assert select_integer_encoding(block, max_error) == expected
+
+
+def test_precision_of_rows_follows_the_median_of_all_stages():
+    context = create_context(width=8)
+    state = ShardState(context.layout, 0)
+    precision = RowPrecision(context.stripes, state)
+    for _ in range(50):
+        for ids, size in (np.arange(40), 100), (np.arange(40, 400), 1):
+            precision.sample_rows({1: (ids, None)}, is_first_stage=size == 100)
+            state.parameters[1][ids] += size
+    assert precision.get_max_errors()[1] == pytest.approx(0.25, rel=0.01)

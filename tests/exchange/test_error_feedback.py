@@ -130,10 +130,21 @@ def test_only_the_rows_of_a_table_with_momentum_are_bf16(group, is_bf16):
     context = create_context(width=100, dense_row_count=DENSE_ROW_COUNT, table_group=group)
     gradient = draw_gradient(np.random.default_rng(0), 100, cold_count=500)
     batches = GradientEncoder(context, [0]).encode_gradient(gradient, 0, mark_no_rows).critical
-    errors = np.abs(flatten_chunks(context, batches) / flatten_gradient(gradient) - 1)
-    dense_errors, row_errors = np.split(errors, [64 * DENSE_ROW_COUNT])
-    assert dense_errors.max() > 2**-5
-    assert (row_errors.max() <= 2**-8) == is_bf16
+    values = np.stack([flatten_chunks(context, batches), flatten_gradient(gradient)])
+    dense, rows = np.split(values, [64 * DENSE_ROW_COUNT], axis=1)
+    assert np.abs(dense[0] / dense[1] - 1).max() > 2**-5
+    actual_bits, exact_bits = rows.astype(np.float32).view(np.uint32)
+    is_bf16_neighbor = np.isin(actual_bits - (exact_bits & 0xFFFF0000), (0, 0x10000))
+    assert is_bf16_neighbor.all() == is_bf16
+
+
+def test_rounding_to_bf16_is_unbiased():
+    context = create_context(width=64, table_group=GroupSpec("sparse_adam", {}))
+    rows = np.full((ROW_COUNT, 64), 1.003, np.float32)
+    gradient = Gradient(np.arange(0), rows[:0], {"table": (np.arange(ROW_COUNT), rows)})
+    batches = GradientEncoder(context, [0]).encode_gradient(gradient, 0, mark_no_rows).critical
+    _, _, values = decode_chunks(context, concatenate_chunks(batches))
+    np.testing.assert_allclose(values.mean(axis=0, dtype=np.float64), 1.003, atol=1e-4)
 
 
 @pytest.mark.parametrize("is_forwarded_alone", [False, True])

@@ -175,9 +175,12 @@ def _encode_columns(block: Values, width: int, encoding: int, phase: int, data: 
     if INT8 <= encoding <= INT16:
         _encode_integers(block, width, encoding, largest_bits, data)
     elif encoding == BF16 or not _encode_floats(block, width, largest_bits, phase, data):
+        start = np.uint32(phase * _WEYL_STRIDE)
         for column in range(width):
             bits = np.float32(block[column]).view(np.uint32)
-            _write_uint16(data, 2 * column, np.uint32(bits + 0x7FFF + (bits >> 16 & 1)) >> 16)
+            random_offset = np.uint32(np.add(start, _WEYL_SEQUENCE[column]) >> 16)
+            offset = random_offset if phase else np.uint32(0x7FFF + (bits >> 16 & 1))
+            _write_uint16(data, 2 * column, np.uint32(bits + offset) >> 16)
         return BF16
     return encoding
 
@@ -186,8 +189,8 @@ def _encode_columns(block: Values, width: int, encoding: int, phase: int, data: 
 def encode_block(block: Values, encoding: int, phase: int, data: Bytes) -> int:
     """Write `block` to the start of `data`, and return the encoding that was used.
 
-    With a nonzero `phase`, E4M3 rounds stochastically, which is unbiased for a random one, and
-    gives way to bf16 if its range is too small. Everything else rounds to nearest.
+    With a nonzero `phase`, E4M3 and bf16 round stochastically, which is unbiased for a random one,
+    and E4M3 gives way to bf16 if its range is too small. Everything else rounds to nearest.
     """
     if len(block) == _FULL_WIDTH:  # A constant width unrolls the loops, which halves the time.
         return _encode_columns(block, _FULL_WIDTH, encoding, phase, data)
@@ -196,12 +199,12 @@ def encode_block(block: Values, encoding: int, phase: int, data: Bytes) -> int:
 
 @njit(**INLINED)
 def select_integer_encoding(block: Values, max_error: float) -> int:
-    """Return the narrowest one whose root mean square error is within `max_error`, else int16."""
+    """Return the narrowest one whose root mean square error is within `max_error`, else fp32."""
     magnitude = np.uint32(_find_largest_bits(block, len(block))).view(np.float32)
-    for encoding in INT8, INT12:
+    for encoding in INT8, INT12, INT16:
         if magnitude <= max_error * 12**0.5 * _get_level_count(encoding):
             return encoding
-    return INT16
+    return FP32
 
 
 @njit(**INLINED)

@@ -5,14 +5,17 @@ shard's as one that is a fraction of a step old. The size is the median over row
 with the smallest updates: neither a few new rows nor a dominant column can raise it. Nor can a
 majority of new rows, since the size is also limited by the rows that change least.
 
-Where int16 exceeds that error, it still serves unless it also erases the digits of a small column.
+Each block gets the narrowest encoding within that error. A table that the last step did not train
+has no update, so its rows are exact.
 """
+
+from typing import NamedTuple
 
 import numpy as np
 
 from ltps.exchange.sparse_rows import SegmentRows
 from ltps.exchange.wire.stripes import Stripes
-from ltps.tensors.layout import DENSE_SEGMENT, Values
+from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
 from ltps.tensors.shard_state import ShardState
 
 ERROR_FRACTION = 0.25
@@ -21,12 +24,17 @@ MAX_MEDIAN_RATIO = 2
 """The size counts as at most this multiple of the update at CONVERGED_ROW_QUANTILE."""
 SAMPLE_ROW_COUNT = 32
 AVERAGING_STEP_COUNT = 8
-MAX_RELATIVE_ERROR = 2**-12
-"""Of a column's mean magnitude. int16 exceeds it beside a value that is 28 times as large."""
 EXACT = -1
-"""The maximum error of a stripe that is sent as fp32."""
-_INT16_ERROR = 1 / (12**0.5 * np.iinfo(np.int16).max)
-"""The root mean square, relative to the largest magnitude of a block."""
+"""The maximum error of a stripe that is always sent as fp32."""
+
+
+class _Sample(NamedTuple):
+    """Random rows of a stage's gradient, with their values before its update."""
+
+    ids: Ids
+    values: Values
+    row_count: int
+    """Of the gradient."""
 
 
 def _select_quantile(values: Values, quantile: float) -> Values:
@@ -39,45 +47,52 @@ class RowPrecision:
         self._state = state
         self._max_errors = np.zeros(len(stripes.widths), np.float32)
         """By stripe."""
-        self._current_segments: set[int] = set()
-        """Those whose `_max_errors` follow from their present `_update_sizes`."""
         self._update_sizes = [np.zeros(width, np.float32) for width in stripes.row_widths]
-        self.sample: SegmentRows = {}
-        """Some rows of the last step, before their update."""
+        self._generator = np.random.default_rng(state.shard)
+        self.samples: dict[int, list[_Sample]] | None = None
+        """Of each stage of the last step, by segment. None once they are measured."""
 
-    def sample_rows(self, gradient: SegmentRows) -> None:
-        """Call this before a step's first update."""
-        self.sample = {
-            segment: (sample_ids, self._state.read_rows(segment, sample_ids))
-            for segment, (ids, _) in gradient.items()
-            if segment != DENSE_SEGMENT and len(sample_ids := ids[:SAMPLE_ROW_COUNT].copy())
-        }
+    def sample_rows(self, gradient: SegmentRows, is_first_stage: bool = True) -> None:
+        """Call this before each stage's update."""
+        if is_first_stage or self.samples is None:
+            self.measure_updates()
+            self.samples = {}
+        for segment, (ids, _) in gradient.items():
+            if segment != DENSE_SEGMENT:
+                count = min(len(ids), SAMPLE_ROW_COUNT)
+                sample_ids = self._generator.choice(ids, count, replace=False)
+                sample = _Sample(sample_ids, self._state.read_rows(segment, sample_ids), len(ids))
+                self.samples.setdefault(segment, []).append(sample)
 
     def measure_updates(self) -> None:
         """Call this after a step's last update."""
-        sample, self.sample, self._current_segments = self.sample, {}, set()
-        for segment, (ids, previous) in sample.items():
-            updates = np.abs(self._state.read_rows(segment, ids) - previous)
-            medians, sizes = _select_quantile(updates, 0.5), self._update_sizes[segment]
-            if median_norm := _select_quantile(norms := updates.sum(axis=1), 0.5):
-                converged_norm = _select_quantile(norms[norms > 0], CONVERGED_ROW_QUANTILE)
-                medians *= min(MAX_MEDIAN_RATIO * converged_norm, median_norm) / median_norm
-            sizes += (medians - sizes) / AVERAGING_STEP_COUNT
-            np.fmin(sizes, 2 * medians, out=sizes)  # Follows a drop of the learning rate at once.
-
-    def get_max_errors(self, segment: int, rows: Values, is_exact: bool = False) -> Values:
-        """Return them by stripe, for a read of `rows`. A table may be read before any update."""
-        if is_exact:
-            return np.full_like(self._max_errors, EXACT)
-        if segment not in self._current_segments:
-            if len(rows) >= SAMPLE_ROW_COUNT:
-                self._current_segments.add(segment)
+        samples, self.samples = self.samples, None
+        if samples is None:
+            return
+        for segment, sizes in enumerate(self._update_sizes):
             stripes = self._stripes.by_segment[segment]
-            columns, magnitudes = self._stripes.columns[stripes], np.abs(rows[:SAMPLE_ROW_COUNT])
-            errors = ERROR_FRACTION * self._update_sizes[segment]
-            limits = np.maximum(errors, MAX_RELATIVE_ERROR * magnitudes.mean(axis=0))
-            int16_errors = _INT16_ERROR * np.maximum.reduceat(magnitudes, columns, axis=1).mean(0)
-            needs_fp32 = int16_errors > np.minimum.reduceat(limits, columns)
-            errors = np.minimum.reduceat(errors, columns)
-            self._max_errors[stripes] = np.where(needs_fp32, EXACT, errors)
-        return self._max_errors
+            if segment not in samples:
+                self._max_errors[stripes] = 0
+            elif any(sample.row_count for sample in samples[segment]):
+                medians = self._measure_medians(segment, samples[segment])
+                sizes += (medians - sizes) / AVERAGING_STEP_COUNT
+                np.fmin(sizes, 2 * medians, out=sizes)  # Follows a drop of the rate at once.
+                smallest_sizes = np.minimum.reduceat(sizes, self._stripes.columns[stripes])
+                self._max_errors[stripes] = ERROR_FRACTION * smallest_sizes
+
+    def get_max_errors(self, is_exact: bool = False) -> Values:
+        """Return them by stripe."""
+        return np.full_like(self._max_errors, EXACT) if is_exact else self._max_errors
+
+    def _measure_medians(self, segment: int, samples: list[_Sample]) -> Values:
+        """Return the median update of each column. Each stage counts by its number of rows."""
+        fraction = SAMPLE_ROW_COUNT / sum(sample.row_count for sample in samples)
+        parts = [(sample, slice(round(fraction * sample.row_count))) for sample in samples]
+        ids = np.concatenate([sample.ids[part] for sample, part in parts])
+        previous = np.concatenate([sample.values[part] for sample, part in parts])
+        updates = np.abs(self._state.read_rows(segment, ids) - previous)
+        medians = _select_quantile(updates, 0.5)
+        if median_norm := _select_quantile(norms := updates.sum(axis=1), 0.5):
+            converged_norm = _select_quantile(norms[norms != 0], CONVERGED_ROW_QUANTILE)
+            medians *= min(MAX_MEDIAN_RATIO * converged_norm, median_norm) / median_norm
+        return medians

@@ -158,7 +158,7 @@ class ShardRows:
                 return True
         if not is_idle:
             return False
-        if self.precision.sample and self._version == self._published_version:
+        if self._version == self._published_version:
             self.precision.measure_updates()
         item = self._steps.get(self._published_version + 1)
         reads = item.reads if item and item.has_prefetch else []
@@ -211,6 +211,5 @@ class ShardRows:
         for segment, indices in self._context.stripes.group_blocks(plan.groups[positions]):
             part = positions[indices]
             rows = self._state.read_rows(segment, plan.ids[part])
-            max_errors = self.precision.get_max_errors(segment, rows, self._is_exact)
-            plan.encode_blocks(part, rows, max_errors)
+            plan.encode_blocks(part, rows, self.precision.get_max_errors(self._is_exact))
             item.values.append((segment, part, rows))

@@ -176,7 +176,9 @@ def _write_records(
         reference_row = view_elements(reference, rows[index] * DENSE_WIDTH, DENSE_WIDTH)
         if len(reference):
             for column in range(DENSE_WIDTH):
-                scratch[column] = block[column] - reference_row[column]
+                value, previous = block[column], reference_row[column]
+                # The difference of two equal infinities would be NaN.
+                scratch[column] = np.float32(0) if value == previous else value - previous
         elif source_row >= 0:
             _add_error(block, errors[source_row], error_scale, scratch)
         source = view_elements(scratch, 0, width) if len(reference) or source_row >= 0 else block
@@ -328,7 +330,7 @@ class ChunkWriter:
             self._kind,
             context.generation,
             buckets_per_message,
-            self._seed,
+            0 if context.relay else self._seed,  # Shared memory loses no chunk.
             np.empty(count, np.int64),
             payloads,
             lengths,

@@ -1,0 +1,47 @@
+"""Values that must not be rounded, by default and with `transport.encoding = "compact"`."""
+
+import pytest
+
+HEADER = "import ltps, torch, safetensors.torch\nfrom torch import nn\ntorch.manual_seed(0)\n"
+
+TRAINED_SCRIPT = """
+model = nn.ModuleList([nn.Linear(64, 4, bias=False), nn.Embedding(4, 64, sparse=True)])
+expected = [module.weight.detach().clone() for module in model]
+slopes = torch.randn(4, 64)
+with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), lr=1.0)) as trainer:
+    for ids in trainer.iterate_batches(lambda partition, step: torch.arange(4)):
+        actual = [model[0].weight, model[1](ids)]
+        assert all(map(torch.equal, actual, expected)), trainer.step_index
+        trainer.minimize_loss((slopes * sum(actual)).sum())
+        expected = [values - slopes for values in expected]
+"""
+
+FROZEN_SCRIPT = """
+features = 47.5 + torch.rand(400, 4)
+features[100:, 0] += 1e6
+mask = torch.full((8, 8), -torch.inf).triu(1)
+model = nn.Linear(3, 1)
+model.features = nn.Embedding.from_pretrained(features.clone(), sparse=True)
+model.mask = nn.Parameter(mask.clone(), requires_grad=False)
+with ltps.torch.Trainer(model, torch.optim.SGD([model.weight], lr=0.1)) as trainer:
+    for ids in trainer.iterate_batches(lambda partition, step: torch.arange(400)):
+        assert torch.equal({actual}, {expected}), trainer.step_index
+        trainer.minimize_loss(model.weight.square().sum())
+"""
+
+
+def run_script(jobs, script, encoding, step_count=10):
+    settings = {"job.step_count": step_count, "transport.encoding": encoding}
+    return jobs.run_job(jobs.write_job(HEADER + script, settings))
+
+
+def test_gradients_and_parameters_travel_exactly_by_default(jobs):
+    assert run_script(jobs, TRAINED_SCRIPT, None).read_events("job_ended")[-1]["saved_step"] == 10
+
+
+@pytest.mark.parametrize(
+    ("actual", "expected"), [("model.features(ids)", "features"), ("model.mask", "mask")]
+)
+def test_compact_encoding_leaves_frozen_values_exact(jobs, actual, expected):
+    job = run_script(jobs, FROZEN_SCRIPT.format(actual=actual, expected=expected), "compact")
+    assert job.read_events("job_ended")[-1]["saved_step"] == 10
