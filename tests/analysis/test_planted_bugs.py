@@ -123,7 +123,7 @@ def drop_the_residual(monkeypatch):
 
 
 def acknowledge_one_replica(monkeypatch):
-    monkeypatch.setattr(replicas, "REPLICA_COUNT", 1)
+    monkeypatch.setattr(replicas.ReplicaSet, "_is_redundant", lambda self, stores: bool(stores))
 
 
 def acknowledge_requested_copies(monkeypatch):
@@ -132,7 +132,9 @@ def acknowledge_requested_copies(monkeypatch):
     def count_requests_as_replicas(self, servers):
         request_copies(self, servers)
         for part, copies in self._copies.items():
-            self._verified[part].update({store: members[0] for store, members in copies.items()})
+            for store_id, (member, *_) in copies.items():
+                member.add_replica(self.checkpoint_id, part, store_id)
+                self._verified[part][store_id] = member
 
     monkeypatch.setattr(replicas.ReplicaSet, "request_copies", count_requests_as_replicas)
 

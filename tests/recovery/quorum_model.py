@@ -62,6 +62,7 @@ class MemoryStore:
     granted_generation: int = 0
     grant_data: bytes = b""
     manifest_ids: tuple[CheckpointId, ...] = ()
+    unsynced_ids = frozenset()
 
     def grant_generation(self, generation: int, data: bytes) -> None:
         self.granted_generation, self.grant_data = generation, data

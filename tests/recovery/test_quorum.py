@@ -69,7 +69,7 @@ def test_no_reachable_state_loses_a_saved_checkpoint(bounds, action):
         (
             Bounds(2, 2, erasure_count=2),
             GenerationRecord,
-            "intersects_every_quorum",
+            "shows_saved_manifest",
             lambda *_: True,
         ),
         (IMPORT, Catalog, "_must_replace_metadata", lambda *_: False),

@@ -19,24 +19,28 @@ _OMITTED_PREFIXES = (BEST_DIRECTORY_PREFIX, OUTDATED_STORE_NAME)
 
 
 def find_stores(directories: Iterable[Path]) -> list[StoreReader]:
-    """Return the stores in and below `directories`."""
-    store_directories = set()
+    """Return the stores in and below `directories`.
+
+    Only the links that put a part of `hosts` on another disk are followed. Others may lead to the
+    stores of another run.
+    """
+    paths_by_target: dict[Path, Path] = {}
     for directory in directories:
-        for parent, children, _ in os.walk(directory):
-            children[:] = [
-                name
-                for name in children
-                if not (
-                    name.startswith(_OMITTED_PREFIXES) or _is_best_directory(Path(parent, name))
-                )
-            ]
+        for parent, children, _ in os.walk(directory.resolve(), followlinks=True):
             if CHECKPOINTS_DIRECTORY in children and (
                 Path(parent, GRANT_FILE).exists()
                 or any(Path(parent, CHECKPOINTS_DIRECTORY).glob("generation-*-step-*"))
             ):
-                store_directories.add(Path(parent).resolve())
+                paths_by_target.setdefault(Path(parent).resolve(), Path(parent))
                 children.remove(CHECKPOINTS_DIRECTORY)
-    return [StoreReader(LocalFileSystem(), path) for path in sorted(store_directories)]
+            children[:] = [name for name in children if _may_contain_store(Path(parent, name))]
+    return [StoreReader(LocalFileSystem(), path) for path in sorted(paths_by_target.values())]
+
+
+def _may_contain_store(path: Path) -> bool:
+    if path.is_symlink():
+        return any(map(path.match, ("hosts", "hosts/*", "server-*")))
+    return not (path.name.startswith(_OMITTED_PREFIXES) or _is_best_directory(path))
 
 
 def read_history_ids(directories: Iterable[Path]) -> set[str]:

@@ -118,6 +118,8 @@ class GenerationRecord(msgspec.Struct, frozen=True, kw_only=True):
     proposer: str = ""
     """The coordinator of that change. It orders the records of two leaders with one revision."""
     run: RunRecord = RunRecord()
+    counts_hosts: bool = False
+    """Whether a saved manifest is on two of the voters' hosts. Releases up to 0.3 count stores."""
 
     def get_order(self) -> tuple[int, int, str, int, int]:
         """Return a key by which a grant precedes its completion, and that the next grant."""
@@ -133,6 +135,23 @@ class GenerationRecord(msgspec.Struct, frozen=True, kw_only=True):
         return bool(self.voter_sets) and all(
             2 * len(voters.keys() & store_ids) >= len(voters) > 0 for voters in self.voter_sets
         )
+
+    def shows_saved_manifest(self, store_ids: Collection[str]) -> bool:
+        """Return whether the other voters cannot have saved a manifest without `store_ids`."""
+
+        def can_save(voters: Voters, others: set[str]) -> bool:
+            is_majority = 2 * len(others) > len(voters)
+            return is_majority and (spans_hosts(voters, others) or not self.counts_hosts)
+
+        return bool(self.voter_sets) and all(
+            voters and not can_save(voters, voters.keys() - store_ids) for voters in self.voter_sets
+        )
+
+
+def spans_hosts(voters: Voters, store_ids: Collection[str]) -> bool:
+    """Return whether the voters among `store_ids` are on two hosts, or on all that have one."""
+    host_ids = {slot.host_id for store_id, slot in voters.items() if store_id in store_ids}
+    return len(host_ids) > 1 or host_ids == {slot.host_id for slot in voters.values()}
 
 
 def describe_failed_job(outcome: Outcome | None) -> str | None:

@@ -33,6 +33,8 @@ from ltps.checkpoint.records import GenerationRecord, decode_grant_data
 CHECKPOINTS_DIRECTORY = "checkpoints"
 PIECE_SIZE = 1 << 20
 
+COLLECTED_STORE_ID = "collected"
+"""Of a collected checkpoint that a server offers. It is never written to, and has no vote."""
 GRANT_FILE = "store.json"
 _MANIFEST_FILE = "manifest.json"
 _PART_SUFFIX = ".safetensors"
@@ -206,6 +208,8 @@ class CheckpointStore(StoreReader):
         self, file_system: FileSystem, directory: Path, store_id: str | None = None
     ) -> None:
         super().__init__(file_system, directory)
+        self.unsynced_ids: set[CheckpointId] = set()
+        """The checkpoints whose manifest may be readable, but not durable."""
         self._writer_ids = itertools.count()
         self._recover_interrupted_writes()
         self._grant = self._read_grant() or _Grant(store_id or uuid.uuid4().hex)
@@ -258,7 +262,9 @@ class CheckpointStore(StoreReader):
         """`generation` is the writer's; it exceeds the manifest's when a store catches up."""
         self._check_generation(generation)
         path = self._get_directory(manifest.checkpoint_id) / _MANIFEST_FILE
+        self.unsynced_ids.add(manifest.checkpoint_id)
         self._write_file(path, [encode_record(manifest)])
+        self.unsynced_ids.remove(manifest.checkpoint_id)
         self._repair_grant()
 
     def prune_checkpoints(self, keep: Collection[CheckpointId], older_than: CheckpointId) -> None:
@@ -286,13 +292,16 @@ class CheckpointStore(StoreReader):
 
     def _recover_interrupted_writes(self) -> None:
         """Remove a killed writer's temporary files, and make its renames durable."""
-        for directory in [self.directory, *map(self._get_directory, self.list_checkpoints())]:
+        self.unsynced_ids.update(checkpoint_ids := self.list_checkpoints())
+        for key in [None, *checkpoint_ids]:
+            directory = self._get_directory(key) if key else self.directory
             for name in self._list_directory(directory):
                 if re.fullmatch(r".+\.(json|safetensors)\.[0-9]+\.tmp", name):
                     with contextlib.suppress(OSError):
                         self._file_system.remove_file(directory / name)
             with contextlib.suppress(OSError):
                 self._file_system.sync_directory(directory)
+                self.unsynced_ids -= {key}
 
     def _write_grant(self, grant: _Grant) -> None:
         self._write_file(self.directory / GRANT_FILE, [encode_record(grant)])

@@ -7,11 +7,15 @@ HEARTBEATS_PER_TIMEOUT = 15
 _PROCESSES_PER_IDLE_TICK = 100
 
 
-def get_hang_timeout(config: JobConfig) -> float:
-    """Return the seconds after which a hung script is restarted, before a stall ends the job."""
+def get_pre_stall_timeout(config: JobConfig) -> float:
+    """Return the longest wait, in seconds, that ends before a stall ends the job."""
     stall_timeout_s = config.cluster.stall_timeout_s
-    margin_s = min(2 * config.cluster.failure_timeout_s, stall_timeout_s / 2)
-    return min(config.data.max_partition_absence_s, stall_timeout_s - margin_s)
+    return stall_timeout_s - min(2 * config.cluster.failure_timeout_s, stall_timeout_s / 2)
+
+
+def get_hang_timeout(config: JobConfig) -> float:
+    """Return the seconds after which a hung script is restarted."""
+    return min(config.data.max_partition_absence_s, get_pre_stall_timeout(config))
 
 
 class ActiveClock:

@@ -2,7 +2,7 @@
 
 Invariants:
 - `manifest` is at least as new as any acknowledged checkpoint once `check_quorum` has passed.
-- `saved` changes only after a majority of the voters hold that manifest.
+- `saved` changes only after a majority of the voters, on two hosts, hold that manifest.
 - While the metadata store names a checkpoint that a launcher may have collected, it is part of
   every quorum. It and that copy can therefore replace the voters (`_has_imported_copy`).
 - Stores prune only checkpoints that are older than `saved` or than the running generation.
@@ -12,13 +12,14 @@ tests/recovery/quorum_model.py checks them exhaustively, given that one leader a
 
 import contextlib
 import itertools
+import math
 from dataclasses import dataclass
 from typing import Any
 
 import msgspec
 
 from ltps.checkpoint.format import CheckpointId, Manifest
-from ltps.checkpoint.records import GenerationRecord, RunRecord, Slot, Voters
+from ltps.checkpoint.records import GenerationRecord, RunRecord, Slot, Voters, spans_hosts
 from ltps.control import messages
 from ltps.control.clock import ActiveClock
 from ltps.control.messages import StoreReport
@@ -32,13 +33,23 @@ from ltps.coordinator.errors import (
 from ltps.coordinator.leadership import Leadership
 from ltps.coordinator.member import Member
 from ltps.coordinator.membership import Membership
-from ltps.coordinator.replicas import REPLICA_COUNT, get_active_stores, list_replicas
+from ltps.coordinator.replicas import (
+    REPLICA_COUNT,
+    get_active_stores,
+    list_replicas,
+    list_voting_stores,
+)
 from ltps.exchange.assignment import ExitCode
+
+_REPORT_INTERVAL_TIMEOUT_COUNT = 3
+"""Stores report at least this often, so that an emptied or hung one is noticed."""
+_HUNG_STORE_TIMEOUT_COUNT = 5
 
 
 @dataclass
 class _Request:
     update: messages.UpdateStores
+    send_time: float
     reply_time: float | None = None
 
 
@@ -50,6 +61,7 @@ class Catalog:
         clock: ActiveClock,
         retention_count: int,
         proposer: str,
+        server_count: float = math.inf,
     ) -> None:
         metadata = leadership.metadata
         self.record = metadata.record
@@ -61,6 +73,9 @@ class Catalog:
         self.has_committed = False
         """Whether this leader has ever committed, and so knows every saved checkpoint."""
         self._proposer = proposer
+        self._server_count = server_count
+        self._started_generation: int | None = None
+        """The newest one that this leader has started, and whose manifests it thus all knows."""
         self._inherited_manifest = metadata.manifest
         self._inherited_generation = metadata.reserved_generation
         self._grant: GenerationRecord | None = None
@@ -127,7 +142,7 @@ class Catalog:
             for report in member.stores:
                 for manifest in report.manifests:
                     if self._accept_history(member, manifest):
-                        self.add_manifest(manifest)
+                        self._merge_manifest(manifest)
                 if report.record:
                     self._merge_record(report.record)
 
@@ -145,8 +160,13 @@ class Catalog:
             self._retention = msgspec.structs.replace(self._retention, older_than=older_than)
 
     def count_voters(self, servers: list[Member]) -> quorum.VoterCount:
-        present = {report.store_id: member.slot for member in servers for report in member.stores}
-        return quorum.count_voters(self.record.voter_sets if self.record else [], present)
+        present = {report.store_id: member.slot for member, report in list_voting_stores(servers)}
+        voter_sets = self.record.voter_sets if self.record else []
+        return quorum.count_voters(voter_sets, present, len(servers) >= self._server_count)
+
+    def is_voter(self, member: Member) -> bool:
+        voter_sets = self.record.voter_sets if self.record else []
+        return any(member.slot in voters.values() for voters in voter_sets)
 
     def has_majority(self, servers: list[Member]) -> bool:
         store_ids = {report.store_id for member in servers for report in member.stores}
@@ -183,7 +203,7 @@ class Catalog:
             is_known = not corrupt and all(report.is_readable for report in reports)
         else:
             is_known = (self.record.base is None or self.record.base <= newest_id) and (
-                self.has_committed or self.record.intersects_every_quorum(intact)
+                self.has_committed or self.record.shows_saved_manifest(intact)
             )
         if not is_known:
             reason = (
@@ -203,6 +223,8 @@ class Catalog:
         voter_count = self.count_voters(servers)
         if self._has_imported_copy(servers):
             voter_count = quorum.VoterCount([], {})
+        elif len(servers) >= self._server_count and not self._membership.has_job_started:
+            voter_count = quorum.VoterCount(voter_count.voter_sets, {})  # The launch has fewer.
         record = GenerationRecord(
             history_id=self._proposer if self.history_id is None else self.history_id,
             generation=generation,
@@ -210,6 +232,7 @@ class Catalog:
             base_generation=previous.base_generation if previous else 0,
             base=previous.base if previous else None,
             run=self.run,
+            counts_hosts=True,
         )
         self._propose_record(record, servers)
         return record
@@ -223,6 +246,7 @@ class Catalog:
         if not grant.revision:
             base = manifest.checkpoint_id if manifest else None
             record = msgspec.structs.replace(record, base_generation=grant.generation, base=base)
+            self._started_generation = grant.generation
         self._propose_record(record, servers)
         return record
 
@@ -255,14 +279,20 @@ class Catalog:
         return member in self._requests and self._requests[member].reply_time is not None
 
     def is_replicated(self, servers: list[Member], manifest: Manifest | None) -> bool:
-        """Return whether a majority of the voters hold `record` and `manifest`."""
+        """Return whether a majority of the voters hold `record` and `manifest`.
+
+        A manifest that is not yet saved must also be on two hosts.
+        """
         store_ids = {
             report.store_id
-            for member in servers
-            for report in member.stores
+            for _, report in list_voting_stores(servers)
             if self._is_current(report, manifest)
         }
-        return self.record is not None and quorum.has_quorum(self.record.voter_sets, store_ids)
+        voter_sets = self.record.voter_sets if self.record else []
+        return quorum.has_quorum(voter_sets, store_ids) and (
+            manifest in (None, self.saved)
+            or all(spans_hosts(voters, store_ids) for voters in voter_sets)
+        )
 
     def replicate_state(self, servers: list[Member]) -> None:
         """Bring every store up to date, and commit once a majority is."""
@@ -302,6 +332,11 @@ class Catalog:
 
     def has_pending_update(self, member: Member) -> bool:
         return member in self._requests and not self.has_replied(member)
+
+    def has_hung_store(self, member: Member) -> bool:
+        return self.has_pending_update(member) and self._clock.has_elapsed(
+            self._requests[member].send_time, _HUNG_STORE_TIMEOUT_COUNT
+        )
 
     def describe_store_errors(self) -> str:
         errors = [
@@ -384,7 +419,11 @@ class Catalog:
         manifest = self._inherited_manifest
         if self._membership.has_job_started or manifest is None or manifest != self.manifest:
             return False
-        return not self.has_majority(servers) and any(
+        store_ids = {report.store_id for member in servers for report in member.stores}
+        has_voters = self.has_majority(servers) and (
+            self.record is None or self.record.shows_saved_manifest(store_ids)
+        )
+        return not has_voters and any(
             (manifest.checkpoint_id, set(manifest.parts)) == (checkpoint_id, set(parts))
             for member in servers
             for report in member.stores
@@ -413,12 +452,13 @@ class Catalog:
         ):
             return True
         has_error = any(report.error for report in member.stores)
-        return has_error and self._clock.has_elapsed(request.reply_time)
+        timeout_count = 1 if has_error else _REPORT_INTERVAL_TIMEOUT_COUNT
+        return self._clock.has_elapsed(request.reply_time, timeout_count)
 
     def _send_update(self, member: Member, record: GenerationRecord, is_grant: bool) -> None:
         number = next(self._request_numbers)
         update = messages.UpdateStores(number, record, self.manifest, is_grant, self._retention)
-        self._requests[member] = _Request(update)
+        self._requests[member] = _Request(update, self._clock.now)
         self._membership.send_message(member, update)
 
     def _get_history_ids(self) -> set[str]:
@@ -449,13 +489,22 @@ class Catalog:
                 f"the stores hold checkpoints of different training runs: {member.peer.name} on "
                 f"host {member.slot.host_id} has {manifest.checkpoint_id} of run "
                 f"{manifest.history_id}, but the coordinator or another store has run "
-                f"{self.history_id}; move away the data directories of one of them, or pass "
-                "--restart to discard both",
+                f"{self.history_id}; move away the data directories of one of them",
             )
         self.history_id = manifest.history_id
         if self.record and self.record.history_id != manifest.history_id:
             self.record = None
         return True
+
+    def _merge_manifest(self, manifest: Manifest) -> None:
+        """A late store may show that an earlier launch used this generation and saved more.
+
+        A higher generation then has to restore that checkpoint, which the shards do not hold.
+        """
+        key, newest = manifest.checkpoint_id, self.manifest
+        self.add_manifest(manifest)
+        if key.generation == self._started_generation and self.manifest is not newest:
+            self.generation = max(self.generation, key.generation + 1)
 
     def _merge_record(self, record: GenerationRecord) -> None:
         self.generation = max(self.generation, record.generation)

@@ -176,6 +176,15 @@ class CheckpointScheduler:
                 )
         return False
 
+    def find_failure(self) -> str | None:
+        """Drop each checkpoint that has lost a part. Return why, if no later one can replace it."""
+        for pending in list(self._pending.values()):
+            if pending.manifest is None and (parts := pending.replicas.find_lost_parts()):
+                if pending.announcement.is_final or pending.announcement.is_immediate:
+                    return f"{format_names(parts)} of {pending.checkpoint_id} has no intact replica"
+                self._drop_pending(pending)
+        return None
+
     def needs_server(self, member: Member) -> bool:
         """Return whether the loss of `member` could leave a part with too few replicas."""
         if not self._catalog.is_committed:
@@ -207,7 +216,7 @@ class CheckpointScheduler:
         if missing := [part for part in self._part_names if part not in replicas.parts]:
             return f"{format_names(missing)} did not reach {replicas.checkpoint_id}"
         parts = format_names(replicas.find_incomplete_parts())
-        return f"{parts} lacks a second replica ({replicas.last_error or 'still copying'})"
+        return f"{parts} lacks a second replica ({replicas.describe_wait()})"
 
     def _drop_pending(self, pending: _PendingCheckpoint) -> None:
         del self._pending[pending.checkpoint_id]
@@ -300,7 +309,7 @@ class CheckpointScheduler:
     def _announce_checkpoint(self, announcement: messages.CheckpointAnnounced) -> None:
         """It replaces the announcements of later steps, which no server has reached."""
         checkpoint_id, now = announcement.checkpoint_id, self._clock.now
-        replicas = ReplicaSet(self._cluster.membership, self._clock, checkpoint_id, {})
+        replicas = self._cluster.create_replica_set(checkpoint_id, {})
         pending = _PendingCheckpoint(
             announcement, replicas, now, now, self._generation.shard_servers
         )
@@ -371,10 +380,10 @@ class CheckpointScheduler:
         )
 
     def _repair_replicas(self) -> None:
-        best, membership = self._catalog.run.best, self._cluster.membership
+        best = self._catalog.run.best
         self._saved_replicas = {
             manifest.checkpoint_id: self._saved_replicas.get(manifest.checkpoint_id)
-            or ReplicaSet(membership, self._clock, manifest.checkpoint_id, manifest.parts)
+            or self._cluster.create_replica_set(manifest.checkpoint_id, manifest.parts)
             for manifest in (self._catalog.saved, best and best.manifest)
             if manifest
         }

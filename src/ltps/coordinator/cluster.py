@@ -1,16 +1,18 @@
 """The state that the components of a leading coordinator share."""
 
+from ltps.checkpoint.format import CheckpointId, PartInfo
 from ltps.control.clock import ActiveClock
 from ltps.coordinator.catalog import Catalog
 from ltps.coordinator.leadership import Leadership
 from ltps.coordinator.member import Member
 from ltps.coordinator.membership import Membership
 from ltps.coordinator.placement import Connectivity
-from ltps.coordinator.replicas import REPLICA_COUNT
+from ltps.coordinator.replicas import ReplicaSet
 from ltps.coordinator.rollbacks import RollbackHistory
 from ltps.coordinator.run_request import RunRequest
 from ltps.coordinator.run_tracker import RunTracker
 from ltps.coordinator.sequential_steps import SequentialSteps
+from ltps.coordinator.store_roles import StoreRoles
 from ltps.link.interfaces import NodeContext
 from ltps.tensors.model import ModelSpec
 
@@ -26,9 +28,11 @@ class Cluster:
         self.logged_saved_step = request.logged_saved_step
         self.membership = Membership(context, clock, leadership.metadata.indexes)
         retention_count = context.config.checkpoint.retention_count
+        server_count = context.config.cluster.get_server_count()
         self.catalog = Catalog(
-            self.membership, leadership, clock, retention_count, self.peer_id.hex()
+            self.membership, leadership, clock, retention_count, self.peer_id.hex(), server_count
         )
+        self._store_roles = StoreRoles(self.catalog, context.events)
         has_own_metadata = not context.config.metadata.etcd_endpoints
         self.run = RunTracker(request, self.membership, self.catalog, has_own_metadata)
         self.connectivity = Connectivity(self.membership, clock)
@@ -43,14 +47,15 @@ class Cluster:
     def update_state(self) -> None:
         """Derive the shared state from the members' latest messages."""
         self.servers = self.membership.get_members("server")
-        excluded = [member for member in self.servers if member.exclusion in ("drain", "disk")]
-        has_enough_stores = len(self.servers) - len(excluded) >= REPLICA_COUNT
-        for member in self.servers:
-            member.keeps_replicas = not (has_enough_stores and member in excluded)
         self.catalog.merge_reports(self.servers)
+        self._store_roles.update_roles(self.servers)
         connected_servers = list(filter(self.membership.detector.is_connected, self.servers))
         self.membership.set_majority_contact(self.catalog.has_majority(connected_servers))
         self.connectivity.update_paths(self.servers, self.catalog.generation)
+
+    def create_replica_set(self, key: CheckpointId, parts: dict[str, PartInfo]) -> ReplicaSet:
+        get_host_count = self._store_roles.get_replica_host_count
+        return ReplicaSet(self.membership, self.clock, get_host_count, key, parts)
 
     def get_ready_workers(self, shard_servers: list[Member]) -> list[Member]:
         workers = self.membership.get_members("worker")

@@ -6,6 +6,8 @@ from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.errors import format_names
 from ltps.coordinator.generation import RunningGeneration
 from ltps.coordinator.member import Member
+from ltps.coordinator.replicas import REPLICA_COUNT
+from ltps.coordinator.store_roles import list_staying_hosts_servers
 from ltps.logs.control_events import DrainStarted, ServerDrained
 
 
@@ -40,6 +42,7 @@ class DrainTracker:
                 and member not in generation.servers
                 and not checkpoints.needs_server(member)
                 and self._cluster.catalog.has_majority(keepers)
+                and self._is_store_released(member)
             ):
                 self._drained.add(member)
                 self._cluster.events.emit(ServerDrained(member.peer.name))
@@ -47,6 +50,12 @@ class DrainTracker:
             if result := self._advance_request(node):
                 del self._requests[client]
                 self._membership.send_message(client, result)
+
+    def _is_store_released(self, member: Member) -> bool:
+        """The store may stay in use on a host that stays, whose launcher restarts the server."""
+        if member.keeps_replicas:
+            return member in list_staying_hosts_servers(self._cluster.servers)
+        return not self._cluster.catalog.is_voter(member)
 
     def _advance_request(self, node: str) -> DrainEnded | None:
         matches = [item for item in self._membership.members.values() if _matches_node(item, node)]
@@ -59,6 +68,12 @@ class DrainTracker:
             return DrainEnded(names, None)
         if all(item in servers or item.exclusion == "drain" for item in self._cluster.servers):
             return DrainEnded(names, f"no other server can take the work of {format_names(names)}")
+        if len(list_staying_hosts_servers(self._cluster.servers, servers)) < REPLICA_COUNT:
+            reason = (
+                f"checkpoints need {REPLICA_COUNT} servers, but 1 would remain without "
+                f"{format_names(names)}: start another one first"
+            )
+            return DrainEnded(names, reason)
         for member in servers:
             if member.exclusion != "drain":
                 self._membership.exclude_server(member, "drain")

@@ -257,6 +257,7 @@ class JobController:
         failure = self._generation.find_failure() if self._generation else None
         if self._generation and not (failure or self._stop):
             failure = self._generation.find_worker_failure()
+        failure = failure or (self._checkpoints.find_failure() if self._checkpoints else None)
         if self._generation is None or failure:
             self._replace_generation(failure)
         elif not self._catalog.has_majority(self.cluster.servers):
@@ -349,6 +350,8 @@ class JobController:
                 self._attempt = RecoveryAttempt(
                     self.cluster, self._recovery_reason or default_reason
                 )
+                if not (self._membership.has_job_started or self._failed_attempt_count):
+                    self._progress_time = self._clock.now  # The wait for the stores has ended.
                 if self._generation and self._checkpoints:
                     self._previous_workers = self._generation.workers
                     self._checkpoint_time = self._checkpoints.last_start

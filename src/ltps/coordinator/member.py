@@ -45,6 +45,8 @@ class Member:
     exclusion: messages.Exclusion | None = None
     keeps_replicas: bool = True
     """False for a server that is leaving or has a slow disk, if enough others remain."""
+    has_hung_store: bool = False
+    """Whether an update of its stores has timed out. Its replicas and copies are then replaced."""
     stores: list[messages.StoreReport] = field(default_factory=list)
     corrupt_replicas: set[tuple[CheckpointId, str, str]] = field(default_factory=set)
 
@@ -58,6 +60,14 @@ class Member:
             if report.store_id == store_id:
                 report.parts.append((checkpoint_id, [part]))
                 self.corrupt_replicas.discard((checkpoint_id, part, store_id))
+
+    def list_part_stores(self, checkpoint_id: CheckpointId, part: str) -> list[str]:
+        """Return the ids of the stores that report a file of `part`, intact or not."""
+        return [
+            report.store_id
+            for report in self.stores
+            if any(key == checkpoint_id and part in parts for key, parts in report.parts)
+        ]
 
     def count_probed_servers(self) -> int:
         heartbeat = self.heartbeat

@@ -13,6 +13,7 @@ from ltps.checkpoint.format import WORKERS_PART, CheckpointId, get_shard_part_na
 from ltps.checkpoint.parts import get_source_shards
 from ltps.checkpoint.replication import PartLocation, Replica
 from ltps.control import messages
+from ltps.control.clock import get_pre_stall_timeout
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.errors import JobError, RecoveryBlockedError, format_names
 from ltps.coordinator.generation import RunningGeneration
@@ -30,6 +31,7 @@ from ltps.exchange.assignment import ExitCode, compute_routes
 from ltps.link.burst import PACKET_OVERHEAD
 from ltps.link.frames import TRAILER_SIZE
 from ltps.logs.control_events import GenerationStarted
+from ltps.logs.table_events import ModelNotice
 from ltps.tensors.model import ModelSpec, describe_model_difference
 
 # How long to wait for missing processes, in failure timeouts since the last one arrived or exited.
@@ -50,6 +52,7 @@ class RecoveryAttempt:
         self._spare_servers: list[Member] = []
         self._restoring: list[Member] = []
         self._error: str | None = None
+        self._warning: str | None = None
         self._start_time = cluster.clock.now
         self._model = self._check_processes()
         self._find_replicas()
@@ -115,16 +118,39 @@ class RecoveryAttempt:
         ):
             names = (f"worker:{i}" for i in range(settings.worker_count) if i not in ready)
             raise RecoveryBlockedError(f"waiting for {format_names(names)} to declare the model")
+        if not (membership.has_job_started or self._catalog.has_committed):
+            self._wait_for_stores()
         cluster.run.accept_launch(self._servers)
         if len(get_active_stores(usable)) < REPLICA_COUNT:
             raise RecoveryBlockedError(f"checkpoints need {REPLICA_COUNT} stores, but 1 is running")
         return cluster.model
 
+    def _wait_for_stores(self) -> None:
+        """Raise while a missing store may still show a newer checkpoint than a majority does.
+
+        A disk that was restored from a backup cannot be told from one that missed nothing.
+        """
+        cluster = self._cluster
+        expected_count = cluster.config.cluster.get_server_count()
+        absent_slots = set(self._catalog.count_voters(self._servers).absent.values())
+        if (missing_count := max(expected_count - len(self._servers), len(absent_slots))) <= 0:
+            return
+        timeout_s = get_pre_stall_timeout(cluster.config)
+        state = f"{len(self._servers)} of {len(self._servers) + missing_count} servers are running"
+        if cluster.clock.now - cluster.declaration_time < timeout_s:
+            raise RecoveryBlockedError(
+                f"{state}; the others may hold the newest checkpoint, and have {timeout_s:g} s"
+            )
+        self._warning = (
+            f"starting after {timeout_s:g} s although only {state}: "
+            "the others' stores were not searched for a newer checkpoint"
+        )
+
     def _find_replicas(self) -> dict[str, Stores]:
         """Return the replicas of the checkpoint to restore, or raise if it cannot be restored."""
         manifest = self._catalog.manifest
+        self._check_saved_step(manifest.checkpoint_id.step if manifest else 0)
         if manifest is None:
-            self._check_initial_start()
             return {}
         if difference := describe_model_difference(manifest.model, self._model):
             raise JobError(
@@ -146,14 +172,14 @@ class RecoveryAttempt:
             raise JobError(ExitCode.CHECKPOINT_LOST, reason)
         return replicas
 
-    def _check_initial_start(self) -> None:
-        """Raise if an earlier launch saved a checkpoint, although no store has one."""
-        if (step := self._cluster.logged_saved_step) is None:
+    def _check_saved_step(self, restored_step: int) -> None:
+        """Raise if the logs or a running process know of a later saved step than the stores."""
+        if restored_step or (saved_step := self._cluster.logged_saved_step) is None:
             return
+        found = f"one after step {restored_step}" if restored_step else "one"
         reason = (
-            f"the logs in the output directory show that step {step} was saved, but no store "
-            "has a checkpoint: restore the data directories, or pass --restart to start at "
-            "step 0"
+            f"a checkpoint of step {saved_step} was saved, but no running store has {found}: "
+            "start the job's other hosts, or restore their data directories"
         )
         if len(self._servers) < self._cluster.config.cluster.get_server_count():
             raise RecoveryBlockedError(reason, ExitCode.CHECKPOINT_LOST)
@@ -251,6 +277,8 @@ class RecoveryAttempt:
                 mtu=placement.chunk_size + TRAILER_SIZE + PACKET_OVERHEAD,
             )
         )
+        if self._warning:
+            self._cluster.events.emit(ModelNotice(self._warning, is_warning=True))
         generation = RunningGeneration(self._cluster, placement)
         generation.send_first_assignment(servers, workers)
         return generation

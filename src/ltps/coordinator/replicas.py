@@ -1,10 +1,13 @@
-"""Keeps two verified replicas of each part of one checkpoint."""
+"""Keeps two verified replicas of each part of one checkpoint, on two hosts if the job has them."""
 
 import itertools
+import math
 from collections import Counter
+from collections.abc import Callable, Iterable
 
 from ltps.checkpoint.format import CheckpointId, PartInfo
 from ltps.checkpoint.replication import PartLocation, Replica
+from ltps.checkpoint.store import COLLECTED_STORE_ID
 from ltps.control import messages
 from ltps.control.clock import ActiveClock
 from ltps.coordinator.member import Member
@@ -19,7 +22,27 @@ Stores = dict[str, Member]
 def get_active_stores(servers: list[Member]) -> Stores:
     """Return the stores that receive new data: one per server, or all those of a single server."""
     store_count = None if len(servers) == 1 else 1
-    return {report.store_id: member for member in servers for report in member.stores[:store_count]}
+    return {
+        report.store_id: member
+        for member in servers
+        for report in member.stores[:store_count]
+        if report.store_id != COLLECTED_STORE_ID
+    }
+
+
+def list_voting_stores(servers: list[Member]) -> list[tuple[Member, messages.StoreReport]]:
+    """Return one report per store id. A server's own store outranks a copy that another serves."""
+    reports = [(member, report) for member in servers for report in member.stores[:1]]
+    reports += [(member, report) for member in servers for report in member.stores[1:]]
+    by_id: dict[str, tuple[Member, messages.StoreReport]] = {}
+    for member, report in reports:
+        if report.store_id != COLLECTED_STORE_ID:
+            by_id.setdefault(report.store_id, (member, report))
+    return list(by_id.values())
+
+
+def get_host_ids(servers: Iterable[Member]) -> set[str]:
+    return {member.slot.host_id for member in servers}
 
 
 def list_replicas(servers: list[Member], checkpoint_id: CheckpointId) -> dict[str, Stores]:
@@ -41,6 +64,7 @@ def sort_replicas(stores: Stores, reader: Member) -> list[Replica]:
     """
     nearest = sorted(stores.items(), key=lambda item: -_get_proximity(item[1], reader))
     nearest.sort(key=lambda item: bool(item[1].exclusion) and item[1] is not reader)
+    nearest.sort(key=lambda item: item[1].has_hung_store)
     return [Replica(member.peer, store_id) for store_id, member in nearest]
 
 
@@ -49,6 +73,7 @@ class ReplicaSet:
         self,
         membership: Membership,
         clock: ActiveClock,
+        get_host_count: Callable[[], int],
         checkpoint_id: CheckpointId,
         parts: dict[str, PartInfo],
     ) -> None:
@@ -57,12 +82,15 @@ class ReplicaSet:
         self.last_error: str | None = None
         self._membership = membership
         self._clock = clock
+        self._get_host_count = get_host_count
         self._verified: dict[str, Stores] = {}
         self._memory_holders: dict[str, Member] = {}
         self._copies: dict[str, dict[str, list[Member]]] = {}
         """By part and destination store: the destination, then the first source."""
         self._copied_bytes: Counter[str] = Counter()
         self._failure_times: dict[str, float] = {}
+        self._rechecked: set[tuple[str, str]] = set()
+        """The parts and stores that were asked to verify a replica which a reader had rejected."""
 
     def add_part(self, member: Member, created: messages.PartCreated) -> None:
         self.parts[created.part] = created.info
@@ -73,26 +101,49 @@ class ReplicaSet:
             self._verified.setdefault(created.part, {})[created.store_id] = member
 
     def handle_copy_result(self, member: Member, result: messages.CopyEnded) -> None:
-        if self._copies.get(result.part, {}).pop(result.store_id, None) is None:
-            return
-        if result.error:
-            self._failure_times[result.store_id] = self._clock.now
-            self.last_error = f"{member.peer.name}: {result.error}"
-        else:
+        """A copy that was given up may still succeed."""
+        was_planned = self._copies.get(result.part, {}).pop(result.store_id, None) is not None
+        if result.error is None:
             self._failure_times.pop(result.store_id, None)
             self._verified.setdefault(result.part, {})[result.store_id] = member
+            self._rechecked.discard((result.part, result.store_id))
+        elif was_planned:
+            self._failure_times[result.store_id] = self._clock.now
+            self.last_error = f"{member.peer.name}: {result.error}"
 
     def get_holders(self, part: str) -> Stores:
+        """Return the stores that have verified `part`, and whose latest report lists it."""
         return {
             store_id: member
             for store_id, member in self._verified.get(part, {}).items()
             if member.is_responsive
             and member.keeps_replicas
             and (self.checkpoint_id, part, store_id) not in member.corrupt_replicas
+            and store_id in member.list_part_stores(self.checkpoint_id, part)
         }
 
     def find_incomplete_parts(self) -> list[str]:
-        return [part for part in self.parts if len(self.get_holders(part)) < REPLICA_COUNT]
+        return [part for part in self.parts if not self._is_redundant(self.get_holders(part))]
+
+    def find_lost_parts(self) -> list[str]:
+        """Return the parts whose every replica is deleted or has failed a second verification."""
+        return [
+            part
+            for part, stores in self._verified.items()
+            if part not in self._memory_holders
+            and not self._copies.get(part)
+            and all(
+                (part, store_id) in self._rechecked
+                or store_id not in member.list_part_stores(self.checkpoint_id, part)
+                for store_id, member in stores.items()
+            )
+        ]
+
+    def describe_wait(self) -> str:
+        keepers = (item for item in self._membership.get_members("server") if item.keeps_replicas)
+        if len(get_host_ids(keepers)) < self._get_host_count():
+            return "only one host with servers is running"
+        return self.last_error or "still copying"
 
     def request_copies(self, servers: list[Member]) -> None:
         """Start a copy to a store of `servers` for each replica that is missing."""
@@ -108,9 +159,7 @@ class ReplicaSet:
                 if all(member.is_responsive for member in members)
             }
         parts = [
-            part
-            for part in self.find_incomplete_parts()
-            if len(self._get_planned_stores(part)) < REPLICA_COUNT
+            part for part in self.parts if not self._is_redundant(self._get_planned_stores(part))
         ]
         if not parts:
             return
@@ -119,15 +168,33 @@ class ReplicaSet:
         candidates = {
             store_id: member
             for store_id, member in get_active_stores(keepers).items()
-            if store_id not in self._failure_times
-            or self._clock.has_elapsed(self._failure_times[store_id])
+            if not member.has_hung_store
+            and self._clock.has_elapsed(self._failure_times.get(store_id, -math.inf))
         }
         for part in parts:
-            self._copy_part(part, listed.get(part, {}), candidates)
+            if part in listed or part in self._memory_holders:
+                self._copy_part(part, listed.get(part, {}), candidates)
+            else:
+                self._recheck_part(part, servers)
+
+    def _is_redundant(self, stores: Stores) -> bool:
+        host_count = len(get_host_ids(stores.values()))
+        return len(stores) >= REPLICA_COUNT and host_count >= self._get_host_count()
+
+    def _recheck_part(self, part: str, servers: list[Member]) -> None:
+        """Have the holders of rejected replicas verify them: a read error may be transient."""
+        location = PartLocation(self.checkpoint_id, part, self.parts[part], [])
+        for member in servers:
+            for store_id in member.list_part_stores(self.checkpoint_id, part):
+                if (part, store_id) not in self._rechecked:
+                    self._rechecked.add((part, store_id))
+                    self._copies.setdefault(part, {})[store_id] = [member]
+                    self._membership.send_message(member, messages.CopyPart(location, store_id))
 
     def _get_planned_stores(self, part: str) -> Stores:
         copies = self._copies.get(part, {})
-        return self.get_holders(part) | {key: members[0] for key, members in copies.items()}
+        stores = self.get_holders(part) | {key: members[0] for key, members in copies.items()}
+        return {key: member for key, member in stores.items() if not member.has_hung_store}
 
     def _copy_part(self, part: str, listed: Stores, candidates: Stores) -> None:
         planned = self._get_planned_stores(part)
@@ -146,6 +213,7 @@ class ReplicaSet:
         def get_cost(store_id: str) -> tuple[int, ...]:
             member = candidates[store_id]
             return (
+                member.slot.host_id in get_host_ids(planned.values()),
                 store_id in self._failure_times,
                 store_id not in listed,
                 max((_get_proximity(member, peer) for peer in planned.values()), default=0),
@@ -155,8 +223,13 @@ class ReplicaSet:
             )
 
         holder = self._memory_holders.get(part)
-        while len(planned) < REPLICA_COUNT and (sources or (holder and holder.is_responsive)):
-            unused = (store_id for store_id in candidates if store_id not in planned)
+        while not self._is_redundant(planned) and (sources or (holder and holder.is_responsive)):
+            used_hosts = get_host_ids(planned.values()) if len(planned) >= REPLICA_COUNT else ()
+            unused = (
+                key
+                for key, server in candidates.items()
+                if key not in planned and server.slot.host_id not in used_hosts
+            )
             store_id = min(unused, key=get_cost, default=None)
             if store_id is None:
                 return

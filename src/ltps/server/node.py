@@ -4,7 +4,7 @@ import gc
 import math
 from collections.abc import Sequence
 
-from ltps.checkpoint.store import CheckpointStore
+from ltps.checkpoint.store import CheckpointStore, StoreReader
 from ltps.control import messages, placement_messages
 from ltps.control.sequential_messages import SequentialStepsRequired
 from ltps.control.session import SessionNode
@@ -34,11 +34,14 @@ class ServerNode(SessionNode):
         context: NodeContext,
         store: CheckpointStore,
         extra_stores: Sequence[CheckpointStore] = (),
+        collected: StoreReader | None = None,
     ) -> None:
         """`extra_stores` are restore sources, and hold second replicas if no other server runs."""
         super().__init__(context, "server")
         self.data_plane: ServerExchange | None = None
-        self._stores = StoreService(context, [store, *extra_stores], self._send_to_leader)
+        self._stores = StoreService(
+            context, [store, *extra_stores], self._send_to_leader, collected
+        )
         self._handovers: HandoverService | None = None
         self._exclusion: messages.Exclusion | None = None
         self._work_time = 0.0

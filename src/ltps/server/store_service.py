@@ -21,7 +21,12 @@ from ltps.checkpoint.replication import (
     StoreSink,
     slice_range,
 )
-from ltps.checkpoint.store import CheckpointStore, StaleGenerationError
+from ltps.checkpoint.store import (
+    COLLECTED_STORE_ID,
+    CheckpointStore,
+    StaleGenerationError,
+    StoreReader,
+)
 from ltps.control import messages
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.link.interfaces import Executor, Message, NodeContext, T
@@ -54,6 +59,7 @@ class StoreService:
         context: NodeContext,
         stores: Sequence[CheckpointStore],
         send_to_leader: Callable[[Message], None],
+        collected: StoreReader | None = None,
     ) -> None:
         self._executor = _CountingExecutor(context.executor)
         self.exchange = PartExchange(
@@ -61,6 +67,7 @@ class StoreService:
         )
         self._events = context.events
         self._primary = stores[0]
+        self._collected = collected
         self._stores = {store.store_id: store for store in stores}
         self._send_to_leader = send_to_leader
         self._unwritten_parts: dict[str, tuple[CheckpointId, bytearray]] = {}
@@ -71,12 +78,14 @@ class StoreService:
     def is_busy(self) -> bool:
         return self._executor.pending_count > 0
 
-    def find_store(self, store_id: str | None) -> CheckpointStore | None:
+    def find_store(self, store_id: str | None) -> StoreReader | None:
+        if store_id == COLLECTED_STORE_ID:
+            return self._collected
         return None if store_id is None else self._stores.get(store_id)
 
     def read_reports(self, on_done: Callable[[list[messages.StoreReport]], None]) -> None:
         self._executor.submit(
-            lambda: [read_store_report(store) for store in self._stores.values()],
+            lambda: [*map(read_store_report, self._stores.values()), *self._read_collected()],
             lambda future, now: on_done(future.result()),
         )
 
@@ -90,7 +99,8 @@ class StoreService:
                 if checkpoint_id.generation >= update.record.generation
                 and (update.manifest is None or checkpoint_id > update.manifest.checkpoint_id)
             }
-            return [self._update_store(store, update) for store in self._stores.values()]
+            reports = [self._update_store(store, update) for store in self._stores.values()]
+            return reports + self._read_collected()
 
         # The coordinator has dropped these copies, and their sources are about to be pruned.
         best = update.record.run.best
@@ -170,6 +180,13 @@ class StoreService:
         self._copies[key] = download
         self._executor.submit(confirm_part, finish_verification)
 
+    def _read_collected(self) -> list[messages.StoreReport]:
+        with contextlib.suppress(*STORAGE_ERRORS):
+            if self._collected and (manifests := self._collected.list_manifests()):
+                parts = list(self._collected.list_parts().items())
+                return [messages.StoreReport(COLLECTED_STORE_ID, None, [], [], manifests, parts)]
+        return []
+
     def _log_part(
         self, checkpoint_id: CheckpointId, part: str, store_id: str, info: PartInfo
     ) -> None:
@@ -220,8 +237,10 @@ def apply_store_update(store: CheckpointStore, update: messages.UpdateStores) ->
         with contextlib.suppress(OSError):
             store.prune_checkpoints(retention.keep + retention.pinned, retention.older_than)
     # The manifest precedes the grant: an empty store must catch up before it becomes a voter.
-    if update.manifest and not store.read_manifests().get(update.manifest.checkpoint_id):
-        store.write_manifest(update.manifest, generation)
+    if manifest := update.manifest:
+        key = manifest.checkpoint_id
+        if key in store.unsynced_ids or not store.read_manifests().get(key):
+            store.write_manifest(manifest, generation)
     data = msgspec.json.encode(update.record)
     if data != store.grant_data:
         store.grant_generation(generation, data)
@@ -241,7 +260,7 @@ def read_store_report(
     return messages.StoreReport(
         store_id=store.store_id,
         record=decode_grant_data(store.grant_data),
-        manifest_ids=[manifest.checkpoint_id for manifest in intact],
+        manifest_ids=[m.checkpoint_id for m in intact if m.checkpoint_id not in store.unsynced_ids],
         corrupt_manifest_ids=[key for key, manifest in manifests.items() if manifest is None],
         manifests=unknown[-_MAX_REPORTED_MANIFEST_COUNT:],
         parts=list(parts.items()),
