@@ -1,10 +1,11 @@
 """Voter sets: majorities, erased stores and replacements."""
 
+import msgspec
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from ltps.checkpoint.records import GenerationRecord, Slot
+from ltps.checkpoint.records import GenerationRecord, Slot, spans_hosts
 from ltps.coordinator import quorum
 from ltps.coordinator.catalog import Catalog
 from tests.recovery.quorum_model import Bounds, InvariantError, Model
@@ -101,3 +102,14 @@ def test_empty_store_succeeds_only_the_voter_of_its_own_slot():
     voter_count = quorum.count_voters([voters], present)
     assert [list(voters) for voters in voter_count.voter_sets] == [["a", "y", "c"]]
     assert list(voter_count.absent) == ["c"]
+
+
+@given(st.dictionaries(st.sampled_from("abcdefgh"), st.sampled_from("xyz")), STORE_IDS, STORE_IDS)
+def test_every_read_set_meets_every_majority_on_two_hosts(host_ids, readers, writers):
+    voters = {store_id: Slot(host_id, "server", 0) for store_id, host_id in host_ids.items()}
+    record = msgspec.structs.replace(create_record([voters]), counts_hosts=True)
+    is_saved = quorum.has_quorum([voters], writers) and spans_hosts(voters, writers)
+    assert not (is_saved and record.shows_saved_manifest(readers)) or readers & writers
+    for lost_host in host_ids.values():
+        remaining = {store_id for store_id in voters if host_ids[store_id] != lost_host}
+        assert record.shows_saved_manifest(remaining) == bool(remaining)

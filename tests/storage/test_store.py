@@ -13,7 +13,10 @@ from ltps.checkpoint.format import (
     compute_checksum,
     get_part_names,
 )
+from ltps.checkpoint.records import GenerationRecord
 from ltps.checkpoint.store import CheckpointStore, StaleGenerationError
+from ltps.control.messages import UpdateStores
+from ltps.server.store_service import apply_store_update, read_store_report
 from ltps.simulation.disk import ProcessKilled, SimulatedDisk
 from tests.storage.builders import MODEL
 
@@ -177,3 +180,28 @@ def test_part_that_was_only_renamed_is_confirmed_once_it_is_durable(disk, monkey
     monkeypatch.undo()
     assert store.confirm_part(CHECKPOINT_ID, "workers", info)
     assert str(path) in dict(disk.list_files(is_synced_only=True))
+
+
+def test_manifest_whose_directory_sync_failed_is_not_reported_until_it_is_rewritten(
+    disk, monkeypatch
+):
+    store, sync_directory = open_store(disk), disk.sync_directory
+    parts = dict.fromkeys(get_part_names(1), PartInfo(0, ""))
+    record = GenerationRecord(
+        history_id="", generation=1, voter_sets=[], base_generation=1, base=None
+    )
+    update = UpdateStores(0, record, Manifest(CHECKPOINT_ID, MODEL, 1, 1, parts, {}), False, None)
+
+    def fail_in_checkpoint(path):
+        if path.name.startswith("generation-"):
+            raise OSError("fsync failed")
+        return sync_directory(path)
+
+    monkeypatch.setattr(disk, "sync_directory", fail_in_checkpoint)
+    for _ in range(2):
+        with pytest.raises(OSError, match="fsync failed"):
+            apply_store_update(store, update)
+        assert read_store_report(store).manifest_ids == []
+    monkeypatch.undo()
+    apply_store_update(store, update)
+    assert read_store_report(store).manifest_ids == [CHECKPOINT_ID]

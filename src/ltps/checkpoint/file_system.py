@@ -44,7 +44,8 @@ class FileSystem(Protocol):
     def list_directory(self, path: Path) -> list[str]:
         """Return the names of the entries. Raises FileNotFoundError if `path` is missing."""
 
-    def sync_directory(self, path: Path) -> None: ...
+    def sync_directory(self, path: Path) -> bool:
+        """Return False if the file system does not implement it."""
 
     def remove_directory(self, path: Path) -> None:
         """Remove an empty directory."""
@@ -90,8 +91,8 @@ class LocalFileSystem:
     def list_directory(self, path: Path) -> list[str]:
         return os.listdir(path)
 
-    def sync_directory(self, path: Path) -> None:
-        sync_path(path)
+    def sync_directory(self, path: Path) -> bool:
+        return sync_path(path)
 
     def remove_directory(self, path: Path) -> None:
         path.rmdir()

@@ -234,6 +234,11 @@ class CheckpointStore(StoreReader):
         """Whether the store has no record of any grant, and so must catch up before it votes."""
         return self._grant.generation == 0
 
+    def lacks_directory_sync(self) -> bool:
+        with contextlib.suppress(OSError):  # A failing disk is reported when it is written to.
+            return not self._file_system.sync_directory(self.directory)
+        return False
+
     def grant_generation(self, generation: int, data: bytes = b"") -> None:
         """Persist `generation` with `data`: empty, or a GenerationRecord as JSON.
 

@@ -31,6 +31,7 @@ from ltps.control import messages
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.link.interfaces import Executor, Message, NodeContext, T
 from ltps.logs.control_events import PartStored, StoreFailed
+from ltps.logs.table_events import ModelNotice
 
 _MAX_REPORTED_MANIFEST_COUNT = 4
 
@@ -73,6 +74,12 @@ class StoreService:
         self._unwritten_parts: dict[str, tuple[CheckpointId, bytearray]] = {}
         """Parts that the local disk refused. Other servers copy them from memory."""
         self._copies: dict[tuple[CheckpointId, str, str], Download] = {}
+        if self._primary.lacks_directory_sync():
+            message = (
+                "a store's file system does not implement fsync for directories, so a power loss "
+                "can undo a saved checkpoint: put the data directory on a local disk"
+            )
+            self._events.emit(ModelNotice(message, is_warning=True))
 
     @property
     def is_busy(self) -> bool:

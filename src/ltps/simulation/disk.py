@@ -97,10 +97,11 @@ class SimulatedDisk:
     def list_directory(self, path: Path) -> list[str]:
         return list(self._get_directory(path, path.parts[1:]).entries)
 
-    def sync_directory(self, path: Path) -> None:
+    def sync_directory(self, path: Path) -> bool:
         self.begin_write()
         directory = self._get_directory(path, path.parts[1:])
         directory.synced_entries = dict(directory.entries)
+        return True
 
     def remove_directory(self, path: Path) -> None:
         if self.list_directory(path):
