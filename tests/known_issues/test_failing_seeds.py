@@ -1,0 +1,30 @@
+"""The simulator's failing seeds. journal/failing-seeds.md has their causes."""
+
+import pytest
+
+from ltps.simulation.__main__ import run_seed
+from tests.known_issues.support import mark_known_issue
+
+SEEDS = {
+    "deadline": [
+        *("1400674", "1201504", "1103520", "1400842", "1302698 --relays", "1706837 --relays"),
+        *("1707296 --relays", "1807173 --relays", "1305550 --handovers", "1304937 --handovers"),
+        *("1407373 --handovers --relays", "1811473 --handovers --relays"),
+        *("1810071 --handovers --relays", "1410681 --restarts --relays"),
+        "1601190 --restarts --relays",
+    ],
+    "false_finding": ["1806385 --relays", "1506571 --relays"],
+    "hang": ["1505246", "8100056 --restarts --relays"],
+}
+"""Arguments of `python -m ltps.simulation`, by the kind of failure."""
+
+
+@mark_known_issue("any change of timing can move a seed off its fault", strict=False)
+@pytest.mark.parametrize(
+    "arguments",
+    [pytest.param(item, id=f"{kind}:{item}") for kind, items in SEEDS.items() for item in items],
+)
+def test_seed_keeps_the_promises(arguments):
+    seed, *options = arguments.split(" --")
+    violations, _ = run_seed(int(seed), **{f"has_{option}": True for option in options})
+    assert violations == []

@@ -1,0 +1,78 @@
+"""`ltps verify` and `ltps report` must find no fault that a job did not have."""
+
+import signal
+import time
+
+import numpy as np
+
+from tests.known_issues.support import SINGLE_WORKER, STOP_AT_MARKER, mark_known_issue
+from tests.launcher.scripts import create_script
+from tests.recovery.support import wait_for_next_event
+from tests.support.jobs import run_ltps
+
+
+@mark_known_issue("a chunk that its parity overtakes counts as lost", strict=False)
+def test_jitter_is_not_reported_as_loss(jobs):
+    script = create_script(
+        "model.table = torch.nn.Embedding(500, 16, sparse=True)",
+        "model.table(torch.arange(500)).sum().backward()",
+    )
+    job_file = jobs.write_job(script, {"job.step_count": 400, "cluster.sites": ["a", "b"]})
+    job = jobs.run_job(job_file, faults=[{"drop": 0.03, "delay_ms": 1, "jitter_ms": 2}])
+    assert job.get_report()["degraded_links"] == []
+
+
+@mark_known_issue("two relays log under one name")
+def test_worker_on_a_spare_host_causes_no_duplicate_finding(jobs):
+    job_file = jobs.write_job(create_script(in_step=STOP_AT_MARKER), {"cluster.worker_count": 3})
+    job = jobs.start_node(job_file, "first", run_coordinator=True, server_count=2, worker_count=3)
+    job.wait_for_step(5)
+    spare = jobs.start_node(job_file, "spare", worker_count=2)
+    time.sleep(12)  # A spare worker logs nothing.
+    job.signal_node("worker:0")
+    wait_for_next_event(job, "process_started", node="worker:0")
+    job.wait_for_step(job.read_events("step_closed")[-1]["step"] + 300)
+    (jobs.directory / "finish").touch()
+    for host in job, spare:
+        host.wait_for_exit()
+    job.verify_logs()
+
+
+@mark_known_issue("the pause is attributed to ltps", strict=False)
+def test_paused_relay_causes_no_deadline_violation(jobs):
+    settings = {"cluster.worker_count": 5, "sync.loss_limit": 0.4, "sync.step_deadline_ms": 500}
+    job_file = jobs.write_job(create_script(in_step="time.sleep(0.03)" + STOP_AT_MARKER), settings)
+    roles = {"run_coordinator": True, "server_count": 2, "worker_count": 3}
+    job = jobs.start_node(job_file, "direct", overrides={"transport.host_relay": False}, **roles)
+    jobs.start_node(job_file, "relayed", worker_count=2)
+    job.wait_for_step(30)
+    relay = job.wait_for_event("step_closed", hop="relay")["node"]
+    for _ in range(3):
+        job.signal_node(relay, signal.SIGSTOP)
+        time.sleep(2)
+        job.signal_node(relay, signal.SIGCONT)
+        job.wait_for_step(wait_for_next_event(job, "step_closed", hop="shard")["step"] + 20)
+    (jobs.directory / "finish").touch()
+    job.wait_for_exit()
+    job.verify_logs()
+
+
+@mark_known_issue("a new shard is expected to have logged the earlier steps")
+def test_killed_job_that_resumes_on_more_shards_lacks_no_log_of_the_new_shard(jobs):
+    job_file = jobs.write_job(create_script(), SINGLE_WORKER | {"checkpoint.interval_s": 1})
+    job = jobs.start_job(job_file)
+    job.wait_for_event("checkpoint_saved", lambda event: event["step"] > 100)
+    job.kill_host()
+    step_count = job.read_events("step_closed")[-1]["step"] + 200
+    job = jobs.run_job(job_file, overrides={"cluster.shard_count": 2, "job.step_count": step_count})
+    np.testing.assert_array_equal(job.load_model()["weight"], step_count)
+    assert [text for text in job.get_report()["verdict"]["problems"] if "shard 1" in text] == []
+
+
+@mark_known_issue("the check of the data raises KeyError")
+def test_verify_reports_an_empty_coordinator_log_as_incomplete(jobs):
+    job = jobs.run_job(jobs.write_job(create_script(), {"job.step_count": 10}))
+    for path in job.output_directory.glob("logs/coordinator-*/*"):
+        path.write_bytes(b"")
+    run_ltps("verify", job.output_directory, expected_exit_code=2)
+    run_ltps("report", job.output_directory)

@@ -1,0 +1,171 @@
+"""The loss limit and the reported counts must agree with what the model's values lack."""
+
+import signal
+import time
+
+import numpy as np
+import pytest
+
+from tests.known_issues.support import create_case, mark_known_issue, write_job
+from tests.support.jobs import run_ltps
+
+
+def create_counting_script(step_count, in_step="", source="lambda *indices: indices"):
+    """`counts[partition, step]` ends at the weight of that batch, in a row of each of 2 shards."""
+    return f"""
+    worker_index, worker_count = ltps.torch.get_worker_index(), ltps.torch.get_worker_count()
+    model = nn.ParameterDict({{"counts": torch.zeros(worker_count, {step_count}, 128)}})
+    with Trainer(model, SGD(model.parameters(), worker_count)) as trainer:
+        for partition, step in trainer.iterate_batches({source}):
+            {in_step}
+            (-model["counts"][partition, step].sum()).backward()
+            trainer.step(1.0)
+    """
+
+
+def count_missing_batches(job):
+    """Count the batches that at least one shard lacks."""
+    return int((job.load_model()["counts"].min(axis=2) < 0.5).sum())
+
+
+def count_reported_batches(job):
+    return sum(item["skipped_count"] for item in job.get_report()["partition_batches"])
+
+
+@pytest.mark.parametrize(
+    "role",
+    [
+        create_case("aggregator", "its sums are lost uncounted", "server", strict=False),
+        create_case("relay", "its sums are lost uncounted", "relay", strict=False),
+    ],
+)
+def test_batches_that_a_lost_hop_held_are_applied_or_counted(jobs, role):
+    settings = {
+        "job.step_count": 40,
+        "cluster.worker_count": 4,
+        "cluster.shard_count": 1,
+        "cluster.server_count": 3,
+        "cluster.sites": ["a", "b"],
+    }
+    # For most of a step, the gradients of site b have not reached the shard.
+    script = create_counting_script(40)
+    faults = [{"source": "relay", "destination": "server", "delay_ms": 150}]
+    job = jobs.start_job(write_job(jobs, script, settings), faults=faults)
+    job.wait_for_step(8)
+    nodes = [event["node"] for event in job.read_events("process_started", site="b")]
+    node = next(node for node in nodes if node.startswith(role))
+    job.signal_node(node, signal.SIGSTOP)
+    time.sleep(1)  # The workers push their gradients.
+    job.signal_node(node)
+    job.wait_for_exit()
+    assert count_reported_batches(job) == count_missing_batches(job)
+
+
+@mark_known_issue("batches that expire at only one shard are not counted", strict=False)
+def test_batches_that_a_delayed_link_keeps_from_a_shard_are_counted(jobs):
+    settings = {
+        "job.step_count": 60,
+        "cluster.worker_count": 4,
+        "sync.loss_limit": 0.3,
+        "sync.step_deadline_ms": 400,
+        "transport.host_relay": False,
+    }
+    rule = {"source": "worker:3", "destination": "server:1", "delay_ms": 2000}
+    job_file = write_job(jobs, create_counting_script(60), settings)
+    job = jobs.run_job(job_file, faults=[rule | {"start_s": 0.2, "duration_s": 10}])
+    assert count_reported_batches(job) == count_missing_batches(job)
+
+
+@mark_known_issue("up to 5% of skipped batches are not mentioned", strict=False)
+def test_gate_mentions_the_batches_that_a_paused_worker_skipped(jobs):
+    settings = {"job.step_count": 300, "cluster.worker_count": 4, "sync.loss_limit": 0.3}
+    job = jobs.start_job(write_job(jobs, create_counting_script(300, "time.sleep(0.05)"), settings))
+    job.wait_for_step(50)
+    job.signal_node("worker:2", signal.SIGSTOP)
+    time.sleep(0.7)
+    job.signal_node("worker:2", signal.SIGCONT)
+    job.wait_for_exit()
+    result = run_ltps("report", job.output_directory, "--check", expected_exit_code=None)
+    output = (result.stdout + result.stderr).replace(str(jobs.directory), "")
+    assert count_missing_batches(job) == 0 or "skip" in output
+
+
+@mark_known_issue("the restarted worker reports its whole partition as skipped")
+def test_worker_that_restarts_after_its_last_batch_reports_no_skips(jobs):
+    source = "[(worker_index, step) for step in range(5 if worker_index else 100)]"
+    script = create_counting_script(100, "time.sleep(0.1)", source)
+    job = jobs.start_job(write_job(jobs, script))
+    job.wait_for_step(15)
+    job.signal_node("worker:1")
+    job.wait_for_exit()
+    assert job.load_model()["counts"].mean(axis=2).sum() == pytest.approx(105, abs=0.1)
+    assert count_reported_batches(job) == 0
+
+
+@mark_known_issue("the spare reports its predecessor's batches as skipped")
+def test_spare_worker_reports_only_the_batches_that_were_skipped(jobs):
+    source = "[(worker_index, step) for step in range(150)]"
+    job_file = write_job(jobs, create_counting_script(150, "time.sleep(0.05)", source))
+    job = jobs.start_node(job_file, "first", run_coordinator=True, server_count=2, worker_count=1)
+    job.get_process("worker:0")
+    jobs.start_node(job_file, "second", worker_count=2)
+    job.wait_for_step(50)
+    job.signal_node("worker:0")
+    job.wait_for_exit()
+    assert count_reported_batches(job) == count_missing_batches(job)
+
+
+@mark_known_issue("the first rejoined worker closes the step alone", strict=False)
+def test_step_after_a_restart_of_all_workers_keeps_the_loss_limit(jobs):
+    script = """
+    model = UseCounts(3 * 25)
+    optimizer = SGD(model.parameters(), 3.0)
+    scheduler = lr_scheduler.LambdaLR(optimizer, lambda step: 1 + step)
+    with Trainer(model, optimizer, scheduler) as trainer:
+        for index in trainer.iterate_batches(range(trainer.worker_index, 3 * 25, 3)):
+            time.sleep(0.15 * trainer.worker_index)
+            trainer.minimize_loss(model(index))
+    """
+    settings = {"cluster.worker_count": 3}
+    job = jobs.start_job(write_job(jobs, script, settings))
+    job.wait_for_step(8)
+    job.signal_node("relay:0")
+    job.wait_for_exit()
+    applying_steps = job.load_model()["counts"].round().reshape(25, 3) - 1
+    assert np.argwhere(applying_steps > np.arange(25)[:, None]).tolist() == []
+
+
+@mark_known_issue("each hop may omit the whole of sync.loss_limit", strict=False)
+def test_loss_limit_holds_across_two_hops(jobs):
+    script = """
+    row_ids = torch.arange(60 * 8 * 64).view(60, 8, 64)
+    model = nn.Embedding.from_pretrained(torch.zeros(row_ids.numel(), 64), False, sparse=True)
+    with Trainer(model, SGD(model.parameters(), 8.0)) as trainer:
+        for ids in trainer.iterate_batches(lambda partition, step: row_ids[step % 60, partition]):
+            step = trainer.step_index
+            if step and trainer.worker_index == 0:
+                with torch.no_grad(), open(DIRECTORY / "missing.txt", "a") as file:
+                    is_missing = model(row_ids[step - 1, 4:]) < 0.5
+                    print(is_missing.float().mean().item(), file=file)
+            if step % 2 and trainer.worker_index == 4 + step // 2 % 4:
+                time.sleep(0.5)
+            (-model(ids).sum()).backward()
+            trainer.step(1.0)
+    """
+    settings = {
+        "job.step_count": 60,
+        "cluster.worker_count": 8,
+        "cluster.shard_count": 1,
+        "cluster.server_count": 2,
+        "cluster.sites": ["a", "b"],
+        "sync.loss_limit": 0.25,
+        "sync.step_deadline_ms": 600,
+        "transport.error_correction": False,
+        "transport.host_relay": False,
+    }
+    faults = [
+        {"source": "site:b", "destination": "site:a", "drop": 0.1, "burst_length": 8},
+        {"source": "site:a", "destination": "site:b", "delay_ms": 60},
+    ]
+    jobs.run_job(write_job(jobs, script, settings), faults=faults)
+    assert np.loadtxt(jobs.directory / "missing.txt").max().item() <= 0.25

@@ -1,0 +1,131 @@
+"""A job must finish despite a short outage of etcd, or the failure of one coordinator's host."""
+
+import signal
+import time
+
+import numpy as np
+import pytest
+
+from ltps.launcher.addresses import LOOPBACK_HOST, find_free_port
+from tests.known_issues.support import (
+    STOP_AT_MARKER,
+    create_case,
+    create_disk_faults,
+    mark_known_issue,
+    wait_for_exit,
+    wait_while_running,
+)
+from tests.launcher.scripts import EVALUATION_SCRIPT, create_script
+from tests.recovery.support import isolate, set_faults
+from tests.support.etcd import EtcdCluster
+
+TRAINING_ROLES = {"worker_count": 1, "server_count": 2}
+BEST_WEIGHT = {"checkpoint.best_metric": "weight", "checkpoint.best_mode": "max"}
+
+
+@pytest.fixture
+def etcd(tmp_path):
+    with EtcdCluster(tmp_path / "etcd") as cluster:
+        yield cluster
+
+
+def write_job(jobs, etcd, settings, setup="", in_step=""):
+    defaults = {"cluster.worker_count": 1, "metadata.etcd_endpoints": etcd.endpoints}
+    script = create_script(setup, f"time.sleep(0.05)\n{in_step}{STOP_AT_MARKER}")
+    return jobs.write_job(script, defaults | settings)
+
+
+def start_coordinators(jobs, job_file, leader_roles=TRAINING_ROLES, **standby_options):
+    jobs.coordinator = ",".join(f"{LOOPBACK_HOST}:{find_free_port()}" for _ in range(2))
+    leader = jobs.start_node(job_file, "leader", run_coordinator=True, **leader_roles)
+    leader.wait_for_event("job_started")
+    return leader, jobs.start_node(job_file, "standby", run_coordinator=True, **standby_options)
+
+
+def interrupt_etcd(etcd):
+    """The outage outlasts the leader's lease."""
+    etcd.processes[0].send_signal(signal.SIGSTOP)
+    time.sleep(7)
+    etcd.processes[0].send_signal(signal.SIGCONT)
+
+
+@mark_known_issue("a coordinator that loses its lease after the last step exits for good")
+def test_job_survives_an_etcd_outage_during_its_last_evaluation(jobs, etcd, tmp_path):
+    marker = tmp_path / "evaluating"
+    (tmp_path / "evaluate.py").write_text(
+        f"import os, time\nos.mkdir('{marker}')\nwhile os.path.exists('{marker}'): time.sleep(0.1)"
+    )
+    job_file = write_job(jobs, etcd, {"job.step_count": 5, "job.evaluation_script": "evaluate.py"})
+    job = jobs.start_node(job_file, "output", run_coordinator=True, **TRAINING_ROLES)
+    wait_while_running(job, marker.exists)
+    interrupt_etcd(etcd)
+    marker.rmdir()
+    wait_for_exit(job, 20)
+    np.testing.assert_array_equal(job.load_model()["weight"], 5)
+
+
+@mark_known_issue("the next leader announces the best checkpoint as the newest", strict=False)
+def test_job_survives_an_etcd_outage_around_its_final_checkpoint(jobs, etcd):
+    settings = {
+        "job.step_count": 60,
+        "cluster.sites": ["main", "b"],
+        "cluster.failure_timeout_s": 5,
+    }
+    setup = "model.table = torch.nn.Embedding(100_000, 16, sparse=True)"
+    in_step = f"""
+if batch == 10: trainer.average_metrics({{"weight": 10.0}})
+if batch == 56: os.mkdir("{jobs.directory}/ending")"""
+    job_file = write_job(jobs, etcd, settings | BEST_WEIGHT, setup, in_step)
+    coordinators = start_coordinators(jobs, job_file, {})
+    faults = [{"source": "site:b", "destination": "site:main", "rate_mbit": 3, "buffer_kb": 64}]
+    host = jobs.start_node(job_file, "training", site="b", faults=faults, **TRAINING_ROLES)
+    wait_while_running(host, (jobs.directory / "ending").exists)
+    interrupt_etcd(etcd)
+    for job in coordinators:
+        job.wait_for_exit()
+        np.testing.assert_array_equal(job.load_model()["weight"], 60)
+
+
+@pytest.mark.parametrize(
+    "marker",
+    [
+        create_case("hung", "the leader waits for the standby without a timeout", "disk-hangs"),
+        create_case("full", "any collector's failure becomes the job's", "disk-is-full"),
+    ],
+)
+def test_job_finishes_although_the_disk_of_a_standby_fails(jobs, etcd, marker):
+    job_file = write_job(jobs, etcd, {"cluster.stall_timeout_s": 20})
+    leader, standby = start_coordinators(jobs, job_file, environment=create_disk_faults(jobs))
+    standby.wait_for_step(5)
+    (jobs.directory / marker).touch()
+    (jobs.directory / "finish").touch()
+    wait_for_exit(leader, 30)
+    assert leader.load_model()["weight"].min() > 5
+
+
+@mark_known_issue("the lost launcher's pin is never released")
+def test_stores_are_pruned_after_a_standby_was_lost_during_a_download(jobs, etcd, tmp_path):
+    (tmp_path / "evaluate.py").write_text(EVALUATION_SCRIPT)
+    settings = {"job.evaluation_script": "evaluate.py", "checkpoint.interval_s": 0.5}
+    job_file = write_job(jobs, etcd, settings | BEST_WEIGHT)
+    leader, standby = start_coordinators(jobs, job_file)
+    standby.wait_for_step(20)
+    pattern = "hosts/*/evaluation/download-*"
+    wait_while_running(standby, lambda: any(standby.output_directory.glob(pattern)))
+    standby.kill_host()
+    count = len(leader.read_events("checkpoint_saved")) + 30
+    wait_while_running(leader, lambda: len(leader.read_events("checkpoint_saved")) >= count)
+    # checkpoint.retention_count, one that is being written, and five for checkpoint.best_metric.
+    assert len(list(leader.output_directory.glob("hosts/*/server-0/checkpoints/*"))) <= 8
+
+
+@mark_known_issue("the leader renews its lease although it reaches no store")
+def test_standby_replaces_a_leader_that_reaches_only_etcd(jobs, etcd):
+    job_file = write_job(jobs, etcd, {})
+    _, standby = start_coordinators(jobs, job_file, {}, **TRAINING_ROLES)
+    standby.wait_for_step(5)
+    set_faults(jobs, standby, isolate("coordinator:0"))
+    time.sleep(3)  # The rules reach every process within 2 s.
+    (jobs.directory / "finish").touch()
+    wait_for_exit(standby, 25)
+    assert standby.load_model()["weight"].min() > 5

@@ -1,0 +1,59 @@
+"""Traffic from a socket that lacks the job's secret must not stop the job."""
+
+import contextlib
+import itertools
+import socket
+from urllib.parse import urlsplit
+
+import numpy as np
+import psutil
+
+from tests.known_issues.support import STOP_AT_MARKER, mark_known_issue, wait_for_exit
+from tests.launcher.scripts import create_script
+from tests.support.jobs import TIMEOUT_S
+
+
+@mark_known_issue("a peer's address is fixed by its first datagram")
+def test_replayed_discovery_datagram_redirects_no_traffic(jobs):
+    settings = {"job.step_count": 5, "cluster.worker_count": 1, "cluster.stall_timeout_s": 25}
+    job_file = jobs.write_job(create_script(), settings)
+    address, datagrams = urlsplit(f"//{jobs.coordinator}"), {}
+    with socket.socket(type=socket.SOCK_DGRAM) as receiver:
+        receiver.bind((address.hostname, address.port))
+        receiver.settimeout(TIMEOUT_S)
+        host = jobs.start_node(job_file, "host", server_count=2, worker_count=1)
+        launcher = psutil.Process(host.process.pid)
+        while len(datagrams) < 4:  # The launcher, the servers and the worker.
+            datagram, source = receiver.recvfrom(9000)
+            if source in list_udp_addresses(launcher):  # Other jobs may have used this port.
+                datagrams[source] = datagram
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        for source, destination in itertools.permutations(datagrams, 2):
+            sender.sendto(datagrams[source], destination)
+        job = jobs.start_node(job_file, "coordinator", run_coordinator=True)
+        wait_for_exit(job, 45)
+    np.testing.assert_allclose(job.load_model()["weight"], 5, rtol=0.01)
+
+
+def list_udp_addresses(launcher):
+    addresses = []
+    for process in [launcher, *launcher.children(recursive=True)]:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            addresses += [connection.laddr for connection in process.net_connections("udp4")]
+    return addresses
+
+
+@mark_known_issue("the Prometheus endpoint limits neither its connections nor their duration")
+def test_idle_metrics_connections_leave_descriptors_for_the_job(jobs):
+    descriptor_limit = 128
+    job_file = jobs.write_job(create_script(in_step=STOP_AT_MARKER), {"cluster.worker_count": 1})
+    job = jobs.start_job(job_file, command_prefix=["prlimit", f"--nofile={descriptor_limit}"])
+    job.wait_for_step(100)
+    url = urlsplit(job.get_status()["metrics_url"])
+    with contextlib.ExitStack() as connections:
+        with contextlib.suppress(OSError):  # The endpoint may refuse connections.
+            for _ in range(descriptor_limit):
+                connections.enter_context(socket.create_connection((url.hostname, url.port), 5))
+        (jobs.directory / "finish").touch()
+        wait_for_exit(job, 30)
+    assert job.load_model()["weight"].min() > 99

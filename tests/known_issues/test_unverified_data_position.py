@@ -1,0 +1,118 @@
+"""An unchanged, seeded script must train the same samples with and without a resume."""
+
+import pytest
+
+from tests.known_issues.support import STOP_SIGNAL, assert_resume_equals_pytorch, create_case
+
+TWO_EPOCHS = """
+model = UseCounts(60)
+with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+    for epoch in range(2):
+        for batch in trainer.iterate_batches(loader):
+            trainer.minimize_loss(model(batch))
+"""
+SHUFFLE_BY_PASS_COUNT = """
+from torchdata.stateful_dataloader import StatefulDataLoader
+
+class Samples(data.IterableDataset):
+    def __init__(self):
+        self.pass_count = 0
+
+    def __iter__(self):
+        self.pass_count += 1
+        yield from random.Random(self.pass_count).sample(range(60), 60)
+
+loader = StatefulDataLoader(Samples(), 3)
+"""
+NODES_PIPELINE = """
+from torchdata.nodes import Batcher, Loader, SamplerWrapper
+
+sampler = data.RandomSampler(range(60), generator=torch.Generator().manual_seed(1))
+loader = Loader(Batcher(SamplerWrapper(sampler), 3))
+"""
+MAP_STYLE_STREAM = """
+class Samples(data.Dataset):
+    def __init__(self):
+        self.stream = iter(range(1000))
+
+    def __len__(self):
+        return 20
+
+    def __getitem__(self, _):
+        return next(self.stream)
+
+loader = data.DataLoader(Samples())
+"""
+SHUFFLED_FILES = """
+torch.manual_seed(1)
+files = torch.arange(240).view(30, 8)
+model = UseCounts(240)
+with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+    for epoch in range(2):
+        for index, file in enumerate(files[torch.randperm(30)]):
+            if (epoch, index) == (1, 5):
+                wait_for_stop_signal()
+            for batch in trainer.iterate_batches(data.DataLoader(file, 2)):
+                torch.rand(3)  # Advances the global generator, as dropout does.
+                trainer.minimize_loss(model(batch))
+"""
+SHARED_ITERATOR = """
+model = UseCounts(100)
+with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+    batches = trainer.iterate_batches(data.DataLoader(range(100)), epoch_count=math.inf)
+    for period in range(3):
+        for batch in itertools.islice(batches, 10):
+            trainer.minimize_loss(model(batch))
+"""
+AUGMENTATION_IN_LOADER_PROCESS = """
+class Samples(data.Dataset):
+    def __len__(self):
+        return 2300
+
+    def __getitem__(self, _):
+        return random.randrange(60)
+
+torch.manual_seed(1)
+model = UseCounts(60)
+loader = data.DataLoader(Samples(), batch_size=None, num_workers=1)
+with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+    for batch_count, batch in enumerate(trainer.iterate_batches(loader), 1):
+        model(batch).backward()
+        if batch_count % 100 == 0:
+            trainer.step()
+"""
+
+
+@pytest.mark.parametrize(
+    ("script", "interruption"),
+    [
+        create_case("shuffled_files", "the file order is drawn anew", SHUFFLED_FILES, STOP_SIGNAL),
+        create_case(
+            "stateful_loader",
+            "a state_dict that omits the order is accepted",
+            SHUFFLE_BY_PASS_COUNT + TWO_EPOCHS,
+            28,
+        ),
+        create_case(
+            "nodes_pipeline",
+            "a state_dict that omits the order is accepted",
+            NODES_PIPELINE + TWO_EPOCHS,
+            28,
+        ),
+        create_case(
+            "map_style_stream",
+            "skipping indices does not advance the stream",
+            MAP_STYLE_STREAM + TWO_EPOCHS,
+            28,
+        ),
+        create_case("shared_iterator", "islice counts from 0 again", SHARED_ITERATOR, 24),
+        create_case(
+            "loader_process",
+            "loader processes get new random streams beyond batch 2,000",
+            AUGMENTATION_IN_LOADER_PROCESS,
+            21,
+        ),
+    ],
+)
+def test_resume_trains_the_samples_of_an_uninterrupted_run(jobs, script, interruption):
+    assert_resume_equals_pytorch(jobs, script, [interruption])
