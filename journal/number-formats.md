@@ -36,7 +36,7 @@ Late blocks had no feedback at first, so a late dense gradient was rounded witho
 but an emulation with 24 seeds gives 0.6 ± 0.2% for one such rounding. There, the E4M3 differences alone cost 0.8%, and lateness in fp32 nothing, even by two steps.
 Sending late blocks as bf16 was not built: it would double the bytes of a host that is already late.
 
-A `shifts` with 24 rows gave +19% and +41% with E4M3, and +19, +1, -4 and +6% with bf16. It is not in the suite: a 1% perturbation of its
+A `shifts` with 24 rows gave +19% and +41% with E4M3, and +19, +1, -4 and +6% with bf16. It was left out of the suite until fp32 became the default (it is now `few_shifts`): a 1% perturbation of its
 initial values moves one seed by 2.4% in PyTorch, and gradient noise of 0.2% by 4%. `kilns:sparse_adam` is as sensitive. Halving their rates makes them stable, but 20-100% worse.
 
 ## Dense deltas: E4M3, not E4M1

@@ -1,0 +1,22 @@
+# A launch resumed below the saved step, or could not resume an intact checkpoint
+
+**Found by** independent model testers of recovery, of stress cases and of the known limits.
+
+**Symptom.** With one disk restored from a backup, one lagging store and one host that started 22 s late, a job resumed at step 47
+instead of 360 and used a generation twice. With an empty coordinator's disk it started at step 0. One remaining store hid the
+collected checkpoint, and a link at `DIR/hosts` hid all stores from exports.
+
+**Cause.** Any majority counted as proof, 4 T after the last arrival, although a reverted store looks like a current one.
+Without a record, one server was a majority. The collected checkpoint was imported only on a host without stores.
+
+**Fix.** A cold start waits for every recorded voter and expected server until 2 T before the stall timeout, and then warns.
+If a store arrives later with a newer manifest of the running generation, the job restores that checkpoint; it used to call it
+saved while the shards held other values. A server offers the collected checkpoint in place, read-only and without a vote.
+The search for stores follows links at and in `hosts`, but no others, which may lead to another run.
+
+A shorter wait for disks that are not copies was rejected: a reverted snapshot of a volume is no copy.
+
+**Cost.** A launch with a missing server starts after 294 s instead of 12 s, with default timeouts.
+
+**Tests.** tests/recovery/test_cold_start.py, and `test_stores_behind_a_link_are_exported_and_start_a_job` in
+tests/recovery/test_replica_hosts.py.
