@@ -16,12 +16,13 @@ be in its slot, whose host id was on the lost disk.
 - A new manifest needs two hosts as well as a majority. So the stores of all other hosts show the newest one, even if the lost host had
   the majority. Records of earlier releases lack `counts_hosts`, and keep the old rule for reads.
 - Once all expected servers run, any server without a vote succeeds an absent voter.
-- A drain ends when the store is no voter any more, and is refused if it would leave one server.
+- A drain ends when the store is no voter any more, and fails if it would leave one server.
 - A job on one host says so, as does a store whose file system cannot sync directories. Neither can be repaired by ltps.
 - A manifest whose directory sync has failed is written again before it is reported.
 
 Requiring two hosts for grants too was rejected: a two-host job could then never be relaunched on one. A first design
-refused every drain of one of two servers, but on one host the store stays on its disk, so that case remains allowed.
+refused every drain of one of two servers, but on one host the store stays on its disk, so that case succeeds.
+A second refused the other cases before moving any shard, which took away a way to relieve a server; they now move the shards, and then fail.
 
 **Cost.** A job with servers on exactly two hosts saves nothing while one is down. Each server gets one more update every 3 T.
 

@@ -47,7 +47,7 @@ class DrainTracker:
                 self._drained.add(member)
                 self._cluster.events.emit(ServerDrained(member.peer.name))
         for client, node in list(self._requests.items()):
-            if result := self._advance_request(node):
+            if result := self._advance_request(node, generation):
                 del self._requests[client]
                 self._membership.send_message(client, result)
 
@@ -57,7 +57,7 @@ class DrainTracker:
             return member in list_staying_hosts_servers(self._cluster.servers)
         return not self._cluster.catalog.is_voter(member)
 
-    def _advance_request(self, node: str) -> DrainEnded | None:
+    def _advance_request(self, node: str, generation: RunningGeneration) -> DrainEnded | None:
         matches = [item for item in self._membership.members.values() if _matches_node(item, node)]
         servers = [member for member in self._cluster.servers if member in matches]
         names = [member.peer.name for member in servers]
@@ -68,10 +68,11 @@ class DrainTracker:
             return DrainEnded(names, None)
         if all(item in servers or item.exclusion == "drain" for item in self._cluster.servers):
             return DrainEnded(names, f"no other server can take the work of {format_names(names)}")
-        if len(list_staying_hosts_servers(self._cluster.servers, servers)) < REPLICA_COUNT:
+        has_moved = all(m.exclusion == "drain" and m not in generation.servers for m in servers)
+        if has_moved and len(list_staying_hosts_servers(self._cluster.servers)) < REPLICA_COUNT:
             reason = (
-                f"checkpoints need {REPLICA_COUNT} servers, but 1 would remain without "
-                f"{format_names(names)}: start another one first"
+                f"the shards of {format_names(names)} have moved, but its replicas cannot: "
+                f"checkpoints need {REPLICA_COUNT} servers, so start another before you stop it"
             )
             return DrainEnded(names, reason)
         for member in servers:

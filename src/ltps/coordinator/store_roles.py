@@ -1,7 +1,5 @@
 """Decides which servers keep replicas, and how many hosts a part's replicas must be on."""
 
-from collections.abc import Collection
-
 from ltps.coordinator.catalog import Catalog
 from ltps.coordinator.member import Member
 from ltps.coordinator.replicas import REPLICA_COUNT, get_host_ids
@@ -9,11 +7,9 @@ from ltps.logs.base import EventSink
 from ltps.logs.table_events import ModelNotice
 
 
-def list_staying_hosts_servers(
-    servers: list[Member], leaving: Collection[Member] = ()
-) -> list[Member]:
-    """Return all servers of the hosts that have one which is neither drained nor in `leaving`."""
-    host_ids = get_host_ids(m for m in servers if m.exclusion != "drain" and m not in leaving)
+def list_staying_hosts_servers(servers: list[Member]) -> list[Member]:
+    """Return all servers of the hosts that have one which is not drained."""
+    host_ids = get_host_ids(member for member in servers if member.exclusion != "drain")
     return [member for member in servers if member.slot.host_id in host_ids]
 
 
