@@ -29,7 +29,7 @@ from ltps.checkpoint.format import (
 )
 from ltps.checkpoint.legacy_outcome import read_legacy_outcome
 from ltps.checkpoint.mapped_checkpoint import MappedCheckpoint
-from ltps.checkpoint.parts import decode_buffers, decode_workers_part
+from ltps.checkpoint.parts import decode_workers_part, select_model_buffers
 from ltps.checkpoint.records import GenerationRecord, describe_failed_job
 from ltps.checkpoint.score import BEST_DIRECTORY_NAME, read_score
 from ltps.checkpoint.store import StoreReader
@@ -159,10 +159,11 @@ class SavedCheckpoint:
 
 
 def find_checkpoint_at_step(directories: Sequence[Path], step: int) -> SavedCheckpoint:
-    """Return a retained checkpoint. A store that has replaced another has only the record of it."""
+    """Return a retained checkpoint. Only the run's record may have the best one's manifest."""
     stores, record = select_run(find_stores(directories))
+    if record and (best := record.run.best) and best.manifest.checkpoint_id.step == step:
+        return SavedCheckpoint(best.manifest, stores, is_newest=False)
     manifests = [manifest for store in stores for manifest in store.list_manifests()]
-    manifests += [record.run.best.manifest] if record and record.run.best else []
     for manifest in sorted(manifests, key=lambda item: item.checkpoint_id, reverse=True):
         key = manifest.checkpoint_id
         if key.step == step and not (record and record.is_abandoned(key)):
@@ -213,14 +214,13 @@ def find_newest_local_checkpoint(directories: Iterable[Path]) -> SavedCheckpoint
 def export_checkpoint(
     checkpoint: SavedCheckpoint, output_path: Path, failure: str | None = None
 ) -> None:
-    """Atomically write the parameters, their aliases and the first worker's buffers.
+    """Atomically write the parameters, their aliases and the buffers.
 
     `job.initial_state` refuses a file that was written with a `failure`.
     """
     manifest = checkpoint.manifest
     layout = Layout(manifest.model, manifest.shard_count)
-    states = checkpoint.read_worker_states()
-    buffers = decode_buffers(states[min(states)].buffers) if states else {}
+    buffers = select_model_buffers(checkpoint.read_worker_states())
     paths = checkpoint.find_shard_parts()
     dynamic_tensors = _list_dynamic_tensors(MappedCheckpoint(layout, paths))
     entries = {

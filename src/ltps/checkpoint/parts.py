@@ -81,6 +81,8 @@ def encode_workers_part(states: Mapping[int, WorkerState]) -> bytes:
     for index, state in sorted(states.items()):
         contents[f"{index}.buffers"] = state.buffers
         contents[f"{index}.trainer_state"] = state.trainer_state
+        if state.idle_step_count:
+            contents[f"{index}.idle_step_count"] = b"%d" % state.idle_step_count
     tensors = {name: create_entry("U8", [len(data)]) for name, data in contents.items()}
     steps = {str(index): str(state.step) for index, state in sorted(states.items())}
     return b"".join([encode_header(tensors, steps), *contents.values()])
@@ -94,12 +96,22 @@ def decode_workers_part(data: bytes) -> dict[int, WorkerState]:
     try:
         return {
             int(index): WorkerState(
-                int(step), contents[f"{index}.buffers"], contents[f"{index}.trainer_state"]
+                int(step),
+                contents[f"{index}.buffers"],
+                contents[f"{index}.trainer_state"],
+                int(contents.get(f"{index}.idle_step_count", 0)),
             )
             for index, step in header.metadata.items()
         }
     except (KeyError, ValueError) as error:
         raise CorruptDataError(f"malformed workers part: {error!r}") from error
+
+
+def select_model_buffers(states: Mapping[int, WorkerState]) -> Buffers:
+    """Return the buffers of the lowest index among the workers that trained the latest step."""
+    ordered = (states[index] for index in sorted(states))
+    newest = max(ordered, key=WorkerState.get_buffer_version, default=None)
+    return decode_buffers(newest.buffers) if newest else {}
 
 
 def decode_buffers(data: bytes) -> Buffers:

@@ -33,6 +33,8 @@ class CheckpointScored(Message, frozen=True):
 class BestChanged(Message, frozen=True):
     score: Score
     history_id: str
+    is_abandoned: bool = False
+    """Whether a restore has preceded it, so that another checkpoint may have the same step."""
 
 
 BestMessage = SnapshotAccepted | CheckpointsPinned | CheckpointScored

@@ -324,8 +324,8 @@ class CheckpointAnnounced(Message, frozen=True):
     """Whether the shards are at this step already, and no further step is expected."""
     score: Score | None = None
     """If set, the workers wait in `average_metrics` until all servers accept the snapshot."""
-    is_flush: bool = False
-    """Whether the step before the checkpoint is to wait for late workers."""
+    is_overdue: bool = False
+    """If set, every step is a flush until this checkpoint or a later one is saved."""
 
 
 class CheckpointMissed(Message, frozen=True):
@@ -348,7 +348,7 @@ class PartCreated(Message, frozen=True):
     store_id: str | None
     """None if the local write failed and the server holds the part in memory."""
     lacks_batches: bool = False
-    """Whether the shard's last step omitted workers."""
+    """Whether the shard may lack gradient of the steps before the checkpoint."""
 
 
 class CopyPart(Message, frozen=True):
@@ -404,6 +404,8 @@ class RunAnnounced(Message, frozen=True):
 class WorkerFinished(Message, frozen=True):
     generation: int
     step: int
+    has_changed_buffers: bool = False
+    """Whether a checkpoint of `step` may hold other buffers of the sender than its final ones."""
 
 
 class StopRequested(Message, frozen=True):

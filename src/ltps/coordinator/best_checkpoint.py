@@ -36,7 +36,7 @@ class BestCheckpointSelector:
         self._manifests: dict[int, Manifest] = {}
         """Of the saved checkpoints that may be retained, by step."""
         self._pins: dict[Member, messages.CheckpointsPinned] = {}
-        self._announced_scores: dict[Member, Score] = {}
+        self._announced_changes: dict[Member, messages.BestChanged] = {}
         self._latest: tuple[CheckpointId, Score] | None = None
         """The score of the highest step, whether or not it is the best."""
 
@@ -73,7 +73,7 @@ class BestCheckpointSelector:
     def update_selection(self, checkpoints: CheckpointScheduler | None) -> None:
         """`checkpoints` is None while no generation runs."""
         if self._config.best_metric is None:
-            self._update_threshold_result()
+            self._update_threshold_result(None)
             return
         if checkpoints is None:
             self._awaited = None
@@ -89,15 +89,24 @@ class BestCheckpointSelector:
                 for item in (*saved, *self._candidates)
                 if self._advance_candidate(item, checkpoints)
             ]
-        self._update_threshold_result()
-        if (best := self._get_best_score()) and (record := self._catalog.record):
-            change = messages.BestChanged(best, record.history_id)
-            for member in self._cluster.membership.get_members("launcher"):
-                if self._announced_scores.get(member) != best:
-                    self._announced_scores[member] = best
-                    self._cluster.membership.send_message(member, change)
+        if checkpoints and self._catalog.is_run_committed:  # The stores now retain the best one.
+            checkpoints.export_manifests.clear()
+        self._update_threshold_result(checkpoints.repeated_step if checkpoints else None)
+        self._announce_best()
 
-    def _update_threshold_result(self) -> None:
+    def _announce_best(self) -> None:
+        best, record = self._catalog.run.best, self._catalog.record
+        if best is None or record is None:
+            return
+        key = best.manifest.checkpoint_id
+        score = Score(key.step, best.metrics)
+        change = messages.BestChanged(score, record.history_id, record.is_abandoned(key))
+        for member in self._cluster.membership.get_members("launcher"):
+            if self._announced_changes.get(member) != change:
+                self._announced_changes[member] = change
+                self._cluster.membership.send_message(member, change)
+
+    def _update_threshold_result(self, repeated_step: int | None) -> None:
         result, record = None, self._catalog.record
         if (threshold := self._config.best_threshold) is not None:
             recorded = record and record.run.threshold_result
@@ -109,6 +118,12 @@ class BestCheckpointSelector:
                 passed = None if describe_missed_threshold(score, self._config) else version
             failure = describe_missed_threshold(self._get_best_score(), self._config)
             result = ThresholdResult(threshold, failure, passed)
+            if repeated_step is not None:
+                version = CheckpointId(self._catalog.generation, repeated_step)
+                base = record.base if record else None
+                if result.has_passed(base if base and base.step == repeated_step else version):
+                    passed = CheckpointId(version.generation, repeated_step + 1)
+                    result = ThresholdResult(threshold, failure, passed)
         if result != self._catalog.run.threshold_result:
             self._catalog.update_run(threshold_result=result)
 
@@ -143,7 +158,7 @@ class BestCheckpointSelector:
         (score, generation, history_id), saved = candidate, self._catalog.saved
         if not score.improves_on(self._get_best_score(), self._config):
             return False
-        if manifest := self.find_manifest(score.step):
+        if manifest := self._find_candidate_manifest(candidate, checkpoints):
             # A checkpoint of a later generation has other values than the validated version.
             is_same = generation is None or manifest.checkpoint_id.generation <= generation
             is_same &= history_id in (None, manifest.history_id)
@@ -161,6 +176,17 @@ class BestCheckpointSelector:
                 self._awaited = None
             return progress != "missed"
         return True
+
+    def _find_candidate_manifest(
+        self, candidate: _Candidate, checkpoints: CheckpointScheduler | None
+    ) -> Manifest | None:
+        step, record = candidate.score.step, self._catalog.record
+        manifest = self.find_manifest(step)
+        if candidate.generation != self._catalog.generation:
+            return manifest
+        if manifest and record and record.is_abandoned(manifest.checkpoint_id):
+            manifest = self._manifests.get(step)  # A restore has repeated the best one's step.
+        return manifest or (checkpoints.export_manifests.get(step) if checkpoints else None)
 
     def _update_pins(self) -> None:
         catalog, membership = self._catalog, self._cluster.membership

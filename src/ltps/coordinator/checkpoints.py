@@ -37,6 +37,7 @@ class _PendingCheckpoint:
     recipients: set[Member] = field(default_factory=set)
     acceptors: set[Member] = field(default_factory=set)
     manifest: Manifest | None = None
+    lacks_batches: bool = False
 
     @property
     def checkpoint_id(self) -> CheckpointId:
@@ -53,10 +54,14 @@ class CheckpointScheduler:
         """Whether a checkpoint is about to be announced."""
         self.is_version_due = False
         """Whether workers wait for an announcement, which no handover may therefore delay."""
-        self.should_flush = False
-        """Set while the job stops for a later resume: checkpoints then wait for late workers."""
-        self.incomplete_steps: set[int] = set()
-        """Those of the checkpoints that lack the gradients of late workers."""
+        self.export_manifests: dict[int, Manifest] = {}
+        """By step: replicated versions that lack gradient, so that no restore may use them."""
+        self.repeated_step: int | None = None
+        """A final step whose parameters an empty step repeats, to save them with other buffers."""
+        self._incomplete_step: int | None = None
+        """The highest one at which a shard has reported missing gradient."""
+        self._added_step: int | None = None
+        """The version after the step without batches that ends the job, once that is announced."""
         self._cluster = cluster
         self._catalog = cluster.catalog
         self._clock = cluster.clock
@@ -83,7 +88,27 @@ class CheckpointScheduler:
         if pending := self._pending.get(created.checkpoint_id):
             pending.replicas.add_part(member, created)
             if created.lacks_batches:
-                self.incomplete_steps.add(created.checkpoint_id.step)
+                self._handle_incomplete_part(pending)
+
+    def _handle_incomplete_part(self, pending: _PendingCheckpoint) -> None:
+        step = pending.checkpoint_id.step
+        if step in (self._cluster.config.job.step_count, self._added_step):
+            return  # No later step can apply the missing gradient.
+        pending.lacks_batches = True
+        self._incomplete_step = max(self._incomplete_step or 0, step)
+        self._highest_step = max(self._highest_step, step)
+        if not pending.announcement.score:
+            self.abandon_checkpoint(pending.checkpoint_id)
+
+    def is_at_incomplete_step(self) -> bool:
+        """Return whether only a further step can make a checkpoint possible."""
+        return self._incomplete_step == self._highest_step
+
+    def abandon_checkpoint(self, checkpoint_id: CheckpointId) -> None:
+        """Drop a pending checkpoint that has no manifest. A due one is then announced anew."""
+        self._drop_pending(self._pending[checkpoint_id])
+        if self._knows_all_manifests and not (self._pending or self.export_manifests):
+            self._catalog.discard_checkpoints(older_than=checkpoint_id)
 
     def handle_copy_result(self, member: Member, result: messages.CopyEnded) -> None:
         if pending := self._pending.get(result.checkpoint_id):
@@ -98,19 +123,19 @@ class CheckpointScheduler:
     def handle_miss(self, miss: messages.CheckpointMissed) -> None:
         pending = self._pending.get(miss.checkpoint_id)
         if pending and not pending.manifest:
-            self._drop_pending(pending)
+            self.abandon_checkpoint(miss.checkpoint_id)
             if pending.announcement.is_immediate and not pending.announcement.score:
                 self._idle_tick_count *= 4
                 self._step_time = self._clock.now
-            if self._knows_all_manifests and not self._pending:
-                self._catalog.discard_checkpoints(older_than=miss.checkpoint_id)
             self._highest_step = max(self._highest_step, miss.step)
             self._lead_tick_count = min(2 * self._lead_tick_count, _MAX_LEAD_TICK_COUNT)
 
     def save_version(self, score: Score) -> Literal["waiting", "accepted", "missed"]:
         """Save the version that the shards are at, `score.step`. Call it until that is saved."""
         checkpoint_id = CheckpointId(self._generation.number, score.step)
-        announcement = messages.CheckpointAnnounced(checkpoint_id, False, True, score)
+        # Versions that only serve for exports must not displace the periodic checkpoints.
+        is_overdue = self._has_interval_elapsed()
+        announcement = messages.CheckpointAnnounced(checkpoint_id, False, True, score, is_overdue)
         if score.step in self._missed_steps:
             return "missed"
         if pending := self._pending.get(checkpoint_id):
@@ -128,13 +153,23 @@ class CheckpointScheduler:
         return "waiting"
 
     def get_final_step(self) -> int | None:
-        """A last step that omitted workers is followed by one that applies their gradients."""
+        """One step without batches follows a last step that cannot be the final checkpoint.
+
+        It applies the missing gradient, or provides a checkpoint id for the final buffers.
+        """
         if (step := self._generation.get_final_step()) is None:
             return None
-        step = max(step, self._highest_step)
-        return step + (
-            step in self.incomplete_steps and step != self._cluster.config.job.step_count
-        )
+        step, saved = max(step, self._highest_step), self._catalog.saved
+        is_saved = saved is not None and saved.is_final and saved.checkpoint_id.step == step
+        if is_saved or step in (0, self._cluster.config.job.step_count, self._added_step):
+            return step
+        if step != self._incomplete_step:
+            changed = messages.WorkerFinished(self._generation.number, step, True)
+            if not any(item.finish == changed for item in self._generation.get_worker_members()):
+                return step
+            self.repeated_step = step
+        self._added_step = step + 1
+        return self._added_step
 
     def has_saved_final_step(self) -> bool:
         step, saved = self.get_final_step(), self._catalog.saved
@@ -264,10 +299,15 @@ class CheckpointScheduler:
         idle_time = self._step_time + self._idle_tick_count * self._clock.tick_interval_s
         return (
             step > (saved.checkpoint_id.step if saved else 0)
+            and not self.is_at_incomplete_step()
             and (pending is None or WORKERS_PART not in pending.replicas.parts)
             and self._generation.has_reports_after(idle_time)
             and self._generation.get_step_range() == (step, step)
         )
+
+    def _has_interval_elapsed(self) -> bool:
+        interval_s = self._cluster.rollbacks.get_checkpoint_interval()
+        return self._clock.now - self.last_start >= interval_s
 
     def _schedule_checkpoint(self, is_urgent: bool, may_be_immediate: bool) -> None:
         config, pending, saved = self._cluster.config, self._oldest, self._catalog.saved
@@ -278,8 +318,7 @@ class CheckpointScheduler:
         if may_be_immediate and self._needs_immediate_checkpoint():
             self._replace_pending(self._highest_step, is_immediate=True)
             return
-        interval_s = self._cluster.rollbacks.get_checkpoint_interval()
-        is_due = is_urgent or self._clock.now - self.last_start >= interval_s
+        is_due = is_urgent or self._has_interval_elapsed()
         if len(self._step_samples) < 2:
             self.is_due = is_due and pending is None
             return
@@ -299,9 +338,7 @@ class CheckpointScheduler:
         self, step: int, is_final: bool = False, is_immediate: bool = False
     ) -> None:
         checkpoint_id = CheckpointId(self._generation.number, step)
-        announcement = messages.CheckpointAnnounced(
-            checkpoint_id, is_final, is_immediate, is_flush=self.should_flush
-        )
+        announcement = messages.CheckpointAnnounced(checkpoint_id, is_final, is_immediate)
         if [pending.announcement for pending in self._pending.values()] != [announcement]:
             self._pending = {}
             self._announce_checkpoint(announcement)
@@ -346,6 +383,10 @@ class CheckpointScheduler:
                 parent=self._catalog.run.parent,
                 metrics=score.metrics if (score := pending.announcement.score) else None,
             )
+            if pending.lacks_batches:
+                self.export_manifests[checkpoint_id.step] = pending.manifest
+                del self._pending[checkpoint_id]
+                return
             self._catalog.add_manifest(pending.manifest)
         if self._clock.has_elapsed(pending.warning_time, _DELAY_TIMEOUT_COUNT):
             pending.warning_time = self._clock.now
@@ -365,9 +406,6 @@ class CheckpointScheduler:
 
     def _acknowledge_checkpoint(self, pending: _PendingCheckpoint, manifest: Manifest) -> None:
         self._saved_replicas[pending.checkpoint_id] = pending.replicas
-        self.incomplete_steps = {
-            step for step in self.incomplete_steps if step >= pending.checkpoint_id.step
-        }
         self.last_start, self._knows_all_manifests = pending.start_time, True
         self._lead_tick_count = max(self._lead_tick_count * 3 // 4, _MIN_LEAD_TICK_COUNT)
         self._cluster.events.emit(

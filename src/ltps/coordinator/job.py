@@ -36,9 +36,6 @@ from ltps.tensors.model import describe_model_difference
 
 _STOP_TIMEOUT_COUNT = 10
 """A stop request waits this long for the next step or copy before it abandons its checkpoint."""
-_LATE_BATCH_TIMEOUT_COUNT = 5
-"""A stop request waits this long for a checkpoint that lacks no late worker's batch."""
-_RESUMABLE_EXIT_CODES = (ExitCode.TERMINATED, ExitCode.STOP_TIME)
 _MAX_PROGRESSING_ATTEMPT_COUNT = 5
 """After this many failed recoveries, a partial restore no longer counts as progress."""
 _SCOPES: list[DataScope] = ["global", "site", "worker"]
@@ -270,7 +267,6 @@ class JobController:
         is_ending = bool(self._stop) or generation.get_final_step() is not None
         if self._stop:
             self._drains.cancel_drains()
-            checkpoints.should_flush = self._stop[0].exit_code in _RESUMABLE_EXIT_CODES
         if not failure:
             placement.update_placement(is_ending)
         if checkpoints.is_version_due:
@@ -425,7 +421,7 @@ class JobController:
         # A new leader must first learn whether a generation is running.
         may_adopt = self._membership.has_job_started and not self._attempt and self.step is None
         if 0 <= step <= max(saved_step, 0) or (generation is None and not may_adopt):
-            self._end_after_late_batches(outcome, saved_step)
+            self._end_job(outcome)
             return
         is_copying = self._checkpoints is not None and self._checkpoints.is_copying()
         last_activity = max(self._progress_time, self._activity_time)
@@ -438,19 +434,10 @@ class JobController:
             cause = self._diagnose_stall().reason
             if is_copying and self._checkpoints:
                 cause = self._checkpoints.describe_wait()
+            elif self._checkpoints and self._checkpoints.is_at_incomplete_step():
+                cause = f"step {self.step} lacks late gradients, and {cause}"
             reason = f"{outcome.reason}; no further checkpoint was saved: {cause}"
             self._end_job(msgspec.structs.replace(outcome, reason=reason))
-
-    def _end_after_late_batches(self, outcome: Outcome, saved_step: int) -> None:
-        """A resume would skip the batches that the saved checkpoint lacks."""
-        checkpoints = self._checkpoints
-        if not (
-            checkpoints and checkpoints.should_flush and saved_step in checkpoints.incomplete_steps
-        ):
-            self._end_job(outcome)
-        elif self._clock.has_elapsed(self._activity_time, _LATE_BATCH_TIMEOUT_COUNT):
-            reason = f"{outcome.reason}; the checkpoint lacks the batches of late workers"
-            self._end_job(Outcome(outcome.exit_code, reason))
 
     def _diagnose_stall(self) -> Outcome:
         if self._attempt:

@@ -67,9 +67,15 @@ class WorkerState(msgspec.Struct, frozen=True):
 
     step: int
     buffers: bytes
-    """safetensors: the state_dict entries that shards do not hold. Worker 0's are exported."""
+    """safetensors: the state_dict entries that shards do not hold."""
     trainer_state: bytes
     """Schedulers, data position and user state; only the Trainer interprets it."""
+    idle_step_count: int = 0
+    """The steps between this worker's last batch and `step`."""
+
+    def get_buffer_version(self) -> int:
+        """Return the version of the parameters that `buffers` belong to."""
+        return self.step - self.idle_step_count
 
 
 class ExitCode(enum.IntEnum):

@@ -90,7 +90,7 @@ class Shard:
         self._correction: SegmentRows = {}
         """The negated estimate of the previous step."""
         self.lacks_batches = bool(frozen and frozen.lacks_batches)
-        """Whether the last closed step omitted workers, whose gradients may still arrive."""
+        """Whether gradient of the closed steps may still arrive, or an estimate is uncorrected."""
         if frozen:
             self._correction = decode_segments(frozen.correction, context.stripes.row_widths)
             self._hyperparameters = frozen.hyperparameters
@@ -179,7 +179,8 @@ class Shard:
             self._hyperparameters = msgspec.msgpack.decode(marker.hyperparameters)
         rows = average_rows(self._context, self._shard, closed)
         is_first = marker.stage == Stage.FIRST
-        self.lacks_batches = marker.omitted_count > 0 or (self.lacks_batches and not is_first)
+        is_incomplete = marker.omitted_count > 0 or marker.has_residual
+        self.lacks_batches = is_incomplete or (self.lacks_batches and not is_first)
         update = Update(marker, self._hyperparameters, closed.estimate_ratio)
         for segment in list(self._withheld_rows):
             if (segment == DENSE_SEGMENT) == (marker.stage == Stage.DENSE):

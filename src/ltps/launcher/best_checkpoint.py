@@ -96,7 +96,8 @@ class BestDirectory:
         self.follow_record()
         score = self.score
         is_local = self._launch.is_whole_cluster or self._read_history_id()
-        if score and score.step != self._client.saved_step and not is_local:
+        is_abandoned = self._change and self._change.is_abandoned
+        if score and (is_abandoned or score.step != self._client.saved_step) and not is_local:
             shutil.rmtree(self._download_path, ignore_errors=True)
             download = start_download(self._loop, self._client, self._download_path, score.step)
             wait_until(download.done)

@@ -10,15 +10,12 @@ from ltps.checkpoint.format import WORKERS_PART, CheckpointId, get_shard_part_na
 from ltps.checkpoint.parts import encode_shard_part, encode_workers_part
 from ltps.control import messages
 from ltps.control.best_messages import SnapshotAccepted
-from ltps.control.clock import ActiveClock
 from ltps.exchange.assignment import WorkerState
 from ltps.exchange.server_exchange import ServerExchange
 from ltps.link.interfaces import Message, Peer
 from ltps.server.store_service import StoreService
 from ltps.tensors.shard_state import ShardState
 
-_MAX_STATE_DELAY_STEPS = 40
-"""A Trainer withholds its state for up to 20 steps while it suspects divergence."""
 _EncodedTable = tuple[dict[int, int], dict[int, list[int]], list[int]]
 
 
@@ -73,6 +70,11 @@ class WorkerStateTable:
         states = self._states.get(index)
         return index in self._finished or bool(states and states[-1].step >= step)
 
+    def has_exact_state(self, index: int, step: int) -> bool:
+        """Return whether the worker's state at `step` is known. A final one never changes."""
+        steps = [state.step for state in self._states.get(index, ())]
+        return step in steps or (index in self._finished and steps[-1] < step)
+
     def select_states(self, step: int) -> dict[int, WorkerState]:
         """Return each worker's newest state up to `step`; a later one would skip data."""
         return {
@@ -89,14 +91,12 @@ class PartCreator:
         data_plane: ServerExchange,
         stores: StoreService,
         worker_states: WorkerStateTable,
-        clock: ActiveClock,
         send_to_leader: Callable[[Message], None],
         send_persistent: Callable[[Message], None],
     ) -> None:
         self.worker_states = worker_states
         self._data_plane = data_plane
         self._stores = stores
-        self._clock = clock
         self._send_to_leader = send_to_leader
         self._send_persistent = send_persistent
         self._scored_id: CheckpointId | None = None
@@ -104,12 +104,12 @@ class PartCreator:
         self._announcement: messages.CheckpointAnnounced | None = None
         self._parts: dict[tuple[CheckpointId, str], messages.PartCreated | None] = {}
         """A repeated announcement reuses these, so a part never changes under its checksum."""
-        self._state_wait_start: float | None = None
+        self._is_awaiting_states = False
         self._awaited_shards: set[int] = set()
 
     def is_awaiting_shard(self, shard: int) -> bool:
         """Return whether the announced checkpoint still needs `shard` on this server."""
-        return shard in self._awaited_shards or (shard == 0 and self._state_wait_start is not None)
+        return shard in self._awaited_shards or (shard == 0 and self._is_awaiting_states)
 
     def handle_announcement(self, announcement: messages.CheckpointAnnounced) -> None:
         checkpoint_id, score = announcement.checkpoint_id, announcement.score
@@ -120,7 +120,7 @@ class PartCreator:
             self._send_persistent(SnapshotAccepted(checkpoint_id.generation, score))
             return
         self._abandon_announcement(checkpoint_id)
-        self._announcement, self._state_wait_start = announcement, None
+        self._announcement, self._is_awaiting_states = announcement, False
         step = min(self._data_plane.get_steps().values(), default=0)
         self._parts = {
             key: value
@@ -139,7 +139,7 @@ class PartCreator:
                 checkpoint_id, part, lambda: encode_shard_part(snapshot), lacks_batches
             )
             if shard == 0:
-                self._state_wait_start = self._clock.now
+                self._is_awaiting_states = True
 
         self._awaited_shards = set(self._data_plane.get_steps())
         if not self._data_plane.request_snapshot(checkpoint_id.step, create_shard_part):
@@ -152,32 +152,28 @@ class PartCreator:
             self._send_persistent(SnapshotAccepted(checkpoint_id.generation, score))
 
     def _abandon_announcement(self, next_id: CheckpointId) -> None:
-        is_incomplete = self._awaited_shards or self._state_wait_start is not None
+        is_incomplete = self._awaited_shards or self._is_awaiting_states
         if is_incomplete and self._announcement and self._announcement.checkpoint_id != next_id:
             self._report_miss(self._announcement.checkpoint_id)
 
     def create_workers_part(self, workers: Iterable[Peer]) -> None:
         """Write the workers' part, if it is due and the states of `workers` have arrived."""
-        if self._announcement is None or self._state_wait_start is None:
+        if self._announcement is None or not self._is_awaiting_states:
             self.worker_states.oldest_needed_step = self._data_plane.get_steps().get(0, 0)
             return
         checkpoint_id = self._announcement.checkpoint_id
         step = checkpoint_id.step
-        is_overdue = self._clock.has_elapsed(self._state_wait_start, 2) and (
-            self._announcement.is_immediate
-            or self._data_plane.get_steps()[0] > step + _MAX_STATE_DELAY_STEPS
-        )
         # At step 0, the initial state of one worker stands for all.
-        has_states = not step or all(self.worker_states.has_reached(w.index, step) for w in workers)
-        if is_overdue or has_states:
-            self._state_wait_start = None
-            states = self.worker_states.select_states(step)
-            if self._announcement.is_final or any(state.step == step for state in states.values()):
-                self._create_part(
-                    checkpoint_id, WORKERS_PART, lambda: [encode_workers_part(states)]
-                )
-            else:
-                self._report_miss(checkpoint_id)
+        table, indexes = self.worker_states, [worker.index for worker in workers if step]
+        if not all(table.has_reached(index, step) for index in indexes):
+            return
+        self._is_awaiting_states, states = False, table.select_states(step)
+        is_exact = all(table.has_exact_state(index, step) for index in indexes)
+        has_step = any(state.step == step for state in states.values())
+        if is_exact and (has_step or self._announcement.is_final):
+            self._create_part(checkpoint_id, WORKERS_PART, lambda: [encode_workers_part(states)])
+        else:
+            self._report_miss(checkpoint_id)
 
     def _create_part(
         self,

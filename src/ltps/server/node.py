@@ -262,7 +262,6 @@ class ServerNode(SessionNode):
             self.data_plane,
             self._stores,
             WorkerStateTable(worker_states or restore.worker_states),
-            self._clock,
             self._send_to_leader,
             self._send_persistent,
         )

@@ -36,7 +36,8 @@ class WorkerControl(ScriptSession):
         self.checkpoint_step: int | None = None
         """The announced step for which this worker has not yet submitted a state."""
         self.flushed_version: int | None = None
-        """That of the latest announced checkpoint, if late workers are to be waited for."""
+        """That of the latest announced checkpoint."""
+        self._overdue_step = 0
         self.step: int | None = None
         """Set by the owner: the step that the script is computing."""
         self.has_final_parameters: Callable[[int], bool] = lambda step: True
@@ -144,6 +145,11 @@ class WorkerControl(ScriptSession):
             self._is_loading = False
             self._report_reader_status()
 
+    def is_flushed(self, version: int) -> bool:
+        """Return whether a checkpoint may be taken at `version`, which must then be complete."""
+        is_overdue = (self.saved_step or 0) < self._overdue_step
+        return version == self.flushed_version or self._reply.is_stopping or is_overdue
+
     def submit_state(self, state: WorkerState) -> None:
         if self.checkpoint_step is not None and state.step >= self.checkpoint_step:
             self.checkpoint_step = None
@@ -152,10 +158,16 @@ class WorkerControl(ScriptSession):
     def report_finished(self, state: WorkerState) -> None:
         if self.assignment:
             self._has_finished = True
+            earlier_states = [item for item, _ in self._sent_states]
+            if self.identity and self.identity.index in self.restored_states:
+                earlier_states.append(self.restored_states[self.identity.index])
+            has_changed = any(
+                item.step == state.step and item.buffers != state.buffers for item in earlier_states
+            )
             self._send_state(state, is_final=True)
             # A worker that joins after the last step has only its restored, older state.
             step = max(state.step, self.step or 0)
-            self._send_persistent(messages.WorkerFinished(self.assignment.generation, step))
+            self._send_persistent(messages.WorkerFinished(self._generation, step, has_changed))
 
     def report_failure(self, exit_code: ExitCode, reason: str) -> None:
         is_state_valid = exit_code in (ExitCode.STOP_TIME, ExitCode.TERMINATED, ExitCode.FAILED)
@@ -191,9 +203,9 @@ class WorkerControl(ScriptSession):
         is_late = self._clock.now - self._announcement_time > delay_s
         if not (self._is_immediate or (is_stopping and is_late and (self.job_step or 0) > step)):
             return
-        if state := self.offers.encode_state(self._generation, 0 if is_stopping else step, step):
+        if state := self.offers.encode_state(self._generation, step):
             self.checkpoint_step = None
-            self._send_state(state, is_final=state.step < step)
+            self._send_state(state, is_final=False)
 
     def _create_rotation(self) -> None:
         if self.assignment and self.identity:
@@ -241,7 +253,8 @@ class WorkerControl(ScriptSession):
 
     def _handle_leader_message(self, message: Message) -> None:
         if isinstance(message, messages.CheckpointAnnounced):
-            self.flushed_version = message.checkpoint_id.step if message.is_flush else None
+            self.flushed_version = message.checkpoint_id.step
+            self._overdue_step = self.flushed_version if message.is_overdue else 0
         match message:
             case messages.AssignmentChanged():
                 self._change_assignment(self._assignments.apply_change(message))

@@ -296,7 +296,7 @@ class WorkerNode:
             plane.push_rows(rows, hyperparameters, is_flush or self._is_flushed(plane))
 
     def _is_flushed(self, plane: WorkerExchange) -> bool:
-        return plane.step + 1 == self.control.flushed_version
+        return self.control.is_flushed(plane.step + 1)
 
     def push_gradient(
         self,

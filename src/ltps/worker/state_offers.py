@@ -20,12 +20,10 @@ class StateOffers:
         offers = self._offers | {(generation, step): encode} if encode else {}
         self._offers = {key: offers[key] for key in sorted(offers)[-_OFFER_COUNT:]}
 
-    def encode_state(self, generation: int, min_step: int, max_step: int) -> WorkerState | None:
-        """Return the newest state of `generation` from `min_step` to `max_step`."""
-        offers = self._offers
-        keys = [key for key in offers if (generation, min_step) <= key <= (generation, max_step)]
+    def encode_state(self, generation: int, step: int) -> WorkerState | None:
+        encode = self._offers.get((generation, step))
         try:
-            return offers[max(keys)]() if keys else None
+            return encode() if encode else None
         except ValueError:  # The state is too large, which the script's own capture reports.
             self._offers = {}
             return None

@@ -10,7 +10,7 @@ import numpy as np
 from ltps.checkpoint.export import SavedCheckpoint, find_newest_local_checkpoint
 from ltps.checkpoint.format import ParentRun
 from ltps.checkpoint.mapped_checkpoint import ColumnReaders, KeyedRows, MappedCheckpoint
-from ltps.checkpoint.parts import decode_buffers
+from ltps.checkpoint.parts import select_model_buffers
 from ltps.checkpoint.score import SCORE_FILE_NAME
 from ltps.checkpoint.warm_start.plan import WarmStartPlan, check_shape, format_keys
 from ltps.exchange.assignment import ExitCode
@@ -94,7 +94,7 @@ class CheckpointSource:
             )
         plan.summary.differences += [f"{name!r} was removed" for name in unused]
         if states := self._checkpoint.read_worker_states():
-            plan.summary.buffers = decode_buffers(states[min(states)].buffers)
+            plan.summary.buffers = select_model_buffers(states)
         return plan
 
     def _add_parameter(

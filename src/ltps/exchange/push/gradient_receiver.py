@@ -12,6 +12,8 @@ import zlib
 from collections import defaultdict
 from collections.abc import Callable
 
+import msgspec
+
 from ltps.exchange.context import DataContext
 from ltps.exchange.push.close_rule import CloseRule
 from ltps.exchange.push.closed_step import (
@@ -26,6 +28,7 @@ from ltps.exchange.push.late_estimate import compute_estimate_ratio
 from ltps.exchange.push.later_stages import LaterStages
 from ltps.exchange.push.link_monitor import LinkMonitor
 from ltps.exchange.push.loss_limit import SiteStatus
+from ltps.exchange.push.residual_tracker import ResidualTracker
 from ltps.exchange.push.step_sum import StepSum
 from ltps.exchange.wire.chunks import Stage
 from ltps.exchange.wire.messages import EndMarker
@@ -54,6 +57,7 @@ class GradientReceiver:
         """If set, it takes the chunks of late messages instead of the open step's sum."""
         self.senders: dict[PeerId, Sender] = {}
         self._inbox = Inbox(context, shard)
+        self._residuals = ResidualTracker(context.config.sync.staleness_bound)
         self._ended_messages: list[IncomingMessage] = []
         """They wait while a later stage is open, so that a step ends with nothing accepted."""
         self._previous_sums: dict[Stage, StepSum] = {}
@@ -245,7 +249,16 @@ class GradientReceiver:
         fraction = round(sum(site.missing for site in event.sites) / expected_count, 5)
         event.end_to_end_missing_fraction = max(event.end_to_end_missing_fraction, fraction)
         names = [sender.peer.name for status in statuses for sender in status.absent_senders]
-        return ClosedStep(later.create_marker(statuses, messages), gradient, names)
+        marker = self._mark_residual(later.create_marker(statuses, messages), messages, names)
+        return ClosedStep(marker, gradient, names)
+
+    def _mark_residual(
+        self, marker: EndMarker, messages: list[SealedMessage], absent_names: list[str]
+    ) -> EndMarker:
+        """`marker` counts the senders of `absent_names`, and a relay can still add them to it."""
+        senders = [item for item in self.senders.values() if item.peer.name not in absent_names]
+        has_residual = self._residuals.record_stage(marker, messages, senders)
+        return msgspec.structs.replace(marker, has_residual=has_residual)
 
     def close_later_stages(self, now: float) -> list[ClosedStep]:
         """End the previous step's stages without their messages."""
@@ -303,6 +316,7 @@ class GradientReceiver:
             divisor=context.config.cluster.worker_count,
         )
         names = [name for site in sites for name in site.absent_senders]
+        marker = self._mark_residual(marker, messages, names)
         later = LaterStages(marker, event, statuses, messages, self.rule.is_flushing)
         return later, ClosedStep(marker, self._sum, names)
 

@@ -93,6 +93,8 @@ class EndMarker(ShardMessage, frozen=True, tag=7):
     """The most steps by which a chunk's origin precedes `step`."""
     needs_complete_steps: bool = False
     """As in `Gradient`. It holds for all later steps of the receiver."""
+    has_residual: bool = False
+    """Whether the sender may yet receive gradient of this stage or of an earlier one."""
 
 
 class RetransmitRequest(ShardMessage, frozen=True, tag=8):
