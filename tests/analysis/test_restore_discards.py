@@ -8,11 +8,14 @@ from ltps.analysis import verdict
 from ltps.analysis.degraded_links import DegradedLink
 from ltps.analysis.report import build_report
 from ltps.analysis.summary import JobSummary
+from ltps.coordinator.checkpoints import CheckpointScheduler
 from ltps.exchange.push.worker_gradient import Gradient
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
+from ltps.simulation.checkpoint_oracle import CheckpointOracle
 from ltps.simulation.counter_oracle import CounterOracle
 from ltps.simulation.workload import CELL_REUSE_PERIOD, ROW_COUNTERS, CountingWorkload
+from ltps.worker.control import WorkerControl
 from tests.analysis.synthetic_job import summarize_records
 
 SERVER_KILL = Fault("kill", "server:1", delay_s=0.4, trigger_event="checkpoint_saved")
@@ -26,6 +29,32 @@ def run_job(settings, faults, **workload_options):
     return result
 
 
+@pytest.fixture
+def unflushed_checkpoints(monkeypatch):
+    monkeypatch.setattr(WorkerControl, "is_flushed", lambda *_: False)
+
+
+@pytest.fixture
+def incomplete_checkpoints(monkeypatch, unflushed_checkpoints):
+    """As releases up to 0.3 saved them."""
+    monkeypatch.setattr(CheckpointScheduler, "_handle_incomplete_part", lambda *_: None)
+    monkeypatch.setattr(CheckpointOracle, "check_closed_step", lambda *_: None)
+
+
+def test_restore_discards_nothing():
+    result = run_job({"checkpoint.interval_s": 1}, [SERVER_KILL], weight_row_count=600)
+    assert result.get_records("generation_started")[-1]["first_step"] > 0
+    assert "restore" not in summarize_records(result.records).count_discarded_blocks()
+
+
+def test_checkpoint_with_a_residual_is_not_saved(unflushed_checkpoints):
+    result = run_job({"checkpoint.interval_s": 1}, [], weight_row_count=600)
+    carried_steps = {record["step"] for record in result.get_records("gradient_carried")}
+    saved_steps = {record["step"] for record in result.get_records("checkpoint_saved")}
+    assert carried_steps and carried_steps.isdisjoint(saved_steps)
+
+
+@pytest.mark.usefixtures("incomplete_checkpoints")
 def test_logged_amount_equals_the_increments_that_each_checkpoint_lacks(monkeypatch):
     """With only `row_counters` in the gradient, a block is one increment that the oracle sees."""
     compute_gradient = CountingWorkload.compute_gradient
@@ -54,6 +83,7 @@ def test_logged_amount_equals_the_increments_that_each_checkpoint_lacks(monkeypa
 
 
 @pytest.mark.parametrize("faults", [[], [SERVER_KILL]], ids=["no_restore", "restore"])
+@pytest.mark.usefixtures("incomplete_checkpoints")
 def test_only_a_restore_discards_what_was_carried(faults):
     result = run_job({"checkpoint.interval_s": 1}, faults, weight_row_count=600)
     restored_step = result.get_records("generation_started")[-1]["first_step"]
@@ -86,6 +116,7 @@ def test_report_counts_what_a_killed_process_had_pending(target):
     assert counts.get("lost_process", 0) == expected
 
 
+@pytest.mark.usefixtures("incomplete_checkpoints")
 def test_discarded_and_applied_shares_add_up_after_a_rollback(monkeypatch):
     """What was pending at the rollback is recomputed; what missed the checkpoint is discarded."""
     result = run_job({"checkpoint.interval_s": 1}, [SERVER_KILL], weight_row_count=600)

@@ -10,6 +10,7 @@ from ltps.config.schema import JobConfig
 from ltps.link.interfaces import Peer
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Layout
 from ltps.torch.loader_history import needs_full_replay
+from ltps.torch.loop_replay import replay_flags
 from ltps.worker import client as client_module
 from ltps.worker.client import ScriptRestart
 from ltps.worker.node import StepStart
@@ -39,6 +40,7 @@ class ScriptedClient:
         self.next_record = self.averaged_norm = None
         self.saved_state = self._newest_state = saved_state
         needs_full_replay.value = False
+        replay_flags[:] = bytes(len(replay_flags))
         self._faults = dict(faults)
         self._index = worker_index
         self._generation = 0
@@ -111,6 +113,9 @@ class ScriptedClient:
 
     def restart_script(self):
         raise ScriptRestart
+
+    def set_loop_progress(self, progress):
+        pass
 
     def is_finish_requested(self, step):
         return False

@@ -97,7 +97,7 @@ def test_evaluation_script_stops_the_job_and_selects_a_checkpoint(jobs, tmp_path
     assert read_best(next_job)[1] == step + 2
 
 
-def test_averaging_waits_for_no_worker_that_has_moved_on_or_finished(jobs):
+def test_averaging_waits_for_a_longer_epoch_and_follows_the_end_of_the_job(jobs):
     script = f"""{HEADER}
         values = {{"index": trainer.worker_index}}
         assert trainer.average_metrics(values) == {{"index": 1}}
@@ -107,7 +107,7 @@ def test_averaging_waits_for_no_worker_that_has_moved_on_or_finished(jobs):
         assert trainer.average_metrics(values, weight=trainer.worker_index > 0) == {{"index": 1.5}}
     """
     job = jobs.run_job(jobs.write_job(script, {**EXACT_MODE, "cluster.worker_count": 3}))
-    assert read_held_out_metrics(job, "index") == [(0, 1), (2, 0.5), (3, 2), (5, 1.5)]
+    assert read_held_out_metrics(job, "index") == [(0, 1), (3, 1), (5, 1.5)]
 
 
 INTERRUPTED_SCRIPT = f"""{HEADER}

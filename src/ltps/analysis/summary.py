@@ -45,6 +45,7 @@ from ltps.logs.table_events import DynamicTableChanged, ModelNotice
 from ltps.logs.training_events import (
     BatchesSkipped,
     BatchExpired,
+    IdleStep,
     MetricsLogged,
     OverlapMeasured,
     ReadersChanged,
@@ -230,6 +231,8 @@ class JobSummary(LaunchSummary, msgspec.Struct):
             case exchange_events.StepsSkipped():
                 self._add_skipped_steps(header.node, event)
                 self._get_partition(process).lag_count += event.step_count
+            case IdleStep():
+                self._get_partition(process).trained_count -= 1
             case BatchExpired():
                 self._get_partition(process).count_expired_batch()
                 self.skipped_batch_count += 1

@@ -2,6 +2,9 @@
 
 from ltps.link.interfaces import Message
 
+LoopProgress = tuple[int, float]
+"""A worker's epoch, and the batches that it has taken in that; infinite at the epoch's end."""
+
 
 class FinishRequested(Message, frozen=True):
     """No worker is to start `step` or a later one. The coordinator forwards it to all workers."""
@@ -22,8 +25,7 @@ class MetricsOffered(Message, frozen=True):
     """The version of the parameters that the metrics describe."""
     values: dict[str, float]
     weight: float
-    is_rejoining: bool
-    """Whether the sender was restarted, and has trained no step before `step` since."""
+    progress: LoopProgress | None
 
 
 class AveragingStarted(Message, frozen=True):
@@ -36,14 +38,18 @@ class AveragingDeclined(Message, frozen=True):
 
     generation: int
     step: int
-    is_rejoining: bool
+    progress: LoopProgress | None
+    """As of the sender's latest batch; None if its script has ended its loops."""
+    has_pushed: bool
+    """False if the sender does not train `step`."""
 
 
 class MetricsAveraged(Message, frozen=True):
     """A worker repeats its latest one to each new leader, for the workers that it did not reach."""
 
     offer_ids: frozenset[int]
-    values: dict[str, float]
+    values: dict[str, float] | None
+    """None if the offers are to be repeated after an idle step, which other workers need."""
 
 
 ScriptRequest = (

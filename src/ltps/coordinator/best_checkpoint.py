@@ -39,6 +39,7 @@ class BestCheckpointSelector:
         self._announced_changes: dict[Member, messages.BestChanged] = {}
         self._latest: tuple[CheckpointId, Score] | None = None
         """The score of the highest step, whether or not it is the best."""
+        self._first_valid_step = 0
 
     @property
     def is_saving(self) -> bool:
@@ -53,6 +54,10 @@ class BestCheckpointSelector:
         """Save the shards' version `score.step` if it is the best so far."""
         self._awaited = _Candidate(score, generation)
         self._add_candidate(self._awaited)
+
+    def invalidate_scores(self, stop_step: int) -> None:
+        """The means before `stop_step` have turned out to lack workers, so none may pass."""
+        self._first_valid_step = stop_step
 
     def handle_message(self, member: Member, message: messages.BestMessage) -> None:
         match message:
@@ -116,7 +121,13 @@ class BestCheckpointSelector:
             if self._latest and (passed is None or self._latest[0] >= passed):
                 version, score = self._latest
                 passed = None if describe_missed_threshold(score, self._config) else version
-            failure = describe_missed_threshold(self._get_best_score(), self._config)
+            failure = describe_missed_threshold(best := self._get_best_score(), self._config)
+            if best and best.step < self._first_valid_step:
+                failure = failure or (
+                    f"the {self._config.best_metric} of step {best.step} lacks the values of some "
+                    "workers, so it does not count toward checkpoint.best_threshold"
+                )
+            passed = passed if passed and passed.step >= self._first_valid_step else None
             result = ThresholdResult(threshold, failure, passed)
             if repeated_step is not None:
                 version = CheckpointId(self._catalog.generation, repeated_step)

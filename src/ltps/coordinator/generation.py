@@ -259,7 +259,9 @@ class RunningGeneration:
         step = max(*finished.values(), self.get_step_range()[1])
         if config.job.step_count is not None and step >= config.job.step_count:
             return step
-        return None if self.readers.find_unread_partitions(finished) else step
+        request = self._cluster.catalog.run.stop_request
+        is_stopped = request is not None and step >= request.step
+        return step if is_stopped or not self._list_absent_indexes() else None
 
     def describe_stall(self) -> str:
         members = self._membership.members
@@ -436,7 +438,8 @@ class RunningGeneration:
             self._evict_peer(member.peer, reason)
 
     def _check_partitions(self) -> None:
-        indexes = (peer.index for peer in self._list_live_workers())
+        indexes = {peer.index for peer in self._list_live_workers()} - self._finish_steps.keys()
         unread = self.readers.find_unread_partitions(indexes)
         has_finished = bool(unread) and self.get_final_step() is not None
-        self._unread_partitions.check_partitions(unread, has_finished)
+        is_blocked = not indexes or self._cluster.sequential_steps.is_required
+        self._unread_partitions.check_partitions(unread, has_finished, is_blocked)

@@ -36,6 +36,8 @@ from ltps.tensors.model import describe_model_difference
 
 _STOP_TIMEOUT_COUNT = 10
 """A stop request waits this long for the next step or copy before it abandons its checkpoint."""
+_LATE_BATCH_TIMEOUT_COUNT = 5
+"""The same, if the current step lacks a late batch. A failed script trains no further step."""
 _MAX_PROGRESSING_ATTEMPT_COUNT = 5
 """After this many failed recoveries, a partial restore no longer counts as progress."""
 _SCOPES: list[DataScope] = ["global", "site", "worker"]
@@ -194,6 +196,8 @@ class JobController:
     def _list_script_workers(self) -> tuple[list[Member], bool]:
         """Also return whether that list is complete, which it is not yet for a new leader."""
         if self.job_outcome:
+            if self.job_outcome.exit_code != ExitCode.FINISHED:
+                return [], False  # The scripts end wherever they are, so a mean could be partial.
             workers, ended = self._membership.get_members("worker"), self._shutdown.acknowledgments
             has_all = len(workers) == self.cluster.config.cluster.worker_count
             running = [member for member in workers if member not in ended]
@@ -425,7 +429,10 @@ class JobController:
             return
         is_copying = self._checkpoints is not None and self._checkpoints.is_copying()
         last_activity = max(self._progress_time, self._activity_time)
-        is_idle = not is_copying and self._clock.has_elapsed(last_activity, _STOP_TIMEOUT_COUNT)
+        timeout_count = _STOP_TIMEOUT_COUNT
+        if is_incomplete := self._checkpoints and self._checkpoints.is_at_incomplete_step():
+            timeout_count = 1 if outcome.exit_code == ExitCode.FAILED else _LATE_BATCH_TIMEOUT_COUNT
+        is_idle = not is_copying and self._clock.has_elapsed(last_activity, timeout_count)
         lacks_workers = self._generation and self._generation.lacks_required_workers()
         is_expired = (
             self._clock.now - self._activity_time > self.cluster.config.cluster.stall_timeout_s
@@ -434,7 +441,7 @@ class JobController:
             cause = self._diagnose_stall().reason
             if is_copying and self._checkpoints:
                 cause = self._checkpoints.describe_wait()
-            elif self._checkpoints and self._checkpoints.is_at_incomplete_step():
+            elif is_incomplete:
                 cause = f"step {self.step} lacks late gradients, and {cause}"
             reason = f"{outcome.reason}; no further checkpoint was saved: {cause}"
             self._end_job(msgspec.structs.replace(outcome, reason=reason))

@@ -1,6 +1,7 @@
 """Serves the calls of scripts that concern all workers (journal/model-selection.md)."""
 
 import math
+from collections import defaultdict
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
@@ -35,8 +36,8 @@ class ScriptRequests:
         self._finish_recipients: set[Member] = set()
         self._offers: dict[Member, messages.MetricsOffered] = {}
         self._averaging: _Averaging | None = None
-        self._validator_indexes: set[int] = set()
-        """The workers that have contributed to any mean."""
+        self._validator_indexes: defaultdict[str, set[int]] = defaultdict(set)
+        """By metric: the workers that have contributed to any mean of it."""
         self._inherited_results: list[messages.MetricsAveraged] = []
         """Those of earlier leaders, which may have reached only some of the workers."""
 
@@ -101,40 +102,45 @@ class ScriptRequests:
     def _compute_result(
         self, averaging: _Averaging, exited: Collection[Member]
     ) -> messages.MetricsAveraged:
-        offers = {
-            member.peer.index: offer
+        generation, step = averaging.announcement.generation, averaging.announcement.step
+        declines = {
+            member: messages.AveragingDeclined(generation, step, offer.progress, True)
             for member, offer in self._offers.items()
-            if member not in averaging.declines
-        }
-        step = min((offer.step for offer in offers.values()), default=averaging.announcement.step)
-        values = _average_offers([offers[index] for index in sorted(offers)])
-        # The call that precedes a restarted script's loops covers only that worker's data.
-        if values and not all(offer.is_rejoining for offer in offers.values()):
-            self._cluster.events.emit(MetricsLogged(step, "evaluation", dict(values)))
-            declined = [key for key, item in averaging.declines.items() if not item.is_rejoining]
-            passive = {
-                item.peer.index for item in (*declined, *exited) if item.peer.role == "worker"
-            }
-            if lost := self._find_lost_workers(set(offers), passive):
-                message = (
-                    f"average_metrics at step {step} has no values of "
-                    f"{format_names(f'worker:{index}' for index in lost)}, which was lost; these "
-                    "means select no best checkpoint and reach no threshold"
-                )
-                self._cluster.events.emit(ModelNotice(message, is_warning=True))
-            else:
-                generation = averaging.announcement.generation
-                self._best.offer_version(generation, Score.from_values(step, values))
+            if offer.step > step
+        } | averaging.declines
+        offers = {key.peer.index: item for key, item in self._offers.items() if key not in declines}
         offer_ids = frozenset(offer.offer_id for offer in offers.values())
+        behind = {key for key, item in declines.items() if _is_behind(item, offers.values())}
+        if any(declines[member].has_pushed for member in behind):
+            return messages.MetricsAveraged(offer_ids, None)
+        if values := _average_offers([offers[index] for index in sorted(offers)]):
+            self._cluster.events.emit(MetricsLogged(step, "evaluation", dict(values)))
+            others = (item.peer for item in (*(declines.keys() - behind), *exited))
+            passive = {peer.index for peer in others if peer.role == "worker"}
+            if self._check_completeness(step, values, set(offers), passive):
+                self._best.offer_version(generation, Score.from_values(step, values))
         return messages.MetricsAveraged(offer_ids, values)
 
-    def _find_lost_workers(self, offering: set[int], passive: set[int]) -> list[int]:
-        """Return those whose values are missing. `passive` ones are running, but offer none."""
-        self._validator_indexes |= offering
+    def _check_completeness(
+        self, step: int, names: Collection[str], offering: set[int], passive: set[int]
+    ) -> bool:
+        """Warn unless the means have all values. `passive` workers are running, but offer none."""
+        known = set().union(*(self._validator_indexes[name] for name in names))
+        for name in names:
+            self._validator_indexes[name] |= offering
+        if known and offering - known and self._cluster.config.checkpoint.best_metric in names:
+            self._best.invalidate_scores(step)
         # If only some workers validate, the loss of another one does not change the mean.
-        is_subset = passive - self._validator_indexes
-        indexes = range(self._cluster.config.cluster.worker_count)
-        return sorted(set(self._validator_indexes if is_subset else indexes) - offering - passive)
+        indexes = known if passive - known else range(self._cluster.config.cluster.worker_count)
+        if missing := sorted(set(indexes) - offering):
+            cause = "did not call it" if passive.issuperset(missing) else "was lost or stopped"
+            message = (
+                f"average_metrics at step {step} has no values of "
+                f"{format_names(f'worker:{index}' for index in missing)}, which {cause}; these "
+                "means select no best checkpoint and reach no threshold"
+            )
+            self._cluster.events.emit(ModelNotice(message, is_warning=True))
+        return not missing
 
     def _send_result(self, result: messages.MetricsAveraged) -> None:
         for member, offer in list(self._offers.items()):
@@ -148,6 +154,14 @@ class ScriptRequests:
             if member not in recipients:
                 recipients.add(member)
                 self._membership.send_message(member, message)
+
+
+def _is_behind(
+    decline: messages.AveragingDeclined, offers: Collection[messages.MetricsOffered]
+) -> bool:
+    """Return whether the declining worker has yet to reach the part of the script of `offers`."""
+    own = decline.progress
+    return all(own and offer.progress and own <= offer.progress for offer in offers)
 
 
 def _average_offers(offers: list[messages.MetricsOffered]) -> dict[str, float]:

@@ -9,6 +9,8 @@ from ltps.exchange.assignment import ExitCode
 
 _REQUEST_TIME_FRACTION = 1 / 3
 """Of the time until the job ends. A host that returns within it keeps its workers' indexes."""
+_BLOCKED_REQUEST_TIMEOUT_COUNT = 5
+"""Limits that time, in failure timeouts, if no worker can train meanwhile."""
 
 
 class UnreadPartitionMonitor:
@@ -17,7 +19,7 @@ class UnreadPartitionMonitor:
         self._start_times: dict[int, float] = {}
         self._request_times: dict[int, float] = {}
 
-    def check_partitions(self, unread: list[int], has_job_finished: bool) -> None:
+    def check_partitions(self, unread: list[int], has_job_finished: bool, is_blocked: bool) -> None:
         config, now = self._cluster.config, self._cluster.clock.now
         self._start_times = {index: self._start_times.get(index, now) for index in unread}
         self._request_times = {index: self._request_times.get(index, now) for index in unread}
@@ -32,6 +34,10 @@ class UnreadPartitionMonitor:
                 should_save=True,
             )
         delay_s = _REQUEST_TIME_FRACTION * min(limit_s, config.cluster.stall_timeout_s)
+        if is_blocked:
+            delay_s = min(
+                delay_s, _BLOCKED_REQUEST_TIMEOUT_COUNT * config.cluster.failure_timeout_s
+            )
         due = {index for index, time in self._request_times.items() if now - time > delay_s}
         # A DataLoader binds a partition to a worker index, but only the configuration to a host.
         if due and config.data.scope != "worker":

@@ -26,6 +26,7 @@ _PER_STEP_PREFIXES = tuple(
         b"step_delayed",
         b"steps_skipped",
         b"batch_expired",
+        b"idle_step",
         b"gradient_forwarded",
         b"gradient_discarded",
         b"gradient_carried",

@@ -50,6 +50,13 @@ class BatchesSkipped(Event, tag="batches_skipped"):
     partition: int | None = None
 
 
+class IdleStep(Event, tag="idle_step"):
+    """The worker's next `worker_step` has no batch: it waits for others in `average_metrics`."""
+
+    generation: int
+    step: int
+
+
 class BatchExpired(Event, tag="batch_expired"):
     """A silent worker's gradient arrived beyond the staleness bound, so its batch is skipped."""
 

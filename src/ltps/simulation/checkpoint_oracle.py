@@ -8,6 +8,7 @@ from collections.abc import Callable
 import numpy as np
 
 from ltps.logs.control_events import CheckpointSaved, GenerationStarted, PartStored
+from ltps.logs.exchange_events import StepClosed
 from ltps.simulation.disk import SimulatedDisk
 from ltps.tensors.shard_state import ShardState
 
@@ -41,6 +42,23 @@ class CheckpointOracle:
         self._digests: defaultdict[int, dict[tuple[int, int], bytes]] = defaultdict(dict)
         """By version, then by generation and shard."""
         self._parts: defaultdict[int, list[PartStored]] = defaultdict(list)
+        self._saved_versions: set[tuple[int, int]] = set()
+        self._incomplete_versions: set[tuple[int, int]] = set()
+        """Both are generations and steps. These have an estimate, or lack earlier gradient."""
+
+    def check_closed_step(self, closed: StepClosed) -> None:
+        oldest_step = (
+            closed.step if closed.oldest_origin_step is None else closed.oldest_origin_step
+        )
+        for step in range(oldest_step, closed.step + bool(closed.estimate_ratio)):
+            self._incomplete_versions.add((closed.generation, step + 1))
+            self._check_consistency(closed.generation, step + 1)
+
+    def _check_consistency(self, generation: int, step: int) -> None:
+        if (key := (generation, step)) in self._saved_versions and key in self._incomplete_versions:
+            self._report_violation(
+                f"saved step {step} of generation {generation} lacks gradient of earlier steps"
+            )
 
     def record_state(self, generation: int, version: int, state: ShardState) -> None:
         # An isolated server can start a superseded generation, whose digests were deleted.
@@ -80,6 +98,8 @@ class CheckpointOracle:
 
     def check_saved_checkpoint(self, saved: CheckpointSaved) -> None:
         self._counts["saved_checkpoints"] += 1
+        self._saved_versions.add((saved.generation, saved.step))
+        self._check_consistency(saved.generation, saved.step)
         for name in saved.replicas:
             if len({part.store_id for part in self._get_parts(saved) if part.part == name}) < 2:
                 self._report_violation(f"{saved} has fewer than 2 durable replicas of {name}")

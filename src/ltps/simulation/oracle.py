@@ -86,6 +86,7 @@ class Oracle:
     def observe_event(self, process: SimulatedProcess, event: Event) -> None:
         match event:
             case StepClosed(hop="shard"):
+                self.checkpoints.check_closed_step(event)
                 # The event precedes the update, and one poll may close several steps.
                 self.observe_shards(process)
                 generation = self._get_generation(event.generation)

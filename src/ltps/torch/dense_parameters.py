@@ -1,7 +1,8 @@
 """Dense parameters as views of the worker's snapshot, and the packing of their gradients."""
 
+import contextlib
 import itertools
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 
 import numpy as np
 import torch
@@ -57,9 +58,32 @@ class DenseParameters:
 
     def record_published_values(self) -> None:
         """Call this whenever the worker's node may have written the snapshot."""
+        self._deferred_values: Values | None = None
         self._checksums = compute_checksums(self._snapshot, self._bounds)
         for name, values in self._copied_values.items():
             self._parameters[name].data.copy_(values)
+
+    @contextlib.contextmanager
+    def keep_swapped_values(self) -> Iterator[None]:
+        """If the script has swapped in other weights, defer the version that this block gets."""
+        checksums = self._checksums
+        is_equal = (compute_checksums(self._snapshot, self._bounds) == checksums).all()
+        if is_equal and all(map(self._is_copy_equal, self._copied_values)):
+            yield
+            return
+        values = self._snapshot.copy()
+        copies = {name: self._parameters[name].data.clone() for name in self._copied_values}
+        yield
+        self._deferred_values, self._checksums = self._snapshot.copy(), checksums
+        self._snapshot[:] = values
+        for name, tensor in copies.items():
+            self._parameters[name].data.copy_(tensor)
+
+    def load_deferred_values(self) -> None:
+        if self._deferred_values is not None:
+            self.check_unmodified(is_final=True)
+            self._snapshot[:] = self._deferred_values
+            self.record_published_values()
 
     def check_unmodified(self, is_final: bool) -> None:
         """Refuse parameters that differ from the published ones.

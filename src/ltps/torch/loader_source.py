@@ -60,6 +60,20 @@ class LoaderSource:
         self._samples: list[Any] = []
         """Up to one batch that the open loop has replayed or skipped."""
 
+    @property
+    def is_loop_open(self) -> bool:
+        return self._is_loop_open
+
+    @property
+    def is_loop_skipped(self) -> bool:
+        """Whether a restored position follows the latest loop."""
+        return bool(self.pending_position and self.pending_position.follows_loop(self._stop_epoch))
+
+    def get_loop_progress(self) -> tuple[int, float]:
+        """Return the latest loop's epoch, and its batch count, which is infinite at its end."""
+        has_batches = self._is_loop_open and self._get_data_end() is DataEnd.NO
+        return self._first_epoch, self.loop_batch_count if has_batches else math.inf
+
     def open_loop(self, loader: Iterable[Any], epoch_count: float, may_read_ahead: bool) -> None:
         """Read the next `epoch_count` epochs from `loader`."""
         self.close_loop()
@@ -118,6 +132,9 @@ class LoaderSource:
         # A batch before a `break` belongs to no step.
         if taken_count <= self.loop_batch_count:
             self._batches_per_step = max(taken_count, 1)
+        return self._get_data_end()
+
+    def _get_data_end(self) -> DataEnd:
         if self._next_epoch < self._stop_epoch:
             return DataEnd.NO
         if self._reader is None or self._reader.has_ended():

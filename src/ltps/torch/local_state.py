@@ -7,6 +7,7 @@ from typing import Any, Protocol, runtime_checkable
 import safetensors.torch
 import torch
 from torch import Tensor, nn
+from torch.optim.lr_scheduler import LRScheduler
 
 from ltps.exchange.assignment import WorkerState
 from ltps.tensors.model import ModelSpec, get_plain_name
@@ -104,6 +105,23 @@ class LocalState:
 
     def restore_buffers(self, state: WorkerState) -> None:
         self._load_buffers(safetensors.torch.load(state.buffers), "the checkpoint")
+
+    def encode_entries(self) -> dict[Any, bytes]:
+        """Return the entries of `state`, except schedulers, which select no data."""
+        state, values = self._user_state, self._get_user_values()
+        if isinstance(state, LRScheduler) or not isinstance(values, dict):
+            return {}
+        return {
+            name: encode_value(value, "state")
+            for name, value in values.items()
+            if isinstance(state, Stateful) or not isinstance(state[name], LRScheduler)
+        }
+
+    def load_entries(self, entries: dict[Any, bytes]) -> None:
+        """Load a part of `encode_entries`, and keep the other entries."""
+        if entries:
+            values = {name: decode_value(data) for name, data in entries.items()}
+            self._load_user_values(self._get_user_values() | values)
 
     def _get_buffers(self) -> dict[str, Tensor]:
         entries = self.model.state_dict(keep_vars=True)

@@ -5,6 +5,8 @@ import itertools
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
 from typing import Any
 
+import msgspec
+
 from ltps.exchange.assignment import WorkerState
 from ltps.logs.table_events import ModelNotice
 from ltps.logs.training_events import BatchesSkipped
@@ -14,6 +16,7 @@ from ltps.torch.loader_position import Position, parse_position
 from ltps.torch.loader_source import LoaderSource
 from ltps.torch.local_state import LocalState
 from ltps.torch.loop_counters import END_OF_COUNT, LoopCounters
+from ltps.torch.loop_replay import LoopLog, LoopReplay
 from ltps.torch.random_state import GeneratorSet, States
 from ltps.torch.script_variables import VariableMonitor, VariableRecord
 from ltps.torch.serialization import decode_value
@@ -35,6 +38,7 @@ class _TrainerValues:
     """Whether the script has yet to run the code that follows `trainer.step()`."""
     batch_record: BatchRecord | None
     variable_record: VariableRecord
+    loop_log: LoopLog
 
 
 class LoopState:
@@ -50,6 +54,11 @@ class LoopState:
         self.generation = 0
         self.next_step = 0
         """The step that the data position belongs to."""
+        self.trained_version = 0
+        """Follows the step of this worker's last batch."""
+        self.replay = LoopReplay(local_state)
+        self.was_final = False
+        """Whether the restored state is that of a worker that had finished."""
         self.is_skipping = False
         self._client = client
         self._local_state = local_state
@@ -82,8 +91,14 @@ class LoopState:
             is_mid_iteration,
             self.source.record if isinstance(self.source, FunctionSource) else None,
             self.variables.record,
+            self.replay.log,
         )
-        return self._local_state.take_snapshot(self.next_step, values)
+        return self.advance_snapshot(self._local_state.take_snapshot(self.next_step, values))
+
+    def advance_snapshot(self, encode: Callable[[], WorkerState]) -> Callable[[], WorkerState]:
+        """Return the snapshot `encode` as the state before `next_step`."""
+        step, idle_count = self.next_step, self.next_step - self.trained_version
+        return lambda: msgspec.structs.replace(encode(), step=step, idle_step_count=idle_count)
 
     def is_stateful(self) -> bool:
         """Return whether the step does not determine the data position, state and loop count."""
@@ -131,6 +146,7 @@ class LoopState:
         is_own, state = self._worker_index in states, self._select_state(states)
         self._state_before_skipping, self.is_skipping, self.next_step = None, False, 0
         self._was_mid_iteration, self._repeated_random_states = False, None
+        self.trained_version = 0
         self._reset_step()
         if state is None or not (state.step or (is_own and _has_position(state))):
             if not (self.generation and self._initial_state):
@@ -140,10 +156,15 @@ class LoopState:
         self.divergence = DivergenceMonitor(values["divergence"])
         record = VariableRecord(**values.get("variable_record", {}))
         self.variables.load_record(record if is_own else record.select_shared_fields())
+        self.trained_version, self.was_final = (
+            state.get_buffer_version(),
+            bool(values.get("is_final")),
+        )
+        self.replay.log = tuple(values.get("loop_log", ()))
         self._was_single_loop = values.get("is_single_loop", True)
         self._was_mid_iteration = values.get("is_mid_iteration", False)
         # A worker whose data had ended owes nothing for the steps that followed.
-        self.next_step = max(state.step, first_step) if values.get("is_final") else state.step
+        self.next_step = max(state.step, first_step) if self.was_final else state.step
         random_states = values["random_states"] if is_own else {}
         if isinstance(self.source, FunctionSource):
             self.source.discard_batches()
@@ -229,6 +250,12 @@ class LoopState:
         if has_batch or is_last_loop or not source.owed_batch_count:
             self.end_skipping()
         return has_batch
+
+    def end_skipped_loop(self, step_index: int) -> int:
+        """Return the `step_index` for the code after a loop that an earlier run completed."""
+        if self._state_before_skipping:  # A `break` has left `_yield_sample`.
+            self._local_state.restore_state(self._state_before_skipping)
+        return self.replay.end_skipped_loop(step_index)
 
     def end_skipping(self) -> None:
         """Undo what the script has changed since `is_skipping` was set."""

@@ -1,5 +1,6 @@
 """A worker's view of the model: dense parameters in the snapshot, tables on the shards."""
 
+import contextlib
 import math
 from collections.abc import Callable
 
@@ -71,6 +72,8 @@ class ModelReplica:
         self.clear_gradients()
 
     def begin_batch(self, batch: object, predicted_ids: dict[str, Ids]) -> None:
+        if self._dense:
+            self._dense.load_deferred_values()
         self.predictor.observe_batch(batch)
         for name, ids in predicted_ids.items():
             self.tables[name].announce_ids(ids)
@@ -81,6 +84,9 @@ class ModelReplica:
     def record_published_values(self) -> None:
         if self._dense:
             self._dense.record_published_values()
+
+    def keep_swapped_values(self) -> contextlib.AbstractContextManager[None]:
+        return self._dense.keep_swapped_values() if self._dense else contextlib.nullcontext()
 
     def check_unmodified(self, is_final: bool = False) -> None:
         if self._dense:
@@ -99,6 +105,10 @@ class ModelReplica:
             table.reset_rows()
         if self._dense:
             self._dense.trim_heap()
+
+    def has_gradients(self) -> bool:
+        has_dense = any(item.grad is not None for item in self._dense_parameters.values())
+        return has_dense or bool(self.collect_row_gradients())
 
     def clear_gradients(self) -> None:
         for parameter in self._parameters:

@@ -188,6 +188,8 @@ class Trainer:
         elif error_type is None:
             self._audit.check_registration()
             self._loop.finish_after_loops()
+        elif issubclass(error_type, Exception) and error_type is not JobEndedError:
+            self._loop.restart_for_replay()
         self._schedule.warn_of_unused_schedulers()
 
     def iterate_batches(
@@ -317,11 +319,11 @@ class Trainer:
             raise RuntimeError("call trainer.average_metrics() inside the `with` block")
         scalars = {str(name): _convert_scalar(value) for name, value in values.items()}
         if self.is_skipping:
-            return scalars
+            return self._loop.state.replay.take_means(scalars)
         self._validation.begin_pause()
         self._loop.begin_averaging()
         try:
-            averages = self._client.average_metrics(scalars, weight)
+            averages = self._loop.average_metrics(scalars, weight)
         except JobEndedError:
             if self.is_finished:
                 raise RuntimeError("the job has finished and its coordinator is lost") from None

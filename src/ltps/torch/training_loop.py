@@ -2,11 +2,12 @@
 
 import itertools
 import math
-from collections.abc import Generator, Iterable
+from collections.abc import Callable, Generator, Iterable
 from typing import Any, NoReturn
 
 import torch
 
+from ltps.control.script_messages import LoopProgress
 from ltps.control.sequential_messages import BEFORE_FIRST_STEP
 from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
 from ltps.logs.training_events import StepCountEstimated
@@ -61,18 +62,24 @@ class TrainingLoop:
         self._pending_states: list[WorkerState] = []
         self._is_sequential = False
         self._initial_buffers: set[bytes] = set()
+        self._offered_state: Callable[[], WorkerState] | None = None
+        self._loop_end_state: Callable[[], WorkerState] | None = None
+        """Set between two loops if the first ended within a step."""
+        self._last_norm_limit: tuple[float, float] | None = None
         self._estimated_step_count = 0
         self._empty_loop_counter = itertools.count(1)
         self._is_step_open = False
         self._data_end: DataEnd | None = None
         """Set once the open step takes no more batches."""
+        self._may_repeat_last_step = False
+        """Set from a restore to its first step, if a `trainer.step()` follows the script's loop."""
         self._is_last_loop = False
         self._awaits_all_workers = False
         """Whether the next step follows a pause, in which other workers may have fallen behind."""
 
     def begin_first_step(self) -> None:
         start = self._begin_step()
-        self.step_index = start.step if start else 0
+        self.step_index = start.step if start and not self.state.replay.is_enabled else 0
         states = start.restored_states if start else self._client.get_restored_states()
         self._initial_buffers = {state.buffers for state in states.values() if not state.step}
         self.state.restore_buffers(states)
@@ -87,7 +94,9 @@ class TrainingLoop:
             raise ValueError("epoch_count applies to iterables, not to a load_batch function")
         if epoch_count is not None and epoch_count < 1:
             raise ValueError(f"epoch_count must be at least 1, got {epoch_count}")
-        self.end_repetition()  # A wrapper may keep the previous loop open after its `break`.
+        if isinstance(state.source, LoaderSource):
+            self._close_loop(state.source)  # A wrapper may keep it open after its `break`.
+        self._loop_end_state = None
         self._is_last_loop = not (is_iterable and epoch_count is None and self.is_entered)
         self._awaits_all_workers = not (self._start and self._start.is_rejoining)
         if not is_iterable:
@@ -115,7 +124,10 @@ class TrainingLoop:
         state, batches = self.state, self._open_source(source, epoch_count)
         state.counters = counters
         state.variables.begin_loop()
+        state.replay.begin_loop(may_be_skipped=state.is_skipping or not state.generation)
         if not self.is_finished:
+            if not self._is_loop_skipped():
+                self.restart_for_replay()
             if state.is_stateful():
                 self.require_sequential_steps(BEFORE_FIRST_STEP)
             state.record_initial_state()
@@ -129,6 +141,25 @@ class TrainingLoop:
         if self.is_finished and not (state.generation or self._is_last_loop):
             state.is_skipping = True
             yield from itertools.islice(source, 1)
+
+    def _is_loop_skipped(self) -> bool:
+        return isinstance(self.state.source, LoaderSource) and self.state.source.is_loop_skipped
+
+    def restart_for_replay(self, has_left_early: bool = False) -> None:
+        if self.state.replay.request_replay(has_left_early):
+            self._client.restart_script()
+
+    def _check_position_reached(self) -> None:
+        """Call this at the end of the script's data, before which a restored position must lie."""
+        if self._start and self._is_loop_skipped() and not self.state.was_final:
+            self.restart_for_replay(has_left_early=True)
+            fail_job(
+                self._client,
+                ExitCode.INVALID_INPUT,
+                f"the script of worker:{self._worker_index} ended its loops before it reached the "
+                f"data position of step {self._start.step}; after a resume it must call "
+                "iterate_batches for every completed epoch again, also while trainer.is_skipping",
+            )
 
     def require_sequential_steps(self, step: int) -> None:
         """Make every worker run each iteration from `step` on, by a rollback if one has not."""
@@ -181,19 +212,21 @@ class TrainingLoop:
 
     def push_step(self, loss: float | None) -> None:
         state = self.state
+        if self._may_repeat_last_step:
+            self._may_repeat_last_step, self.norm_limit = False, None
+            return
         if not self._is_step_open or state.source is None:
             raise RuntimeError("call trainer.step() at most once per batch of iterate_batches")
         self._check_carried_state()
         end = self._end_step(state.source)
+        self._client.set_loop_progress(self._get_loop_progress())
         with self._client.script_clock.exclude_time():
             self._push_gradient(loss, end)
         self._is_step_open = self._awaits_all_workers = False
-        state.next_step = self.step_index + 1
+        state.next_step = state.trained_version = self.step_index + 1
         if state.divergence.bad_step_count >= MAX_BAD_STEP_COUNT:
             self._fail_diverged_job()
-        # A checkpoint needs this worker's state, so none is saved while the loss is bad.
-        while self._pending_states and not state.divergence.problem:
-            self._client.submit_state(self._pending_states.pop(0))
+        self._submit_pending_states()
         state.variables.record_push()
         self._offer_state(is_mid_iteration=True)
         if end is not DataEnd.CERTAIN:
@@ -201,6 +234,54 @@ class TrainingLoop:
             self._request_next_rows(state.source, state.next_step)
             self._log_step_count_estimate()
         self._begin_step()
+
+    def _submit_pending_states(self) -> None:
+        """A checkpoint needs this worker's state, so none is saved while the loss is bad."""
+        while self._pending_states and not self.state.divergence.problem:
+            self._client.submit_state(self._pending_states.pop(0))
+
+    def _get_loop_progress(self) -> LoopProgress | None:
+        """Return None in a last loop, in which the workers are aligned by their steps."""
+        if self._is_last_loop or not (self._start and isinstance(self.state.source, LoaderSource)):
+            return None
+        return self.state.source.get_loop_progress()
+
+    def average_metrics(self, values: dict[str, float], weight: float) -> dict[str, float]:
+        """Take part in the steps that other workers need to reach this call, without a batch."""
+        progress = self._get_loop_progress()
+        if self._is_step_open and not self._loop_end_state:
+            progress = None  # The script has a batch for this step.
+        while (means := self._client.average_metrics(values, weight, progress)) is None:
+            if self._is_step_open and self._replica.has_gradients():  # An accumulated remainder.
+                self.norm_limit = self.norm_limit or self._last_norm_limit
+                self.push_step(None)
+            else:
+                self._push_idle_step()
+            if self.is_interrupted():
+                self._client.restart_script()
+            progress = progress if self._start else None
+        self.state.replay.record_means(means)
+        return means
+
+    def _push_idle_step(self) -> None:
+        """The state stays the one from before the script's call, which a restore thus repeats."""
+        state, encode = self.state, self._offered_state
+        assert self._start
+        if encode and self._start.needs_state and not self._pending_states:
+            self._pending_states.append(state.advance_snapshot(encode)())
+        self._submit_pending_states()
+        self._client.push_idle_step()
+        state.next_step += 1
+        self._publish_offer()
+        with self._replica.keep_swapped_values():
+            start = self._begin_step()
+        if start is None:
+            self._is_step_open = False
+        elif self._is_step_open and not self.is_interrupted():
+            self.step_index = start.step
+            self._schedule.seek_step(start.step)
+            if encode and start.needs_state:
+                self._pending_states.append(state.advance_snapshot(encode)())
 
     def end_repetition(self) -> None:
         """Let the rest of a repeated iteration take effect, from its `trainer.step()` on."""
@@ -242,7 +323,10 @@ class TrainingLoop:
         self.require_sequential_steps(self.step_index)  # No worker may have missed the `break`.
         if isinstance(state.source, LoaderSource):
             self._close_loop(state.source)
+        self._client.set_loop_progress(None)
         if self._start is None or self._start.generation == state.generation:
+            self.restart_for_replay()
+            self._check_position_reached()
             self._leave_steps()
         final_state = None
         while not self.is_finished:
@@ -285,6 +369,7 @@ class TrainingLoop:
                 if has_batch:
                     self._open_step(start, batches)
                 elif self._is_last_loop:
+                    self._check_position_reached()
                     self._leave_steps()
                 else:
                     self.state.variables.observe_values(is_loop_end=True)
@@ -310,8 +395,15 @@ class TrainingLoop:
         self.end_repetition()
         if self._is_last_loop or self.is_finished:
             source.release_iterator()
-        else:
+        elif source.is_loop_open:
+            state, is_skipped = self.state, source.is_loop_skipped
+            if self._is_step_open:
+                self._loop_end_state = state.take_snapshot()
             source.close_loop()
+            if is_skipped:
+                self.step_index = state.end_skipped_loop(self.step_index)
+            else:
+                state.replay.record_loop_end(self.step_index)
 
     def _begin_step(self) -> StepStart | None:
         with self._client.script_clock.exclude_time():
@@ -331,7 +423,7 @@ class TrainingLoop:
         if isinstance(self.state.source, LoaderSource):
             self._awaits_all_workers = True
         self.step_index = start.step
-        self._pending_states = []
+        self._pending_states, self._may_repeat_last_step = [], start.step > 0
         self.state.restore_generation(start)
 
     def _must_repeat_setup(self, start: StepStart) -> bool:
@@ -349,16 +441,25 @@ class TrainingLoop:
         if start.needs_state:
             self._pending_states.append(self.state.take_snapshot()())
             self._schedule.save_snapshot()
-        self._is_step_open, self._data_end = True, None
+        self._is_step_open, self._data_end, self._may_repeat_last_step = True, None, False
 
     def _offer_state(self, is_mid_iteration: bool = False) -> None:
         state = self.state
         state.variables.observe_values()
         self._check_carried_state()
         if not state.is_skipping:
-            is_bad = state.divergence.problem
-            encode = None if is_bad else state.take_snapshot(is_mid_iteration=is_mid_iteration)
-            self._client.offer_state(state.generation, state.next_step, encode)
+            self._offered_state = None
+            if not state.divergence.problem:
+                # A step after the loop precedes the rest of the epoch, which a restore repeats.
+                self._offered_state = self._loop_end_state or state.take_snapshot(
+                    is_mid_iteration=is_mid_iteration
+                )
+            self._publish_offer()
+
+    def _publish_offer(self) -> None:
+        state = self.state
+        encode = state.advance_snapshot(self._offered_state) if self._offered_state else None
+        self._client.offer_state(state.generation, state.next_step, encode)
 
     def _push_gradient(self, loss: float | None, end: DataEnd) -> None:
         gradient = self._replica.collect_gradient()
@@ -370,7 +471,7 @@ class TrainingLoop:
             norm_limit=self.norm_limit,
             awaits_all_workers=self._awaits_all_workers,
         )
-        self.norm_limit = None
+        self._last_norm_limit, self.norm_limit = self.norm_limit, None
         divergence = self.state.divergence
         if loss is None:
             divergence.record_gradient_norm(estimate_norm(gradient) if is_finite else math.nan)

@@ -10,6 +10,7 @@ from typing import Any, NoReturn, Protocol
 import numpy as np
 
 from ltps.config.schema import DataScope
+from ltps.control.script_messages import LoopProgress
 from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
 from ltps.exchange.pull.step_rows import Lookup
 from ltps.exchange.push.gradient_encoder import EncodedGradient
@@ -272,11 +273,22 @@ class WorkerClient:
     def is_finish_requested(self, step: int) -> bool:
         return self._control is not None and step >= self._control.finish_step
 
-    def average_metrics(self, values: dict[str, float], weight: float) -> dict[str, float]:
+    def set_loop_progress(self, progress: LoopProgress | None) -> None:
+        if self._control:
+            self._control.loop_progress = progress
+
+    def push_idle_step(self) -> None:
+        """Let the current step close without a batch of this worker."""
+        self._loop.call_soon(self._node.push_idle_step)
+
+    def average_metrics(
+        self, values: dict[str, float], weight: float, progress: LoopProgress | None = None
+    ) -> dict[str, float] | None:
+        """Return None if another worker needs the current step to reach `progress`."""
         if self._control is None:
             return values
         return self._run_operation(
-            lambda set_result, _: self._node.average_metrics(values, weight, set_result)
+            lambda set_result, _: self._node.average_metrics(values, weight, set_result, progress)
         )
 
     def finish(self, state: WorkerState, retain_shards: bool = False) -> bool:

@@ -10,10 +10,12 @@ from dataclasses import dataclass
 import numpy as np
 
 from ltps.config.schema import DataScope
+from ltps.control.script_messages import LoopProgress
 from ltps.exchange.assignment import Assignment, Outcome, WorkerState
 from ltps.exchange.context import DataContext
 from ltps.exchange.pull.step_rows import Lookup
 from ltps.exchange.push.gradient_encoder import EncodedGradient, SliceCallback
+from ltps.exchange.push.late_estimate import NO_ROWS
 from ltps.exchange.push.worker_gradient import Gradient
 from ltps.exchange.worker_exchange import WorkerExchange
 from ltps.link.interfaces import (
@@ -24,7 +26,7 @@ from ltps.link.interfaces import (
     Peer,
     PeerId,
 )
-from ltps.logs.training_events import BatchesSkipped, ReadersAwaited
+from ltps.logs.training_events import BatchesSkipped, IdleStep, ReadersAwaited
 from ltps.tensors.alignment import allocate_rows
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, ModelSpec
@@ -60,7 +62,8 @@ class WorkerNode:
         self.context = context
         self.control = WorkerControl(context)
         self.control.has_final_parameters = self._has_version
-        self.control.has_passed_step = self._has_passed_step
+        self.control.has_pushed_step = self._has_pushed_step
+        self.control.is_idle = lambda: self._is_idle
         self._is_idle = False
         """Whether the caller waits for readers or for the end of the job."""
         self._reader_wait_start_time: float | None = None
@@ -85,9 +88,8 @@ class WorkerNode:
     def _has_version(self, version: int) -> bool:
         return self._data_plane is None or self._data_plane.get_oldest_version() >= version
 
-    def _has_passed_step(self, step: int) -> bool:
-        is_beyond = self._data_plane is not None and self._data_plane.step > step
-        return self.control.job_outcome is None and (self._is_idle or is_beyond)
+    def _has_pushed_step(self, step: int) -> bool:
+        return self._data_plane is not None and self._data_plane.step > step
 
     def await_identity(self, on_ready: Callable[[Peer], None]) -> None:
         def try_identity(now: float) -> float | None:
@@ -323,8 +325,17 @@ class WorkerNode:
                 awaits_all_workers,
             )
 
+    def push_idle_step(self, now: float) -> None:
+        if plane := self._get_caller_data_plane():
+            self.context.events.emit(IdleStep(plane.context.generation, plane.step))
+            self.push_gradient(self.encode_gradient(Gradient(*NO_ROWS, {})), [], False, True, now)
+
     def average_metrics(
-        self, values: dict[str, float], weight: float, on_ready: Callable[[dict[str, float]], None]
+        self,
+        values: dict[str, float],
+        weight: float,
+        on_ready: Callable[[dict[str, float] | None], None],
+        progress: LoopProgress | None = None,
     ) -> None:
         """Call `on_ready` with the weighted means, or with `values` if the generation has ended."""
         control = self.control
@@ -332,10 +343,10 @@ class WorkerNode:
             on_ready(values)
             return
         step = control.saved_step if control.job_outcome else plane.step
-        control.offer_metrics(plane.context.generation, step or 0, values, weight)
+        control.offer_metrics(plane.context.generation, step or 0, values, weight, progress)
 
         def try_complete(now: float) -> float | None:
-            if control.averaged_metrics is None:
+            if control.is_averaging:
                 return math.inf
             on_ready(control.averaged_metrics)
             return None

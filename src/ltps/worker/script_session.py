@@ -19,17 +19,18 @@ class ScriptSession(SessionNode):
         super().__init__(context, "worker")
         self.finish_step: float = math.inf
         """The first step that a script has asked all workers not to start."""
-        self.has_passed_step: Callable[[int], bool] = lambda step: False
-        """Set by the owner: whether the script cannot offer metrics for that version any more."""
+        self.has_pushed_step: Callable[[int], bool] = lambda step: False
+        self.is_idle: Callable[[], bool] = lambda: False
+        """Set by the owner: whether the script waits for readers or for the end of the job."""
+        self.loop_progress: messages.LoopProgress | None = None
+        """Set by the script's thread, before it pushes a batch."""
         self.poll_activity: Callable[[], bool] = lambda: False
         self._activity_interval_s = get_hang_timeout(context.config) / _ACTIVITY_REPORTS_PER_TIMEOUT
         self._activity_time = self._step_time = 0.0
         self._checked_version: object = None
-        self._first_step: int | None = None
-        """The step at which this process has joined a running generation, if it has."""
         self._offer_ids = itertools.count(int.from_bytes(context.network.peer_id[:7]))
         self._offer: messages.MetricsOffered | None = None
-        self._means: dict[str, float] | None = None
+        self._result: messages.MetricsAveraged | None = None
         self._averaging: messages.AveragingStarted | None = None
 
     @property
@@ -37,19 +38,32 @@ class ScriptSession(SessionNode):
         """The result of the latest offer, or its own values once a rollback has undone it."""
         if self._offer and self._offer.generation < self._generation:
             return self._offer.values
-        return self._means
+        return (
+            None
+            if self._result is None or self._result.values is None
+            else dict(self._result.values)
+        )
+
+    @property
+    def is_averaging(self) -> bool:
+        return bool(self._offer and self._offer.generation >= self._generation and not self._result)
 
     def request_finish(self, step: int, reason: str) -> None:
         self.finish_step = min(self.finish_step, step)
         self._send_persistent(messages.FinishRequested(step, reason))
 
     def offer_metrics(
-        self, generation: int, step: int, values: dict[str, float], weight: float
+        self,
+        generation: int,
+        step: int,
+        values: dict[str, float],
+        weight: float,
+        progress: messages.LoopProgress | None,
     ) -> None:
-        """Start an averaging, which ends when `averaged_metrics` is set."""
-        self._means = None
+        """Start an averaging, which lasts while `is_averaging`."""
+        self._result = None
         self._offer = messages.MetricsOffered(
-            next(self._offer_ids), generation, step, values, weight, self._is_rejoining(step)
+            next(self._offer_ids), generation, step, values, weight, progress
         )
         self._send_persistent(self._offer)
 
@@ -57,12 +71,12 @@ class ScriptSession(SessionNode):
         if (
             (averaging := self._averaging)
             and averaging.generation == self._generation
-            and (self._offer is None or self.averaged_metrics is not None)
-            and self.has_passed_step(step := averaging.step)
+            and not (self.is_averaging or self.job_outcome)
+            and ((has_pushed := self.has_pushed_step(step := averaging.step)) or self.is_idle())
         ):
             self._averaging = None
             self._send_to_leader(
-                messages.AveragingDeclined(self._generation, step, self._is_rejoining(step))
+                messages.AveragingDeclined(self._generation, step, self.loop_progress, has_pushed)
             )
         if self._clock.now - self._activity_time >= self._activity_interval_s:
             self._report_activity(self._clock.now)
@@ -77,9 +91,6 @@ class ScriptSession(SessionNode):
             self._send_to_leader(messages.ScriptActive())
         self._activity_time = now
 
-    def _is_rejoining(self, step: int) -> bool:
-        return self._first_step is not None and self._first_step >= step
-
     def _handle_leader_message(self, message: Message) -> None:
         match message:
             case messages.FinishRequested():
@@ -91,4 +102,4 @@ class ScriptSession(SessionNode):
                     # A new leader gets the result before any later offer, which is inserted anew.
                     self._persistent_messages.pop(messages.MetricsOffered, None)
                     self._persistent_messages[messages.MetricsAveraged] = message
-                    self._means, self._averaging = dict(message.values), None
+                    self._result, self._averaging = message, None
