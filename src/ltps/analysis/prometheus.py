@@ -1,5 +1,7 @@
 """The Prometheus endpoint of a whole job."""
 
+import contextlib
+import socket
 import threading
 import time
 from collections import Counter
@@ -16,6 +18,8 @@ from ltps.analysis.summary import JobSummary
 
 DEFAULT_SCRAPE_INTERVAL_S = 15.0
 MAX_SCRAPE_INTERVAL_S = 60.0
+MAX_CONNECTION_COUNT = 16
+"""Each takes a thread and a file descriptor of the launcher, and needs no secret."""
 
 
 class MetricsServer(Collector):
@@ -30,6 +34,8 @@ class MetricsServer(Collector):
         registry = CollectorRegistry()
         registry.register(self)
         self._server, _ = start_http_server(port, host, registry)
+        self._connections: list[socket.socket] = []
+        self._server.verify_request = self._admit_connection  # type: ignore[method-assign, assignment]
         self._application = make_wsgi_app(registry)
         self._server.set_app(self._handle_request)
         url_host = f"[{host}]" if ":" in host else host
@@ -53,6 +59,15 @@ class MetricsServer(Collector):
         if self._scrape_time is not None:
             deadline = self._scrape_time + 1.5 * min(self._scrape_interval_s, MAX_SCRAPE_INTERVAL_S)
             self._is_scraped.wait(max(0.0, deadline - time.monotonic()))
+
+    def _admit_connection(self, connection: socket.socket, client_address: object) -> bool:
+        """End the oldest connections, so that idle ones cannot keep a scrape out either."""
+        self._connections = [item for item in self._connections if item.fileno() >= 0]
+        self._connections.append(connection)
+        for item in self._connections[:-MAX_CONNECTION_COUNT]:
+            with contextlib.suppress(OSError):
+                item.shutdown(socket.SHUT_RDWR)  # Its thread then closes it.
+        return len(self._connections) <= 2 * MAX_CONNECTION_COUNT
 
     def _handle_request(
         self, environment: WSGIEnvironment, start_response: StartResponse

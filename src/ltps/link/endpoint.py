@@ -17,6 +17,7 @@ from ltps.link.burst import (
     UNKNOWN_PEER_ID,
     Burst,
     BurstBatch,
+    Kind,
     count_units,
     get_row_size,
 )
@@ -66,7 +67,7 @@ class Endpoint:
         self.peer_count = 0
         """The number of peers that share this process's receive capacity."""
         self.revision = 0
-        """Increases with every change of `identity`, `destinations` or the result of `get_peer`."""
+        """Increases with every change of `destinations` or of a result of `get_peer_label`."""
         self.busy_time = 0.0
         """Set by the socket."""
         self._config = config
@@ -114,12 +115,17 @@ class Endpoint:
             connection.is_unverified = False
             self.revision += 1
 
-    def resolve_source(self, peer_id: PeerId, address: Address) -> int:
+    def resolve_source(self, peer_id: PeerId, address: Address, is_discovery: bool = False) -> int:
         """Return the index of a peer's connection, which is created if necessary."""
         index = self._indices.get(peer_id, NULL)
         if not index and peer_id not in self._removed_addresses:
             index = self._indices[peer_id] = self._create_connection(peer_id, address)
             self._count_peer(self._remotes[index], 1)
+        if index and (remote := self._remotes[index]).is_address_provisional:
+            remote.is_address_provisional = is_discovery
+            if remote.address != address:
+                remote.address, self.destinations[index] = address, (peer_id, address)
+                self.revision += 1
         return index
 
     def remove_peer(self, peer_id: PeerId) -> None:
@@ -247,7 +253,8 @@ class Endpoint:
 
     def receive_burst(self, burst: Burst, node: Node, now: float) -> None:
         """`receive_batch` for a simulator."""
-        self.input_batch.load_burst(burst, self.resolve_source(burst.peer_id, burst.address))
+        index = self.resolve_source(burst.peer_id, burst.address, burst.kind == Kind.DISCOVERY)
+        self.input_batch.load_burst(burst, index)
         self.receive_batch(node, now)
 
     def notify_empty_transfers(self) -> bool:

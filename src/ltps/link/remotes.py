@@ -16,6 +16,8 @@ class Remote:
     peer: Peer | None = None
     label: Peer | None = None
     """For the logs and the fault rules, if there is no `peer`."""
+    is_address_provisional: bool = True
+    """Whether it is only the source of a discovery datagram, which anyone can replay."""
     has_contact: bool = False
     was_sent_chunks: bool = False
     is_closed: bool = False

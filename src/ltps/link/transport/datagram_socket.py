@@ -9,7 +9,7 @@ import struct
 import psutil
 
 from ltps.config.schema import JobConfig
-from ltps.link.burst import PACKET_OVERHEAD, count_units
+from ltps.link.burst import PACKET_OVERHEAD, Kind, count_units
 from ltps.link.endpoint import Endpoint
 from ltps.link.interfaces import Address, Node
 from ltps.link.transport import io_kernel, socket_reader
@@ -160,9 +160,13 @@ class DatagramSocket:
         for position, source in enumerate(self._receiver.sources[:burst_count]):
             peer_id = source[: socket_reader.DESCRIPTOR].tobytes()
             address = abi.unpack_address(int(source[socket_reader.ADDRESS]))
-            indices[peer_id] = self.network.resolve_source(peer_id, address)
-            batch.connection_indices[position] = indices[peer_id]
-        self._table.add_sources(indices)
+            is_discovery = bool(batch.arrays.headers[position].kind == Kind.DISCOVERY)
+            index = self.network.resolve_source(peer_id, address, is_discovery)
+            batch.connection_indices[position] = index
+            if not is_discovery:  # Until then, each datagram may correct the source's address.
+                indices[peer_id] = index
+        if indices:
+            self._table.add_sources(indices)
 
     def _configure_socket(self, buffer_size: int) -> None:
         for option in (socket.SO_RCVBUF, socket.SO_SNDBUF):  # Capped by net.core.{r,w}mem_max.

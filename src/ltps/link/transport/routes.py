@@ -9,7 +9,7 @@ import numpy as np
 from ltps.link.burst import UNKNOWN_PEER_ID
 from ltps.link.compilation import Record, Words, jitable
 from ltps.link.endpoint import Endpoint
-from ltps.link.interfaces import Peer, PeerId
+from ltps.link.interfaces import Address, Peer, PeerId
 from ltps.link.transport import cipher
 from ltps.link.transport.faults import FaultInjector
 from ltps.link.transport.socket_abi import pack_address
@@ -54,6 +54,7 @@ class RouteTable:
         self._unresolved_indices: set[int] = set()
         self._keyed_peer_ids: set[PeerId] = set()
         self._revisions = (0, 0)
+        self._destinations: list[tuple[PeerId, Address]] = []
 
     def add_sources(self, indices: dict[PeerId, int]) -> None:
         words = np.frombuffer(b"".join(indices), np.int64).reshape(-1, 2)
@@ -67,7 +68,10 @@ class RouteTable:
             self.routes = Route.resize_array(self.routes, len(network.destinations))
             for index in range(known_count, len(self.routes)):
                 self._derive_key(self.routes[index], network.destinations[index][0])
-                self._set_address(network, index)
+            previous, self._destinations = self._destinations, list(network.destinations)
+            for index, destination in enumerate(network.destinations):
+                if index >= known_count or destination != previous[index]:
+                    self._set_address(network, index)
             source = network.get_peer_label(network.peer_id)
             self.routes["fault_path"] = [
                 faults.find_path(source, label) for label in self._list_labels(network)

@@ -8,12 +8,11 @@ from urllib.parse import urlsplit
 import numpy as np
 import psutil
 
-from tests.known_issues.support import STOP_AT_MARKER, mark_known_issue, wait_for_exit
+from tests.known_issues.support import STOP_AT_MARKER
 from tests.launcher.scripts import create_script
 from tests.support.jobs import TIMEOUT_S
 
 
-@mark_known_issue("a peer's address is fixed by its first datagram")
 def test_replayed_discovery_datagram_redirects_no_traffic(jobs):
     settings = {"job.step_count": 5, "cluster.worker_count": 1, "cluster.stall_timeout_s": 25}
     job_file = jobs.write_job(create_script(), settings)
@@ -31,7 +30,7 @@ def test_replayed_discovery_datagram_redirects_no_traffic(jobs):
         for source, destination in itertools.permutations(datagrams, 2):
             sender.sendto(datagrams[source], destination)
         job = jobs.start_node(job_file, "coordinator", run_coordinator=True)
-        wait_for_exit(job, 45)
+        job.wait_for_exit()
     np.testing.assert_allclose(job.load_model()["weight"], 5, rtol=0.01)
 
 
@@ -43,7 +42,6 @@ def list_udp_addresses(launcher):
     return addresses
 
 
-@mark_known_issue("the Prometheus endpoint limits neither its connections nor their duration")
 def test_idle_metrics_connections_leave_descriptors_for_the_job(jobs):
     descriptor_limit = 128
     job_file = jobs.write_job(create_script(in_step=STOP_AT_MARKER), {"cluster.worker_count": 1})
@@ -55,5 +53,5 @@ def test_idle_metrics_connections_leave_descriptors_for_the_job(jobs):
             for _ in range(descriptor_limit):
                 connections.enter_context(socket.create_connection((url.hostname, url.port), 5))
         (jobs.directory / "finish").touch()
-        wait_for_exit(job, 30)
+        job.wait_for_exit()
     assert job.load_model()["weight"].min() > 99
