@@ -7,6 +7,7 @@ This applies to every `njit(cache=True)` in the package and to no function outsi
 """
 
 import ast
+import atexit
 import builtins
 import dis
 import enum
@@ -17,6 +18,7 @@ import os
 import re
 import shutil
 import sys
+import tempfile
 from collections.abc import Iterator
 from importlib.machinery import ModuleSpec
 from pathlib import Path
@@ -150,6 +152,12 @@ class _KernelLocator:
     def from_function(cls, function: FunctionType, source_path: str) -> Self | None:
         if not _is_own_module(function.__module__):
             return None
+        if (locator := cls._find_writable(function, source_path)) is None:
+            _create_temporary_cache()
+        return locator or cls._find_writable(function, source_path)
+
+    @classmethod
+    def _find_writable(cls, function: FunctionType, source_path: str) -> Self | None:
         for other_class in sys.modules[_CACHING_MODULE].CacheImpl._locator_classes:
             if other_class is not cls and (
                 base := other_class.from_function(function, source_path)
@@ -172,6 +180,13 @@ class _KernelLocator:
                 temporary_path.replace(directory / path.name)
 
 
+def _create_temporary_cache() -> None:
+    # The cache holds executable code, so a predictable path in /tmp would be unsafe.
+    directory = os.environ["NUMBA_CACHE_DIR"] = tempfile.mkdtemp(prefix="ltps-kernels-")
+    atexit.register(shutil.rmtree, directory, ignore_errors=True)
+    sys.modules["numba.core.config"].reload_config()
+
+
 def _register_locator() -> None:
     from ltps import kernel_workers
 
@@ -179,16 +194,25 @@ def _register_locator() -> None:
     caching.CacheImpl._locator_classes.insert(0, _KernelLocator)
     load_overload = caching.Cache.load_overload
 
-    def load_or_compile(cache: Any, *arguments: Any) -> Any:
-        result = load_overload(cache, *arguments)
-        is_missing = result is None and isinstance(cache._impl.locator, _KernelLocator)
-        if is_missing and kernel_workers.needs_most_kernels():
-            kernel_workers.run_workers()
+    def load_intact(cache: Any, *arguments: Any) -> Any:
+        """Numba does not sync its files, so a power loss can truncate them."""
+        try:
             return load_overload(cache, *arguments)
+        except Exception:  # Unpickling damaged data can raise any exception.
+            cache.flush()
+            return None
+
+    def load_or_compile(cache: Any, *arguments: Any) -> Any:
+        if not isinstance(cache._impl.locator, _KernelLocator):
+            return load_overload(cache, *arguments)
+        result = load_intact(cache, *arguments)
+        is_worker = kernel_workers.DIRECTORY_VARIABLE in os.environ
+        if result is None and not is_worker and kernel_workers.needs_most_kernels():
+            kernel_workers.run_workers()
+            return load_intact(cache, *arguments)
         return result
 
-    if kernel_workers.DIRECTORY_VARIABLE not in os.environ:
-        caching.Cache.load_overload = load_or_compile
+    caching.Cache.load_overload = load_or_compile
 
 
 class _NumbaImportHook:

@@ -7,6 +7,8 @@ from ltps.analysis.summary_file import load_summary
 from ltps.logs.control_events import JobEnded, JobStarted, OutcomeConfirmed
 from tests.analysis.editable_log import EditableLog
 from tests.analysis.synthetic_job import summarize_records, write_logs
+from tests.launcher.scripts import create_script
+from tests.support.jobs import run_ltps
 
 
 def get_verdict(records, is_alive=False):
@@ -64,3 +66,11 @@ def test_last_launch_counts_although_the_summary_is_lost(tmp_path, incarnation):
         record |= {"incarnation": incarnation, "time": log.records[-3]["time"] + 100}
     write_logs(tmp_path, log.records)
     assert load_summary(tmp_path).ended.reason == "diverged"
+
+
+def test_verify_reports_an_empty_coordinator_log_as_incomplete(jobs):
+    job = jobs.run_job(jobs.write_job(create_script(), {"job.step_count": 10}))
+    for path in job.output_directory.glob("logs/coordinator-*/*"):
+        path.write_bytes(b"")
+    run_ltps("verify", job.output_directory, expected_exit_code=2)
+    run_ltps("report", job.output_directory)

@@ -8,7 +8,6 @@ import numpy as np
 from tests.known_issues.support import SINGLE_WORKER, STOP_AT_MARKER, mark_known_issue
 from tests.launcher.scripts import create_script
 from tests.recovery.support import wait_for_next_event
-from tests.support.jobs import run_ltps
 
 
 @mark_known_issue("a chunk that its parity overtakes counts as lost", strict=False)
@@ -67,12 +66,3 @@ def test_killed_job_that_resumes_on_more_shards_lacks_no_log_of_the_new_shard(jo
     job = jobs.run_job(job_file, overrides={"cluster.shard_count": 2, "job.step_count": step_count})
     np.testing.assert_array_equal(job.load_model()["weight"], step_count)
     assert [text for text in job.get_report()["verdict"]["problems"] if "shard 1" in text] == []
-
-
-@mark_known_issue("the check of the data raises KeyError")
-def test_verify_reports_an_empty_coordinator_log_as_incomplete(jobs):
-    job = jobs.run_job(jobs.write_job(create_script(), {"job.step_count": 10}))
-    for path in job.output_directory.glob("logs/coordinator-*/*"):
-        path.write_bytes(b"")
-    run_ltps("verify", job.output_directory, expected_exit_code=2)
-    run_ltps("report", job.output_directory)

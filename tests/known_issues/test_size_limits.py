@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from tests.known_issues.support import mark_known_issue, write_job
+from tests.known_issues.support import mark_known_issue
 from tests.launcher.scripts import create_script
 from tests.support.jobs import wait_until
 
@@ -35,28 +35,4 @@ def test_relayed_workers_train_a_model_with_8000_tensors(jobs):
     """
     job = jobs.start_job(jobs.write_job(create_script(setup), {"job.step_count": 2}))
     assert_no_process_crashes(job, job)
-    np.testing.assert_allclose(job.load_model()["weight"], 2, rtol=0.01)
-
-
-@mark_known_issue("a server copies the whole row for each block of 64 values")
-def test_server_reads_a_16_mib_table_of_wide_rows_within_1_gib(jobs):
-    script = """
-    model = nn.Embedding(512, 8192, sparse=True)
-    optimizer = SGD(model.parameters(), 1.0)
-    with Trainer(model, optimizer, get_ids=lambda ids: {"weight": ids}) as trainer:
-        for ids in trainer.iterate_batches([torch.arange(512)] * 5):
-            model(ids).sum().backward()
-            trainer.step(1.0)
-    """
-    job = jobs.run_job(write_job(jobs, script, ONE_SHARD | {"cluster.failure_timeout_s": 30}))
-    events = job.read_events("transport_counters", node="server:0")
-    assert max(event["max_rss_bytes"] for event in events) < 1 << 30
-
-
-@mark_known_issue("one environment variable holds all arguments, and exceeds Linux's 128 KiB")
-def test_script_with_150_kib_of_arguments_can_execute_a_program(jobs):
-    arguments = [f"{index:050}" for index in range(3000)]
-    script = create_script("import subprocess", "subprocess.run('true', check=True)")
-    settings = ONE_SHARD | {"job.arguments": arguments, "job.step_count": 2}
-    job = jobs.run_job(jobs.write_job(script, settings))
     np.testing.assert_allclose(job.load_model()["weight"], 2, rtol=0.01)

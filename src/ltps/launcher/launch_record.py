@@ -10,6 +10,7 @@ from ltps.analysis.summary_file import replace_file
 from ltps.config.loading import ConfigError
 from ltps.config.schema import JobConfig
 from ltps.config.script_config import LAUNCH_RECORD_NAME
+from ltps.launcher.addresses import find_source_host, get_bind_error
 from ltps.launcher.directories import is_job_running
 from ltps.link.interfaces import Address
 
@@ -64,4 +65,7 @@ def find_running_job(output_directory: Path) -> LaunchRecord | None:
     if record and record.secret_file is None:
         with contextlib.suppress(OSError):  # Most commands do not need it.
             record.local_secret = (output_directory / LOCAL_SECRET_NAME).read_bytes()
+    if record and get_bind_error((record.host, 0)):  # This command runs on another host.
+        with contextlib.suppress(OSError):  # Most commands need no route.
+            record.host = find_source_host(record.coordinator_addresses[0])
     return record

@@ -1,12 +1,9 @@
 """Process-wide settings. Imports no numerical library, since some settings must precede them."""
 
-import atexit
 import ctypes
 import math
 import os
-import shutil
 import signal
-import tempfile
 
 from ltps.cgroups import read_core_limit
 
@@ -22,16 +19,10 @@ _libc = ctypes.CDLL(None, use_errno=True)
 
 
 def configure_environment() -> None:
-    """Default to one compute thread per process, and make sure that Numba can cache kernels."""
+    """Default to one compute thread per process, and keep child processes' exit statuses."""
     os.environ.setdefault("OMP_NUM_THREADS", "1")
-    user_cache = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
-    if not os.path.exists(user_cache):
-        user_cache = os.path.dirname(user_cache)
-    is_writable = any(os.access(path, os.W_OK) for path in (os.path.dirname(__file__), user_cache))
-    if not is_writable and "NUMBA_CACHE_DIR" not in os.environ:
-        # The cache holds executable code, so a predictable path in /tmp would be unsafe.
-        directory = os.environ["NUMBA_CACHE_DIR"] = tempfile.mkdtemp(prefix="ltps-kernels-")
-        atexit.register(shutil.rmtree, directory, ignore_errors=True)
+    if signal.getsignal(signal.SIGCHLD) == signal.SIG_IGN:  # As inherited from some daemons.
+        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
 
 
 def configure_allocator() -> None:

@@ -14,6 +14,9 @@ from ltps.config.schema import JobConfig
 SOURCE_CRC_VARIABLE = "LTPS_SOURCE_CRC"
 """Identifies the script and its local modules."""
 _CONFIG_VARIABLE = "LTPS_JOB_CONFIG"
+"""Holds the number of variables with this prefix that the configuration is divided into."""
+_MAX_VARIABLE_LENGTH = 32_000
+"""In characters of up to 4 bytes. Linux executes no program if a variable exceeds 128 KiB."""
 _INDEX_VARIABLE = "LTPS_WORKER_INDEX"
 SIGNAL_DELAY_S = 0.2
 """How much earlier than a worker its child processes may receive a scheduler's stop signal."""
@@ -59,7 +62,11 @@ class StopSignalMonitor:
 
 def configure_child_processes(config: JobConfig, worker_index: int) -> None:
     # `metadata` may hold credentials.
-    os.environ[_CONFIG_VARIABLE] = config.model_dump_json(exclude={"metadata"})
+    text = config.model_dump_json(exclude={"metadata"})
+    offsets = range(0, len(text), _MAX_VARIABLE_LENGTH)
+    for index, offset in enumerate(offsets):
+        os.environ[f"{_CONFIG_VARIABLE}_{index}"] = text[offset : offset + _MAX_VARIABLE_LENGTH]
+    os.environ[_CONFIG_VARIABLE] = str(len(offsets))
     os.environ[_INDEX_VARIABLE] = str(worker_index)
     # Python 3.14 defaults to "forkserver", whose processes run a script without a `__main__` guard
     # again. Unlike set_start_method(), this still lets the script choose a method itself.
@@ -75,5 +82,7 @@ def read_inherited_job() -> tuple[JobConfig, int] | None:
         or multiprocessing.current_process().name == "MainProcess"
     ):
         return None
-    config = JobConfig.model_validate_json(os.environ[_CONFIG_VARIABLE])
+    indices = range(int(os.environ[_CONFIG_VARIABLE]))
+    text = "".join(os.environ[f"{_CONFIG_VARIABLE}_{index}"] for index in indices)
+    config = JobConfig.model_validate_json(text)
     return config, int(os.environ[_INDEX_VARIABLE])

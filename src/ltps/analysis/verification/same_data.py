@@ -125,7 +125,8 @@ class SameDataCheck(PromiseCheck):
     def check_across_logs(self) -> None:
         for number, generation in sorted(self._generations.items()):
             self._check_repeated_batches(number, generation)
-            self._check_unread_partitions(number, generation)
+            if self.history.has_settings(number):
+                self._check_unread_partitions(number, generation)
         self._check_weights()
         if self._skipped_counts:
             counts = [f"{n} in site {site}" for site, n in sorted(self._skipped_counts.items())]

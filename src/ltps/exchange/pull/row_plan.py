@@ -86,7 +86,10 @@ def _locate_blocks(
 
 
 @njit(
-    f"i8({_PLAN_TYPES}, i8[::1], f4[:, ::1], f4[::1], i8)", cache=True, nogil=True, **NO_ALLOCATION
+    f"i8({_PLAN_TYPES}, i8[::1], f4[:, ::1], i8[::1], f4[::1], i8)",
+    cache=True,
+    nogil=True,
+    **NO_ALLOCATION,
 )
 def _encode_blocks(
     keys: Ids,
@@ -97,12 +100,14 @@ def _encode_blocks(
     positions: Ids,
     columns: Ids,
     rows: Values,
+    row_indices: Ids,
     max_errors: Values,
     offset: int,
 ) -> int:
     for index, position in enumerate(positions):
         stripe = keys[position, 1]
-        block, encoding = rows[index][columns[stripe] : columns[stripe] + widths[stripe]], FP32
+        row = rows[row_indices[index]]
+        block, encoding = row[columns[stripe] : columns[stripe] + widths[stripe]], FP32
         if max_errors[stripe] >= 0:
             encoding = select_integer_encoding(block, max_errors[stripe])
         encoding = encode_block(block, encoding, np.int64(0), data[offset:])
@@ -168,12 +173,14 @@ class RowPlan(IdIndex):
         arrays = self._get_arrays(self._data[: self._data_size])
         _locate_blocks(*arrays, positions, np.array(tags, np.uint8), start)
 
-    def encode_blocks(self, positions: Ids, rows: Values, max_errors: Values) -> None:
+    def encode_blocks(
+        self, positions: Ids, rows: Values, row_indices: Ids, max_errors: Values
+    ) -> None:
         """Store each block's part of its row. `max_errors` is by stripe; negative means fp32."""
         self._reserve_data(_MAX_BLOCK_SIZE * len(positions))
         arrays, columns = self._get_arrays(self._data), self._stripes.columns
         self._data_size = _encode_blocks(
-            *arrays, positions, columns, rows, max_errors, self._data_size
+            *arrays, positions, columns, rows, row_indices, max_errors, self._data_size
         )
 
     def discard_values(self) -> None:

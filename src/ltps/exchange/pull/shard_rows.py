@@ -44,8 +44,8 @@ class _Step:
     """The blocks below this position are shared in the previous step, unless infrequent."""
     infrequent_positions: Ids = field(default_factory=lambda: np.empty(0, np.int64))
     marked_count: int = 0
-    values: list[tuple[int, Ids, Values]] = field(default_factory=list)
-    """Of the encoded blocks: the segment, their positions and their rows."""
+    values: list[tuple[int, Ids, Ids, Ids, Values]] = field(default_factory=list)
+    """Of the encoded blocks: the segment, their positions and row indices, and those rows."""
     is_settled: Mask = field(default_factory=lambda: np.empty(0, np.bool_))
     """By position, at `settled_version`: no pending update is expected to change the block."""
     settled_version: int = -1
@@ -142,10 +142,10 @@ class ShardRows:
                 stripes, block_ids = self._context.stripes.list_keys(segment, ids)
                 positions = plan.find_positions(block_ids, stripes)
                 plan.locations[positions[positions != ABSENT]] = ABSENT
-        for segment, positions, values in item.values:
+        for segment, positions, row_indices, ids, values in item.values:
             if not self._is_splittable[segment]:  # Momentum, expiry or eviction.
-                is_changed = self._state.read_rows(segment, plan.ids[positions]) != values
-                plan.locations[positions[is_changed.any(axis=1)]] = ABSENT
+                is_changed = self._state.read_rows(segment, ids) != values
+                plan.locations[positions[is_changed.any(axis=1)[row_indices]]] = ABSENT
 
     def serve_requests(self, is_idle: bool) -> bool:
         """Send the final replies that are ready, or else do one piece of background work.
@@ -210,6 +210,10 @@ class ShardRows:
         positions = positions[plan.locations[positions] == ABSENT]
         for segment, indices in self._context.stripes.group_blocks(plan.groups[positions]):
             part = positions[indices]
-            rows = self._state.read_rows(segment, plan.ids[part])
-            plan.encode_blocks(part, rows, self.precision.get_max_errors(self._is_exact))
-            item.values.append((segment, part, rows))
+            ids, row_indices = plan.ids[part], np.arange(len(part))
+            if len(self._context.stripes.by_segment[segment]) > 1:
+                ids, row_indices = np.unique(ids, return_inverse=True)
+            rows = self._state.read_rows(segment, ids)
+            max_errors = self.precision.get_max_errors(self._is_exact)
+            plan.encode_blocks(part, rows, row_indices, max_errors)
+            item.values.append((segment, part, row_indices, ids, rows))
