@@ -45,10 +45,10 @@ def test_private_messages_that_miss_their_stage_are_accepted(monkeypatch, sender
 
 
 @pytest.mark.parametrize(("sender", "worker"), SENDERS)
-def test_slow_uplink_skips_steps_instead_of_queueing_stale_gradients(monkeypatch, sender, worker):
+def test_slow_uplink_sets_the_pace_instead_of_queueing_stale_gradients(monkeypatch, sender, worker):
     result, accounts = run_with_slow_uplink(monkeypatch, sender, worker, has_private_rows=False)
     # The oracle does not know of the rate limit; `ltps verify` must find the cause in the logs.
     assert [text for text in result.violations if "missed the deadline" not in text] == []
-    assert 30 < sum(record["node"] == worker for record in result.get_records("worker_step")) < 90
+    assert sum(record["node"] == worker for record in result.get_records("worker_step")) == 100
     assert max(account["pending"] for account in accounts) < 5 * accounts[0]["computed"]
-    assert accounts[-1]["discarded"] < 0.1 * accounts[-1]["computed"]
+    assert accounts[-1]["discarded"] == 0

@@ -130,4 +130,5 @@ def test_non_finite_values_survive_every_encoding(encoding):
 
 def test_values_that_would_overflow_an_optimizer_are_not_finite():
     values = np.float32([[1, 1e18], [np.nan, 0], [0, -np.inf], [-2e18, 0]])
-    assert find_finite_rows(values).tolist() == [True, False, False, False]
+    assert find_finite_rows(values, False).tolist() == [True, False, False, False]
+    assert find_finite_rows(values, True).tolist() == [True, False, False, True]

@@ -3,7 +3,7 @@
 import signal
 
 from tests.exchange.test_relay import COUNTING_SCRIPT
-from tests.support.jobs import PRIORITY_PREFIX
+from tests.support.jobs import PRIORITY_PREFIX, wait_until
 from tests.support.slow_steps import delay_steps
 
 SETTINGS = {
@@ -16,22 +16,17 @@ SETTINGS = {
 }
 
 
-def test_paused_host_contributes_again_after_its_workers_skip_steps(jobs):
+def test_paused_host_is_awaited_at_the_staleness_bound_and_loses_no_batch(jobs):
     job_file = jobs.write_job(COUNTING_SCRIPT, SETTINGS)
-    with delay_steps(jobs.directory, first_step=71) as prefix:
+    with delay_steps(jobs.directory, first_step=20) as prefix:
         options = {"worker_count": 2, "command_prefix": [*PRIORITY_PREFIX, *prefix]}
-        with delay_steps(jobs.directory, first_step=20):
-            job = jobs.start_node(
-                job_file, "first", server_count=2, run_coordinator=True, **options
-            )
-            host = jobs.start_node(job_file, "second", **options)
-            job.wait_for_step(5)
-            host.signal_host(signal.SIGSTOP)
-        job.wait_for_step(70)
-        host.signal_host(signal.SIGCONT)
+        job = jobs.start_node(job_file, "first", server_count=2, run_coordinator=True, **options)
+        host = jobs.start_node(job_file, "second", **options)
+        job.wait_for_step(5)
+        host.signal_host(signal.SIGSTOP)
+    wait_until(lambda: job.read_events("step_delayed", cause="computing_workers"))
+    host.signal_host(signal.SIGCONT)
     job.wait_for_exit()
-    assert job.read_events("steps_skipped") and not job.read_events("node_lost")
-    counts = job.load_model()["counters"].reshape(150, 4).round()
-    assert counts.max() == 1
-    assert counts[-40:].mean(axis=0).min() > 0.9
+    assert not job.read_events("node_lost")
+    assert (job.load_model()["counters"].round() == 1).all()
     job.verify_logs()

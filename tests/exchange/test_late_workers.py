@@ -1,10 +1,9 @@
-"""A late worker's gradient is waited for at the staleness bound, unless the worker is silent."""
+"""A late worker's gradient is waited for at the staleness bound, until the worker is evicted."""
 
 import dataclasses
 
 import pytest
 
-from ltps.exchange.push.skip_policy import SLOW_STEP_COUNT
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
 from ltps.simulation.training_script import TrainingScript
@@ -68,14 +67,12 @@ def test_expensive_batch_is_applied_whole(
     workload = dataclasses.replace(WORKLOAD, weight_gradient_fraction=weight_fraction)
     settings = TOPOLOGIES[topology] | {"sync.staleness_bound": staleness_bound}
     result = run_job(settings, [FaultRule(drop=drop)], workload=workload)
-    # Lost chunks of the last punctual message wait for the next, and may expire meanwhile.
-    origin_steps = {record["origin_step"] for record in result.get_records("gradient_discarded")}
-    lossy_step = SLOW_STEP - (slow_part == "_push_gradient")
-    assert origin_steps <= ({lossy_step} if drop else set())
-    assert drop or result.counts["counted_cells"] == result.counts["pushed_cells"]
+    assert result.get_records("gradient_discarded") == []
+    assert result.counts["counted_cells"] == result.counts["pushed_cells"]
     records = [record for record in result.get_records("step_closed") if record["hop"] == "shard"]
     slowest = max(records, key=lambda record: record["interval_ms"] or 0)
-    assert slowest["step"] == SLOW_STEP + staleness_bound
+    # Lost chunks of the last punctual message travel with the next, and expire a step earlier.
+    assert SLOW_STEP + staleness_bound - slowest["step"] in ((0, 1) if drop else (0,))
     delays = [item for item in result.get_records("step_delayed") if item["cause"] != "loss"]
     expected_cause = "computing_workers" if staleness_bound else "absent_senders"
     assert (expected_cause, ["worker:3"]) in [
@@ -93,26 +90,37 @@ def test_batch_that_is_expensive_to_load_is_not_skipped(monkeypatch, topology):
 
 
 @pytest.mark.parametrize("topology", TOPOLOGIES)
-def test_run_of_expensive_batches_is_trained_and_a_slow_worker_then_skips(monkeypatch, topology):
+def test_worker_that_is_always_slow_trains_every_batch_despite_a_deadline(monkeypatch, topology):
     delay_method(monkeypatch, "_push_gradient", lambda script: script._next_step >= 2, 0.3)
     result = run_job(TOPOLOGIES[topology] | {"job.step_count": 50})
     assert result.get_records("gradient_discarded") == []
-    first_skip, *_ = result.get_records("steps_skipped")
-    assert first_skip["first_step"] == 2 + SLOW_STEP_COUNT
-    intervals_ms = [
-        item["interval_ms"]
-        for item in result.get_records("step_closed")
-        if item["hop"] == "shard" and 30 < item["step"] < 45
+    assert list_pushed_steps(result) == list(range(50))
+    assert result.counts["trained_batches"] == 50 * WORKER_COUNT
+
+
+@pytest.mark.parametrize("staleness_bound", [1, 2, 4])
+@pytest.mark.parametrize("delay_s", [0.3, 0.32, 0.34])
+@pytest.mark.parametrize(
+    ("topology", "target"), [*((name, "worker:3") for name in TOPOLOGIES), ("relays", "relay:2")]
+)
+def test_paused_process_loses_no_batch(topology, target, delay_s, staleness_bound):
+    settings = {"sync.staleness_bound": staleness_bound, "cluster.failure_timeout_s": 5.0}
+    settings["job.step_count"] = 16
+    result = run_job(TOPOLOGIES[topology] | settings, faults=[Fault("pause", target, 2, delay_s)])
+    assert result.counts["trained_batches"] == 16 * WORKER_COUNT
+    assert result.counts["counted_cells"] == result.counts["pushed_cells"]
+    delays = [
+        (item["cause"], item["absent_senders"]) for item in result.get_records("step_delayed")
     ]
-    assert max(intervals_ms) < SETTINGS["sync.step_deadline_ms"]
+    assert ("computing_workers", [target]) in delays
 
 
-@pytest.mark.parametrize("topology", TOPOLOGIES)
-def test_silent_worker_is_not_waited_for(topology):
-    result = run_job(TOPOLOGIES[topology], faults=[Fault("pause", "worker:3", 0.8, delay_s=0.3)])
-    assert result.verification.exit_code == 0
-    assert max(item["interval_ms"] or 0 for item in result.get_records("step_closed")) < 200
-    assert len(list_pushed_steps(result)) < SETTINGS["job.step_count"] - 4
+def test_delayed_link_to_one_shard_loses_no_batch():
+    rules = [FaultRule(source="worker:3", destination="server:1", delay_ms=900)]
+    settings = {"job.step_count": 16, "cluster.failure_timeout_s": 5.0}
+    result = run_job(TOPOLOGIES["direct"] | settings, rules)
+    assert result.counts["trained_batches"] == 16 * WORKER_COUNT
+    assert result.counts["counted_cells"] == result.counts["pushed_cells"]
 
 
 EXPENSIVE_SCRIPT = """
@@ -136,8 +144,10 @@ with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), lr=8, maximiz
 """
 
 
-def test_batches_that_hold_the_gil_or_load_slowly_are_trained_on_real_processes(jobs):
+@pytest.mark.parametrize("has_relay", [False, True])
+def test_batches_that_hold_the_gil_or_load_slowly_are_trained_on_real_processes(jobs, has_relay):
     settings = {"cluster.worker_count": 8, "cluster.failure_timeout_s": 30}
+    settings["transport.host_relay"] = has_relay
     job = jobs.run_job(jobs.write_job(EXPENSIVE_SCRIPT, settings))
     assert job.load_model()["weight"].ravel().tolist() == [8] * 60
     assert job.read_events("step_delayed", cause="computing_workers")

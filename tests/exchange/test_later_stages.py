@@ -1,7 +1,6 @@
 """A later stage closes without the senders that missed the first: they may wait for it in turn."""
 
 import itertools
-import math
 
 import msgspec
 import pytest
@@ -42,7 +41,7 @@ def find_delay_cause(status, loss_limit, **assignment_fields):
 
 
 def open_later_stage(senders, stage, loss_limit):
-    status = measure_site("a", senders, STEP, 0)
+    status = measure_site("a", senders, STEP)
     assert find_delay_cause(status, loss_limit) is None
     fields = dict.fromkeys(StepClosed.__struct_fields__) | {"sites": [status.counts]}
     stages = LaterStages(EndMarker(0, STEP), StepClosed(**fields), [status], [], False)
@@ -61,7 +60,7 @@ def test_stage_closes_without_late_workers_of_any_size(stage, worker_count, late
         for sender in senders[late_count:]:
             add_message(sender, Stage.FIRST, 1)
             add_message(sender, stage, chunk_count)
-        status = open_later_stage(senders, stage, loss_limit).measure_site("a", 0)
+        status = open_later_stage(senders, stage, loss_limit).measure_site("a")
         assert status.counts.absent == late_count * (1 + chunk_count)
         assert status.counts.expected == worker_count * (1 + chunk_count)
         assert find_delay_cause(status, loss_limit) is None
@@ -73,7 +72,7 @@ def test_dense_stage_closes_without_the_late_worker_of_a_relay():
     for stage, chunk_counts in (Stage.FIRST, (3, 4)), (Stage.DENSE, (3, 1)):
         add_message(relays[0], stage, chunk_counts[0], worker_count=4, absent_workers=["worker:0"])
         add_message(relays[1], stage, chunk_counts[1], worker_count=4)
-    status = open_later_stage(relays, Stage.DENSE, 0.125).measure_site("a", 0)
+    status = open_later_stage(relays, Stage.DENSE, 0.125).measure_site("a")
     assert find_delay_cause(status, 0.125) is None
 
 
@@ -83,7 +82,7 @@ def test_relay_that_missed_the_first_stage_stands_for_its_absent_worker_in_the_d
     stages = open_later_stage(relays, Stage.DENSE, 1)
     add_message(relays[0], Stage.DENSE, 1, worker_count=3)
     add_message(relays[1], Stage.DENSE, 1, worker_count=2, absent_workers=["worker:4"])
-    status = stages.measure_site("a", 0)
+    status = stages.measure_site("a")
     assert (status.counts.absent, status.counts.absent_senders) == (1, ["relay:1"])
     assert not status.is_awaited
 
@@ -97,7 +96,7 @@ def test_stage_closes_after_unread_partitions_have_lowered_the_limit(stage):
     stages = open_later_stage(senders, stage, 0.35)
     fields = {"unread_count": 1, "partition_sites": ["a"] * 6}
     assert find_delay_cause(stages.first_statuses["a"], 0.35, **fields) == "absent_senders"
-    assert find_delay_cause(stages.measure_site("a", 0), 0.35, **fields) is None
+    assert find_delay_cause(stages.measure_site("a"), 0.35, **fields) is None
 
 
 @pytest.mark.parametrize("stage", LATER_STAGES)
@@ -108,7 +107,7 @@ def test_stage_does_not_expect_a_rerouted_worker_that_starts_at_the_next_step(st
         add_message(sender, stage, 1)
     stages = open_later_stage(senders, stage, 0.35)
     senders[0].first_step = STEP + 1
-    assert stages.measure_site("a", 0).absent_senders == []
+    assert stages.measure_site("a").absent_senders == []
 
 
 @pytest.mark.parametrize("stage", LATER_STAGES)
@@ -118,21 +117,18 @@ def test_stage_waits_for_a_further_absent_worker(stage):
         add_message(sender, Stage.FIRST, 2)
     for sender in senders[2:]:
         add_message(sender, stage, 2)
-    status = open_later_stage(senders, stage, 0.25).measure_site("a", 0)
+    status = open_later_stage(senders, stage, 0.25).measure_site("a")
     assert status.is_awaited
     assert find_delay_cause(status, 0.25) == "absent_senders"
 
 
-@pytest.mark.parametrize(("is_silent", "expected"), [(True, []), (False, ["worker:0"])])
-def test_only_the_first_stage_decides_whether_its_absent_worker_was_omitted(is_silent, expected):
+def test_worker_that_missed_both_stages_counts_as_omitted_once():
     senders, rule = create_senders(10), CloseRule(create_context(), 0, "shard", STEP)
-    senders[0].silence_time = -math.inf if is_silent else math.inf
     for sender in senders[1:]:
         add_message(sender, Stage.FIRST, 1)
         add_message(sender, Stage.DENSE, 1)
     rule.later_stages = open_later_stage(senders, Stage.DENSE, 0.125)
-    senders[0].silence_time = math.inf  # It reports that it is computing.
-    (status,) = statuses = rule.measure_sites(0)
+    (status,) = statuses = rule.measure_sites()
     rule.record_close(statuses, 0)
-    assert status.counts.omitted_senders == expected
-    assert status.counts.omitted_worker_fraction == len(expected) / 10
+    assert status.counts.omitted_senders == ["worker:0"]
+    assert status.counts.omitted_worker_fraction == 0.1

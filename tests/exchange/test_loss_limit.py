@@ -26,7 +26,7 @@ def test_absent_sender_counts_by_at_least_its_workers_share(previous_chunk_count
         create_relay(5, [8], 2),
         create_relay(4, [previous_chunk_count], 4),
     ]
-    assert measure_site("a", senders, 5, 0).counts.absent == expected
+    assert measure_site("a", senders, 5).counts.absent == expected
 
 
 @pytest.mark.parametrize(
@@ -34,14 +34,14 @@ def test_absent_sender_counts_by_at_least_its_workers_share(previous_chunk_count
 )
 def test_absent_sender_counts_without_its_recent_residuals(chunk_counts, expected):
     senders = [create_relay(5, [8], 1), create_relay(4, chunk_counts, 1)]
-    assert measure_site("a", senders, 5, 0).counts.absent == expected
+    assert measure_site("a", senders, 5).counts.absent == expected
 
 
 @pytest.mark.parametrize(("worker_count", "expected"), [(0, "absent_senders"), (2, None)])
 def test_residuals_alone_do_not_close_a_step_without_the_sites_workers(worker_count, expected):
     present = create_relay(5, [8], worker_count)
     present.get_ended_message(5).collector.chunk_count = 8
-    status = measure_site("a", [present, create_relay(4, [], 2)], 5, 0)
+    status = measure_site("a", [present, create_relay(4, [], 2)], 5)
     assert (
         enforce_loss_limit(status, SyncSection(loss_limit=0.6), create_context().assignment, None)
         == expected

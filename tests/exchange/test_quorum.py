@@ -8,15 +8,13 @@ import statistics
 import numpy as np
 import pytest
 
-from ltps.exchange import shard_update
-from ltps.exchange.push.late_estimate import add_estimate
+from ltps.exchange import shard
 from ltps.exchange.push.lateness import BUDGET_FRACTION
+from ltps.exchange.shard_update import complete_rows
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
 from ltps.simulation.training_script import TrainingScript
 from ltps.simulation.workload import EMBEDDING_SEGMENT
-from ltps.tensors.layout import Layout
-from ltps.tensors.model import DynamicOptions, GroupSpec, Initializer, ModelSpec, ParameterSpec
 from ltps.tensors.shard_state import ShardState
 
 WORKER_COUNT, STEP_COUNT = 24, 60
@@ -129,14 +127,13 @@ def test_worker_that_is_always_late_has_a_budget_of_its_own(monkeypatch, topolog
 
 
 @pytest.mark.parametrize("topology", TOPOLOGIES)
-def test_worker_that_always_misses_the_timer_sets_the_pace_without_a_deadline(
-    monkeypatch, topology
-):
+@pytest.mark.parametrize("deadline_ms", [None, 600])
+def test_worker_that_always_misses_the_timer_sets_the_pace(monkeypatch, topology, deadline_ms):
     def get_lateness(index, step):
         return 10 * (index == 5 and step >= 25)
 
     result = run_job(
-        monkeypatch, get_lateness, TOPOLOGIES[topology], {"sync.step_deadline_ms": None}
+        monkeypatch, get_lateness, TOPOLOGIES[topology], {"sync.step_deadline_ms": deadline_ms}
     )
     assert result.violations == []
     assert result.get_records("steps_skipped") == []
@@ -166,8 +163,6 @@ def row_gradients(monkeypatch):
 def test_row_with_momentum_gets_the_mean_gradient_in_every_step(
     monkeypatch, row_gradients, topology, part
 ):
-    """Workers catch up within a step. Otherwise a gradient can be later than its estimate."""
-
     def is_late(worker_index, step):
         return 0.4 * (step % 2 and worker_index == 7 * step % WORKER_COUNT)
 
@@ -176,33 +171,17 @@ def test_row_with_momentum_gets_the_mean_gradient_in_every_step(
         monkeypatch, is_late, relay_count, settings, part=part, has_table_momentum=True
     )
     assert result.violations == []
-    assert result.counts["estimates"] > 10
+    assert result.counts["estimates"] == 0
     assert list(row_gradients.values()) == pytest.approx([1] * STEP_COUNT)
 
 
-def test_handover_keeps_the_correction_of_a_row_with_momentum(monkeypatch, row_gradients):
-    settings = {"transport.encoding": "fp32", "cluster.server_count": 3, "cluster.shard_count": 1}
-    faults = [Fault("drain", "server:0", 5, delay_s=2)]
-    result = run_job(
-        monkeypatch,
-        lambda index, step: index == step % 24,
-        0,
-        settings,
-        faults,
-        has_table_momentum=True,
-    )
-    assert result.violations == []
-    assert result.counts["moved_shards"] and result.counts["estimates"] > 0.8 * STEP_COUNT
-    assert list(row_gradients.values()) == pytest.approx([1] * STEP_COUNT)
-
-
-@pytest.mark.parametrize(("deadline_ms", "delay_factor"), [(600, 1), (None, 10)])
+@pytest.mark.parametrize(("deadline_ms", "delay_factor"), [(600, 1), (600, 10), (None, 10)])
 @pytest.mark.parametrize("part", ["_push_gradient", "_end_step"])
 @pytest.mark.parametrize("topology", TOPOLOGIES)
 def test_no_worker_is_omitted_from_a_model_that_needs_complete_steps(
     monkeypatch, topology, part, deadline_ms, delay_factor
 ):
-    """Without a deadline, the late workers also miss the timer."""
+    """With a `delay_factor` of 10, the late workers also miss the timer."""
     result = run_job(
         monkeypatch,
         lambda index, step: delay_factor * (step > 20 and is_randomly_late(index, step)),
@@ -215,12 +194,26 @@ def test_no_worker_is_omitted_from_a_model_that_needs_complete_steps(
     assert [item["sites"][0]["missing"] for item in list_shard_steps(result)] == [0] * STEP_COUNT
 
 
-def test_deadline_prevails_over_complete_steps(monkeypatch):
+def test_complete_step_that_misses_the_deadline_names_its_late_worker(monkeypatch):
     result = run_job(
         monkeypatch, lambda index, step: 10 * (index == 5 and step == 30), needs_complete_steps=True
     )
     assert result.violations == []
+    assert result.verification.exit_code == 3
+    delays = {
+        (item["step"], *item["absent_senders"]) for item in result.get_records("step_delayed")
+    }
+    assert delays == {(30, "worker:5")}
+
+
+@pytest.mark.parametrize("topology", TOPOLOGIES)
+def test_complete_steps_meet_the_deadline_at_10_percent_loss(monkeypatch, topology):
+    result = run_job(
+        monkeypatch, lambda *_: False, TOPOLOGIES[topology], drop=0.1, needs_complete_steps=True
+    )
+    assert result.violations == []
     assert max(item["interval_ms"] for item in list_shard_steps(result)[1:]) < 600
+    assert result.counts["counted_cells"] == result.counts["pushed_cells"]
 
 
 @pytest.mark.parametrize("needs_complete_steps", [False, True])
@@ -239,21 +232,6 @@ def test_lost_private_rows_are_awaited_only_for_complete_steps(monkeypatch, need
     assert (missing_count == 0) == needs_complete_steps
 
 
-def test_estimate_omits_the_ids_that_a_dynamic_table_has_not_admitted():
-    options = DynamicOptions(admission_use_count=2)
-    table = ParameterSpec(
-        "table", (0, 1), 0, True, Initializer("constant", (0.0,)), dynamic=options
-    )
-    hyperparameters = [{"lr": 1.0, "momentum": 0.5}]
-    state = ShardState(Layout(ModelSpec((table,), (GroupSpec("sgd", hyperparameters[0]),)), 1), 0)
-    for step in range(2):
-        state.apply_rows(1, np.array([7]), np.ones((1, 1), np.float32), hyperparameters, step)
-    rows = {1: (np.array([5, 7]), np.ones((2, 1), np.float32))}
-    ids, correction = add_estimate(state, rows, 0.125)[1]
-    assert (ids.tolist(), correction.tolist()) == ([7], [[-0.125]])
-    assert rows[1][1].tolist() == [[1], [1.125]]
-
-
 def test_checkpoints_and_handovers_keep_the_weight_of_every_batch(monkeypatch):
     settings = {"checkpoint.interval_s": 0.7, "cluster.server_count": 3}
     faults = [Fault("drain", "server:0", 5, delay_s=2)]
@@ -267,8 +245,6 @@ def test_checkpoints_and_handovers_keep_the_weight_of_every_batch(monkeypatch):
 
 
 def test_oracle_finds_an_estimate_that_is_not_subtracted(monkeypatch):
-    monkeypatch.setattr(
-        shard_update, "add_estimate", lambda *arguments: add_estimate(*arguments) and {}
-    )
+    monkeypatch.setattr(shard, "complete_rows", lambda *arguments: complete_rows(*arguments) and {})
     result = run_job(monkeypatch, lambda index, step: index < 2 and step % 5 == 0)
     assert any("no worker has an unapplied increment" in item for item in result.oracle_violations)

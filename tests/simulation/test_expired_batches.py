@@ -9,13 +9,11 @@ from tests.exchange.test_late_workers import SETTINGS, TOPOLOGIES, WORKER_COUNT,
 
 
 @pytest.mark.parametrize("topology", TOPOLOGIES)
-def test_batch_of_a_worker_that_was_silent_beyond_the_bound_counts_as_skipped(topology):
+def test_every_batch_of_a_paused_worker_is_trained_and_counted(topology):
     """Without a relay, a script that holds the GIL is as silent as a paused one."""
     result = run_job(TOPOLOGIES[topology], faults=[Fault("pause", "worker:3", 0.8, delay_s=0.3)])
     partitions = build_report(summarize_records(result.records), False).partition_batches
     trained_count = sum(item.trained_count for item in partitions)
-    assert (
-        result.counts["trained_batches"] == trained_count < len(result.get_records("worker_step"))
-    )
-    skipped_count = sum(item.skipped_count for item in partitions)
-    assert trained_count + skipped_count == WORKER_COUNT * SETTINGS["job.step_count"]
+    assert result.counts["trained_batches"] == trained_count
+    assert trained_count == WORKER_COUNT * SETTINGS["job.step_count"]
+    assert sum(item.skipped_count for item in partitions) == 0

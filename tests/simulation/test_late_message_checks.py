@@ -88,7 +88,8 @@ def test_empty_message_without_a_receipt_is_logged():
 def test_retiring_aggregator_logs_a_message_that_missed_the_last_step(monkeypatch):
     settings = {"job.step_count": 1, "cluster.sites": ["a", "b"], "cluster.worker_count": 6}
     settings |= {"cluster.shard_count": 1, "cluster.server_count": 2, "sync.loss_limit": 0.6}
-    # As for a worker that has just rejoined, the last step waits for nobody.
+    # The last step waits for nobody.
+    monkeypatch.setattr(CloseRule, "_awaits_expiring_gradients", lambda *arguments: False)
     monkeypatch.setattr(CloseRule, "_record_flush", lambda *arguments: None)
     monkeypatch.setattr(RunningGeneration, "get_final_step", lambda self: None)
     config, workload = create_config(settings), WorkloadOptions(lag_factors={5: 30})

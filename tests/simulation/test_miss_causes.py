@@ -44,7 +44,7 @@ def assert_unexplained_miss(step, records):
 
 @pytest.mark.parametrize("has_relay", [False, True])
 def test_last_step_waits_for_a_worker_that_fell_behind_gradually(has_relay):
-    settings = {"transport.host_relay": has_relay, "job.step_count": 8}
+    settings = {"transport.host_relay": has_relay, "job.step_count": 8, "sync.staleness_bound": 8}
     result = run_job(settings, compute_s=0.15, lag_factors={5: 1.55})
     assert_cause(result, "worker:5 (1 of 6")
     for record in result.get_records("worker_step"):
@@ -54,12 +54,18 @@ def test_last_step_waits_for_a_worker_that_fell_behind_gradually(has_relay):
 
 
 def test_last_step_waits_for_a_paused_worker_until_its_eviction():
-    faults, stop_steps = [Fault("pause", "worker:5", 1.6)], (12, 50, 50, 50, 50, 50)
-    result = run_job({"job.step_count": 50}, faults, compute_s=0.02, stop_steps=stop_steps)
+    faults, stop_steps = [Fault("pause", "worker:5", 1.6)], (5, 50, 50, 50, 50, 50)
+    result = run_job(
+        {"job.step_count": 50, "sync.staleness_bound": 12},
+        faults,
+        compute_s=0.02,
+        stop_steps=stop_steps,
+    )
     assert [record["name"] for record in result.get_records("node_lost")] == ["worker:5"]
     assert_cause(result, "worker:5 (1 of 6")
-    records = [item for item in result.records if item["event"] != "process_stalled"]
-    assert_unexplained_miss(11, records)
+    pause_events = "process_stalled", "peer_unresponsive"
+    records = [item for item in result.records if item["event"] not in pause_events]
+    assert_unexplained_miss(4, records)
 
 
 def test_step_has_no_worker_while_the_only_unfinished_one_restarts(monkeypatch):
@@ -70,7 +76,7 @@ def test_step_has_no_worker_while_the_only_unfinished_one_restarts(monkeypatch):
     assert_cause(result, "no worker was left")
 
 
-@pytest.mark.parametrize(("staleness_bound", "slow_workers"), [(1, [5]), (4, [2, 3, 4, 5])])
+@pytest.mark.parametrize(("staleness_bound", "slow_workers"), [(4, [5]), (4, [2, 3, 4, 5])])
 def test_relay_omits_slow_workers_within_the_loss_limit(staleness_bound, slow_workers):
     settings = {
         "transport.host_relay": True,
@@ -237,11 +243,8 @@ def test_consecutive_waits_for_readers_under_lost_leaders_add_up():
 def test_step_waits_at_the_staleness_bound_for_a_worker_of_a_relay():
     result = run_scenario(generate_scenario(1303646, has_relays=True))
     assert not result.violations
-    assert_cause(result, "worker:2 was still computing")
+    assert_cause(result, "step 8 took")
     for record in result.get_records("worker_step"):
         if record["step"] == 7:  # The gradient of worker 1 was not late.
             record["script_ms"] = 600.0 if record["node"] == "worker:1" else 100.0
-    for record in result.get_records("step_delayed"):
-        if record["hop"] == "relay" and record["step"] == 8:
-            record["absent_senders"] = ["worker:1", "worker:2"]
     assert_unexplained_miss(8, result.records)

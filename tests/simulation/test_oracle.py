@@ -12,6 +12,8 @@ from ltps.exchange.pull.shard_rows import ShardRows
 from ltps.exchange.pull.step_rows import Lookup
 from ltps.exchange.push import discards
 from ltps.exchange.push import gradient_sender as sender
+from ltps.exchange.push.close_rule import CloseRule
+from ltps.exchange.push.lateness import LatenessBudget
 from ltps.exchange.shard import Shard
 from ltps.exchange.worker_exchange import WorkerExchange
 from ltps.link.transport.faults_file import FaultRule
@@ -43,12 +45,19 @@ SCENARIO = Scenario(
 )
 
 
+@pytest.fixture
+def expiring_gradients(monkeypatch):
+    """Makes the late gradients of worker 1 expire, since hops do not wait for them."""
+    monkeypatch.setattr(CloseRule, "_awaits_expiring_gradients", lambda *arguments: False)
+    monkeypatch.setattr(LatenessBudget, "list_indebted_senders", lambda *arguments: [])
+
+
 def assert_violation(text):
     violations = run_scenario(SCENARIO).oracle_violations
     assert any(text in violation for violation in violations), violations
 
 
-def test_scenario_exercises_every_check_and_passes_without_a_bug():
+def test_scenario_exercises_every_check_and_passes_without_a_bug(expiring_gradients):
     result = run_scenario(SCENARIO)
     assert not result.violations
     for name in "counted_cells", "discarded_cells", "pulled_rows", "restored_shards":
@@ -70,7 +79,7 @@ def test_carrying_accepted_chunks_counts_them_twice(monkeypatch):
     assert_violation("no worker has an unapplied increment")
 
 
-def test_unlogged_discard_is_found(monkeypatch):
+def test_unlogged_discard_is_found(monkeypatch, expiring_gradients):
     monkeypatch.setattr(sender, "log_discarded_chunks", lambda *arguments, **options: None)
     assert_violation("nor logged as discarded")
 
@@ -154,7 +163,9 @@ def test_power_loss_during_an_atomic_replacement_leaves_either_version():
     assert contents == {*((count, b"old") for count in range(5)), (4, b"new"), (5, b"new")}
 
 
-def test_discarded_rows_that_an_event_only_counts_explain_no_further_row(monkeypatch):
+def test_discarded_rows_that_an_event_only_counts_explain_no_further_row(
+    monkeypatch, expiring_gradients
+):
     monkeypatch.setattr(discards, "MAX_LOGGED_ROW_COUNT", 1)
     result = run_scenario(SCENARIO)
     assert any(item["omitted_row_counts"] for item in result.get_records("gradient_discarded"))

@@ -26,11 +26,11 @@ TOPOLOGIES = {
 }
 
 
-def create_second_loss(has_relay=False, has_coordinator=False):
+def create_second_loss(has_relay=False, has_coordinator=False, kind="pause"):
     """Two evicted workers of six are within the loss limit, and so is one of the other four."""
     faults = [Fault("kill", "worker:0,worker:4", 4, delay_s=0.1)]
     faults += [] if has_coordinator else [Fault("pause", "coordinator", 1.5, delay_s=0.2)]
-    faults += [Fault("pause", "worker:1", 0.9, delay_s=0.2)]
+    faults += [Fault(kind, "worker:1", 0.9, delay_s=0.2)]
     settings = {"cluster.worker_count": 6, "sync.loss_limit": 0.35}
     return create_simulation(faults, settings | {"transport.host_relay": has_relay})
 
@@ -80,7 +80,7 @@ def test_limit_is_shared_if_the_leader_stops_while_it_announces_an_eviction(
 
 @pytest.mark.parametrize("has_relay", [False, True])
 @pytest.mark.parametrize("silent_node", ["leader", "restarting_leader", "reader"])
-def test_loss_within_the_limit_waits_for_no_silent_node(silent_node, has_relay):
+def test_loss_within_the_limit_waits_for_a_silent_node_only_at_the_bound(silent_node, has_relay):
     faults = [
         Fault("kill", "worker:7", 30, delay_s=0.5),
         Fault("pause", "coordinator", 2, delay_s=1e-5, trigger_event="node_lost"),
@@ -93,7 +93,10 @@ def test_loss_within_the_limit_waits_for_no_silent_node(silent_node, has_relay):
     settings |= {"data.scope": "global", "sync.staleness_bound": 2}
     result = run_to_end(create_simulation(faults, settings | {"transport.host_relay": has_relay}))
     steps = [item for item in result.get_records("step_closed") if item["hop"] == "shard"]
-    assert max(item["interval_ms"] for item in steps[1:-1]) <= 300  # The last waits for everyone.
+    delays = result.get_records("step_delayed")
+    bound_steps = {item["step"] for item in delays if item["cause"] == "computing_workers"}
+    slow_steps = {item["step"] for item in steps[1:-1] if item["interval_ms"] > 300}
+    assert slow_steps <= bound_steps and len(slow_steps) == 1  # The last waits for everyone.
 
 
 def test_worker_that_is_lost_before_its_first_push_counts_until_its_eviction_is_announced():
@@ -114,7 +117,7 @@ def test_checkers_find_hops_that_ignore_evicted_workers(monkeypatch):
         return apply_change(self, msgspec.structs.replace(change, unread_count=0))
 
     monkeypatch.setattr(AssignmentDecoder, "apply_change", apply_without_count)
-    assert_both_checkers_find_unread_partitions(create_second_loss())
+    assert_both_checkers_find_unread_partitions(create_second_loss(kind="kill"))
 
 
 @pytest.mark.parametrize("topology", TOPOLOGIES)

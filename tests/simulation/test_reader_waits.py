@@ -1,5 +1,7 @@
 """Training waits for readers wherever the coordinator fails, and for nothing else."""
 
+from collections import defaultdict
+
 import pytest
 
 from ltps.coordinator.readers import ReaderTracker
@@ -179,12 +181,15 @@ def test_substitutions_continue_until_a_new_leader_has_told_the_servers_of_their
     assert len({item["incarnation"] for item in steps if item["node"] == "worker:5"}) == 2
 
 
-def test_rejoining_worker_that_skips_its_first_step_waits_for_the_readers_of_the_next():
+def test_rejoining_worker_skips_no_step_during_a_handover():
     scenario = generate_handover_scenario(1021169, has_relays=True)
     scenario.faults[1] = Fault("kill", "relay:0", 0.035, 0.0055, trigger_event="shard_staged")
     result = Simulation(scenario).run()
     assert not result.violations
-    assert result.get_records("steps_skipped")
+    steps = defaultdict(list)
+    for record in result.get_records("worker_step"):
+        steps[record["incarnation"], record["generation"]].append(record["step"])
+    assert all(items == list(range(items[0], items[-1] + 1)) for items in steps.values())
 
 
 def test_wait_that_spans_several_steps_is_logged_at_each_step_that_it_delays():

@@ -55,7 +55,7 @@ def test_shards_stop_waiting_for_an_absent_worker_that_is_lost(kill_delay_s):
 
 
 def test_shards_stop_waiting_for_an_absent_worker_whose_data_has_ended():
-    workload = WorkloadOptions(stop_steps=(20, 0, 20), lag_factors={1: 20})
+    workload = WorkloadOptions(stop_steps=(20, 1, 20), lag_factors={1: 20}, breaks_loop=True)
     config = create_config(SETTINGS | {"cluster.failure_timeout_s": 0.5})
     simulation = Simulation(Scenario(config=config, workload=workload))
     [slot] = simulation.cluster.select_slots("worker:1")
@@ -72,7 +72,7 @@ def test_no_step_exceeds_the_loss_limit_before_an_exited_worker_is_removed():
     assert run_to_end(Simulation(scenario)).get_records("readers_changed")[0]["step"] <= 2
 
 
-def test_relay_closes_the_steps_that_all_of_its_workers_skip():
+def test_relay_whose_workers_are_all_paused_delivers_every_batch():
     settings = SETTINGS | {
         "cluster.worker_count": 4,
         "sync.loss_limit": 1,
@@ -80,8 +80,9 @@ def test_relay_closes_the_steps_that_all_of_its_workers_skip():
     }
     faults = [Fault("pause", "worker:0,worker:1", 0.8, 0.5)]
     scenario = Scenario(config=create_config(settings), faults=faults, hosts_per_site=2)
-    records = run_to_end(Simulation(scenario)).get_records("steps_skipped")
-    assert {record["node"] for record in records} == {"worker:0", "worker:1"}
+    result = run_to_end(Simulation(scenario))
+    assert result.counts["trained_batches"] == 4 * scenario.config.job.step_count
+    assert result.counts["counted_cells"] == result.counts["pushed_cells"]
 
 
 @pytest.mark.parametrize(("loss_limit", "is_omitted"), [(0.2, True), (0.15, False)])
@@ -91,7 +92,8 @@ def test_absent_worker_counts_by_its_share_of_a_small_message(loss_limit, is_omi
     result = run_to_end(
         Simulation(Scenario(config=create_config(SETTINGS | settings), faults=faults))
     )
-    assert bool(result.get_records("steps_skipped")) == is_omitted
+    steps = [item for item in result.get_records("step_closed") if item["hop"] == "shard"]
+    assert any(site["absent_senders"] for item in steps for site in item["sites"]) == is_omitted
 
 
 def test_fenced_relay_exits_although_a_restarted_worker_brings_a_new_generation():

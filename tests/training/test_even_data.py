@@ -2,11 +2,15 @@
 
 import dataclasses
 import json
+import os
+import signal
 
 import numpy as np
 import pytest
 
 from ltps.exchange.assignment import ExitCode
+from ltps.link.transport.process_state import is_process_stopped
+from tests.support.jobs import wait_until
 from tests.support.slow_steps import delay_steps
 from tests.training.scripts import data_cases
 from tests.training.scripts.data_cases import Case
@@ -26,8 +30,6 @@ PAUSE_SCRIPT = """
                 if sys.argv[1] == "in_epoch" and row == 22:
                     marker.write_text(str(os.getpid()))
                     os.kill(os.getpid(), signal.SIGSTOP)
-                elif sys.argv[1] == "in_epoch" and row == 80 + 37:
-                    os.kill(int(marker.read_text()), signal.SIGCONT)
                 time.sleep(0.02 * (index > 0))
                 trainer.step()
             time.sleep(2 * (sys.argv[1] == "between_epochs" and index == 0))
@@ -37,29 +39,24 @@ PAUSE_SCRIPT = """
 def run_job_with_pause(jobs, pause):
     settings = {"cluster.worker_count": 3, "job.arguments": [pause], "sync.loss_limit": 0.4}
     settings |= {"transport.encoding": "fp32", "cluster.failure_timeout_s": 30}
-    job = jobs.run_job(jobs.write_job(PAUSE_SCRIPT, settings))
+    job_file = jobs.write_job(PAUSE_SCRIPT, settings)
+    job = jobs.start_job(job_file)
+    if pause == "in_epoch":
+        marker = job_file.with_name("paused")
+        wait_until(lambda: marker.exists() and job.read_events("step_delayed", step=22))
+        wait_until(lambda: marker.read_text() and is_process_stopped(int(marker.read_text())))
+        os.kill(int(marker.read_text()), signal.SIGCONT)
+    job.wait_for_exit()
     assert job.get_status()["saved_step"] == 80
     return job
 
 
-def test_paused_worker_skips_its_backlog_and_logs_it(jobs):
+def test_paused_worker_trains_every_batch(jobs):
     job = run_job_with_pause(jobs, "in_epoch")
     model = job.load_model()
-    skipped_steps = [
-        event["first_step"] + offset
-        for event in job.read_events("steps_skipped", node="worker:0")
-        for offset in range(event["step_count"])
-    ]
-    trained_steps = [event["step"] for event in job.read_events("worker_step", node="worker:0")]
-    assert sorted(skipped_steps + trained_steps) == list(range(80))
-    assert skipped_steps[0] == 23 and not model["weight"][skipped_steps].any()
-    # It can resume before it has received the newest version, and compute an expired step.
-    skipped_steps += [event["step"] for event in job.read_events("batch_expired", node="worker:0")]
-    assert set(range(23, 33)) <= set(skipped_steps)
     counts = job.get_report()["partition_batches"][0]
-    assert counts["skipped_count"] == len(skipped_steps) == 80 - counts["trained_count"]
-    assert not model["weight"][23:33].any()
-    assert model["weight"].max() == pytest.approx(1)
+    assert (counts["trained_count"], counts["skipped_count"]) == (80, 0)
+    assert model["weight"] == pytest.approx(1)
     assert model["mean"] == pytest.approx(1, abs=0.25)
 
 

@@ -11,14 +11,13 @@ import msgspec
 
 from ltps.exchange.context import DataContext
 from ltps.exchange.pull.row_forwarder import RowForwarder
-from ltps.exchange.push.closed_step import ClosedStep
+from ltps.exchange.push.closed_step import ClosedStep, add_descriptions
 from ltps.exchange.push.inbox import SealedMessage
 from ltps.exchange.push.step_sum import StepSum
 from ltps.exchange.service import Service
 from ltps.exchange.upstream import Upstream
 from ltps.exchange.wire.chunks import ALL_SHARDS, ChunkKind, MessageKey, Stage, concatenate_chunks
 from ltps.exchange.wire.messages import (
-    Computing,
     EndMarker,
     Reply,
     Request,
@@ -95,8 +94,6 @@ class Aggregator:
     def handle_request(self, source: PeerId, request: Request, now: float) -> None:
         if self.service:
             self.service.handle_request(source, request, now)
-            if isinstance(request, Computing):
-                self.upstream.report_computation(request.step, now)
         elif isinstance(request, Subscribe):
             self._early_subscriptions.append(request)
 
@@ -276,19 +273,27 @@ class Aggregator:
         gradient = StepSum(self._context, step, "aggregator")  # Private rows are not kept apart.
         for batch in message.batches:
             gradient.add_batch(batch)
-        self._amend_messages(
-            (step, stage), message.peer, self.upstream.encoder.encode_sum(gradient.blocks)
-        )
-        if stage == Stage.FIRST and Stage.DENSE not in message.marker.later_stages:
-            self._amend_messages((step, Stage.DENSE), message.peer, [])
+        batches = self.upstream.encoder.encode_sum(gradient.blocks)
+        is_last = Stage.DENSE not in message.marker.later_stages
+        if (step, Stage.DENSE) not in self._markers:  # The other workers did not split the step.
+            self._amend_messages(Stage.FIRST, message, batches, is_complete=is_last)
+            return
+        self._amend_messages(stage, message, batches, is_complete=True)
+        if stage == Stage.FIRST and is_last:
+            self._amend_messages(Stage.DENSE, message, [], is_complete=True)
 
     def _amend_messages(
-        self, key: tuple[int, Stage], worker: Peer, batches: list[ChunkBatch]
+        self, stage: Stage, message: SealedMessage, batches: list[ChunkBatch], is_complete: bool
     ) -> None:
-        """`batches` are by shard, or empty."""
+        """`batches` are by shard, or empty. `is_complete`: the worker adds no more to `stage`."""
+        key, name = (message.marker.step, stage), message.peer.name
         marker = self._markers.get(key) or EndMarker(0, -1)
-        absent_workers = [name for name in marker.absent_workers if name != worker.name]
-        marker = msgspec.structs.replace(marker, absent_workers=absent_workers)
+        if batches:
+            relay_name = self._context.identity.name
+            marker = add_descriptions(marker, [(relay_name, marker), (name, message.marker)])
+        if is_complete:
+            absent_workers = [item for item in marker.absent_workers if item != name]
+            marker = msgspec.structs.replace(marker, absent_workers=absent_workers)
         if key in self._markers:
             self._markers[key] = marker
         for index, sender in enumerate(self.upstream.senders):

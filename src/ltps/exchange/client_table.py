@@ -181,7 +181,6 @@ class ClientTable:
             return
         if not any(
             sender.peer.role != "server"
-            and sender.is_established
             and sender.first_step <= step < sender.stop_step
             and peer_id not in self._idle_steps
             and not sender.get_ended_message(step)
@@ -228,11 +227,8 @@ class ClientTable:
             sender.first_step, sender.is_established = request.next_step, True
             sender.streams[Stage.FIRST].min_step = request.next_step
             sender.last_ended_step = request.next_step - 1
-        elif is_aggregator or not context.config.sync.staleness_bound:
-            # A late message would be refused, so steps wait for the client from first_step on.
-            sender.first_step, sender.is_established = first_step, True
-        else:
-            sender.first_step, sender.is_established = math.inf, False
+        else:  # Steps wait for the client from now, so that its first gradient is not late.
+            sender.first_step, sender.is_established = first_step, is_aggregator
         self.subscribers.add(peer.peer_id)
         reply = Subscribed(self._shard, first_step, absent_step)
         context.outbox.add_message(peer.peer_id, reply)

@@ -5,7 +5,6 @@ as long as one of the workers that it names is a member. It exits with the last 
 """
 
 import math
-from collections.abc import Callable
 
 import msgspec
 
@@ -13,11 +12,9 @@ from ltps.exchange.aggregator import Aggregator
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.exchange.context import DataContext
 from ltps.exchange.push.closed_step import HyperparameterMismatchError
-from ltps.exchange.push.step_timer import get_report_interval
 from ltps.exchange.upstream import Upstream
 from ltps.exchange.wire.chunks import ALL_SHARDS, ChunkKind
 from ltps.exchange.wire.messages import (
-    Computing,
     Establish,
     RelayAssignment,
     Reply,
@@ -34,9 +31,6 @@ class RelayNode:
         self._node_context = node_context
         self._address = address
         self.outcome: Outcome | None = None
-        self.is_worker_running: Callable[[PeerId], bool] = lambda _: False
-        """Asks the operating system, since a script that holds the GIL prevents reports."""
-        self._check_time = 0.0
         self._identity: Peer | None = None
         self._connected_workers: set[PeerId] = set()
         self._removed_workers: set[PeerId] = set()
@@ -189,24 +183,6 @@ class RelayNode:
                 elif item:
                     self._aggregator.handle_request(source, item, now)
 
-    def _report_late_workers(self, aggregator: Aggregator, now: float) -> float:
-        """Report for the late workers whose processes run. Return the time of the next check."""
-        senders = aggregator.service.receiver.senders if aggregator.service else {}
-        steps = {
-            peer_id: max(sender.first_step, sender.next_step, *sender.computing_times)
-            for peer_id, sender in senders.items()
-            if sender.is_established
-        }
-        version = aggregator.dense_version
-        late_ids = [
-            key for key, step in steps.items() if step < min(version, senders[key].stop_step)
-        ]
-        if late_ids and now >= self._check_time:
-            self._check_time = now + get_report_interval(self._context.config)
-            for peer_id in filter(self.is_worker_running, late_ids):
-                aggregator.handle_request(peer_id, Computing(ALL_SHARDS, int(steps[peer_id])), now)
-        return self._check_time if late_ids else math.inf
-
     def poll(self, now: float) -> float:
         self._now = now
         if self._aggregator is None:
@@ -217,6 +193,5 @@ class RelayNode:
             self._close_aggregator("shutdown")
             self.outcome = Outcome(ExitCode.FAILED, str(error))
             return math.inf
-        timer = min(timer, self._report_late_workers(self._aggregator, now))
         self._context.outbox.send_pending()
         return timer

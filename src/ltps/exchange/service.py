@@ -10,7 +10,6 @@ from ltps.exchange.push.closed_step import ClosedStep
 from ltps.exchange.push.gradient_receiver import GradientReceiver
 from ltps.exchange.wire.chunks import STAGES_BY_KIND, MessageKey, Stage
 from ltps.exchange.wire.messages import (
-    Computing,
     EndMarker,
     Join,
     Request,
@@ -54,7 +53,7 @@ class Service:
     def handle_request(self, source: PeerId, request: Request, now: float) -> None:
         if isinstance(request, Subscribe):
             self.clients.subscribe_client(request)
-            self.receiver.record_subscription(source, now)
+            self.receiver.rule.timer.record_subscription(now)
         elif (sender := self.receiver.senders.get(source)) is None:
             return
         elif isinstance(request, EndMarker):
@@ -65,8 +64,6 @@ class Service:
         elif isinstance(request, RowRequest | RowUses):
             if source in self.clients.subscribers:
                 self._owner.handle_row_request(source, request, now)
-        elif isinstance(request, Computing):
-            self.receiver.rule.record_computation(sender, request.step, now)
         else:
             self.clients.update_client(sender, request)
             if isinstance(request, Join):

@@ -63,6 +63,8 @@ class FrozenShard(msgspec.Struct):
     clipping: ClippingHistory
     correction: EncodedSegments
     lacks_batches: bool
+    partial_norms: list[PartialNorm]
+    averaged_norm: tuple[int, float] | None
 
 
 class Shard:
@@ -94,11 +96,16 @@ class Shard:
         if frozen:
             self._correction = decode_segments(frozen.correction, context.stripes.row_widths)
             self._hyperparameters = frozen.hyperparameters
+            self._dense.averaged_norm = frozen.averaged_norm
+            for report in frozen.partial_norms:
+                norms.add_report(report)
             self._dense.values.flat[:] = np.frombuffer(frozen.published_dense, np.float32)
             self.service.clients.history.by_index = frozen.history.by_index
             self.service.clients.set_clients(frozen.aggregators, ())
         self._rows = ShardRows(context, state, self.version)
         self._withheld_rows: SegmentRows = {}
+        self._first_segments: list[int] = []
+        """Those that the last first stage has updated."""
         self._unapplied: tuple[StepSum, Update, SegmentRows] | None = None
         """A closed step, until its norm is known."""
         self._snapshot_request: tuple[int, SnapshotCallback] | None = None
@@ -154,6 +161,8 @@ class Shard:
                 self._clipping,
                 encode_segments(self._correction),
                 self.lacks_batches,
+                self._norms.list_reports(self._shard),
+                self._dense.averaged_norm,
             )
             on_frozen(msgspec.msgpack.encode(frozen))
 
@@ -170,25 +179,31 @@ class Shard:
             )
         if self._unapplied and self._apply_stage(*self._unapplied):
             timer, is_idle = now, False
-        self._norms.report_unclipped_steps(self._shard, self.version)
+        self._norms.report_unclipped_steps(self._shard, self.published_version)
         return now if self._rows.serve_requests(is_idle) else timer
 
     def _prepare_update(self, closed: ClosedStep) -> None:
         marker = closed.marker
         if marker.hyperparameters:
             self._hyperparameters = msgspec.msgpack.decode(marker.hyperparameters)
+        if not marker.norm_limit and marker.stage == Stage.FIRST:
+            closed.gradient = self._clipping.clip_carried_chunks(
+                self._context, closed.gradient, marker.step
+            )
         rows = average_rows(self._context, self._shard, closed)
         is_first = marker.stage == Stage.FIRST
         is_incomplete = marker.omitted_count > 0 or marker.has_residual
         self.lacks_batches = is_incomplete or (self.lacks_batches and not is_first)
         update = Update(marker, self._hyperparameters, closed.estimate_ratio)
+        if marker.stage == Stage.PRIVATE:
+            update.continued_segments = self._first_segments
         for segment in list(self._withheld_rows):
             if (segment == DENSE_SEGMENT) == (marker.stage == Stage.DENSE):
                 update.added_rows[segment] = self._withheld_rows.pop(segment)
-        for segment in list(self._correction):
-            if updates_dense_rows(marker) if segment == DENSE_SEGMENT else is_first:
-                add_segments(update.added_rows, {segment: self._correction.pop(segment)})
-        self._correction |= complete_rows(self._state, rows, update)
+        if updates_dense_rows(marker):
+            add_segments(update.added_rows, self._correction)
+            self._correction = {}
+        self._correction |= complete_rows(rows, update)
         self._unapplied = closed.gradient, update, rows
         if marker.norm_limit:
             norm = compute_norm([values for _, values in rows.values()], marker.norm_limit[1])
@@ -204,14 +219,15 @@ class Shard:
             self._dense.averaged_norm = marker.step, norm
         if marker.stage == Stage.FIRST:
             self.published_version, self._is_flush = marker.step + 1, marker.is_flush
+            self._first_segments = list(rows)
             self._rows.set_hyperparameters(self._hyperparameters)
-            self._rows.precision.sample_rows(rows)
             if Stage.PRIVATE in marker.later_stages:
                 update.withheld_masks = self._rows.find_private_rows(rows)
             if Stage.DENSE in marker.later_stages and DENSE_SEGMENT in rows:
                 update.withheld_masks[DENSE_SEGMENT] = np.ones(
                     len(rows[DENSE_SEGMENT][0]), np.bool_
                 )
+        self._rows.precision.sample_rows(rows, marker.stage == Stage.FIRST)
         if self.update_log:
             self.update_log.add_update(gradient, update)
         self._unapplied = None
@@ -232,7 +248,5 @@ class Shard:
         chunks = self._dense.set_version(self._shard, version, values, self._is_flush)
         self.service.publisher.publish_chunks(version, chunks)
         bound = self._context.config.sync.staleness_bound
-        scales = self._clipping.record_step(update.clipping_scale, bound)
+        scales = self._clipping.record_step(update.clipping_scale, bound, update.marker.norm_limit)
         self.service.receiver.set_scales(scales)
-        for _, correction in self._correction.values():
-            correction *= scales[1]

@@ -15,7 +15,7 @@ from ltps.exchange.wire.messages import EndMarker
 from ltps.tensors.codec import find_finite_rows
 from ltps.tensors.layout import DENSE_SEGMENT
 from ltps.tensors.model import Hyperparameters
-from ltps.tensors.shard_state import ShardState, has_table_momentum
+from ltps.tensors.shard_state import ShardState
 
 
 @dataclass(slots=True)
@@ -30,6 +30,8 @@ class Update:
     """The previous step's negated estimate, and what the first stage has withheld for this one."""
     withheld_masks: dict[int, Mask] = field(default_factory=dict)
     """Rows in a first message that belong to a later stage. They wait, to get one update."""
+    continued_segments: list[int] = field(default_factory=list)
+    """The tables whose optimizer step an earlier stage has begun."""
 
 
 def average_rows(
@@ -42,7 +44,7 @@ def average_rows(
     for segment, positions in positions_by_segment.items():
         ids, values = context.stripes.join_blocks(segment, table, positions)
         values /= np.float32(context.config.cluster.worker_count)
-        if not (is_finite := find_finite_rows(values)).all():
+        if not (is_finite := find_finite_rows(values, marker.norm_limit is not None)).all():
             keys = context.stripes.list_keys(segment, ids[~is_finite])
             if logs_discards:
                 log_discarded_blocks(context, shard, marker.step, keys, "non_finite", False)
@@ -55,21 +57,12 @@ def updates_dense_rows(marker: EndMarker) -> bool:
     return marker.stage != Stage.PRIVATE and Stage.DENSE not in marker.later_stages
 
 
-def _is_estimated(state: ShardState, segment: int, update: Update) -> bool:
-    """Return whether the stage of `update` is the one in which `segment` can get an estimate."""
-    if segment == DENSE_SEGMENT:
-        return updates_dense_rows(update.marker)
-    is_first = update.marker.stage == Stage.FIRST
-    return is_first and has_table_momentum(state.layout, segment, update.hyperparameters)
-
-
-def complete_rows(state: ShardState, rows: SegmentRows, update: Update) -> SegmentRows:
+def complete_rows(rows: SegmentRows, update: Update) -> SegmentRows:
     """Add what earlier stages have left, and the estimate. Return the next step's correction."""
     add_segments(rows, update.added_rows)
-    if not update.estimate_ratio:
-        return {}
-    estimated = {key: item for key, item in rows.items() if _is_estimated(state, key, update)}
-    return add_estimate(state, estimated, update.estimate_ratio)
+    if update.estimate_ratio and updates_dense_rows(update.marker) and DENSE_SEGMENT in rows:
+        return {DENSE_SEGMENT: add_estimate(rows[DENSE_SEGMENT], update.estimate_ratio)}
+    return {}
 
 
 def apply_update(state: ShardState, rows: SegmentRows, update: Update) -> SegmentRows:
@@ -84,8 +77,8 @@ def apply_update(state: ShardState, rows: SegmentRows, update: Update) -> Segmen
                 (ids[mask], gradient[mask]),
                 (ids[~mask], gradient[~mask]),
             )
-    is_continuation = marker.stage == Stage.PRIVATE
     for segment, (ids, gradient) in rows.items():
+        is_continuation = segment in update.continued_segments
         state.apply_rows(
             segment, ids, gradient, update.hyperparameters, marker.step, is_continuation
         )

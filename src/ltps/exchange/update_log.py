@@ -31,6 +31,7 @@ class _UpdateHeader(msgspec.Struct, array_like=True):
     clipping_scale: float
     added_rows: EncodedSegments
     withheld_masks: dict[int, bytes]
+    continued_segments: list[int]
     scales: list[float]
     batch_shapes: list[tuple[int, int]]
     """In the order of summation."""
@@ -44,6 +45,7 @@ class _UpdateHeader(msgspec.Struct, array_like=True):
             self.clipping_scale,
             decode_segments(self.added_rows, context.stripes.row_widths),
             masks,
+            self.continued_segments,
         )
 
 
@@ -67,6 +69,7 @@ class UpdateLog:
             float(update.clipping_scale),
             encode_segments(update.added_rows),
             {key: mask.tobytes() for key, mask in update.withheld_masks.items() if mask.any()},
+            update.continued_segments,
             gradient.scales.tolist(),
             [(len(batch), batch.payloads.shape[1]) for batch in batches],
         )
@@ -108,5 +111,5 @@ def replay_updates(
         closed = ClosedStep(header.marker, total, [])
         rows = average_rows(context, state.shard, closed, logs_discards=False)
         update = header.decode_update(context)
-        complete_rows(state, rows, update)
+        complete_rows(rows, update)
         apply_update(state, rows, update)

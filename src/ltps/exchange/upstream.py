@@ -15,10 +15,8 @@ from ltps.exchange.pull.dense_copy import DenseCopy
 from ltps.exchange.pull.row_client import RowClient
 from ltps.exchange.push.gradient_encoder import GradientEncoder
 from ltps.exchange.push.gradient_sender import GradientSender
-from ltps.exchange.push.step_timer import get_report_interval
 from ltps.exchange.wire.chunks import ALL_SHARDS, Stage
 from ltps.exchange.wire.messages import (
-    Computing,
     EndMarker,
     Establish,
     Established,
@@ -79,8 +77,6 @@ class Upstream:
         self._unestablished_shards = set(shards if first_step is None else ())
         self._is_establishing = False
         self.rows = RowClient(context, shards, self._get_server)
-        self._report_times: dict[int, float] = {}
-        """By step: when the next `Computing` may be sent."""
         for connection in self._connections.values():
             self._subscribe_connection(connection)
         self._order_shards()
@@ -220,8 +216,8 @@ class Upstream:
     def has_unsent_chunks(self, stop_step: int) -> bool:
         """Return whether the network still holds a message that was due before `stop_step`.
 
-        Steps close without a sender whose uplink is too slow. Its workers must wait and skip some,
-        or its queue grows without bound and everything in it arrives stale.
+        Steps close without a sender whose uplink is too slow. Its workers must wait, or its queue
+        grows without bound and everything in it arrives stale.
         """
         return any(sender.has_unsent_chunks(stop_step) for sender in self.senders)
 
@@ -234,20 +230,11 @@ class Upstream:
         """Send a stage of a step's gradient. Each of `parts` has one batch per shard."""
         if marker.stage == Stage.FIRST:
             self.next_step, self.encoder.errors.norm_limit = marker.step + 1, marker.norm_limit
+        if marker.hyperparameters and not self._context.is_exact:
+            hyperparameters = msgspec.msgpack.decode(marker.hyperparameters)
+            self._context.stripes.record_hyperparameters(hyperparameters)
         for index in self._send_order:
             self.senders[index].queue_message(marker, [part[index] for part in parts])
-
-    def report_computation(self, step: int, now: float) -> float:
-        """Make the next hops wait for the gradient of `step`. Return when to call this again."""
-        if now >= self._report_times.get(step, -math.inf):
-            self._report_times = {
-                key: time for key, time in self._report_times.items() if time > now
-            }
-            self._report_times[step] = now + get_report_interval(self._context.config)
-            for shard in self._shards:
-                if server_id := self._get_server(shard):
-                    self._context.outbox.add_message(server_id, Computing(shard, step))
-        return self._report_times[step]
 
     def copy_account(self) -> GradientAccount:
         """Return the account for the log."""

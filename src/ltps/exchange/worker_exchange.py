@@ -3,7 +3,7 @@
 Invariant: step t starts only once every shard has published version t, and its rows are current.
 
 A worker is *late* once a shard has closed its step. It still delivers that step's gradient, and
-reports meanwhile that it is computing, so that no hop passes the staleness bound without it.
+skips no step: no hop passes the staleness bound without it.
 """
 
 import math
@@ -16,13 +16,13 @@ from ltps.exchange.context import DataContext
 from ltps.exchange.pull.row_plan import Mask
 from ltps.exchange.pull.step_rows import Lookup, StepRows
 from ltps.exchange.push.gradient_encoder import EncodedGradient, SliceCallback
-from ltps.exchange.push.skip_policy import SkipPolicy
+from ltps.exchange.push.lateness import can_omit_workers
 from ltps.exchange.push.worker_gradient import Gradient
 from ltps.exchange.upstream import Upstream
 from ltps.exchange.wire.chunks import ALL_SHARDS, ChunkKind, Stage
 from ltps.exchange.wire.messages import EndMarker, Reply
 from ltps.link.interfaces import ChunkBatch, Message, PeerId
-from ltps.logs.exchange_events import DiscardReason, GradientDiscarded, StepsSkipped, WorkerStep
+from ltps.logs.exchange_events import DiscardReason, GradientDiscarded, WorkerStep
 from ltps.logs.training_events import DataEnded
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
 from ltps.tensors.model import Hyperparameters
@@ -47,9 +47,6 @@ class WorkerExchange:
         """Set while the first message of the current step has left, and its dense one has not."""
         self._needs_complete_steps = False
         self._last_shard: int | None = None
-        self._is_computing = False
-        """Whether the script runs: from `start_step`, past the push, until `end_computation`."""
-        self._skip_policy = SkipPolicy(context.config)
         self._unsent_private: tuple[int, list[EncodedGradient]] | None = None
         """The last step and the parts of its gradient, until the private message is sent."""
         self._push_time: float | None = None
@@ -113,17 +110,13 @@ class WorkerExchange:
                 if is_new and self._dense_version < self.step:
                     self._last_shard = key.shard
 
-    def send_pending(self, now: float) -> float:
-        """Call this at the end of every poll. Return the time of the next call."""
-        upstream, timer = self._upstream, math.inf
+    def send_pending(self) -> None:
+        """Call this at the end of every poll."""
         # Until then, summing it would delay the servers' critical work.
         if self._unsent_private and self.get_oldest_version() > self._unsent_private[0]:
             self._send_private_message()
         self._rows.send_requests(self.step)
-        if self._is_computing and self.has_steps_left and self.is_established and self._is_late():
-            timer = upstream.report_computation(self.step, now)
         self.context.outbox.send_pending()
-        return timer
 
     def _is_late(self) -> bool:
         return max(self._upstream.dense.versions.values()) > self.step
@@ -135,17 +128,11 @@ class WorkerExchange:
     def has_backlog(self) -> bool:
         """Whether only unsent gradients delay the next step. That time is not in `wait_s`.
 
-        Steps close without a worker whose uplink is too slow. It must skip some, or its queue
+        Steps close without a worker whose uplink is too slow. It must wait, or its queue
         grows without bound and everything in it arrives stale.
         """
         step = self.step
         return self.get_oldest_version() >= step and self._upstream.has_unsent_chunks(step)
-
-    def end_computation(self) -> None:
-        """Call this when the script starts to wait for its next step."""
-        if self._is_computing and self.is_established:
-            self._skip_policy.record_wait(self.get_oldest_version())
-        self._is_computing = False
 
     def can_start_step(self) -> bool:
         return (
@@ -155,24 +142,11 @@ class WorkerExchange:
             and not self.has_backlog
         )
 
-    def skip_closed_steps(self, now: float) -> None:
-        """Move a lagging worker to the lowest open step, unless it may soon catch up."""
-        open_step = self.get_oldest_version()
-        is_running = self._upstream.next_step is not None and self.has_steps_left
-        if is_running and self._skip_policy.should_skip(self.step, open_step):
-            self.context.events.emit(
-                StepsSkipped(self.context.generation, self.step, open_step - self.step)
-            )
-            self._upstream.next_step = open_step
-            self._rows.end_step(open_step - 1)
-            if self.context.relay and self.is_established:  # It may have to report for this step.
-                self._upstream.report_computation(open_step, now)
-
     def start_step(self, dense: Values) -> dict[str, Lookup]:
         """Write the dense parameters, start the background traffic, and return prefetched rows."""
         self.read_dense(dense)
         self._send_private_message()
-        self._is_computing, self._lookups = True, self._rows.copy_lookups(self.step)
+        self._lookups = self._rows.copy_lookups(self.step)
         return dict(self._lookups)
 
     def read_dense(self, dense: Values) -> None:
@@ -227,6 +201,9 @@ class WorkerExchange:
     ) -> EndMarker:
         context, segments = self.context, [item for part in parts for item in part.private_segments]
         self._rows.send_requests(marker.step)
+        # A clipped step's scale depends on every worker's gradient.
+        self._needs_complete_steps |= marker.norm_limit is not None
+        self._needs_complete_steps |= not can_omit_workers(context.layout.model, hyperparameters)
         defers_rows = (
             bool(segments)
             and not (marker.is_flush or marker.norm_limit or self._is_late())
@@ -271,9 +248,6 @@ class WorkerExchange:
     ) -> None:
         """Send the current step's gradient, or an empty one if it is not finite."""
         context, upstream, step = self.context, self._upstream, self.step
-        is_late = self._is_late() or not self.is_established
-        self._skip_policy.record_push(is_late, now - (self._push_time or now) - self.wait_s)
-        self._needs_complete_steps |= gradient.needs_complete_steps
         is_last = is_last or step + 1 >= self._stop_step
         if block_count := gradient.non_finite_block_count:
             upstream.account.computed += block_count
@@ -315,6 +289,7 @@ class WorkerExchange:
                 is_flush=is_flush,
                 script_ms=None if self.script_s is None else round(self.script_s * 1000, 3),
                 last_shard=self._last_shard,
+                needs_complete_steps=self._needs_complete_steps,
             )
         )
         self._push_time, self.wait_s, self.script_s, self._last_shard = now, 0.0, None, None

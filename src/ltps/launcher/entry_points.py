@@ -134,7 +134,6 @@ class ProcessMain:
         node = RelayNode(process.context, process.loop.address)
         if network := process.host_network:
             network.on_connect, network.on_exit = node.add_worker, node.remove_worker
-            node.is_worker_running = network.is_peer_running
         return process.run_node(node, lambda: node.outcome)
 
     def _run_worker(self) -> Outcome:

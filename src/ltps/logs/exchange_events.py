@@ -169,6 +169,8 @@ class WorkerStep(Event, tag="worker_step"):
     """The part of the interval spent in the user's script, outside of ltps calls."""
     last_shard: int | None = None
     """The shard whose dense parameters ended the wait for this step, if there was one."""
+    needs_complete_steps: bool = False
+    """Whether the optimizers let no step omit a worker."""
 
 
 class GradientForwarded(Event, tag="gradient_forwarded"):
@@ -250,7 +252,7 @@ class ShardCaptured(Event, tag="shard_captured"):
 
 
 class StepsSkipped(Event, tag="steps_skipped"):
-    """A lagging worker skipped the batches of `step_count` steps."""
+    """A lagging worker skipped the batches of `step_count` steps. Only releases up to 0.3.0 do."""
 
     generation: int
     first_step: int

@@ -179,7 +179,6 @@ class Cluster:
         elif slot.role == "relay":
             process.node = node = RelayNode(host_context, slot.address)
             network.on_connect, network.on_exit = node.add_worker, node.remove_worker
-            node.is_worker_running = network.is_peer_running
         else:
             process.node = CoordinatorClient(context)
 

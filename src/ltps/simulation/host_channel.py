@@ -25,9 +25,6 @@ class SimulatedChannel:
     def has_work(self) -> bool:
         return bool(self._queue or self._incoming)
 
-    def is_peer_stopped(self) -> bool:
-        return self._remote.is_paused
-
     def close_socket(self) -> None:
         self._queue.clear()
 

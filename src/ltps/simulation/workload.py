@@ -48,11 +48,11 @@ class WorkloadOptions:
     breaks_loop: bool = False
     """Whether a worker learns of its stop step only after the previous push, as with `break`."""
     needs_complete_steps: bool = False
-    """As in `Gradient`."""
+    """Whether `weights` has Adam and `embeddings` SparseAdam, instead of Adagrad."""
     sequential_step: int | None = None
     """From this step on, the script has state; -1 if it has from the start, as with a loader."""
     has_table_momentum: bool = False
-    """Whether `embeddings` has SGD with momentum instead of SparseAdam."""
+    """Whether `embeddings` has SGD with momentum, which needs complete steps too."""
 
 
 class CountingWorkload:
@@ -66,6 +66,12 @@ class CountingWorkload:
         embedding_shape = (options.embedding_row_count, options.embedding_width)
         zeros = Initializer("constant", (0.0,))
         adam_options = {"lr": 1.0, "betas": (0.5, 0.9), "eps": 1e-8}
+        dense_group = table_group = GroupSpec("adagrad", {"lr": 1.0})
+        if options.needs_complete_steps:
+            dense_group = GroupSpec("adam", adam_options)
+            table_group = GroupSpec("sparse_adam", adam_options)
+        if options.has_table_momentum:
+            table_group = GroupSpec("sgd", {"lr": 1.0, "momentum": 0.5})
         self.model = ModelSpec(
             (
                 ParameterSpec("weights", (options.weight_row_count, DENSE_WIDTH), 1),
@@ -73,13 +79,7 @@ class CountingWorkload:
                 ParameterSpec(ROW_COUNTERS, counter_shape, 0, True, zeros),
                 ParameterSpec(EMBEDDINGS, embedding_shape, 2, True, Initializer("normal", (0, 1))),
             ),
-            (
-                GroupSpec("sgd", {"lr": 1.0}),
-                GroupSpec("adam", adam_options),
-                GroupSpec("sgd", {"lr": 1.0, "momentum": 0.5})
-                if options.has_table_momentum
-                else GroupSpec("sparse_adam", adam_options),
-            ),
+            (GroupSpec("sgd", {"lr": 1.0}), dense_group, table_group),
         )
         self.layout = Layout(self.model, config.cluster.shard_count)
         self.hyperparameters = [group.options for group in self.model.groups]
@@ -117,7 +117,6 @@ class CountingWorkload:
                 ROW_COUNTERS: (counter_rows, counter_values),
                 EMBEDDINGS: (ids, _draw_rows(rng, len(ids), options.embedding_width)),
             },
-            needs_complete_steps=options.needs_complete_steps,
         )
 
 

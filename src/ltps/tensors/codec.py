@@ -24,6 +24,7 @@ from ltps.tensors.memory import NO_ALLOCATION, view_elements
 ZERO, E4M3, INT8, INT12, INT16, BF16, FP32 = range(7)
 MAX_GRADIENT_MAGNITUDE = np.float32(1e18)
 """Optimizers square gradients, so a much larger value would make their state infinite."""
+_MAX_CLIPPED_MAGNITUDE = np.finfo(np.float32).max
 INLINED: dict[str, Any] = NO_ALLOCATION | {"forceinline": True, "no_cfunc_wrapper": True}
 _FULL_WIDTH: Any = np.int64(MAX_BLOCK_WIDTH)
 """Numba would compile a second version of a function for a built-in integer literal."""
@@ -232,11 +233,12 @@ def add_block(data: Bytes, encoding: int, scale: np.float32, block: Values) -> N
         _add_columns(data, encoding, scale, block, len(block))
 
 
-@njit("b1[::1](f4[:, ::1])", cache=True, nogil=True)
-def find_finite_rows(values: Values) -> NDArray[np.bool_]:
-    """Return which rows have only magnitudes of at most MAX_GRADIENT_MAGNITUDE."""
+@njit("b1[::1](f4[:, ::1], b1)", cache=True, nogil=True)
+def find_finite_rows(values: Values, is_clipped: bool) -> NDArray[np.bool_]:
+    """Return which rows are finite and, unless `is_clipped`, within MAX_GRADIENT_MAGNITUDE."""
+    max_magnitude = _MAX_CLIPPED_MAGNITUDE if is_clipped else MAX_GRADIENT_MAGNITUDE
     is_finite = np.empty(len(values), np.bool_)
     for row in range(len(values)):
         largest_bits = _find_largest_bits(values[row], values.shape[1])
-        is_finite[row] = largest_bits <= _get_magnitude_bits(MAX_GRADIENT_MAGNITUDE)
+        is_finite[row] = largest_bits <= _get_magnitude_bits(max_magnitude)
     return is_finite

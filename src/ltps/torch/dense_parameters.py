@@ -41,8 +41,6 @@ class DenseParameters:
         self._bounds = DENSE_WIDTH * np.array([*starts, len(snapshot)], np.int64)
         self._may_trim = snapshot.nbytes >= _MIN_TRIM_BYTES and hasattr(libc, "malloc_trim")
         self._gradient_count = 0
-        self.gradients: dict[str, Tensor] = {}
-        """Those of the last `pack_gradients`, by name. The caller clears this."""
         self._views = [_describe_view(parameter) for parameter in parameters.values()]
         self._versions = [parameter._version for parameter in parameters.values()]
         self.record_published_values()
@@ -126,7 +124,6 @@ class DenseParameters:
             if (gradient := parameter.grad) is None:
                 continue
             gradient, rows = gradient.detach().to_dense(), self._rows[name]
-            self.gradients[name] = gradient
             if parameter in pushed or len(rows) >= MIN_VIEW_ROW_COUNT:
                 if parameter not in pushed:
                     views.append((rows.start, _view_rows(gradient)))

@@ -17,7 +17,6 @@ from ltps.torch.id_prediction import IdPredictor
 from ltps.torch.module_names import get_owner
 from ltps.torch.nested_ids import support_nested_ids
 from ltps.torch.remote_table import RemoteTable
-from ltps.torch.sparse_momentum import SparseMomentumDetector
 from ltps.torch.table_aliases import invalidate_aliases
 
 _NORM_SAMPLE_ROW_COUNT = 256
@@ -37,7 +36,6 @@ class ModelReplica:
         self._parameters = list(model.parameters())
         self._dense_parameters: dict[str, Tensor] = {}
         self._dense: DenseParameters | None = None
-        self._sparse_momentum = SparseMomentumDetector(spec)
         # The script did not ask for these to become tables, so its other uses must keep working.
         readable_weights = find_torchrec_tables(model)
         invalidate_aliases(
@@ -121,10 +119,8 @@ class ModelReplica:
         if not self.pushed_tables:  # No code of the script has run since the check before that.
             self.check_unmodified()
         rows, values, views = self._dense.pack_gradients(self.pushed_weights)
-        self._sparse_momentum.record_step(self._dense.gradients)
-        self._dense.gradients.clear()
         tables = self.collect_row_gradients()
-        return Gradient(rows, values, tables, views, self._sparse_momentum.is_detected)
+        return Gradient(rows, values, tables, views)
 
     def view_dense_gradients(self, weights: list[Tensor]) -> list[tuple[int, Values]]:
         return self._dense.view_gradients(weights) if self._dense else []

@@ -1,6 +1,7 @@
 """The blocking interface between a training script's thread and its WorkerNode."""
 
 import contextlib
+import dataclasses
 import functools
 import os
 from collections.abc import Callable
@@ -233,6 +234,7 @@ class WorkerClient:
         `norm_limit` is the `max_norm` and `norm_type` with which to clip the averaged gradient.
         `awaits_all_workers` makes the step wait for every worker, as a flush does.
         """
+        gradient = dataclasses.replace(gradient, is_clipped=norm_limit is not None)
         encoded = self._node.encode_gradient(gradient, self._send_slice)
         self._loop.call_soon(
             functools.partial(

@@ -153,18 +153,13 @@ class WorkerNode:
 
     def begin_step(self, on_ready: Callable[[StepStart | None], None]) -> None:
         """Call `on_ready` once parameters are current, or with None if no step is left."""
-        if self._data_plane:
-            self._data_plane.end_computation()
 
         def try_begin(now: float) -> float | None:
             if (plane := self._data_plane) is None or not self._may_proceed(plane, now):
                 return math.inf
             if self.control.is_awaiting_confirmation:
                 return math.inf
-            self._skip_closed_steps(plane, now)  # The new step may lack readers.
-            if plane.has_steps_left and not (
-                self._may_proceed(plane, now) and plane.can_start_step()
-            ):
+            if plane.has_steps_left and not plane.can_start_step():
                 return math.inf
             step_start = self._start_step(plane) if plane.has_steps_left else None
             if step_start is None and self._caller_generation != plane.context.generation:
@@ -176,13 +171,6 @@ class WorkerNode:
             return None
 
         self._operation = try_begin
-
-    def _skip_closed_steps(self, plane: WorkerExchange, now: float) -> None:
-        step = plane.step
-        if not self.control.is_sequential:
-            plane.skip_closed_steps(now)
-        if plane.step != step:
-            self.control.last_jump = plane.context.generation, plane.step
 
     def require_sequential_steps(self, step: int, on_ready: Callable[[bool], None]) -> None:
         """Make every worker run each iteration from `step` on; see `SequentialStepsRequired`.
@@ -424,7 +412,7 @@ class WorkerNode:
             timer = self._poll_operation(self._operation, now)
         if self._data_plane:
             self._data_plane.limit_empty_steps(self.control.get_wait_step())
-            timer = min(timer, self._data_plane.send_pending(now))
+            self._data_plane.send_pending()
             self.control.report_first_step(
                 self._data_plane.next_step, self._data_plane.get_oldest_version()
             )

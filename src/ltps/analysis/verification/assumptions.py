@@ -58,6 +58,7 @@ class DeadlineMiss:
         steps = [self._step + offset for offset in offsets]
         self._window = {step: evidence.steps[step] for step in steps if step in evidence.steps}
         self._awaited_nodes = {n for step in self._window.values() for n in step.awaited_nodes}
+        self._required_nodes = self._list_required_nodes()
         # Where loss comes in bursts, long runs of lost datagrams occur at a mean of 10% too.
         self._min_ratio = MIN_LOG_LIKELIHOOD_RATIO * evidence.dispersion.estimate_dispersion()
         self._external_ms: dict[str, float] = defaultdict(float)
@@ -71,6 +72,17 @@ class DeadlineMiss:
         }
         self._sum_delays()
         self._add_backlogs()
+
+    def _list_required_nodes(self) -> set[str]:
+        """Return the senders that this step could not omit, and the workers that blocked those."""
+        nodes: set[str] = set()
+        for step, evidence in self._window.items():
+            if 0 <= self._step - step <= 1 + self._evidence.max_staleness:
+                senders = evidence.computing_nodes
+                nodes |= senders | {
+                    name for key, name in evidence.relayed_workers if key in senders
+                }
+        return nodes
 
     def _sum_delays(self) -> None:
         """A pause can be logged in parts on either side of a step, so pairs of steps are summed."""
@@ -306,7 +318,8 @@ class DeadlineMiss:
             for delay_ms, node in sorted(delays, reverse=True):
                 workers.append(node)
                 weight += MAX_WORKER_WEIGHT if node in self._awaited_nodes else 1
-                if weight > limit * len(delays) or len(workers) == len(delays):
+                is_required = node in self._required_nodes or len(workers) == len(delays)
+                if is_required or weight > limit * len(delays):
                     share = f"{len(workers)} of {len(delays)} in site {site}"
                     result = max(result, (delay_ms, f"{format_names(workers)} ({share})"))
                     break

@@ -72,7 +72,7 @@ class StepEvidence:
     awaited_nodes: frozenset[str] = frozenset()
     """The absent senders that `step_delayed` events name."""
     computing_nodes: frozenset[str] = frozenset()
-    """Those of `awaited_nodes` that were waited for at the staleness bound."""
+    """Those of `awaited_nodes` that had reached the staleness bound or spent their budget."""
     relayed_workers: tuple[tuple[str, str], ...] = ()
     """Each relay and worker of `awaited_nodes` that it named."""
     late_messages: tuple[MessageGroup, ...] = ()
@@ -80,6 +80,7 @@ class StepEvidence:
     has_no_workers: bool = False
     """Whether a shard closed the step although it expected no worker."""
     is_flush: bool = False
+    """Whether the step waits for every worker."""
     reader_wait_ms: float = 0.0
     """Of the waits for readers that ended at this step."""
     worker_waits: tuple[tuple[str, ReadersAwaited], ...] = ()
@@ -178,7 +179,7 @@ class EvidenceCollector:
         generation.max_staleness = max(generation.max_staleness, event.step - event.dense_version)
         for wait in self._worker_waits.pop((log, event.generation), ()):
             generation.steps[event.step].worker_waits += ((log.node, wait),)
-        if event.is_flush:
+        if event.is_flush or event.needs_complete_steps:
             generation.steps[event.step].is_flush = True
         script_ms = get_script_ms(event)
         if script_ms is None:  # A first step in a log without script times: the worker is starting.

@@ -41,28 +41,31 @@ class CloseRule:
         """Set this when anything changes that the rule depends on."""
         self._budgets: dict[str, LatenessBudget] = defaultdict(lambda: LatenessBudget(sync))
         self._needs_complete_steps = False
+        self._has_sparse_adam = any(
+            group.optimizer == "sparse_adam" for group in context.layout.model.groups
+        )
+        """It is the only optimizer with momentum whose tables have private rows."""
         self._quorum_times: dict[str, float] = {}
-        self._delay_causes: dict[tuple[str, DelayCause], None] = {}
+        self._delay_causes: dict[tuple[str, DelayCause], set[str]] = {}
         self._evaluation_time = -math.inf
         self._next_time = math.inf
         """When a site that does not let the step close may do so without any further input."""
 
     def select_expected_senders(self, senders: Collection[Sender]) -> None:
         step = self.step
-        active = [sender for sender in senders if sender.first_step <= step < sender.stop_step]
-        established_sites = {sender.peer.site for sender in active if sender.is_established}
+        self._senders = senders
         self._expected: dict[str, list[Sender]] = defaultdict(list)
         self._pending: dict[str, set[Sender]] = defaultdict(set)
-        """The expected senders that have delivered the previous step, but not this one."""
+        """The expected senders whose first message of this step has not ended."""
         self.is_flushing, self.has_changed = False, True
         if self.later_stages:
             self.later_stages.select_senders(set(senders))
-        for sender in active:
-            if sender.is_established or sender.peer.site not in established_sites:
+        for sender in senders:
+            if sender.first_step <= step < sender.stop_step:
                 self._expected[sender.peer.site].append(sender)
                 if message := sender.get_ended_message(step):
                     self._record_flush(message)
-                elif not sender.is_behind(step):
+                else:
                     self._pending[sender.peer.site].add(sender)
 
     def record_message(self, message: IncomingMessage, now: float) -> None:
@@ -85,13 +88,6 @@ class CloseRule:
         if needs_all and marker.worker_count and message.sender.peer.role != "server":
             self.is_flushing = True
 
-    def record_computation(self, sender: Sender, step: int, now: float) -> None:
-        """Count `sender` as computing the gradient of `step`, until it has been silent too long."""
-        oldest_step = self.step - self._sync.staleness_bound
-        times = {key: time for key, time in sender.computing_times.items() if key >= oldest_step}
-        sender.silence_time = now + self.timer.silence_timeout_s
-        sender.computing_times = times | {step: sender.silence_time}
-
     def get_timer(self) -> float:
         if self.has_changed:
             interval_s = EVALUATION_INTERVAL_PER_SENDER_S * sum(map(len, self._expected.values()))
@@ -109,13 +105,13 @@ class CloseRule:
     def _list_sites(self) -> list[str]:
         return list(self.later_stages.pending if self.later_stages else self._expected)
 
-    def _measure_site(self, site: str, now: float) -> SiteStatus:
+    def _measure_site(self, site: str) -> SiteStatus:
         if self.later_stages:
-            return self.later_stages.measure_site(site, now)
-        return measure_site(site, self._expected[site], self.step, now)
+            return self.later_stages.measure_site(site)
+        return measure_site(site, self._expected[site], self.step)
 
-    def measure_sites(self, now: float) -> list[SiteStatus]:
-        return [self._measure_site(site, now) for site in self._list_sites()]
+    def measure_sites(self) -> list[SiteStatus]:
+        return [self._measure_site(site) for site in self._list_sites()]
 
     def evaluate_stage(self, inbox: Inbox, now: float) -> list[SiteStatus] | None:
         """Return the status of every site, if all of them let the open stage close."""
@@ -125,70 +121,87 @@ class CloseRule:
             # Measuring takes time, so it starts only when a quorum is possible.
             max_count = self._sync.loss_limit * len(self._expected.get(site, ()))
             if len(self._get_pending_senders(site)) <= max_count or now >= self._get_expiry_time():
-                status = self._measure_site(site, now)
+                status = self._measure_site(site)
                 close_time = self._evaluate_site(status, inbox, now)
                 if close_time <= now:
                     statuses.append(status)
                 else:
                     self._next_time = min(self._next_time, close_time)
-        return statuses if len(statuses) == len(sites) else None
+        if len(statuses) < len(sites) or self._awaits_expiring_gradients(statuses):
+            return None
+        return statuses
+
+    def _awaits_expiring_gradients(self, statuses: list[SiteStatus]) -> bool:
+        """Return whether a sender may still deliver a gradient that no later step can accept.
+
+        Only its delivery or the sender's eviction ends this wait.
+        """
+        if self.later_stages:
+            return False
+        oldest_step, names = self.step - self._sync.staleness_bound, defaultdict(list)
+        for sender in self._senders:
+            if sender.find_oldest_undelivered_step(self.step, self._hop) <= oldest_step:
+                names[sender.peer.site].append(sender.peer.name)
+        counts = {status.counts.site: status.counts for status in statuses}
+        for site, site_names in names.items():
+            fraction = counts[site].missing / max(counts[site].expected, 1) if site in counts else 0
+            self._emit_delay(site, Stage.FIRST, fraction, "computing_workers", site_names)
+        return bool(names)
 
     def _evaluate_site(self, status: SiteStatus, inbox: Inbox, now: float) -> float:
         """Return the time from which a site lets the stage close, unless its status changes.
 
         1. A late worker is waited for until the timer expires, or until shortly after a quorum
-           if the lateness budget covers it. A silent one is not.
-        2. A flush waits for every sender, as does every step at a staleness bound of 0.
+           if the lateness budget covers it.
+        2. A flush waits for every sender. So does every step at a staleness bound of 0, and of a
+           model that needs complete steps.
         3. The site's missing fraction must be within the loss limit.
-        4. A lost chunk is waited for until the timer expires, unless it has only private rows.
-           No estimate stands in for it, so it would make momentum oscillate.
-        5. A gradient that is still being computed is waited for in the last step that it may join.
-        6. Without a deadline, a late worker that has spent its own budget is waited for.
-        7. A model that needs complete steps has no quorum, and its lost private rows are waited
-           for too. Without a deadline, the timer ends neither wait.
+        4. A lost chunk is waited for until the timer expires, unless it has only private rows
+           without momentum. In a complete step without a deadline, the timer does not end the wait.
+        5. A late worker that has spent its own budget is waited for.
         """
         expiry_time = self._get_expiry_time()
-        if status.late_count and status.is_awaited and now < expiry_time:
+        if status.absent_count and status.is_awaited and now < expiry_time:
             close_time = min(self._get_quorum_close_time(status, now), expiry_time)
             if now < close_time:
                 return close_time
-        is_flushing = self.later_stages.is_flushing if self.later_stages else self.is_flushing
-        if status.absent_senders and (is_flushing or not self._sync.staleness_bound):
+        if self._lacks_required_senders(status):
             self._log_delay(status, "absent_senders", now >= expiry_time)
             return math.inf
         if cause := self._enforce_loss_limit(status, inbox):
             self._log_delay(status, cause, now >= expiry_time or cause != "absent_senders")
             return math.inf
         incomplete = [item for item in status.messages if item.missing_count]
-        if self._needs_complete_steps:
+        if incomplete and self._is_complete_stage(status.stage):
             for message in incomplete:
                 inbox.request_chunks(message, message.missing_count)
-            is_pending = bool(self._get_pending_senders(status.counts.site))
-            if (is_pending or incomplete) and not self._sync.step_deadline_ms:
-                cause = "absent_senders" if is_pending else "loss"
-                self._log_delay(status, cause, now >= expiry_time)
+            if not self._sync.step_deadline_ms:
+                self._log_delay(status, "loss", now >= expiry_time)
                 return math.inf
-        if incomplete and (status.stage != Stage.PRIVATE or self._needs_complete_steps):
+        if incomplete and (status.stage != Stage.PRIVATE or self._is_complete_stage(status.stage)):
             end_time = max(item.end_time or now for item in incomplete)
             close_time = max(expiry_time, end_time + GRACE_FRACTION * self.timer.timeout_s)
             if now < close_time:
                 return close_time
-        if status.stage == Stage.FIRST and (
-            times := self._find_computing_senders(status.absent_senders, now)
-        ):
-            self._log_delay(status, "computing_workers", True, list(times))
-            return min(times.values())
         names = self._budgets[status.counts.site].list_indebted_senders(status.late_names)
-        is_awaited = status.is_awaited and status.stage != Stage.PRIVATE
-        if names and is_awaited and not self._sync.step_deadline_ms:
+        if names and status.is_awaited and status.stage != Stage.PRIVATE:
             self._log_delay(status, "computing_workers", True, names)
-            silence_times = (sender.silence_time for sender in status.absent_senders)
-            return min((time for time in silence_times if time > now), default=math.inf)
+            return math.inf
         return now
+
+    def _is_complete_stage(self, stage: Stage) -> bool:
+        return self._needs_complete_steps and (stage != Stage.PRIVATE or self._has_sparse_adam)
+
+    def _lacks_required_senders(self, status: SiteStatus) -> bool:
+        is_flushing = self.later_stages.is_flushing if self.later_stages else self.is_flushing
+        if is_flushing or not self._sync.staleness_bound:
+            return bool(status.absent_senders)
+        pending_senders = self._get_pending_senders(status.counts.site)
+        return bool(pending_senders) and self._is_complete_stage(status.stage)
 
     def _get_quorum_close_time(self, status: SiteStatus, now: float) -> float:
         site, limit = status.counts.site, self._sync.loss_limit
-        budget, late_fraction = self._budgets[site], status.late_count / status.worker_count
+        budget, late_fraction = self._budgets[site], status.absent_count / status.worker_count
         if (
             status.stage == Stage.PRIVATE  # It delays no step, so it spends no budget.
             or self._needs_complete_steps
@@ -202,16 +215,6 @@ class CloseRule:
         grace_s = budget.compute_grace(late_fraction, self.timer.step_s)
         return self._quorum_times.setdefault(site, now) + grace_s
 
-    def _find_computing_senders(self, senders: list[Sender], now: float) -> dict[str, float]:
-        """Return by name when each turns silent. A forwarder's next message holds the gradient."""
-        step = self.step - self._sync.staleness_bound
-        return {
-            sender.peer.name: sender.computing_times[step]
-            for sender in senders
-            if sender.computing_times.get(step, -math.inf) > now
-            and sender.next_step <= (step if sender.peer.role == "worker" else self.step)
-        }
-
     def _enforce_loss_limit(self, status: SiteStatus, inbox: Inbox) -> DelayCause | None:
         if self._hop == "relay":
             return None if has_enough_relayed_workers(status, self._sync) else "absent_senders"
@@ -224,21 +227,28 @@ class CloseRule:
         is_overdue: bool,
         names: list[str] | None = None,
     ) -> None:
-        context, counts = self._context, status.counts
-        if is_overdue and (counts.site, cause) not in self._delay_causes:
-            self._delay_causes[counts.site, cause] = None
-            fraction, names = (
-                round(counts.missing / counts.expected, 4),
-                names or counts.absent_senders,
+        if is_overdue:
+            counts = status.counts
+            fraction = counts.missing / counts.expected
+            self._emit_delay(
+                counts.site, status.stage, fraction, cause, names or counts.absent_senders
             )
-            context.events.emit(
+
+    def _emit_delay(
+        self, site: str, stage: Stage, missing_fraction: float, cause: DelayCause, names: list[str]
+    ) -> None:
+        """Log each cause once per site and step, and each worker that the step may not omit."""
+        logged_names = self._delay_causes.get((site, cause))
+        if logged_names is None or (cause == "computing_workers" and set(names) - logged_names):
+            self._delay_causes[site, cause] = {*names, *(logged_names or ())}
+            self._context.events.emit(
                 StepDelayed(
                     self._hop,
-                    context.generation,
+                    self._context.generation,
                     self._shard,
-                    self.step - (status.stage != Stage.FIRST),
-                    counts.site,
-                    fraction,
+                    self.step - (stage != Stage.FIRST),
+                    site,
+                    round(missing_fraction, 4),
                     cause,
                     names,
                 )
@@ -248,14 +258,9 @@ class CloseRule:
         causes, self._delay_causes = self._delay_causes, {}
         return min((cause for _, cause in causes), default=None)
 
-    def end_stage(self, statuses: list[SiteStatus], stage: Stage, now: float) -> None:
-        """A worker learns from this close that it is late, so it cannot have reported yet."""
-        step = self.step - (stage != Stage.FIRST)
-        for status in statuses if stage != Stage.PRIVATE else ():
-            for sender in status.absent_senders:
-                if sender.peer.role == "worker" and not sender.is_behind(step):
-                    self.record_computation(sender, step, now)
-        self.step, self._quorum_times, self.has_changed = step + 1, {}, True
+    def end_stage(self, stage: Stage) -> None:
+        self.step += stage == Stage.FIRST
+        self._quorum_times, self.has_changed = {}, True
 
     def record_close(self, statuses: list[SiteStatus], now: float) -> float | None:
         """Follow a step's last critical stage. Return the milliseconds since the previous one."""
@@ -264,8 +269,8 @@ class CloseRule:
             site = status.counts.site
             first = self.later_stages.first_statuses[site] if self.later_stages else status
             # The stages have different parameters, so the larger fraction holds for each.
-            last = status if status.is_awaited else first  # A silent worker may have returned.
-            late_fraction = max(last.late_count, first.late_count) / max(status.worker_count, 1)
+            last = status if status.is_awaited else first
+            late_fraction = max(last.absent_count, first.absent_count) / max(status.worker_count, 1)
             names = sorted({*last.late_names, *first.late_names})
             self._budgets[site].record_step(late_fraction, names)
             if now < self.timer.expiry_time:

@@ -4,6 +4,8 @@ import statistics
 from collections import defaultdict
 from dataclasses import dataclass
 
+import msgspec
+
 from ltps.exchange.push.inbox import SealedMessage
 from ltps.exchange.push.loss_limit import SiteStatus
 from ltps.exchange.push.step_sum import StepSum
@@ -25,13 +27,9 @@ class ClosedStep:
     estimate_ratio: float = 0.0
 
 
-def select_hyperparameters(messages: list[SealedMessage], step: int) -> bytes:
-    """Return the hyperparameters of `step`, on which all senders must agree, or b"" for none."""
-    names = {
-        message.marker.hyperparameters: message.peer.name
-        for message in messages
-        if message.marker.step == step and message.marker.hyperparameters
-    }
+def select_hyperparameters(markers: list[tuple[str, EndMarker]], step: int) -> bytes:
+    """Return the hyperparameters on which all named senders must agree, or b"" for none."""
+    names = {marker.hyperparameters: name for name, marker in markers if marker.hyperparameters}
     if len(names) > 1:
         first_name, second_name, *_ = names.values()
         raise HyperparameterMismatchError(
@@ -39,6 +37,21 @@ def select_hyperparameters(messages: list[SealedMessage], step: int) -> bytes:
             f" step {step}; every worker must use the same schedule"
         )
     return next(iter(names), b"")
+
+
+def add_descriptions(marker: EndMarker, markers: list[tuple[str, EndMarker]]) -> EndMarker:
+    """Return `marker` with all that `markers`, by sender name, say about applying their sum.
+
+    A message of an earlier step adds its segments, but has no say in the step that it joins.
+    """
+    current = [(name, item) for name, item in markers if item.step == marker.step]
+    return msgspec.structs.replace(
+        marker,
+        hyperparameters=select_hyperparameters(current, marker.step),
+        segments=sorted({segment for _, item in markers for segment in item.segments}),
+        norm_limit=min((item.norm_limit for _, item in current if item.norm_limit), default=None),
+        needs_complete_steps=any(item.needs_complete_steps for _, item in markers),
+    )
 
 
 def combine_markers(
@@ -57,27 +70,20 @@ def combine_markers(
         hop_fraction = status.counts.missing / max(1, status.counts.expected)
         worker_count += site_worker_count
         delivered_worker_count += site_worker_count * (1 - upstream_fraction) * (1 - hop_fraction)
-    # The messages of the step itself come last.
-    norm_limits = [message.marker.norm_limit for message in messages if message.marker.norm_limit]
     omitted = [marker for marker in markers if marker.omitted_count]
-    return EndMarker(
+    marker = EndMarker(
         0,
         step,
-        select_hyperparameters(messages, step),
-        sorted({segment for message in messages for segment in message.marker.segments}),
         is_flush=all(marker.is_flush for marker in markers) if markers else not worker_count,
         awaits_all_workers=all(marker.is_flush or marker.awaits_all_workers for marker in markers),
-        needs_complete_steps=any(marker.needs_complete_steps for marker in markers),
         later_stages=sorted({stage for marker in markers for stage in marker.later_stages}),
-        norm_limit=norm_limits[-1] if norm_limits else None,
         worker_count=worker_count,
         omitted_count=sum(item.absent_count for item in statuses)
         + sum(item.omitted_count for item in omitted),
-        silent_count=sum(item.silent_count for item in statuses)
-        + sum(item.silent_count for item in omitted),
         missing_fraction=1 - delivered_worker_count / worker_count if worker_count else 0.0,
         discarded_fraction=statistics.fmean([item.discarded_fraction for item in markers] or [0]),
     )
+    return add_descriptions(marker, [(item.peer.name, item.marker) for item in messages])
 
 
 def add_arrival_times(event: StepClosed, statuses: list[SiteStatus], now: float) -> None:

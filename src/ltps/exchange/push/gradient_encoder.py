@@ -38,7 +38,6 @@ class EncodedGradient:
         segments: list[int],
         private_segments: list[int],
         non_finite_block_count: int = 0,
-        needs_complete_steps: bool = False,
     ) -> None:
         self.critical = critical
         self._encode_private = functools.cache(encode_private)
@@ -46,7 +45,6 @@ class EncodedGradient:
         self.segments = segments
         self.private_segments = private_segments
         self.non_finite_block_count = non_finite_block_count
-        self.needs_complete_steps = needs_complete_steps
 
     def encode_private(self) -> list[ChunkBatch]:
         """Safe on any thread. The first call reads the `Gradient`, so it precedes the next step."""
@@ -79,7 +77,7 @@ class GradientEncoder:
 
     def _create_writer(self, origin_steps: range, flags: int) -> ChunkWriter:
         buckets = [Bucket(shard, 0, flags, step) for shard in self._shards for step in origin_steps]
-        seed = 0 if self._context.relay else 1 + int(self._generator.random() * 2**32)
+        seed = 1 + int(self._generator.random() * 2**32)
         return ChunkWriter(self._context, ChunkKind.GRADIENT, self._encoding, buckets, seed)
 
     def _locate_errors(self, stripes: Ids, ids: Ids, includes_tables: bool = True) -> Feedback:
@@ -147,7 +145,10 @@ class GradientEncoder:
             self._create_writer(range(step, step + 1), flags) for flags in (0, PRIVATE)
         )
         views = gradient.dense_views
-        if not all(find_finite_rows(values).all() for _, values in [*rows.values(), *views]):
+        if not all(
+            find_finite_rows(values, gradient.is_clipped).all()
+            for _, values in [*rows.values(), *views]
+        ):
             count = sum(len(values) for _, values in views) + sum(
                 len(ids) * layout.segments[i].blocks_per_row for i, (ids, _) in rows.items()
             )
@@ -172,13 +173,7 @@ class GradientEncoder:
             return private.build_messages()
 
         segments = [key for key, indices in private_indices.items() if len(indices)]
-        return EncodedGradient(
-            critical.build_messages(),
-            encode_private,
-            sorted(rows),
-            segments,
-            needs_complete_steps=gradient.needs_complete_steps,
-        )
+        return EncodedGradient(critical.build_messages(), encode_private, sorted(rows), segments)
 
     def _encode_views(
         self, views: list[tuple[int, Values]], step: int, send_slice: SliceCallback | None

@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 
 from ltps.exchange.context import DataContext
+from ltps.exchange.push.step_sum import StepSum
 from ltps.exchange.wire.messages import PartialNorm
 from ltps.logs.training_events import MetricsLogged
 from ltps.tensors.layout import Values
@@ -37,13 +38,37 @@ class ClippingHistory(msgspec.Struct):
 
     scales: list[float] = msgspec.field(default_factory=list)
     """Of the recent steps, newest first."""
+    norm_limits: list[tuple[float, float] | None] = msgspec.field(default_factory=list)
+    """Likewise."""
 
-    def record_step(self, scale: float, staleness_bound: int) -> Values:
-        """Return the factors for the next step's sum, by age."""
+    def record_step(
+        self, scale: float, staleness_bound: int, norm_limit: tuple[float, float] | None = None
+    ) -> Values:
+        """Return the factors for the next step's sum, by age, if that step is clipped."""
         self.scales = [scale, *self.scales][: max(TYPICAL_STEP_COUNT, staleness_bound)]
+        self.norm_limits = [norm_limit, *self.norm_limits][: len(self.scales)]
         typical_scale = statistics.median(self.scales[:TYPICAL_STEP_COUNT])
         factors = [item / typical_scale if item < typical_scale else 1 for item in self.scales]
         return np.array([1, *factors], np.float32)
+
+    def clip_carried_chunks(self, context: DataContext, total: StepSum, step: int) -> StepSum:
+        """Return the sum of an unclipped `step`, with the chunks of clipped steps clipped.
+
+        Each gets the scale of its own step. That step's norm lacked them, so their own norm on
+        this shard is limited to `max_norm` too.
+        """
+        max_age = 0 if total.oldest_origin_step is None else step - total.oldest_origin_step
+        limits = self.norm_limits[:max_age]
+        if not any(limits):
+            return total
+        max_norm, norm_type = next(filter(None, limits))
+        scales = np.array([1, *self.scales[:max_age]], np.float32)
+        is_clipped = np.array([False, *map(bool, limits)])
+        carried = total.rescale_chunks(context, scales * is_clipped).blocks
+        norm = compute_norm([carried.values[: carried.count]], norm_type)
+        norm /= context.config.cluster.worker_count
+        scales[is_clipped] *= compute_clipping_scale(max_norm, norm)
+        return total.rescale_chunks(context, scales)
 
 
 class GradientNorms:
@@ -69,6 +94,11 @@ class GradientNorms:
         for step, norms in list(self._norms.items()):
             if step < version and shard not in norms:
                 self.report_norm(PartialNorm(shard, step, 0.0))
+
+    def list_reports(self, shard: int) -> list[PartialNorm]:
+        """Return those of `shard` that another shard may still wait for."""
+        items = self._norms.items()
+        return [PartialNorm(shard, step, norms[shard]) for step, norms in items if shard in norms]
 
     def repeat_reports(self) -> None:
         """Inform the servers that have gained a shard."""

@@ -4,7 +4,7 @@ Invariants:
 - A message joins exactly one step, never one before its own, and is sealed when it does.
 - A step closes only with every source site's missing fraction within the loss limit. A relay
   is the exception: it names its absent workers, and its next hops apply the limit.
-- The last step that a gradient may join does not close while its worker is still computing it.
+- The last step that a gradient may join does not close without it, unless its sender is evicted.
 """
 
 import math
@@ -23,7 +23,7 @@ from ltps.exchange.push.closed_step import (
     summarize_messages,
 )
 from ltps.exchange.push.discards import log_discarded_chunks
-from ltps.exchange.push.inbox import Inbox, IncomingMessage, SealedMessage, Sender
+from ltps.exchange.push.inbox import Inbox, IncomingMessage, SealedMessage, Sender, list_sent_stages
 from ltps.exchange.push.late_estimate import compute_estimate_ratio
 from ltps.exchange.push.later_stages import LaterStages
 from ltps.exchange.push.link_monitor import LinkMonitor
@@ -41,8 +41,6 @@ from ltps.logs.exchange_events import (
     StepClosed,
 )
 from ltps.tensors.layout import Values
-
-_RELAY_PRIVATE_STAGE = "relay", Stage.PRIVATE
 
 
 class GradientReceiver:
@@ -107,17 +105,11 @@ class GradientReceiver:
         if (scales != 1).any():
             self._sum = StepSum(self._context, self.open_step, self._hop, self._sum, scales)
 
-    def record_subscription(self, peer_id: PeerId, now: float) -> None:
-        """A rerouted worker that is behind has reported its computation only to its old hop."""
-        self.rule.timer.record_subscription(now)
-        sender = self.senders.get(peer_id)
-        if sender and sender.peer.role == "worker" and sender.first_step < self.open_step:
-            self.rule.record_computation(sender, int(sender.first_step), now)
-
     def handle_marker(self, sender: Sender, marker: EndMarker, now: float) -> None:
         later = self.later_stages
         open_step = later.step if later and later.stage <= marker.stage else self.open_step
         self._inbox.add_marker(sender, marker, open_step, now)
+        self.rule.has_changed = True
 
     def handle_chunks(
         self, sender: Sender, step: int, stage: Stage, chunks: ChunkBatch, now: float
@@ -132,13 +124,10 @@ class GradientReceiver:
     def _collect_ended_messages(self, now: float) -> None:
         later = self.later_stages
         for message in self._inbox.pop_ended_messages(now):
-            sender = message.sender
             self._ended_messages.append(message)
             if later and (message.step, message.stage) == (later.step, later.stage):
                 self.rule.record_message(message, now)
             self.rule.has_changed |= message.stage == Stage.FIRST  # It may announce no later one.
-            if message.stage == Stage.DENSE and sender.dense_pending_step == message.step:
-                sender.dense_pending_step = None
         if self._ended_messages and not later:
             messages, self._ended_messages = self._ended_messages, []
             for message in sorted(messages, key=lambda message: message.stage):
@@ -154,15 +143,7 @@ class GradientReceiver:
                 return
         else:
             sender.last_ended_step = max(sender.last_ended_step, message.step)
-            if Stage.DENSE in message.marker.later_stages:
-                stream = sender.streams[Stage.DENSE]
-                is_ended = stream.is_sealed(message.step) or sender.get_ended_message(
-                    message.step, Stage.DENSE
-                )
-                sender.dense_pending_step = None if is_ended else message.step
-        if message.stage != Stage.PRIVATE:
-            sender.silence_time = now + self.rule.timer.silence_timeout_s
-        if message.stage == Stage.FIRST:
+            sender.is_established = True
             self.rule.timer.record_message(now)
         self.rule.has_changed = True
         if is_late:
@@ -171,9 +152,6 @@ class GradientReceiver:
                 self.forward_late_message(self._joined_messages[-1])
                 if message.step + self._context.config.sync.staleness_bound == self.open_step:
                     self.rule.timer.force_expiry(now)  # Next hops wait for the open step's message.
-        if message.stage != Stage.PRIVATE and (is_late or not sender.is_established):
-            sender.is_established = True
-            self.select_expected_senders()
         elif message.step == self.open_step:
             self.rule.record_message(message, now)
 
@@ -190,7 +168,7 @@ class GradientReceiver:
         is_open = step < (self._context.config.job.step_count or math.inf)
         # Every shard has closed the step, so a relay gains nothing by waiting.
         if self._hop == "relay" and step < self.published_version and is_open:
-            return self._close_stage(self.rule.measure_sites(now), now)
+            return self._close_stage(self.rule.measure_sites(), now)
         if (statuses := self.rule.evaluate_stage(self._inbox, now)) is None or not is_open:
             return None
         return self._close_stage(statuses, now) if later or self._has_reason(statuses) else None
@@ -212,7 +190,10 @@ class GradientReceiver:
         else:
             later, closed = self._close_first_stage(statuses)
         marker, event = closed.marker, later.event
-        self.rule.end_stage(statuses, marker.stage, now)
+        self.rule.end_stage(marker.stage)
+        if self._hop != "shard" and marker.stage != Stage.PRIVATE:
+            absent_step = self._find_oldest_absent_step(marker)
+            closed.marker = msgspec.structs.replace(marker, oldest_absent_step=absent_step)
         if self._hop == "shard" and marker.step + 1 != self.exact_version:
             closed.estimate_ratio = compute_estimate_ratio(marker)
         if marker.stage == Stage.PRIVATE:
@@ -223,8 +204,7 @@ class GradientReceiver:
             event.estimate_ratio = closed.estimate_ratio
         if marker.stage == Stage.DENSE:
             event.dense_stage_ms = round(1000 * (now - later.close_time), 3)
-        # A relay's workers send their private rows with the others.
-        stages = [item for item in marker.later_stages if (self._hop, item) != _RELAY_PRIVATE_STAGE]
+        stages = list_sent_stages(marker, self._hop)
         self.rule.later_stages = later if stages else None
         if stages:
             previous = self._previous_sums.get(stages[0])
@@ -237,6 +217,18 @@ class GradientReceiver:
         else:
             self.select_expected_senders()
         return closed
+
+    def _find_oldest_absent_step(self, marker: EndMarker) -> int | None:
+        """Return the lowest origin step, up to `marker.step`, that a later step may forward."""
+        steps = [
+            sender.find_oldest_undelivered_step(marker.step + 1, self._hop)
+            for sender in self.senders.values()
+            if sender.first_step <= marker.step
+        ]
+        steps += [item.oldest_step for item in self._ended_messages if item.is_pending]
+        step = min(steps, default=math.inf)
+        oldest_step = marker.step + 1 - self._context.config.sync.staleness_bound
+        return int(max(step, oldest_step)) if step <= marker.step else None
 
     def _close_later_stage(self, later: LaterStages, statuses: list[SiteStatus]) -> ClosedStep:
         messages, event = later.seal_messages(statuses, self._inbox), later.event

@@ -23,10 +23,16 @@ from ltps.exchange.wire.chunks import (
 )
 from ltps.exchange.wire.messages import EndMarker, Receipt, RetransmitRequest
 from ltps.link.interfaces import ChunkBatch, Peer
+from ltps.logs.exchange_events import Hop
 
 SIZE_HISTORY_LENGTH = 16
 MAX_REORDER_WINDOW_S = 0.025
 REORDER_WINDOW_DECAY = 0.9
+
+
+def list_sent_stages(marker: EndMarker, hop: Hop) -> list[Stage]:
+    """Return the later stages with a message to `hop`. A relay gets private rows in the first."""
+    return [stage for stage in marker.later_stages if (hop, stage) != ("relay", Stage.PRIVATE)]
 
 
 @dataclass(eq=False)
@@ -57,34 +63,50 @@ class MessageStream:
 class Sender:
     peer: Peer
     first_step: float
-    """Infinite until a rejoining worker has joined."""
+    """Infinite until a rejoining worker has subscribed."""
     is_established: bool
-    """False while no step waits for a rejoining worker, because its first message may be late."""
+    """False until a rejoining worker has pushed its first gradient."""
     is_joining: bool = False
     """Whether its next `Join` sets `first_step`."""
     stop_step: float = math.inf
     last_ended_step: int = -1
     """Of a first stage."""
-    dense_pending_step: int | None = None
-    """A step whose dense message is announced, and has not ended."""
     worker_count: int = 1
     """Of a relay's subscription, until an end marker states it."""
     streams: dict[Stage, MessageStream] = field(
         default_factory=lambda: {stage: MessageStream() for stage in Stage}
     )
-    computing_times: dict[int, float] = field(default_factory=dict)
-    """By step: until when it, or one of its workers, counts as computing that step's gradient."""
-    silence_time: float = -math.inf
-    """When it counts as silent, if it is behind, unless a message or a report arrives first."""
 
-    @property
-    def next_step(self) -> int:
-        """The lowest step of which a critical message may follow."""
-        return self.last_ended_step + (self.dense_pending_step != self.last_ended_step)
+    def find_oldest_undelivered_step(self, open_step: int, hop: Hop) -> float:
+        """Return a lower bound on the origin steps of what it has yet to deliver to `hop`.
 
-    def is_behind(self, open_step: int) -> bool:
-        """Return whether it has yet to deliver the step before `open_step`."""
-        return self.next_step < open_step and self.first_step != open_step
+        Return infinity if it needs a version after `open_step` to deliver anything more.
+        """
+        steps: list[float] = [
+            message.oldest_step
+            for stream in self.streams.values()
+            for message in stream.messages.values()
+            if message.step <= open_step
+            and message.marker_time is not None
+            and not message.is_ended
+        ]
+        last = self.streams[Stage.FIRST].last_marked
+        next_step = max(self.first_step, last.step + 1 if last else 0)
+        has_next_message = next_step <= open_step and next_step < self.stop_step
+        if last is None:  # It may hold gradients of any age from its previous route.
+            return -math.inf if has_next_message else math.inf
+        parts = [last]
+        for stage in list_sent_stages(last.marker, hop):
+            if (message := self.streams[stage].last_marked) and message.step == last.step:
+                parts.append(message)
+            elif last.step < open_step:
+                steps.append(last.step)
+        if has_next_message:
+            steps += [next_step, *(item.oldest_step for item in parts if item.has_residual)]
+            marker = [item.marker for item in parts if item.stage != Stage.PRIVATE][-1]
+            if marker.oldest_absent_step is not None:
+                steps.append(marker.oldest_absent_step)
+        return min(steps, default=math.inf)
 
     def get_worker_count(self) -> int:
         last_marked = self.streams[Stage.FIRST].last_marked
@@ -107,6 +129,13 @@ class IncomingMessage:
     requested_indices: set[int] = field(default_factory=set)
     needs_all_chunks: bool = False
     """A missing chunk could not be carried into a later step."""
+    has_residual: bool = False
+    """Whether it was sealed with missing chunks, which the sender's next message will carry."""
+
+    @property
+    def oldest_step(self) -> int:
+        """The lowest origin step of its chunks."""
+        return self.step - self.marker.max_age
 
     @property
     def is_ended(self) -> bool:
@@ -200,7 +229,8 @@ class Inbox:
         message.needs_all_chunks = (
             marker.is_flush
             or marker.step < open_step  # Its sender's next message may be late too.
-            or marker.max_age >= sync.staleness_bound
+            # The receipt of a private message can arrive after the next first message has left.
+            or marker.max_age + (marker.stage == Stage.PRIVATE) >= sync.staleness_bound
         )
         allowed_count = 0 if message.needs_all_chunks else sync.loss_limit * marker.chunk_count
         is_sufficient = message.missing_count <= allowed_count
@@ -243,6 +273,7 @@ class Inbox:
         context, collector, marker = self._context, message.collector, message.marker
         del message.sender.streams[message.stage].messages[message.step]
         batches, collector.batches = collector.batches, []
+        message.has_residual = message.missing_count > 0
         oldest_step = open_step - context.config.sync.staleness_bound
         missing_indices: list[int] = []
         if message.missing_count or collector.oldest_step < oldest_step:

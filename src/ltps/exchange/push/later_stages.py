@@ -4,8 +4,8 @@ A sender announces their messages in its first one. A stage waits only for the s
 message was on time, but takes those of the others too, and counts them toward the loss limit. A
 message that misses its stage joins the first stage of the next step.
 
-Invariant: the announcers' messages suffice to close a stage. Any other sender may skip the step, or
-wait for a receipt or for rows that follow the stage.
+Invariant: the announcers' messages suffice to close a stage. Any other sender may wait for a
+receipt or for rows that follow the stage.
 """
 
 import math
@@ -88,13 +88,13 @@ class LaterStages:
             late_count = min(late_count, counts.absent - on_time.absent)
         return on_time.absent + max(late_count, 0)
 
-    def measure_site(self, site: str, now: float) -> SiteStatus:
+    def measure_site(self, site: str) -> SiteStatus:
         senders = self._announcers[site] + list(filter(self._may_send, self._late_senders[site]))
-        status = on_time = measure_site(site, senders, self.step, now, self.stage)
+        status = on_time = measure_site(site, senders, self.step, self.stage)
         first = self.first_statuses[site]
         # The name of a relay that missed the first stage stands for all of its workers.
         if names := set(first.counts.absent_senders):
-            on_time = measure_site(site, self._announcers[site], self.step, now, self.stage, names)
+            on_time = measure_site(site, self._announcers[site], self.step, self.stage, names)
         status.is_awaited = bool(on_time.late_names)
         counts, earlier = (
             status.counts,
@@ -141,5 +141,4 @@ class LaterStages:
             later_stages=[stage for stage in first.later_stages if stage > self.stage],
             worker_count=first.worker_count,
             omitted_count=marker.omitted_count,
-            silent_count=marker.silent_count,
         )

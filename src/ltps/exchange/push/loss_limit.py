@@ -25,20 +25,14 @@ class SiteStatus:
     worker_count: int
     absent_count: int
     """Of workers. With few chunks per message, `counts.absent` is rounded down much further."""
-    silent_count: int
-    """The absent workers that are behind, and have not been heard from."""
     late_names: list[str]
-    """The absent senders, and the absent workers of relays, that are not silent."""
+    """The absent senders, and the absent workers of relays."""
     stage: Stage = Stage.FIRST
     """`counts` includes the step's earlier stages."""
     is_awaited: bool = True
     """False if every late sender has missed the first stage too."""
     accepted_absent_count: int = 0
     """The `absent_count` with which the first stage closed."""
-
-    @property
-    def late_count(self) -> int:
-        return self.absent_count - self.silent_count
 
 
 def _estimate_size(sender: Sender, stage: Stage, announced: int, worker_count: int) -> int:
@@ -55,7 +49,6 @@ def measure_site(
     site: str,
     senders: list[Sender],
     step: int,
-    now: float,
     stage: Stage = Stage.FIRST,
     ignored_workers: Container[str] = (),
 ) -> SiteStatus:
@@ -77,12 +70,8 @@ def measure_site(
     absent_names = [sender.peer.name for sender in absent_senders]
     absent_worker_count = sum(sender.get_worker_count() for sender in absent_senders)
     worker_count += absent_worker_count
-    silent_count, late_names = 0, []
-    for sender in absent_senders:
-        if sender.is_behind(step) and now >= sender.silence_time:
-            silent_count += sender.get_worker_count()
-        elif sender.get_worker_count():  # A relay of finished workers omits no gradient.
-            late_names.append(sender.peer.name)
+    # A relay of finished workers omits no gradient.
+    late_names = [sender.peer.name for sender in absent_senders if sender.get_worker_count()]
     # By the site's mean: a relay's own message is larger when it holds a late worker's gradient.
     present_count = sum(
         item.marker.worker_count - len(item.marker.absent_workers) for item in messages
@@ -92,8 +81,7 @@ def measure_site(
             absent += len(names) * max(1, announced // max(1, present_count))
             absent_names += names
             absent_worker_count += len(names)
-            silent_count += min(message.marker.silent_count, len(names))
-            late_names += names if message.marker.silent_count < len(names) else []
+            late_names += names
     counts = SiteCounts(
         site,
         expected=announced + absent,
@@ -108,7 +96,6 @@ def measure_site(
         absent_senders,
         worker_count,
         absent_worker_count,
-        silent_count,
         late_names,
         stage,
     )

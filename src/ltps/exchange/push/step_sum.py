@@ -141,6 +141,13 @@ class StepSum:
             self._add_payloads(self.blocks, payloads[~is_private])
             self._private_payloads.append(payloads[is_private])
 
+    def rescale_chunks(self, context: DataContext, scales: Values) -> "StepSum":
+        """Return a sum of the same chunks with other `scales`."""
+        total = StepSum(context, self._step, self._hop, self, scales)
+        for batch in self.batches.values():
+            total.add_batch(batch)
+        return total
+
     def sum_private_rows(self) -> BlockTable:
         for payloads in self._private_payloads:
             self._add_payloads(self._private_blocks, payloads)

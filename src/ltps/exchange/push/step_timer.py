@@ -13,26 +13,13 @@ MAX_DEADLINE_FRACTION = 0.85
 WARM_UP_STEP_COUNT = 20
 WARM_UP_MEDIAN_FACTOR = 3
 MIN_AUTOMATIC_TIMEOUT_S = 0.25
-REPORTS_PER_TIMEOUT = 4
-"""A relay or aggregator passes on at least every second report, so two can be late."""
-
-
-def get_min_timeout(config: JobConfig) -> float:
-    """Return a lower bound on the step timeout of every hop."""
-    deadline_ms = config.sync.step_deadline_ms
-    return DEADLINE_FRACTION * deadline_ms / 1000 if deadline_ms else MIN_AUTOMATIC_TIMEOUT_S
-
-
-def get_report_interval(config: JobConfig) -> float:
-    """Return the time between a late worker's reports that it is still computing."""
-    return get_min_timeout(config) / REPORTS_PER_TIMEOUT
 
 
 class StepTimer:
     def __init__(self, config: JobConfig, has_moved: bool = False) -> None:
         """`has_moved`: the hop takes over from another one, so its senders are in step already."""
         deadline_ms = config.sync.step_deadline_ms
-        self.timeout_s = get_min_timeout(config) if deadline_ms else math.inf
+        self.timeout_s = DEADLINE_FRACTION * deadline_ms / 1000 if deadline_ms else math.inf
         self.expiry_time = math.inf
         self._first_step_timeout_s = max(self.timeout_s, config.cluster.failure_timeout_s)
         self._has_moved = has_moved
@@ -71,14 +58,10 @@ class StepTimer:
         if self._close_time is not None:
             self.expiry_time = max(self.expiry_time, now + timeout_fraction * self.timeout_s)
 
-    @property
-    def silence_timeout_s(self) -> float:
-        """How long a late sender counts as computing without a report."""
-        return self.timeout_s if self.timeout_s < math.inf else MIN_AUTOMATIC_TIMEOUT_S
-
     def is_overdue(self, now: float) -> bool:
         """Return whether the open step is the first, or has lasted for two timeouts."""
-        return self._close_time is None or now > self._close_time + 2 * self.silence_timeout_s
+        timeout_s = self.timeout_s if self.timeout_s < math.inf else MIN_AUTOMATIC_TIMEOUT_S
+        return self._close_time is None or now > self._close_time + 2 * timeout_s
 
     def record_close(self, now: float, is_undisturbed: bool) -> float | None:
         """Restart the timer. Return the milliseconds since the previous close, if there is one."""

@@ -17,8 +17,8 @@ class Gradient:
     tables: dict[str, tuple[Ids, Values]]
     dense_views: list[tuple[int, Values]] = field(default_factory=list)
     """Further dense rows, which are not copied into `dense_values`: the first id and the values."""
-    needs_complete_steps: bool = False
-    """No estimate can stand in for a late part of this or a later gradient, so hops wait."""
+    is_clipped: bool = False
+    """Whether the shards clip it, so that any finite magnitude is safe."""
 
     def iterate_dense_parts(self) -> Iterator[tuple[Ids, Values]]:
         yield self.dense_rows, self.dense_values

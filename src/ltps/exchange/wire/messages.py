@@ -82,8 +82,8 @@ class EndMarker(ShardMessage, frozen=True, tag=7):
     """Those of a relay's `worker_count` workers whose gradients the message lacks."""
     omitted_count: int = 0
     """The same as a number, of an aggregator, which cannot add them to this message later."""
-    silent_count: int = 0
-    """Of those absent or omitted workers, the ones whose gradients are not expected any more."""
+    oldest_absent_step: int | None = None
+    """The lowest origin step of the gradients that a relay or aggregator has yet to receive."""
     missing_fraction: float = 0.0
     """What an aggregator missed of its workers' messages."""
     discarded_fraction: float = 0.0
@@ -92,7 +92,7 @@ class EndMarker(ShardMessage, frozen=True, tag=7):
     max_age: int = 0
     """The most steps by which a chunk's origin precedes `step`."""
     needs_complete_steps: bool = False
-    """As in `Gradient`. It holds for all later steps of the receiver."""
+    """No step may omit a worker; see `can_omit_workers`. It holds for all later steps."""
     has_residual: bool = False
     """Whether the sender may yet receive gradient of this stage or of an earlier one."""
 
@@ -130,17 +130,11 @@ class WorkerRemoved(ShardMessage, frozen=True, tag=11):
 
 
 class Establish(ShardMessage, frozen=True, tag=12):
-    """A rejoining worker has pushed its first gradient, so steps wait for the client from now."""
+    """A rejoining worker has pushed its first gradient."""
 
 
 class Established(ShardMessage, frozen=True, tag=13):
     """Answers `Establish`. A relay sends it once its own next hops have."""
-
-
-class Computing(ShardMessage, frozen=True, tag=14):
-    """The client, or one of its workers, is late, and will deliver a gradient for `step`."""
-
-    step: int
 
 
 class RowRequest(ShardMessage, frozen=True, tag=15):
@@ -190,16 +184,7 @@ class StepsRequested(ShardMessage, frozen=True, tag=17):
 
 
 Request = (
-    Subscribe
-    | Join
-    | Establish
-    | Leave
-    | WorkersRelayed
-    | EndMarker
-    | Computing
-    | Idle
-    | RowRequest
-    | RowUses
+    Subscribe | Join | Establish | Leave | WorkersRelayed | EndMarker | Idle | RowRequest | RowUses
 )
 Reply = (
     Subscribed

@@ -11,6 +11,7 @@ import numpy as np
 from ltps.tensors.alignment import allocate_rows
 from ltps.tensors.id_index import IdIndex
 from ltps.tensors.layout import MAX_BLOCK_WIDTH, Ids, Layout, Values
+from ltps.tensors.model import GroupSpec, Hyperparameters
 
 DENSE_STRIPE = 0
 ANY_ID = -1
@@ -34,10 +35,17 @@ class Stripes:
         self.needs_bf16 = np.zeros(len(fields), np.bool_)
         """Of the gradients of tables with momentum. It accumulates the rounding errors of E4M3,
         which get no feedback in a row that the next step lacks (journal/number-formats.md)."""
-        for item in layout.model.parameters:
-            if item.is_table and item.group_index is not None:
-                stripes = self.by_segment[layout.table_segments[item.name]]
-                self.needs_bf16[stripes] = layout.model.groups[item.group_index].has_momentum
+        self._layout = layout
+        self.record_hyperparameters([group.options for group in layout.model.groups])
+
+    def record_hyperparameters(self, hyperparameters: Hyperparameters) -> None:
+        """Extend `needs_bf16` to the tables that have momentum with these options."""
+        model = self._layout.model
+        for item in model.parameters:
+            if item.is_table and (index := item.group_index) is not None:
+                group = GroupSpec(model.groups[index].optimizer, hyperparameters[index])
+                stripes = self.by_segment[self._layout.table_segments[item.name]]
+                self.needs_bf16[stripes] |= group.has_momentum
 
     def list_keys(self, segment: int, ids: Ids) -> tuple[Ids, Ids]:
         """Return the stripe and the id of each block of the rows `ids`, stripe by stripe."""

@@ -62,7 +62,6 @@ class Channel(Protocol):
 
     @property
     def has_work(self) -> bool: ...
-    def is_peer_stopped(self) -> bool: ...
     def close_socket(self) -> None: ...
     def queue_message(self, data: bytes) -> None: ...
     def queue_chunks(self, chunks: ChunkBatch, on_sent: SentCallback) -> None: ...
@@ -127,9 +126,6 @@ class HostNetwork:
             if channel.has_work:
                 self._loop.call_soon(lambda _: None)  # The loop then calls `poll`.
         self._loop.call_soon(functools.partial(self.remove_channel, channel))
-
-    def is_peer_running(self, peer_id: PeerId) -> bool:
-        return peer_id in self._channels and not self._channels[peer_id].is_peer_stopped()
 
     def add_channel(self, channel: Channel, now: float) -> None:
         self._channels[channel.peer_id] = channel

@@ -18,7 +18,6 @@ from collections.abc import Callable, Iterator
 import numpy as np
 
 from ltps.link.interfaces import ChunkBatch, PeerId
-from ltps.link.transport.process_state import is_process_stopped
 
 SLOT_SIZE = MAX_RECORD_SIZE = 1 << 20
 SLOT_COUNT = 8
@@ -81,9 +80,6 @@ class SharedMemoryChannel:
         self._unreleased_slot_count = 0
         self._released_offsets: deque[int] = deque()
         """Appended by whichever thread drops the last view of a slot."""
-
-    def is_peer_stopped(self) -> bool:
-        return is_process_stopped(read_credentials(self._connection)[0])
 
     def close_socket(self) -> None:
         self._connection.close()

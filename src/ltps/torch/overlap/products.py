@@ -6,6 +6,8 @@ import torch
 from torch import Tensor, nn
 from torch.autograd.graph import GradientEdge, Node
 
+from ltps.tensors.codec import MAX_GRADIENT_MAGNITUDE
+
 _INPUT_NAMES = {"AddmmBackward0": "mat1", "MmBackward0": "self"}
 """The nodes of `input @ weight`, whose last two edges lead to those operands."""
 
@@ -26,6 +28,13 @@ def may_recompute_input(node: Node) -> bool:
     except RuntimeError:
         return True
     return False
+
+
+def compute_max_magnitude(values: Tensor) -> float:
+    """Return NaN if any value is NaN."""
+    if not (values := values.detach().to_dense()).numel():
+        return 0.0
+    return float(torch.stack(torch.aminmax(values)).abs().max())
 
 
 class WeightProduct:
@@ -52,6 +61,14 @@ class WeightProduct:
         if (gradient := gradients[0]) is not None:
             self._output_gradient = gradient
             self._versions = gradient._version, self._input._version
+
+    def may_overflow(self) -> bool:
+        """Return False if the product is certain to be a finite gradient that shards accept."""
+        if (gradient := self._output_gradient) is None:
+            return False
+        bound = len(gradient) * compute_max_magnitude(gradient) * compute_max_magnitude(self._input)
+        # The factor allows for rounding.
+        return not 2 * bound <= min(torch.finfo(gradient.dtype).max, float(MAX_GRADIENT_MAGNITUDE))
 
     def backpropagate(self) -> None:
         """Compute the product as the node does, and let autograd take it to the weight."""

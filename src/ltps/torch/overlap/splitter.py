@@ -8,8 +8,9 @@ from torch import Tensor
 from torch.utils.hooks import RemovableHandle
 
 from ltps.logs.training_events import OverlapMeasured
+from ltps.tensors.codec import MAX_GRADIENT_MAGNITUDE
 from ltps.torch.overlap.graph import SplitPlan, plan_split
-from ltps.torch.overlap.products import WeightProduct
+from ltps.torch.overlap.products import WeightProduct, compute_max_magnitude
 from ltps.torch.remote_table import RemoteTable
 
 MIN_TORCH_VERSION, MAX_TORCH_VERSION = (2, 6), (2, 13)
@@ -28,6 +29,8 @@ class BackwardSplitter:
     ) -> None:
         self._names = names
         self._tables = tables
+        table_names = {table.name for table in tables}
+        self._dense_parameters = [item for item, name in names.items() if name not in table_names]
         self._emit_event = emit_event
         self._next_hook_id = RemovableHandle.next_id
         self._event = OverlapMeasured(0, 0, 0.0, [])
@@ -54,12 +57,23 @@ class BackwardSplitter:
         finally:
             for handle in handles:
                 handle.remove()
-        if plan.products:
+        if plan.products and self._may_be_non_finite(plan.products):
+            plan.obstacles.append("a weight's gradient may be non-finite")
+            _compute_products(plan.products, lambda _: False)
+        elif plan.products:
             push_rows()
             start_time = time.monotonic()
             _compute_products(plan.products, push_weights)
             self._event.split_step_count += 1
             self._event.overlap_ms += 1000 * (time.monotonic() - start_time)
+
+    def _may_be_non_finite(self, products: list[WeightProduct]) -> bool:
+        """A non-finite gradient is discarded whole, but pushed rows cannot be recalled."""
+        return any(item.may_overflow() for item in products) or not all(
+            compute_max_magnitude(item.grad) <= MAX_GRADIENT_MAGNITUDE
+            for item in self._dense_parameters
+            if item.grad is not None
+        )
 
     def record_step(self) -> None:
         """Log the steps since the previous event, at growing intervals."""
