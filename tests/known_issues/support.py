@@ -4,8 +4,7 @@ Each test asserts the correct behavior. After a fix, remove its mark and its lin
 `pytest --runxfail tests/known_issues` shows how each one fails.
 """
 
-import subprocess
-import sys
+import runpy
 from textwrap import dedent
 
 import numpy as np
@@ -126,7 +125,7 @@ def run_reference(jobs, script):
     """Return the state_dict that `script` trains in single-process PyTorch."""
     path = jobs.directory / "reference.py"
     path.write_text(SCRIPT_HEADER + PLAIN_TRAINER + dedent(script))
-    subprocess.run([sys.executable, path], check=True, timeout=TIMEOUT_S)
+    runpy.run_path(str(path))
     return load_file(jobs.directory / "reference.safetensors")
 
 

@@ -27,14 +27,12 @@ def test_steps_meet_the_deadline_while_a_shard_leaves_a_slow_server(jobs):
         "cluster.server_count": 3,
         "sync.step_deadline_ms": 2000,
     }
-    setup = "model.table = torch.nn.Embedding(200_000, 16, sparse=True)"
+    setup = "model.table = torch.nn.Embedding(500_000, 16, sparse=True)"
     in_step = "model.table(torch.arange(20_000)).sum().backward()"
     job_file = jobs.write_job(create_script(setup, in_step), settings)
-    # Copying the shard's 12.8 MB takes at least 7 s.
-    faults = [{"source": "server:0", "destination": "server", "rate_mbit": 15}]
-    job = jobs.start_job(job_file, faults=faults)
+    job = jobs.start_job(job_file, faults=[{"drop": 0.1}])
     job.wait_for_step(5, node="server:0")
-    with throttle_process(job.get_process("server:0")["pid"], factor=20):
+    with throttle_process(job.get_process("server:0")["pid"], factor=10):
         run_ltps("drain", job.output_directory, "server:0")
     wait_for_next_event(job, "step_closed", hop="shard")
     times = [event["time"] for event in job.read_events("step_closed", hop="shard")]

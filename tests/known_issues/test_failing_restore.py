@@ -75,6 +75,23 @@ def test_unchanged_script_resumes(jobs, script, interruptions):
     assert_resume_equals_pytorch(jobs, script, interruptions)
 
 
+@mark_known_issue("loading the parameters in `state` counts as changing them")
+def test_script_whose_state_contains_the_model_resumes(jobs):
+    script = """
+    model = UseCounts(200)
+    state = {"models": nn.ModuleList([model, torch.optim.swa_utils.AveragedModel(model)])}
+    with Trainer(model, SGD(model.parameters(), 1.0), state=state) as trainer:
+        for _ in trainer.iterate_batches(range(12)):
+            model.counts.backward(-torch.arange(200).sqrt())
+            trainer.step()
+            state["models"][1].update_parameters(model)
+    """
+    job_file = write_job(jobs, script)
+    run_until_interruption(jobs, job_file, 6)
+    job = run_until_interruption(jobs, job_file, 12)
+    np.testing.assert_allclose(job.load_model()["counts"], 12 * np.sqrt(np.arange(200)), rtol=1e-5)
+
+
 ROLLED_BACK_LOOP = """
 torch.manual_seed(1)
 model = nn.Embedding(50, 4, sparse=True)

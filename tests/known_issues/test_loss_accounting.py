@@ -41,15 +41,25 @@ def count_reported_batches(job):
 )
 def test_batches_that_a_lost_hop_held_are_applied_or_counted(jobs, role):
     settings = {
-        "job.step_count": 40,
+        "job.step_count": 100,
         "cluster.worker_count": 4,
         "cluster.shard_count": 1,
         "cluster.server_count": 3,
         "cluster.sites": ["a", "b"],
     }
-    # For most of a step, the gradients of site b have not reached the shard.
-    script = create_counting_script(40)
-    faults = [{"source": "relay", "destination": "server", "delay_ms": 150}]
+    script = """
+    model = nn.Embedding.from_pretrained(torch.zeros(400, 4), freeze=False, sparse=True)
+    model.dense = UseCounts(400)
+    optimizer = SGD(model.parameters(), 4.0)
+    with Trainer(model, optimizer, get_ids=lambda ids: {"weight": ids}) as trainer:
+        for ids in trainer.iterate_batches(
+            lambda partition, step: torch.tensor([(4 * step + partition) % 400])
+        ):
+            time.sleep(0.02)
+            (model.dense(ids) - model(ids).sum()).backward()
+            trainer.step(1.0)
+    """
+    faults = [{"source": "server", "destination": "server", "delay_ms": 40}]
     job = jobs.start_job(write_job(jobs, script, settings), faults=faults)
     job.wait_for_step(8)
     nodes = [event["node"] for event in job.read_events("process_started", site="b")]
@@ -58,7 +68,9 @@ def test_batches_that_a_lost_hop_held_are_applied_or_counted(jobs, role):
     time.sleep(1)  # The workers push their gradients.
     job.signal_node(node)
     job.wait_for_exit()
-    assert count_reported_batches(job) == count_missing_batches(job)
+    model = job.load_model()
+    is_missing = np.minimum(model["weight"][:, 0], model["dense.counts"]) < 0.5
+    assert count_reported_batches(job) == is_missing.sum()
 
 
 @mark_known_issue("batches that expire at only one shard are not counted", strict=False)

@@ -1,6 +1,5 @@
 """A job must finish despite a short outage of etcd, or the failure of one coordinator's host."""
 
-import signal
 import time
 
 import numpy as np
@@ -29,24 +28,31 @@ def etcd(tmp_path):
         yield cluster
 
 
-def write_job(jobs, etcd, settings, setup="", in_step=""):
+def write_job(jobs, etcd, settings, in_step=""):
     defaults = {"cluster.worker_count": 1, "metadata.etcd_endpoints": etcd.endpoints}
-    script = create_script(setup, f"time.sleep(0.05)\n{in_step}{STOP_AT_MARKER}")
+    script = create_script(in_step=f"time.sleep(0.05)\n{in_step}{STOP_AT_MARKER}")
     return jobs.write_job(script, defaults | settings)
 
 
-def start_coordinators(jobs, job_file, leader_roles=TRAINING_ROLES, **standby_options):
-    jobs.coordinator = ",".join(f"{LOOPBACK_HOST}:{find_free_port()}" for _ in range(2))
-    leader = jobs.start_node(job_file, "leader", run_coordinator=True, **leader_roles)
+def create_address():
+    return f"{LOOPBACK_HOST}:{find_free_port()}"
+
+
+def start_coordinators(jobs, job_file, leader_options=TRAINING_ROLES, **standby_options):
+    jobs.coordinator = ",".join(create_address() for _ in range(2))
+    leader = jobs.start_node(job_file, "leader", run_coordinator=True, **leader_options)
     leader.wait_for_event("job_started")
     return leader, jobs.start_node(job_file, "standby", run_coordinator=True, **standby_options)
 
 
 def interrupt_etcd(etcd):
-    """The outage outlasts the leader's lease."""
-    etcd.processes[0].send_signal(signal.SIGSTOP)
-    time.sleep(7)
-    etcd.processes[0].send_signal(signal.SIGCONT)
+    """Move etcd to another port until the leader's lease has expired."""
+    for options, duration_s in ([f"--listen-client-urls=http://{create_address()}"], 7), ([], 0):
+        etcd.kill_member(0)
+        etcd.options = options
+        etcd.start_member(0)
+        time.sleep(duration_s)
+    etcd.wait_until_available()
 
 
 @mark_known_issue("a coordinator that loses its lease after the last step exits for good")
@@ -66,24 +72,23 @@ def test_job_survives_an_etcd_outage_during_its_last_evaluation(jobs, etcd, tmp_
 
 @mark_known_issue("the next leader announces the best checkpoint as the newest", strict=False)
 def test_job_survives_an_etcd_outage_around_its_final_checkpoint(jobs, etcd):
-    settings = {
-        "job.step_count": 60,
-        "cluster.sites": ["main", "b"],
-        "cluster.failure_timeout_s": 5,
-    }
-    setup = "model.table = torch.nn.Embedding(100_000, 16, sparse=True)"
     in_step = f"""
 if batch == 10: trainer.average_metrics({{"weight": 10.0}})
-if batch == 56: os.mkdir("{jobs.directory}/ending")"""
-    job_file = write_job(jobs, etcd, settings | BEST_WEIGHT, setup, in_step)
-    coordinators = start_coordinators(jobs, job_file, {})
-    faults = [{"source": "site:b", "destination": "site:main", "rate_mbit": 3, "buffer_kb": 64}]
-    host = jobs.start_node(job_file, "training", site="b", faults=faults, **TRAINING_ROLES)
-    wait_while_running(host, (jobs.directory / "ending").exists)
+if batch == 56: os.mkdir("{jobs.directory}/disk-hangs")"""
+    settings = BEST_WEIGHT | {"job.step_count": 60}
+    job_file = write_job(jobs, etcd, settings, in_step)
+    # Slow disks make the final downloads outlast the change of the leader.
+    slow_disk = {"environment": create_disk_faults(jobs)}
+    coordinators = start_coordinators(jobs, job_file, slow_disk, **slow_disk)
+    host = jobs.start_node(job_file, "training", **TRAINING_ROLES)
+    wait_while_running(host, (jobs.directory / "disk-hangs").exists)
     interrupt_etcd(etcd)
+    time.sleep(8)
+    (jobs.directory / "disk-hangs").rmdir()
     for job in coordinators:
-        job.wait_for_exit()
+        wait_for_exit(job, 25)
         np.testing.assert_array_equal(job.load_model()["weight"], 60)
+        assert job.read_events("outcome_confirmed")[-1]["model_step"] == 60
 
 
 @pytest.mark.parametrize(
