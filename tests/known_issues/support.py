@@ -12,10 +12,11 @@ import pytest
 from safetensors.numpy import load_file
 
 from ltps.exchange.assignment import ExitCode
-from tests.support.jobs import TIMEOUT_S, wait_until
+from tests.support.jobs import wait_until
 from tests.training.settings import EXACT_MODE
 
 SINGLE_WORKER = {**EXACT_MODE, "cluster.worker_count": 1, "cluster.shard_count": 1}
+BEST_SCORE = {"checkpoint.best_metric": "score", "checkpoint.best_mode": "max"}
 STOP_SIGNAL = "SIGTERM"
 """As an interruption: the job gets this signal once its script calls `wait_for_stop_signal`."""
 
@@ -45,6 +46,11 @@ def wait_for_stop_signal():
     if "EXPECTS_STOP_SIGNAL" in os.environ:
         (DIRECTORY / "waiting").touch()
         time.sleep(300)
+
+def wait_for_fault():
+    (DIRECTORY / "waiting").touch()
+    while not (DIRECTORY / "continue").exists():
+        time.sleep(0.02)
 '''
 
 PLAIN_TRAINER = '''
@@ -64,9 +70,11 @@ class Trainer:
         save_file(self.model.state_dict(), DIRECTORY / "reference.safetensors")
 
     def iterate_batches(self, source, epoch_count=None):
-        for batch in source:
-            self.step_index = self.step_count
-            yield batch
+        return map(self.begin_iteration, source)
+
+    def begin_iteration(self, batch):
+        self.step_index = self.step_count
+        return batch
 
     def average_metrics(self, values):
         return values
@@ -161,7 +169,7 @@ def run_until_interruption(jobs, job_file, interruption):
     if interruption != STOP_SIGNAL:
         return jobs.run_job(job_file, overrides={"job.step_count": interruption})
     job = jobs.start_job(job_file, environment={"EXPECTS_STOP_SIGNAL": "1"})
-    wait_while_running(job, (jobs.directory / "waiting").exists)
+    wait_for_script(jobs, job)
     job.process.terminate()
     job.wait_for_exit(ExitCode.TERMINATED)
     return job
@@ -182,3 +190,34 @@ def create_disk_faults(jobs):
     directory.mkdir()
     (directory / "sitecustomize.py").write_text(DISK_FAULTS)
     return {"PYTHONPATH": str(directory)}
+
+
+def wait_for_script(jobs, job):
+    """Wait until the script of `job` has called `wait_for_fault` or `wait_for_stop_signal`."""
+    wait_while_running(job, (jobs.directory / "waiting").exists)
+
+
+def continue_script(jobs):
+    (jobs.directory / "continue").touch()
+
+
+def run_with_rollback(jobs, script, settings=None):
+    """Kill a server once `script` calls `wait_for_fault`, which returns after the rollback."""
+    settings = SINGLE_WORKER | {"cluster.shard_count": 3} | (settings or {})
+    job = jobs.start_job(write_job(jobs, script, settings))
+    wait_for_script(jobs, job)
+    if "checkpoint.best_metric" in settings:
+        job.wait_for_event("checkpoint_saved")
+    job.signal_node("server:1")
+    job.wait_for_event("generation_started", lambda event: event["generation"] > 1)
+    continue_script(jobs)
+    job.wait_for_exit()
+    return job
+
+
+def assert_equals_pytorch_or_refused(jobs, job, script, construct):
+    """An error of `job` must name `construct`."""
+    if job.wait_for_exit(None):
+        assert construct in job.read_output().splitlines()[-1]
+    else:
+        assert_equals_pytorch(jobs, job, script)

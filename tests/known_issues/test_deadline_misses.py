@@ -1,11 +1,7 @@
 """At up to 10% loss, every step must meet its deadline."""
 
-import numpy as np
-
 from tests.known_issues.support import mark_known_issue
-from tests.launcher.scripts import create_script
-from tests.recovery.support import throttle_process, wait_for_next_event
-from tests.support.jobs import run_ltps
+from tests.recovery.test_slow_servers import start_simulation, throttle_server
 
 
 @mark_known_issue("about 3% of the steps take over 200 ms on an idle machine", strict=False)
@@ -19,21 +15,12 @@ def test_reference_job_meets_its_deadline_at_10_percent_loss(jobs):
     assert job.get_report()["deadline_miss_count"] == 0
 
 
-@mark_known_issue("a saturated server pauses its shard to copy it", strict=False)
-def test_steps_meet_the_deadline_while_a_shard_leaves_a_slow_server(jobs):
-    settings = {
-        "cluster.worker_count": 1,
-        "cluster.shard_count": 1,
-        "cluster.server_count": 3,
-        "sync.step_deadline_ms": 2000,
-    }
-    setup = "model.table = torch.nn.Embedding(500_000, 16, sparse=True)"
-    in_step = "model.table(torch.arange(20_000)).sum().backward()"
-    job_file = jobs.write_job(create_script(setup, in_step), settings)
-    job = jobs.start_job(job_file, faults=[{"drop": 0.1}])
-    job.wait_for_step(5, node="server:0")
-    with throttle_process(job.get_process("server:0")["pid"], factor=10):
-        run_ltps("drain", job.output_directory, "server:0")
-    wait_for_next_event(job, "step_closed", hop="shard")
-    times = [event["time"] for event in job.read_events("step_closed", hop="shard")]
-    assert np.diff(times[5:]).max().item() < 2
+@mark_known_issue("a saturated server pauses its shard to copy it")
+def test_training_continues_while_a_shard_leaves_a_slow_server(monkeypatch):
+    """Simulated, since a real server needs the load of the reference job to be saturated."""
+    simulation = start_simulation(step_count=150)
+    throttle_server(simulation, "server:1")
+    for slot in simulation.cluster.select_slots("server"):  # The copy takes several seconds.
+        monkeypatch.setattr(slot.process, "_draw_task_delay", lambda: 1.0)
+    closed_steps = simulation.run().get_records("step_closed")
+    assert max(record["interval_ms"] or 0 for record in closed_steps) < 1000

@@ -10,10 +10,9 @@ from tests.known_issues.support import (
     create_case,
     mark_known_issue,
     run_until_interruption,
-    wait_while_running,
+    run_with_rollback,
     write_job,
 )
-from tests.recovery.support import wait_for_next_event
 
 MOVING_AVERAGE = """
 from torch.optim.swa_utils import AveragedModel
@@ -99,9 +98,7 @@ model.register_buffer("positions", torch.arange(2.0))
 with Trainer(model, SGD(model.parameters(), 0.1)) as trainer:
     for index in trainer.iterate_batches(range(10)):
         if index == 5:
-            (DIRECTORY / "waiting").touch()
-            while not (DIRECTORY / "continue").exists():
-                time.sleep(0.02)
+            wait_for_fault()
         rows = model(torch.randperm(50)[:8])
         {statement}
         trainer.minimize_loss(nn.BCELoss()(rows.sigmoid(), torch.ones(8, 4)))
@@ -125,14 +122,7 @@ with Trainer(model, SGD(model.parameters(), 0.1)) as trainer:
 )
 def test_job_survives_a_lost_server(jobs, statement):
     script = ROLLED_BACK_LOOP.format(statement=statement)
-    job = jobs.start_job(write_job(jobs, script, SINGLE_WORKER | {"cluster.shard_count": 3}))
-    wait_while_running(job, (jobs.directory / "waiting").exists)
-    first_generation = job.wait_for_event("generation_started")
-    job.signal_node("server:1")
-    wait_for_next_event(job, "generation_started", first_generation["time"])
-    (jobs.directory / "continue").touch()
-    job.wait_for_exit()
-    assert_equals_pytorch(jobs, job, script)
+    assert_equals_pytorch(jobs, run_with_rollback(jobs, script), script)
 
 
 @mark_known_issue("replaying a stream counts as a stall")

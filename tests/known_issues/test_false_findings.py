@@ -1,11 +1,11 @@
-"""`ltps verify` and `ltps report` must find no fault that a job did not have."""
+"""A job, `ltps verify` and `ltps report` must find no fault that did not happen."""
 
 import signal
 import time
 
 import numpy as np
 
-from tests.known_issues.support import SINGLE_WORKER, STOP_AT_MARKER, mark_known_issue
+from tests.known_issues.support import SINGLE_WORKER, STOP_AT_MARKER, mark_known_issue, write_job
 from tests.launcher.scripts import create_script
 from tests.recovery.support import wait_for_next_event
 
@@ -66,3 +66,15 @@ def test_killed_job_that_resumes_on_more_shards_lacks_no_log_of_the_new_shard(jo
     job = jobs.run_job(job_file, overrides={"cluster.shard_count": 2, "job.step_count": step_count})
     np.testing.assert_array_equal(job.load_model()["weight"], step_count)
     assert [text for text in job.get_report()["verdict"]["problems"] if "shard 1" in text] == []
+
+
+@mark_known_issue("the reference is capped at 100 times the first loss")
+def test_small_first_loss_is_no_divergence(jobs):
+    script = """
+    model = UseCounts(1)
+    with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+        for loss in trainer.iterate_batches([1e-6] + [1.0] * 39):
+            model(0).backward()
+            trainer.step(loss)
+    """
+    assert jobs.run_job(write_job(jobs, script, SINGLE_WORKER)).load_model()["counts"] == 40

@@ -7,6 +7,7 @@ import torch
 import ltps.torch
 from tests.known_issues.support import (
     assert_equals_pytorch,
+    assert_equals_pytorch_or_refused,
     create_case,
     mark_known_issue,
     write_job,
@@ -214,11 +215,8 @@ with Trainer(model, optimizer) as trainer:
 )
 def test_model_equals_pytorch_or_the_construct_is_refused(jobs, script, construct):
     """Both workers train the same batches, so their mean gradient is that of one process."""
-    job = jobs.run_job(write_job(jobs, script, EXACT_MODE), None)
-    if job.process.returncode:
-        assert construct in job.read_output().splitlines()[-1]
-    else:
-        assert_equals_pytorch(jobs, job, script)
+    job = jobs.start_job(write_job(jobs, script, EXACT_MODE))
+    assert_equals_pytorch_or_refused(jobs, job, script, construct)
 
 
 @mark_known_issue("only the buffers of state_dict() are broadcast")

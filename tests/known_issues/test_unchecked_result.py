@@ -12,6 +12,7 @@ from safetensors.numpy import load_file
 
 from ltps.exchange.assignment import ExitCode
 from tests.known_issues.support import (
+    BEST_SCORE,
     SINGLE_WORKER,
     mark_known_issue,
     wait_while_running,
@@ -22,7 +23,6 @@ from tests.recovery.support import wait_for_next_checkpoint
 from tests.support.jobs import TIMEOUT_S, run_ltps
 
 ALL_ROLES = {"run_coordinator": True, "worker_count": 1, "server_count": 2}
-BEST_SCORE = {"checkpoint.best_metric": "score", "checkpoint.best_mode": "max"}
 
 
 def format_stop_time(delay_s):

@@ -7,6 +7,7 @@ from tests.known_issues.support import (
     SINGLE_WORKER,
     STOP_SIGNAL,
     assert_equals_pytorch,
+    assert_equals_pytorch_or_refused,
     assert_resume_equals_pytorch,
     create_case,
     mark_known_issue,
@@ -51,6 +52,17 @@ with Trainer(model, optimizer, state={"scheduler": scheduler}) as trainer:
         wait_for_stop_signal()
         scheduler.step()
 """
+CUSTOM_GROUP_KEY = """
+model = UseCounts(10)
+optimizer = SGD([{"params": model.parameters(), "peak_lr": 1.0}], 1.0)
+[group] = optimizer.param_groups
+with Trainer(model, optimizer, state={"optimizer": optimizer}) as trainer:
+    for index in trainer.iterate_batches(range(10)):
+        group["lr"] = group["peak_lr"] / (1 + index)
+        trainer.minimize_loss(model(index))
+        if index == 2:
+            group["peak_lr"] /= 4
+"""
 LOSS_IN_STATE = """
 model, state = UseCounts(1), {"total_loss": 1.0}
 with Trainer(model, SGD(model.parameters(), 0.3), state=state) as trainer:
@@ -70,6 +82,7 @@ with Trainer(model, SGD(model.parameters(), 0.3), state=state) as trainer:
         create_case("step_index", "the decay is applied twice", RATE_FROM_STEP_INDEX, 12),
         create_case("step_after_loop", "the epoch's end is skipped", STEP_AFTER_LOOP, STOP_SIGNAL),
         create_case("loss_in_state", "the loss is recomputed", LOSS_IN_STATE, STOP_SIGNAL),
+        create_case("group_key", "only the optimizer's options are saved", CUSTOM_GROUP_KEY, 6),
     ],
 )
 def test_resume_keeps_the_rates_and_the_state(jobs, script, interruption):
@@ -138,13 +151,46 @@ def set_rate(rate):
 def get_rate():
     return current_rate
 """
+INITIAL_WEIGHTS = """
+model = UseCounts(1)
+with Trainer(model, SGD(model.parameters(), 0.5)) as trainer:
+    initial_counts = model.counts.detach().clone()
+    for _ in trainer.iterate_batches(range(10)):
+        trainer.minimize_loss(model(0) + nn.functional.mse_loss(model.counts, initial_counts))
+"""
 
 
-@mark_known_issue("the analysis of the script misses these variables")
-def test_resume_keeps_or_reports_variables_outside_state(jobs):
+@pytest.mark.parametrize(
+    "script",
+    [
+        create_case("loop_variables", "the analysis of the script misses them", LOOP_VARIABLES),
+        create_case("initial_weights", "the copy holds the checkpoint's weights", INITIAL_WEIGHTS),
+    ],
+)
+def test_resume_keeps_or_reports_variables_outside_state(jobs, script):
     (jobs.directory / "schedule.py").write_text(SCHEDULE_MODULE)
-    job_file = write_job(jobs, LOOP_VARIABLES, SINGLE_WORKER)
+    job_file = write_job(jobs, script, SINGLE_WORKER)
     run_until_interruption(jobs, job_file, 6)
     job = jobs.run_job(job_file, overrides={"job.step_count": 10})
     if not any("state" in problem for problem in job.get_report()["verdict"]["problems"]):
-        assert_equals_pytorch(jobs, job, LOOP_VARIABLES)
+        assert_equals_pytorch(jobs, job, script)
+
+
+@mark_known_issue("only the first loop looks for unregistered schedulers")
+def test_scheduler_that_is_built_after_a_warm_up_is_restored_or_refused(jobs):
+    script = """
+    model = UseCounts(12)
+    optimizer = SGD(model.parameters(), 1.0)
+    with Trainer(model, optimizer) as trainer:
+        for index in trainer.iterate_batches(range(2)):
+            trainer.minimize_loss(model(index))
+        scheduler = lr_scheduler.CosineAnnealingLR(optimizer, 10)
+        for index in trainer.iterate_batches(range(2, 12)):
+            trainer.minimize_loss(model(index))
+            scheduler.step()
+    """
+    job_file = write_job(jobs, script, SINGLE_WORKER)
+    jobs.run_job(job_file, None, overrides={"job.step_count": 7})
+    assert_equals_pytorch_or_refused(
+        jobs, jobs.start_job(job_file, "--resume"), script, "scheduler"
+    )

@@ -64,6 +64,25 @@ with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
         for batch in itertools.islice(batches, 10):
             trainer.minimize_loss(model(batch))
 """
+STREAM_OVER_70_LOOPS = """
+class Samples:
+    def __init__(self):
+        self.stream = (torch.tensor([index]) for index in range(140))
+
+    def __len__(self):
+        return 2
+
+    def __iter__(self):
+        return itertools.islice(self.stream, 2)
+
+model, source = UseCounts(140), Samples()
+with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+    for epoch in range(70):
+        for index in trainer.iterate_batches(source):
+            trainer.minimize_loss(model(index))
+        if epoch == 66:
+            wait_for_stop_signal()
+"""
 AUGMENTATION_IN_LOADER_PROCESS = """
 class Samples(data.Dataset):
     def __len__(self):
@@ -106,6 +125,9 @@ with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
             28,
         ),
         create_case("shared_iterator", "islice counts from 0 again", SHARED_ITERATOR, 24),
+        create_case(
+            "70_loops", "over 64 loops are not replayed", STREAM_OVER_70_LOOPS, STOP_SIGNAL
+        ),
         create_case(
             "loader_process",
             "loader processes get new random streams beyond batch 2,000",

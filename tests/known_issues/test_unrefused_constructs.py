@@ -1,0 +1,174 @@
+"""A construct that the Trainer does not support must be refused instead of ignored."""
+
+import pytest
+import torch
+
+import ltps.torch
+from tests.known_issues.support import (
+    SINGLE_WORKER,
+    assert_equals_pytorch_or_refused,
+    create_case,
+    mark_known_issue,
+    wait_for_exit,
+    write_job,
+)
+from tests.launcher.scripts import create_script
+
+ZIPPED_LOOPS = """
+model = UseCounts(12)
+with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+    for pair in zip(trainer.iterate_batches(range(6)), trainer.iterate_batches(range(6, 12))):
+        trainer.minimize_loss(model(pair))
+"""
+NESTED_LOOPS = """
+model = UseCounts(6)
+with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+    for index in trainer.iterate_batches(range(6)):
+        trainer.minimize_loss(model(index))
+        if index == 2:
+            print([model(held_out).item() for held_out in trainer.iterate_batches(range(2))])
+"""
+CAUGHT_LOADER_ERROR = """
+def collate_samples(indices):
+    if indices == [2]:
+        raise OSError("sample 2 is unreadable")
+    return indices
+
+model = UseCounts(6)
+with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+    batches = trainer.iterate_batches(data.DataLoader(range(6), collate_fn=collate_samples))
+    for attempt in range(2):
+        try:
+            for batch in batches:
+                trainer.minimize_loss(model(batch))
+        except OSError as error:
+            print(error)
+"""
+SECOND_TRAINER = """
+model = UseCounts(3)
+for rate in 1.0, 0.1:
+    with Trainer(model, SGD(model.parameters(), rate)) as trainer:
+        for index in trainer.iterate_batches(range(3)):
+            trainer.minimize_loss(model(index))
+"""
+SECOND_OPTIMIZER = """
+model = UseCounts(3)
+with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+    for epoch in range(2):
+        for index in trainer.iterate_batches(range(3)):
+            trainer.minimize_loss(model(index))
+        optimizer = SGD(model.parameters(), 0.1)
+        if __name__ != "__main__":  # The reference.
+            trainer.optimizer = optimizer
+"""
+UNFROZEN_FLOAT64 = """
+model = nn.ModuleList([UseCounts(4), UseCounts(4).double().requires_grad_(False)])
+with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+    for index in trainer.iterate_batches(range(4)):
+        model[1].requires_grad_(index > 1)
+        trainer.minimize_loss(model[0](index) + model[1](index).float())
+"""
+STATE_DICT_HOOK = """
+def reverse_counts(module, values, *_):
+    if "counts" in values:
+        values["counts"] = values["counts"].flip(0)
+
+model = UseCounts(4)
+model.register_state_dict_post_hook(reverse_counts)
+model.register_load_state_dict_pre_hook(reverse_counts)
+with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+    for index in trainer.iterate_batches(range(2)):
+        trainer.minimize_loss(model(index))
+"""
+
+
+@pytest.mark.parametrize(
+    ("script", "construct"),
+    [
+        create_case("zip", "open loops share one source", ZIPPED_LOOPS, "iterate_batches"),
+        create_case("nested", "open loops share one source", NESTED_LOOPS, "iterate_batches"),
+        create_case("loader_error", "it ends the epoch", CAUGHT_LOADER_ERROR, "iterate_batches"),
+        create_case("second_trainer", "it trains nothing", SECOND_TRAINER, "Trainer"),
+        create_case("second_optimizer", "the first one continues", SECOND_OPTIMIZER, "optimizer"),
+        create_case("unfrozen_float64", "it stays frozen", UNFROZEN_FLOAT64, "float64"),
+        create_case("state_dict_hook", "the export omits it", STATE_DICT_HOOK, "state_dict"),
+    ],
+)
+def test_construct_has_its_effect_in_pytorch_or_is_refused(jobs, script, construct):
+    job = jobs.start_job(write_job(jobs, script, SINGLE_WORKER))
+    assert_equals_pytorch_or_refused(jobs, job, script, construct)
+
+
+@mark_known_issue("an empty pass is taken for an empty partition")
+def test_epochs_after_an_empty_one_are_trained(jobs):
+    script = """
+    class Samples(data.IterableDataset):
+        def set_epoch(self, epoch):
+            self.indices = [] if epoch == 1 else [epoch]
+
+        def __iter__(self):
+            return iter(self.indices)
+
+    model = UseCounts(4)
+    with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+        for batch in trainer.iterate_batches(data.DataLoader(Samples()), epoch_count=4):
+            trainer.minimize_loss(model(batch))
+    """
+    job = jobs.run_job(write_job(jobs, script, SINGLE_WORKER))
+    assert job.load_model()["counts"].tolist() == [1, 0, 1, 1]
+
+
+@mark_known_issue("load_batch is called ahead although its batch cannot be copied")
+def test_uncopyable_batch_in_a_reused_buffer_is_not_overwritten(jobs):
+    script = """
+    id_buffer = torch.tensor([0])
+    source = lambda partition, step: (id_buffer.fill_(step % 6), float(step), {"a set"})
+    model = nn.Embedding.from_pretrained(torch.zeros(6, 1), freeze=False, sparse=True)
+    optimizer = SGD(model.parameters(), 1.0)
+    with Trainer(model, optimizer, get_ids=lambda batch: {"weight": batch[0]}) as trainer:
+        for ids, label, _ in trainer.iterate_batches(source):
+            (-label * model(ids).sum()).backward()
+            trainer.step(1.0)
+    """
+    job = jobs.run_job(write_job(jobs, script, SINGLE_WORKER | {"job.step_count": 6}))
+    assert job.load_model()["weight"][:, 0].tolist() == list(range(6))
+
+
+@mark_known_issue("the second lookup replaces the pending one")
+def test_lookups_of_several_threads_return(jobs):
+    script = """
+    from concurrent.futures import ThreadPoolExecutor
+
+    model = nn.Embedding.from_pretrained(torch.ones(2000, 1), freeze=False, sparse=True)
+    with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+        for ids in trainer.iterate_batches([torch.tensor([0])]):
+            trainer.minimize_loss(model(ids).sum())
+        read_rows = torch.no_grad()(model.forward)
+        rows = ThreadPoolExecutor(4).map(read_rows, torch.arange(2000).split(10))
+        print("sum of the rows:", torch.cat(list(rows)).sum().item())
+    """
+    job = jobs.start_job(write_job(jobs, script, SINGLE_WORKER))
+    job.wait_for_step(0)
+    wait_for_exit(job, 15)
+    assert "sum of the rows: 1999.0" in job.read_output()
+
+
+@mark_known_issue("the call starts another job, and returns its configuration")
+def test_evaluation_script_gets_the_configuration_of_its_job(jobs, tmp_path):
+    (tmp_path / "evaluate.py").write_text(
+        "import ltps.torch\nprint('seed:', ltps.torch.get_job_config().job.seed)"
+    )
+    settings = {"job.evaluation_script": "evaluate.py", "job.seed": 5, "job.step_count": 2}
+    job = jobs.run_job(jobs.write_job(create_script(), SINGLE_WORKER | settings))
+    assert "seed: 5" in job.read_output()
+
+
+@mark_known_issue("the conversion traces the module in its current mode")
+def test_converted_table_follows_eval():
+    class EmbeddingWithDropout(ltps.torch.DynamicEmbedding):
+        def forward(self, ids):
+            return torch.nn.functional.dropout(super().forward(ids), training=self.training)
+
+    table, ids = EmbeddingWithDropout(8), torch.arange(8)
+    actual = ltps.torch.convert_for_serving(table).eval()(ids)
+    torch.testing.assert_close(actual, table.eval()(ids))
