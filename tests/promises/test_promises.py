@@ -50,6 +50,7 @@ PRIVATE_ROWS = {"sync.prefetch_depth": 2}
 RELAYS = {"transport.host_relay": True}
 DIRECT_WORKERS = {"transport.host_relay": False}
 SPARE_SERVERS = {"cluster.server_count": 6}
+STATELESS = {"job.arguments": ["--stateless"]}
 ROW_SETTINGS = {
     "shared_rows": {
         **ONE_ROW_PER_CHUNK,
@@ -129,7 +130,7 @@ def test_drained_aggregators_deliver_the_private_rows_of_their_last_step(jobs):
 
 
 def test_training_waits_for_a_partition_without_a_reader(jobs):
-    settings = {**DIRECT_WORKERS, "job.step_count": 60, "data.scope": "worker"}
+    settings = {**DIRECT_WORKERS, **STATELESS, "job.step_count": 60, "data.scope": "worker"}
     cluster = TracedCluster(jobs, settings, LOSSY_NETWORK)
     job = cluster.run_job([TracedCluster.isolate_worker])
     checker = cluster.create_checker()
@@ -143,6 +144,7 @@ def test_training_waits_for_a_partition_without_a_reader(jobs):
     ("failures", "settings", "is_multi_host"),
     [
         pytest.param(PROCESS_FAILURES, ONE_ROW_PER_CHUNK, False, id="processes"),
+        pytest.param(PROCESS_FAILURES, ONE_ROW_PER_CHUNK | STATELESS, False, id="rejoins"),
         pytest.param(DISK_FAILURES, NO_PARITY, False, id="disks"),
         pytest.param(HOST_FAILURES, PRIVATE_ROWS, True, id="hosts"),
         pytest.param(
@@ -193,9 +195,10 @@ def test_promises_hold_in_random_scenario(jobs, seed):
 
 
 @pytest.mark.parametrize("seed", record.SEEDS)
-def test_promises_hold_through_worker_churn(jobs, seed):
+@pytest.mark.parametrize("script_settings", [{}, STATELESS], ids=["sequential", "stateless"])
+def test_promises_hold_through_worker_churn(jobs, seed, script_settings):
     generator = random.Random(seed)
-    settings = {**draw_settings(generator), "job.step_count": 80}
+    settings = {**draw_settings(generator), **script_settings, "job.step_count": 80}
     if seed % 2:
         cluster = TracedCluster(jobs, settings, CONGESTED_NETWORK, seed, generator.random() < 0.5)
     else:

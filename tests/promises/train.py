@@ -23,6 +23,7 @@ parser.add_argument("directory", type=Path)
 parser.add_argument("--step-time-s", type=float, default=0)
 parser.add_argument("--clip", action="store_true", help="double the gradient, and clip it to half")
 parser.add_argument("--straggle-s", type=float, default=0, help="worker 0's pause every 30 steps")
+parser.add_argument("--stateless", action="store_true", help="rejoin without a rollback")
 arguments = parser.parse_args()
 arguments.directory.mkdir(parents=True, exist_ok=True)
 
@@ -59,7 +60,8 @@ def get_ids(batch: tuple[int, range, int]) -> dict[str, torch.Tensor]:
 
 process_id, host = os.urandom(6).hex(), f"{socket.gethostname()}:{os.getppid()}"
 state = {"previous_push": []}
-with ltps.torch.Trainer(model, optimizer, scheduler, state, get_ids=get_ids) as trainer:
+saved_state = None if arguments.stateless else state
+with ltps.torch.Trainer(model, optimizer, scheduler, saved_state, get_ids=get_ids) as trainer:
     for partition_index, windows, _ in trainer.iterate_batches(load_batch):
         generation, step, index = trainer.generation, trainer.step_index, trainer.worker_index
         rows = [torch.cat([model.table(window_ids[item]), model.dense[item]]) for item in windows]
@@ -86,6 +88,7 @@ with ltps.torch.Trainer(model, optimizer, scheduler, state, get_ids=get_ids) as 
         is_throttled = (arguments.directory / record.THROTTLE_FILE_NAME).exists()
         time.sleep(record.THROTTLED_STEP_TIME_S if is_throttled else arguments.step_time_s)
         time.sleep(arguments.straggle_s * (index == 0 and step % 30 == 15))
-        state["previous_push"] = [generation, step]
+        if not arguments.stateless:
+            state["previous_push"] = [generation, step]
         record.append_step(arguments.directory, process_id, None)
         trainer.step()

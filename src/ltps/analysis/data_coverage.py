@@ -23,6 +23,8 @@ class PartitionCounts(msgspec.Struct, array_like=True):
     """Disjoint ranges of steps without its worker: the generation, first step and stop step."""
     displaced_count: int = 0
     """Its worker's batches of other partitions, minus other workers' batches of this one."""
+    substituted_generations: set[int] = set()
+    """Those in which another worker has read this partition."""
     last_pushes: dict[str, tuple[int, int, int]] = {}
     """By incarnation, the latest range of consecutive steps that its worker has pushed."""
 
@@ -30,6 +32,15 @@ class PartitionCounts(msgspec.Struct, array_like=True):
         previous = self.last_pushes.get(incarnation)
         first_step = previous[1] if previous and previous[::2] == (generation, step) else step
         self.last_pushes[incarnation] = generation, first_step, step + 1
+
+    def discard_recomputed_absences(self, restored_steps: dict[int, int]) -> None:
+        """`displaced_count` includes recomputed steps, so the absences that it offsets remain."""
+        self.absences = [
+            (generation, first, stop)
+            if generation in self.substituted_generations
+            else (generation, first, max(first, min(stop, restored_steps.get(generation, stop))))
+            for generation, first, stop in self.absences
+        ]
 
     def count_absent_steps(self) -> int:
         """The coordinator dates an absence by the last heartbeat, so it includes pushed steps."""
@@ -91,17 +102,22 @@ class DataAccount(msgspec.Struct):
                 partition.add_absence(generation, event.step, stop_step)
 
     def count_batches(
-        self, stop_steps: dict[int, int], lost_counts: dict[int, int]
+        self,
+        stop_steps: dict[int, int],
+        lost_counts: dict[int, int],
+        restored_steps: dict[int, int],
     ) -> list[BatchCounts]:
         """Return the counts by partition, given each generation's end in `stop_steps`.
 
         `lost_counts` has the steps since the last push of each worker that is still lost.
+        `restored_steps` has each generation's first step that a later one has recomputed.
         """
         account = msgspec.convert(msgspec.to_builtins(self), DataAccount)
         for generation, stop_step in stop_steps.items():
             account._count_absence(generation, stop_step)
         counts = []
         for index, partition in sorted(account.partitions.items()):
+            partition.discard_recomputed_absences(restored_steps)
             absent_count = max(partition.restart_count, lost_counts.get(index, 0))
             absent_count = max(absent_count, partition.count_absent_steps())
             skipped_count = max(0, absent_count + partition.displaced_count) + partition.lag_count

@@ -395,6 +395,7 @@ class JobSummary(LaunchSummary, msgspec.Struct):
         if own_partition is not partition:
             # In a step that never closed, the batch would otherwise offset another step's skip.
             partition.add_absence(event.generation, event.step, event.step + 1)
+            partition.substituted_generations.add(event.generation)
             partition.displaced_count -= 1
             own_partition.displaced_count += 1
         self._add_account(process, event.generation, None, event.account)

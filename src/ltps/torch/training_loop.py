@@ -20,6 +20,7 @@ from ltps.torch.loader_source import LoaderSource
 from ltps.torch.local_state import LocalState, Stateful
 from ltps.torch.loop_counters import LoopCounters
 from ltps.torch.loop_state import LoopState
+from ltps.torch.random_state import GeneratorSet, States
 from ltps.torch.replica import ModelReplica, estimate_norm
 from ltps.torch.schedule import Schedule
 from ltps.worker.client import JobEndedError, WorkerClient
@@ -61,6 +62,8 @@ class TrainingLoop:
         """The step that the parameters are for; None once no step is left."""
         self._pending_states: list[WorkerState] = []
         self._is_sequential = False
+        self._step_random_states: States = {}
+        """Of a stateless loop, from the start of a step until it loads the next batch."""
         self._initial_buffers: set[bytes] = set()
         self._offered_state: Callable[[], WorkerState] | None = None
         self._loop_end_state: Callable[[], WorkerState] | None = None
@@ -172,10 +175,13 @@ class TrainingLoop:
     def _check_carried_state(self) -> None:
         """Call this before a gradient or a state leaves a loop that has been stateless so far."""
         record, counters = self.state.variables.record, self.state.counters
+        random_states, self._step_random_states = self._step_random_states, {}
         if not self._is_sequential and (
             self._schedule.has_edits()
             or record.values
             or record.settings
+            or record.random_states
+            or (random_states and random_states != GeneratorSet().get_states())
             or not (counters and counters.is_single_loop)
         ):
             self.require_sequential_steps(self.step_index)
@@ -442,6 +448,7 @@ class TrainingLoop:
             self._pending_states.append(self.state.take_snapshot()())
             self._schedule.save_snapshot()
         self._is_step_open, self._data_end, self._may_repeat_last_step = True, None, False
+        self._step_random_states = {} if self._is_sequential else GeneratorSet().get_states()
 
     def _offer_state(self, is_mid_iteration: bool = False) -> None:
         state = self.state
