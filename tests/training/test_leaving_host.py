@@ -36,3 +36,28 @@ def test_remaining_host_reads_the_partition_of_one_that_has_left(jobs):
     job.wait_for_exit()
     assert set(job.load_model()["weight"].ravel()) == {1}
     assert job.get_report()["skipped_batch_count"] == 0
+
+
+def test_other_site_replaces_the_worker_of_a_lost_site_whose_script_has_state(jobs):
+    script = """
+        import time, torch, ltps
+
+        model = torch.nn.Embedding.from_pretrained(torch.zeros(60, 1), freeze=False, sparse=True)
+        optimizer, state = torch.optim.SGD(model.parameters(), lr=2), {"step_count": 0}
+        with ltps.torch.Trainer(model, optimizer, state=state) as trainer:
+            for row in trainer.iterate_batches(lambda partition, step: 30 * partition + step):
+                state["step_count"] += 1
+                (-state["step_count"] * model(torch.tensor(row))).sum().backward()
+                trainer.step()
+                while (trainer.generation, trainer.step_index, trainer.site) == (1, 9, "b"):
+                    time.sleep(1)
+    """
+    settings = {"cluster.sites": ["a", "b"], "job.step_count": 30, "transport.encoding": None}
+    job_file = jobs.write_job(script, settings | {"data.max_partition_absence_s": 60})
+    options = {"worker_count": 1, "server_count": 2, "run_coordinator": True}
+    job = jobs.start_node(job_file, "output", site="a", **options)
+    other = jobs.start_node(job_file, "other", site="b", worker_count=1)
+    job.wait_for_step(9)
+    other.kill_host()
+    job.wait_for_exit()
+    assert job.load_model()["weight"].ravel().tolist() == 2 * list(range(1, 31))

@@ -3,8 +3,8 @@
 A job is *sequential* once a script's iterations depend on earlier ones, as through a data position.
 
 Invariants:
-- A script pushes no gradient and submits no state with such a dependency before its generation is
-  confirmed. Every checkpoint therefore precedes whatever a worker has missed.
+- A worker submits no state with such a dependency before its generation is confirmed, so every
+  checkpoint precedes whatever another one has missed. If it knows of an absence, it does not train.
 - A generation is confirmed only once all of its workers have stopped skipping steps, and all of its
   servers would tell a later leader.
 - A sequential job's generation admits no worker and announces no eviction. Steps, checkpoints and

@@ -2,6 +2,7 @@
 
 import dataclasses
 import functools
+import math
 import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
@@ -14,9 +15,24 @@ from ltps.simulation.generator import generate_scenario
 from ltps.simulation.handover_generator import generate_handover_scenario
 from ltps.simulation.restart_generator import generate_restart_scenario
 from ltps.simulation.runner import Simulation
+from ltps.simulation.scenario import Scenario
 
 PRINTED_VIOLATION_COUNT = 4
 MAX_SEQUENTIAL_STEP = 30
+SITE_OUTAGE_S = 10
+
+
+def make_sequential(scenario: Scenario) -> Scenario:
+    """A lost site returns, since the job needs its workers and no simulated host starts others."""
+    step = BEFORE_FIRST_STEP if scenario.seed % 2 else scenario.seed // 2 % MAX_SEQUENTIAL_STEP
+    faults = [
+        dataclasses.replace(fault, duration_s=SITE_OUTAGE_S)
+        if fault.target.startswith("site:") and fault.duration_s == math.inf
+        else fault
+        for fault in scenario.faults
+    ]
+    workload = dataclasses.replace(scenario.workload, sequential_step=step)
+    return dataclasses.replace(scenario, workload=workload, faults=faults)
 
 
 def run_seed(
@@ -32,9 +48,7 @@ def run_seed(
     generate = generate_restart_scenario if has_restarts else generate_scenario
     scenario = (generate_handover_scenario if has_handovers else generate)(seed, has_relays)
     if is_sequential:
-        step = BEFORE_FIRST_STEP if seed % 2 else seed // 2 % MAX_SEQUENTIAL_STEP
-        workload = dataclasses.replace(scenario.workload, sequential_step=step)
-        scenario = dataclasses.replace(scenario, workload=workload)
+        scenario = make_sequential(scenario)
     if has_trace:
         print(scenario)
     result = Simulation(scenario, False, print if has_trace else None).run()

@@ -60,8 +60,10 @@ class WorkerControl(ScriptSession):
         self.first_step: int | None = None
         """Of a rejoining worker."""
         self.is_sequential = False
-        """Whether this worker may neither skip a step nor train in an unconfirmed generation."""
-        self.confirmed_generation = 0
+        self._confirmed_generation = 0
+        self._incomplete_generation = 0
+        """The latest one that this worker knows to have lacked a worker at some time."""
+        self._unconfirmed_states: list[tuple[WorkerState, bool]] = []
         self.last_jump = (0, 0)
         """Set by the owner; see `SequentialStepsRequired`."""
         self._announcement_time = 0.0
@@ -102,7 +104,12 @@ class WorkerControl(ScriptSession):
 
     @property
     def is_awaiting_confirmation(self) -> bool:
-        return self.is_sequential and self.confirmed_generation != self._generation
+        """Whether a worker may have missed a step, so that this one must not push a gradient."""
+        may_have_gap = self._generation in (self._incomplete_generation, self.last_jump[0])
+        return may_have_gap and self._is_unconfirmed()
+
+    def _is_unconfirmed(self) -> bool:
+        return self.is_sequential and self._confirmed_generation != self._generation
 
     def get_wait_step(self) -> float:
         """Return the first step that lacks readers; infinite if training does not wait."""
@@ -269,7 +276,10 @@ class WorkerControl(ScriptSession):
             case SequentialStepsRequired():
                 self.require_sequential_steps(message.step)
             case SequentialStepsConfirmed():
-                self.confirmed_generation = message.generation
+                self._confirmed_generation = message.generation
+                states, self._unconfirmed_states = self._unconfirmed_states, []
+                for state, is_final in states:
+                    self._send_state(state, is_final)
             case messages.EndJob():
                 self._defer_outcome(message.outcome)
             case _:
@@ -298,12 +308,26 @@ class WorkerControl(ScriptSession):
             self.assignment, self._next_assignment = self._next_assignment, None
             self.checkpoint_step, self.step = self._announced_step, None
             self._generation = message.generation
+            self._unconfirmed_states.clear()
             self._sent_states.clear()
             self._has_finished = self._is_immediate = False
             self._is_loading, self.first_step = not self.is_initial_worker, None
             self._create_rotation()
 
+    def _record_absence(self, assignment: Assignment) -> None:
+        earlier = self._next_assignment or self.assignment or assignment
+        if (
+            len(assignment.workers) < len(assignment.partition_sites)
+            or self._network.peer_id not in assignment.initial_workers
+            or (
+                earlier.generation == assignment.generation
+                and earlier.workers != assignment.workers
+            )
+        ):
+            self._incomplete_generation = assignment.generation
+
     def _change_assignment(self, assignment: Assignment) -> None:
+        self._record_absence(assignment)
         if assignment.generation == self._generation:
             previous, self.assignment = self.assignment, assignment
             if previous and previous.shard_servers[0] != assignment.shard_servers[0]:
@@ -335,6 +359,9 @@ class WorkerControl(ScriptSession):
     def _send_state(self, state: WorkerState, is_final: bool) -> None:
         if self.assignment is None or self.identity is None:
             raise RuntimeError("a worker state was submitted before the first assignment")
+        if self._is_unconfirmed():
+            self._unconfirmed_states.append((state, is_final))
+            return
         self._sent_states.append((state, is_final))
         is_large = len(state.buffers) + len(state.trainer_state) > _MAX_CONTROL_STATE_SIZE
         self._network.send_message(

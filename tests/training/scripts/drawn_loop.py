@@ -119,6 +119,10 @@ def train_model(loop, faults):
     step_count = (min(loop.batch_counts) // loop.batches_per_step - 1) * EPOCH_COUNT // loop_count
     batch_count = step_count * loop.batches_per_step
 
+    def wrap_batches(batches):
+        batches = itertools.islice(batches, batch_count) if loop.ending == "islice" else batches
+        return enumerate(batches) if loop.has_index else batches
+
     def validate_model():
         wait_for_faults(trainer, faults, "validation")
         model.eval()
@@ -132,10 +136,7 @@ def train_model(loop, faults):
         if loop.validation == "around_loop":
             validate_model()
         for _ in range(loop_count):
-            batches = trainer.iterate_batches(source)
-            batches = itertools.islice(batches, batch_count) if loop.ending == "islice" else batches
-            batches = enumerate(batches) if loop.has_index else batches
-            for item in batches:
+            for item in wrap_batches(trainer.iterate_batches(source)):
                 index, ids = item if loop.has_index else (0, item)
                 loss = model(ids)
                 (state.get("loss_weight", 1) * loss - model.counts(ids).sum()).backward()
