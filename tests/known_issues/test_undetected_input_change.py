@@ -25,30 +25,6 @@ with Trainer(model, SGD(model.parameters(), worker_count)) as trainer:
     for batch in trainer.iterate_batches(source):
         trainer.minimize_loss({loss})
 """
-STATEFUL_STREAM = """
-from torchdata.stateful_dataloader import StatefulDataLoader
-
-class Samples(data.IterableDataset):
-    def __iter__(self):
-        yield from range(240)
-
-source = StatefulDataLoader(Samples(), 2 if is_changed else 4)
-"""
-DISTRIBUTED_SAMPLER = """
-sampler = data.DistributedSampler(range(240), worker_count, worker_index)
-source = data.DataLoader(range(240), 4, sampler=sampler)
-"""
-BUCKETED_SAMPLER = """
-class SortedBuckets:
-    def __init__(self):
-        self.sampler = data.DistributedSampler(range(240), worker_count, worker_index)
-
-    def __iter__(self):
-        for bucket in data.BatchSampler(self.sampler, 60, False):
-            yield from data.BatchSampler(sorted(bucket), 4, False)
-
-source = data.DataLoader(range(240), batch_sampler=SortedBuckets())
-"""
 REORDERED_FILES = """
 files = torch.arange(240).view(8, 30)
 source = data.DataLoader(files[[0, *range(7, 0, -1)] if is_changed else range(8)].flatten(), 4)
@@ -74,19 +50,6 @@ source = Samples()
 @pytest.mark.parametrize(
     ("source", "overrides"),
     [
-        create_case("batch_size", "the loader's state counts old batches", STATEFUL_STREAM, {}),
-        create_case(
-            "worker_count",
-            "the sample count is rounded to a multiple of the worker count",
-            DISTRIBUTED_SAMPLER,
-            {"cluster.worker_count": 3},
-        ),
-        create_case(
-            "worker_count_with_buckets",
-            "batches are assumed to follow the sampler's order",
-            BUCKETED_SAMPLER,
-            {"cluster.worker_count": 2},
-        ),
         create_case("file_order", "only the first batch is compared", REORDERED_FILES, {}),
         create_case(
             "load_batch",

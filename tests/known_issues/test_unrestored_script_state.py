@@ -1,6 +1,5 @@
 """A resumed script must continue with the learning rates and variables that it had."""
 
-import numpy as np
 import pytest
 
 from tests.known_issues.support import (
@@ -15,43 +14,6 @@ from tests.known_issues.support import (
     write_job,
 )
 
-REORDERED_GROUP = """
-model = nn.ModuleList([UseCounts(15), UseCounts(15)])
-is_resumed = (DIRECTORY / "launched").exists()
-(DIRECTORY / "launched").touch()
-# The order of a set of names also differs between launches.
-optimizer = SGD(list(model.parameters())[:: -1 if is_resumed else 1], 1.0)
-scheduler = lr_scheduler.ExponentialLR(optimizer, 0.5)
-with Trainer(model, optimizer, state={"scheduler": scheduler}) as trainer:
-    for epoch in range(3):
-        for index in trainer.iterate_batches(range(5)):
-            trainer.minimize_loss(sum(module(5 * epoch + index) for module in model))
-        if not trainer.is_finished:
-            scheduler.step()
-"""
-RATE_FROM_STEP_INDEX = """
-model = UseCounts(15)
-optimizer = SGD(model.parameters(), 1.0)
-with Trainer(model, optimizer) as trainer:
-    for epoch in range(3):
-        optimizer.param_groups[0]["lr"] = 0.25 if trainer.step_index > 7 else 1.0
-        for index in trainer.iterate_batches(range(5)):
-            trainer.minimize_loss(model(5 * epoch + index))
-"""
-STEP_AFTER_LOOP = """
-model = UseCounts(15)
-optimizer = SGD(model.parameters(), 1.0)
-scheduler = lr_scheduler.ExponentialLR(optimizer, 0.5)
-with Trainer(model, optimizer, state={"scheduler": scheduler}) as trainer:
-    for epoch in range(3):
-        for index, batch in enumerate(trainer.iterate_batches(data.DataLoader(range(5)))):
-            model(5 * epoch + batch).backward()
-            if index % 2:
-                trainer.step()
-        trainer.step()  # Applies the fifth batch.
-        wait_for_stop_signal()
-        scheduler.step()
-"""
 CUSTOM_GROUP_KEY = """
 model = UseCounts(10)
 optimizer = SGD([{"params": model.parameters(), "peak_lr": 1.0}], 1.0)
@@ -78,35 +40,12 @@ with Trainer(model, SGD(model.parameters(), 0.3), state=state) as trainer:
 @pytest.mark.parametrize(
     ("script", "interruption"),
     [
-        create_case("group_order", "a reordered group loses its saved rate", REORDERED_GROUP, 7),
-        create_case("step_index", "the decay is applied twice", RATE_FROM_STEP_INDEX, 12),
-        create_case("step_after_loop", "the epoch's end is skipped", STEP_AFTER_LOOP, STOP_SIGNAL),
         create_case("loss_in_state", "the loss is recomputed", LOSS_IN_STATE, STOP_SIGNAL),
         create_case("group_key", "only the optimizer's options are saved", CUSTOM_GROUP_KEY, 6),
     ],
 )
 def test_resume_keeps_the_rates_and_the_state(jobs, script, interruption):
     assert_resume_equals_pytorch(jobs, script, [interruption])
-
-
-@mark_known_issue("the scheduler's saved base_lrs replace the edited rate")
-def test_edited_initial_rate_outlasts_the_next_scheduler_step(jobs):
-    script = """
-    model = UseCounts(15)
-    optimizer = SGD(model.parameters(), float(os.environ.get("RATE", 1)))
-    scheduler = lr_scheduler.LambdaLR(optimizer, lambda count: 0.5**count)
-    with Trainer(model, optimizer, state={"scheduler": scheduler}) as trainer:
-        for epoch in range(3):
-            for index in trainer.iterate_batches(range(5)):
-                trainer.minimize_loss(model(5 * epoch + index))
-            if not trainer.is_finished:
-                scheduler.step()
-    """
-    job_file = write_job(jobs, script, SINGLE_WORKER)
-    run_until_interruption(jobs, job_file, 7)
-    job = jobs.run_job(job_file, overrides={"job.step_count": 15}, environment={"RATE": "0.1"})
-    expected = [(1 if step < 7 else 0.1) * 0.5 ** (step // 5) for step in range(15)]
-    np.testing.assert_allclose(job.load_model()["counts"], expected, rtol=1e-5)
 
 
 LOOP_VARIABLES = """

@@ -11,25 +11,6 @@ with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
         for batch in trainer.iterate_batches(loader):
             trainer.minimize_loss(model(batch))
 """
-SHUFFLE_BY_PASS_COUNT = """
-from torchdata.stateful_dataloader import StatefulDataLoader
-
-class Samples(data.IterableDataset):
-    def __init__(self):
-        self.pass_count = 0
-
-    def __iter__(self):
-        self.pass_count += 1
-        yield from random.Random(self.pass_count).sample(range(60), 60)
-
-loader = StatefulDataLoader(Samples(), 3)
-"""
-NODES_PIPELINE = """
-from torchdata.nodes import Batcher, Loader, SamplerWrapper
-
-sampler = data.RandomSampler(range(60), generator=torch.Generator().manual_seed(1))
-loader = Loader(Batcher(SamplerWrapper(sampler), 3))
-"""
 MAP_STYLE_STREAM = """
 class Samples(data.Dataset):
     def __init__(self):
@@ -42,19 +23,6 @@ class Samples(data.Dataset):
         return next(self.stream)
 
 loader = data.DataLoader(Samples())
-"""
-SHUFFLED_FILES = """
-torch.manual_seed(1)
-files = torch.arange(240).view(30, 8)
-model = UseCounts(240)
-with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
-    for epoch in range(2):
-        for index, file in enumerate(files[torch.randperm(30)]):
-            if (epoch, index) == (1, 5):
-                wait_for_stop_signal()
-            for batch in trainer.iterate_batches(data.DataLoader(file, 2)):
-                torch.rand(3)  # Advances the global generator, as dropout does.
-                trainer.minimize_loss(model(batch))
 """
 SHARED_ITERATOR = """
 model = UseCounts(100)
@@ -105,19 +73,6 @@ with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
 @pytest.mark.parametrize(
     ("script", "interruption"),
     [
-        create_case("shuffled_files", "the file order is drawn anew", SHUFFLED_FILES, STOP_SIGNAL),
-        create_case(
-            "stateful_loader",
-            "a state_dict that omits the order is accepted",
-            SHUFFLE_BY_PASS_COUNT + TWO_EPOCHS,
-            28,
-        ),
-        create_case(
-            "nodes_pipeline",
-            "a state_dict that omits the order is accepted",
-            NODES_PIPELINE + TWO_EPOCHS,
-            28,
-        ),
         create_case(
             "map_style_stream",
             "skipping indices does not advance the stream",

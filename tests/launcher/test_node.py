@@ -170,7 +170,7 @@ def test_standby_coordinator_collects_the_results(jobs, tmp_path):
 
 def test_launcher_kills_a_worker_that_cannot_learn_of_the_end_of_the_job(jobs, tmp_path):
     finish_path = tmp_path / "finish"
-    script = create_script(in_step=f"if os.path.exists({str(finish_path)!r}): break")
+    script = create_script(in_step=f"if os.path.exists({str(finish_path)!r}): trainer.stop_job()")
     job_file = jobs.write_job(script, SETTINGS | {"sync.loss_limit": 0.6})
     job = jobs.start_job(job_file, faults=[{"source": "worker:1", "start_s": 0.5, "drop": 1}])
     job.wait_for_event("node_lost", name="worker:1")

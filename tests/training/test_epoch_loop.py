@@ -138,3 +138,23 @@ def test_server_loss_after_the_loop_is_an_error_and_keeps_the_model(jobs):
     job.wait_for_exit(ExitCode.FAILED)
     assert "the job has finished and the shards do not answer" in job.read_output()
     assert job.load_model()["0.weight"].shape == (500, 64)
+
+
+def test_scripts_that_cannot_run_twice_do_not_restart_in_turns(jobs):
+    script = """
+        import os, torch, ltps
+
+        torch.multiprocessing.set_start_method("fork")
+        model = torch.nn.Embedding.from_pretrained(torch.zeros(20, 1), freeze=False, sparse=True)
+        with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), 1)) as trainer:
+            for index, ids in enumerate(trainer.iterate_batches(torch.arange(20))):
+                (-model(ids)).sum().backward()
+                trainer.step()
+                if (trainer.generation, trainer.worker_index, index) == (1, 1, 9):
+                    os.kill(os.getpid(), 9)
+    """
+    job = jobs.start_job(jobs.write_job(script, EPOCH_SETTINGS))
+    job.wait_for_event("step_closed", lambda event: event["step"] == 19 or event["generation"] > 3)
+    assert len(job.read_events("generation_started")) == 3
+    job.wait_for_exit()
+    assert job.load_model()["weight"].ravel().tolist() == [1] * 20

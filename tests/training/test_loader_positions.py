@@ -229,3 +229,38 @@ def test_position_of_release_0_1_continues_its_order(options, expected):
     client = ScriptedClient({}, saved_state=state)
     samples = train_samples(client, lambda: DataLoader(range(10), 2, shuffle=True, **options))
     assert samples == expected
+
+
+class ReversedBatchSampler(torch.utils.data.BatchSampler):
+    def __iter__(self):
+        return reversed(list(super().__iter__()))
+
+
+def train_with_2_and_then_3_workers(batch_sampler_class):
+    samples, state = [], None
+    for count, stop_step in (2, 2), (3, None):
+        for client in [ScriptedClient({}, index, count, state) for index in range(count)]:
+            sampler = DistributedSampler(range(48), count, client.wait_for_identity().index)
+            loader = DataLoader(range(48), batch_sampler=batch_sampler_class(sampler, 4, False))
+            samples += train_samples(client, lambda loader=loader: loader, stop_step)
+        state = client.saved_state
+    return sorted(samples)
+
+
+def test_consumed_samples_need_not_be_a_multiple_of_the_new_worker_count():
+    assert train_with_2_and_then_3_workers(torch.utils.data.BatchSampler) == list(range(48))
+
+
+def test_another_worker_count_is_refused_if_batches_reorder_the_samples():
+    with pytest.raises(ValueError, match=r"finish that epoch with cluster\.worker_count=2"):
+        train_with_2_and_then_3_workers(ReversedBatchSampler)
+
+
+def test_empty_epoch_does_not_end_the_later_ones():
+    class Passes:
+        counts = iter([2, 0, 3])
+
+        def __iter__(self):
+            return iter(torch.arange(next(self.counts))[:, None])
+
+    assert train_samples(ScriptedClient({}), Passes, epoch_count=3) == [0, 1, 0, 1, 2]

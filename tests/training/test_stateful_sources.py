@@ -84,3 +84,19 @@ def test_incomplete_state_of_an_unseeded_stream_is_refused(monkeypatch):
 
     with pytest.raises(ReplayMismatchError):
         train_samples(ScriptedClient({5: "step_count"}), build_loader)
+
+
+class PlainStream(IterableDataset):
+    def __iter__(self):
+        yield from range(ITEM_COUNT)
+
+
+@pytest.mark.parametrize("stream_class", [Stream, PlainStream, BufferedStream])
+def test_other_batch_size_continues_at_the_same_sample_or_is_refused(stream_class):
+    def train_stream(*sizes):
+        loaders = (StatefulDataLoader(stream_class(), size) for size in sizes)
+        return train_samples(ScriptedClient({6: "step_count", 9: "step_count"}), loaders.__next__)
+
+    assert train_stream(4, 2, 6) == list(stream_class())
+    with pytest.raises(ValueError, match="finish that epoch with batch_size=4"):
+        train_stream(4, 5)

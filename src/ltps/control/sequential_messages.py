@@ -17,6 +17,12 @@ class SequentialStepsRequired(Message, frozen=True):
     """The generation and the step at which a worker last continued after skipping or rejoining."""
 
 
+class GenerationEntered(Message, frozen=True):
+    """From a worker: its script needs no new process in order to continue in `generation`."""
+
+    generation: int
+
+
 class SequentialStepsConfirmed(Message, frozen=True):
     """Every worker of `generation` has run, or will run, each iteration from the required one."""
 

@@ -13,7 +13,7 @@ from ltps.control.peer_list import PeerList
 from ltps.control.placement_messages import DrainRequested, HandoverReport
 from ltps.control.reader_messages import ReaderStatus
 from ltps.control.script_messages import ScriptRequest
-from ltps.control.sequential_messages import SequentialStepsRequired
+from ltps.control.sequential_messages import GenerationEntered, SequentialStepsRequired
 from ltps.control.warm_start_messages import WarmStartInspected
 from ltps.coordinator.best_checkpoint import BestCheckpointSelector
 from ltps.coordinator.checkpoints import CheckpointScheduler
@@ -157,6 +157,8 @@ class JobController:
                 self._generation.handle_acknowledgment(member, message)
             case ReaderStatus() if self._generation:
                 self._generation.readers.handle_status(member, message)
+            case GenerationEntered():
+                member.entered_generation = message.generation
             case SequentialStepsRequired():
                 self.cluster.sequential_steps.handle_requirement(member, message)
             case HandoverReport() if self._placement:

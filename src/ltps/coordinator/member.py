@@ -40,6 +40,7 @@ class Member:
     finish: messages.WorkerFinished | None = None
     knows_sequential_requirement: bool = False
     sequential_requirement: SequentialStepsRequired | None = None
+    entered_generation: int = 0
     confirmed_generation: int = 0
     """Of the latest SequentialStepsConfirmed."""
     exclusion: messages.Exclusion | None = None

@@ -9,6 +9,8 @@ Invariants:
   servers would tell a later leader.
 - A sequential job's generation admits no worker and announces no eviction. Steps, checkpoints and
   means therefore wait for a lost worker, even without a leader, until a rollback replaces it.
+- A new process starts no step before the confirmation, which waits until every older one has
+  followed the rollback. Scripts that cannot run twice in a process would else restart in turns.
 """
 
 from collections.abc import Collection
@@ -54,6 +56,7 @@ class SequentialSteps:
         unconfirmed = [member for member in workers if member.confirmed_generation != generation]
         if (
             unconfirmed
+            and all(member.entered_generation == generation for member in workers)
             and all(member.sequential_requirement for member in servers + workers)
             and not any(
                 self._has_missed_step(item, generation, initial_workers) for item in workers

@@ -6,7 +6,9 @@ import gc
 import io
 import os
 import re
+import site
 import sys
+import sysconfig
 import threading
 import traceback
 import types
@@ -18,6 +20,7 @@ import numpy as np
 
 from ltps.launcher.sources import SourceSnapshot
 from ltps.worker.child_processes import SOURCE_CRC_VARIABLE
+from ltps.worker.client import ScriptRestart
 
 _MAX_DESCRIPTION_LENGTH = 300
 _TRACEBACK_END = re.compile(r"Traceback \(most recent call last\):\n(?: .*\n)+(.+)")
@@ -45,8 +48,13 @@ def run_script(sources: SourceSnapshot, arguments: Sequence[str]) -> BaseExcepti
     np.random.seed()
     if torch := sys.modules.get("torch"):
         torch.default_generator.seed()
+    module_names, working_directory = set(sys.modules), os.getcwd()
     try:
         exec(sources.compile_file(path), vars(module))
+    except ScriptRestart as restart:
+        _unload_user_modules(sys.modules.keys() - module_names)
+        os.chdir(working_directory)
+        return restart
     except BaseException as error:
         if isinstance(error, SystemExit) and not error.code:
             return None
@@ -55,6 +63,21 @@ def run_script(sources: SourceSnapshot, arguments: Sequence[str]) -> BaseExcepti
             frames = frames.tb_next
         return error.with_traceback(frames)
     return None
+
+
+def _unload_user_modules(names: set[str]) -> None:
+    """Make the next run of the script execute those of `names` that are not installed packages."""
+    libraries = [*site.getsitepackages(), site.getusersitepackages(), sysconfig.get_path("stdlib")]
+    for name in names:
+        path = Path(getattr(module := sys.modules[name], "__dict__", {}).get("__file__") or "")
+        is_library = name.partition(".")[0] == "ltps" or any(map(path.is_relative_to, libraries))
+        if path.suffix == ".py" and path.is_file() and not is_library:
+            del sys.modules[name]
+            parent, _, attribute = name.rpartition(".")
+            if (members := getattr(sys.modules.get(parent), "__dict__", {})).get(
+                attribute
+            ) is module:
+                del members[attribute]  # A namespace package remains loaded.
 
 
 def describe_exception(error: BaseException) -> str:

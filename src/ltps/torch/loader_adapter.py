@@ -29,6 +29,7 @@ from ltps.torch.loader_epochs import prepare_components, prepare_nested_loaders
 from ltps.torch.local_state import Stateful
 from ltps.torch.random_state import GeneratorSet, RandomLog, States
 from ltps.worker.child_processes import StopSignalMonitor
+from ltps.worker.client import WorkerClient
 
 MAX_RELOAD_BATCH_COUNT = 2000
 MAX_RELOAD_DURATION_S = 10.0
@@ -197,9 +198,18 @@ class LoaderAdapter:
         has_batches = self._is_data_loader and type(self.loader.batch_sampler) is BatchSampler
         return has_batches and (self.is_map_style or not self.process_count)
 
-    def has_distributed_sampler(self) -> bool:
-        methods = (getattr(type(item), "__iter__", None) for item in self.components.objects)
-        return DistributedSampler.__iter__ in methods
+    def find_distributed_sampler(self) -> "DistributedSampler[Any] | None":
+        """Return one whose indices are the samples of the batches, in that order."""
+        objects = self.components.objects
+        loaders = [item for item in objects if isinstance(item, DataLoader)]
+        if len(loaders) != 1 or any(isinstance(item, IterableDataset) for item in objects):
+            return None
+        sampler: Any = loaders[0].batch_sampler
+        if sampler is None:
+            sampler = loaders[0].sampler
+        elif isinstance(sampler, BatchSampler) and type(sampler).__module__.startswith("torch"):
+            sampler = sampler.sampler
+        return sampler if type(sampler).__iter__ is DistributedSampler.__iter__ else None
 
     def monitor_signals(self, is_reopening: bool = False) -> StopSignalMonitor:
         """Return a monitor that precedes the processes of the next pass."""
@@ -290,12 +300,8 @@ class LoaderAdapter:
         """
         if not is_continued:
             self.stop_processes()
-        if (
-            self.is_stateful
-            and (read := cursor.last_read)
-            and self._is_state_incomplete(cursor, read)
-        ):
-            return self._replay_without_state(cursor, read)
+        if self.is_stateful and (read := cursor.last_read):
+            return self._replay_with_state(cursor, read) or self._replay_without_state(cursor, read)
         has_limit = self.is_map_style and self.process_count
         try:
             deadline = time.monotonic() + MAX_RELOAD_DURATION_S if has_limit else None
@@ -316,23 +322,33 @@ class LoaderAdapter:
         if cursor.digest and not cursor.digest.has_same_samples(self.digest):
             raise ReplayMismatchError(cursor.epoch)
 
-    def _is_state_incomplete(self, cursor: Cursor, read: SourceRead) -> bool:
-        """Return whether the state before the last batch fails to yield that batch again."""
+    def _replay_with_state(
+        self, cursor: Cursor, read: SourceRead
+    ) -> tuple[Iterator[Any], list[Any]] | None:
+        """Return an iterator that has just yielded a field which only the last batch has."""
+        # The state at the start of a pass shows nothing about the later ones.
+        if cursor.batch_index == 1 or not read.field_crcs:
+            return None
+        try:
+            iterator, batches = self._repeat_read(cursor, read)
+            if compute_field_crcs(batches[0]) != read.field_crcs:
+                expected = set(read.field_crcs) - set(compute_field_crcs(next(iterator, None)))
+                iterator, batches = self._repeat_read(cursor, read)
+                if expected.isdisjoint(compute_field_crcs(batches[0])):
+                    return None
+        except Exception:  # If the state is not the cause, the replay without it raises this too.
+            if getattr(self.loader, "next_iter_state", None):
+                self.loader.next_iter_state = None  # torchdata would load it again.
+            return None
+        self.digest = cursor.digest or self.digest
+        return iterator, batches
 
-        def reload_crcs(offset: int = 0) -> tuple[int, ...]:
-            iterator, _ = self.reload_pass(
-                dataclasses.replace(cursor, batch_index=0, source_state=read.source_state)
-            )
-            self.generators.set_states(read.random_states)
-            return compute_field_crcs(next(itertools.islice(iterator, offset, None), None))
-
-        if not (actual := reload_crcs()):
-            return bool(read.field_crcs)
-        if cursor.batch_index == 1 and actual == read.field_crcs:
-            return True  # The state at the start of a pass shows nothing about the later ones.
-        return has_other_samples(
-            read.field_crcs, actual, reload_crcs, lambda: reload_crcs(offset=1)
+    def _repeat_read(self, cursor: Cursor, read: SourceRead) -> tuple[Iterator[Any], list[Any]]:
+        iterator, _ = self.reload_pass(
+            dataclasses.replace(cursor, batch_index=0, source_state=read.source_state)
         )
+        self.generators.set_states(read.random_states)
+        return iterator, [self.read_batch(iterator)]
 
     def _replay_without_state(
         self, cursor: Cursor, read: SourceRead
@@ -341,6 +357,7 @@ class LoaderAdapter:
         iterator, batches = self.reload_pass(start)
         with contextlib.suppress(StopIteration):
             for _ in range(cursor.batch_index):
+                WorkerClient.script_clock.replayed_batch_count += 1
                 batches = [self.read_batch(iterator)]
         self._verify_digest(cursor)
         return iterator, batches
@@ -411,6 +428,7 @@ class LoaderAdapter:
             for index in range(min(read_count, 1) if skips_indices else read_count):
                 if deadline and time.monotonic() > deadline:
                     raise _ReloadLimitError
+                WorkerClient.script_clock.replayed_batch_count += 1
                 if index and self.is_map_style and not self.process_count:
                     self.skip_indices()
                 else:

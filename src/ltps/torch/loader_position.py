@@ -103,12 +103,15 @@ def convert_position(
     old_size, new_size = position.batch_size, adapter.batch_size
     if not (old_size and new_size):
         old_size = new_size = new_size or 1
-    if position.partition == partition and adapter.is_stateful:
-        last_read = cursor.last_read if old_size == new_size else None
-        return dataclasses.replace(
-            position, cursor=dataclasses.replace(cursor, last_read=last_read)
-        )
     sample_count = cursor.count_samples(old_size)
+    if position.partition == partition and adapter.is_stateful:
+        if old_size == new_size or not sample_count:
+            return position
+        if sample_count % new_size or cursor.last_read is None:
+            raise _describe_change("batch_size", old_size, new_size, cursor)
+        # No batch of another size can verify the state, so the pass is replayed without it.
+        last_read = dataclasses.replace(cursor.last_read, field_crcs=())
+        cursor = dataclasses.replace(cursor, last_read=last_read)
     is_streamed = not (adapter.is_map_style or adapter.is_stateful)
     if sample_count and is_streamed and position.process_count not in (None, adapter.process_count):
         raise _describe_change("num_workers", position.process_count, adapter.process_count, cursor)
@@ -118,10 +121,11 @@ def convert_position(
     is_repartitioned = position.partition != partition
     counts = position.partition[1], partition[1]
     if is_repartitioned:
-        # Of other partitionings, it is unknown whether the consumed samples come first.
-        if sample_count and counts[0] != counts[1] and not adapter.has_distributed_sampler():
-            raise _describe_change("cluster.worker_count", *counts, cursor)
-        sample_count = sample_count * counts[0] // counts[1]
+        if sample_count and counts[0] != counts[1]:
+            share = _share_samples(sample_count * counts[0], partition, new_size, adapter)
+            if share is None:
+                raise _describe_change("cluster.worker_count", *counts, cursor)
+            sample_count = share
         cursor = Cursor(cursor.epoch, 0, (), cursor.start_states, cursor.start_attributes)
     batch_count, remainder = divmod(sample_count, new_size)
     if sample_count and adapter.can_resize_batches():
@@ -145,6 +149,22 @@ def convert_position(
         random_states=position.random_states if is_own else {},
         earlier_passes=position.earlier_passes if keeps_processes else None,
     )
+
+
+def _share_samples(
+    sample_count: int, partition: tuple[int, int], batch_size: int, adapter: LoaderAdapter
+) -> int | None:
+    """Return how many of an epoch's first `sample_count` samples belong to `partition`.
+
+    Return None if that is unknown, or if the workers would have different batch counts.
+    """
+    if (sampler := adapter.find_distributed_sampler()) is None:
+        return None
+    share, remainder = divmod(sample_count, partition[1])
+    remaining_count = len(sampler) - share
+    if remainder and (remaining_count % batch_size in (0, 1) or (share + 1) % batch_size == 0):
+        return None
+    return share + (partition[0] < remainder)
 
 
 def _name_generator_states(position: Position, adapter: LoaderAdapter) -> Cursor:

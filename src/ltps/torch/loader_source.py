@@ -12,7 +12,7 @@ from ltps.torch.loader_epochs import record_script_epochs
 from ltps.torch.loader_history import History, append_pass, needs_full_replay, select_passes
 from ltps.torch.loader_position import Position, convert_position
 from ltps.torch.loop_counters import LoopCounters
-from ltps.torch.random_state import GeneratorSet, select_changed
+from ltps.torch.random_state import GLOBAL_GENERATORS, GeneratorSet, select_changed
 from ltps.worker.client import get_current_client
 
 _LOOP_END_COUNT = 3
@@ -45,6 +45,8 @@ class LoaderSource:
         self._taken_count = 0
         self._batches_per_step = 1
         self._loop_ends: tuple[Cursor, ...] = ()
+        self._drawn_end_epochs: set[int] = set()
+        """Of the loop ends after which the script drew random numbers, such as a file order."""
         self._loop_generators: set[str] = set()
         self._history: History = ()
         """Of every pass that this run of the script has read, also for a replay or a sample."""
@@ -85,6 +87,10 @@ class LoaderSource:
         record_script_epochs(self._adapter.components.objects, self._first_epoch)
         self._is_loop_open, self._may_read_ahead, self.loop_batch_count = True, may_read_ahead, 0
         self._first_cursor = self._start_pass().get_cursor()
+        for end in self._loop_ends[-1:] if not self.pending_position else ():
+            states = self._first_cursor.start_states
+            if select_changed(end.start_states, states).keys() & GLOBAL_GENERATORS.keys():
+                self._drawn_end_epochs.add(end.epoch)
 
     def close_loop(self) -> None:
         """End the open loop's epochs, whether or not they have batches left."""
@@ -101,7 +107,13 @@ class LoaderSource:
         self._loop_generators.update(select_changed(states, self._first_cursor.start_states))
         states = {name: state for name, state in states.items() if name in self._loop_generators}
         end = dataclasses.replace(end, start_states=states)
-        self._loop_ends = (*self._loop_ends, end)[-_LOOP_END_COUNT:]
+        ends = (*self._loop_ends, end)
+        earlier = [
+            Cursor(item.epoch, start_states=item.start_states)
+            for item in ends[:-_LOOP_END_COUNT]
+            if item.epoch in self._drawn_end_epochs
+        ]
+        self._loop_ends = (*earlier[-self._max_log_entry_count :], *ends[-_LOOP_END_COUNT:])
 
     def release_iterator(self) -> None:
         """Stop reading, but keep the position."""
@@ -114,7 +126,7 @@ class LoaderSource:
             if reader.has_batch():
                 self._verify_pass_start()
                 return True
-            if not reader.batch_index:
+            if not reader.batch_index and self._stop_epoch in (math.inf, self._next_epoch):
                 break  # An empty partition would never end unlimited epochs.
             self._end_pass()
         return False
@@ -251,6 +263,7 @@ class LoaderSource:
         reader = self._replayed_reader or self._replay_position()
         self.pending_position, self._replayed_reader, cursor = None, None, position.cursor
         self.loop_batch_count, self._loop_ends = position.loop_batch_count, position.loop_ends
+        self._drawn_end_epochs = {end.epoch for end in self._loop_ends}
         self._loop_generators = {name for end in self._loop_ends for name in end.start_states}
         self._unverified_cursor = None if cursor.batch_index else cursor
         if cursor.epoch < self._stop_epoch:

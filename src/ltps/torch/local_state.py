@@ -28,6 +28,10 @@ class Stateful(Protocol):
 UserState = Stateful | MutableMapping[str, Any]
 
 
+def _omit_keys(state_dict: dict[str, Any], prefixes: tuple[str, ...]) -> dict[str, Any]:
+    return {key: value for key, value in state_dict.items() if not key.startswith(prefixes)}
+
+
 class LocalState:
     def __init__(
         self, model: nn.Module, spec: ModelSpec, user_state: UserState | None, schedule: Schedule
@@ -40,6 +44,8 @@ class LocalState:
                 f"got {type(user_state).__name__}"
             )
         self.model = model
+        self.input_crc: int | None = None
+        """Set by the owner; see `compute_input_crc`."""
         self._schedule = schedule
         self._managed_ids = set(
             map(id, (*model.modules(), *schedule.optimizers, *schedule.schedulers))
@@ -104,7 +110,17 @@ class LocalState:
         return values["trainer"]
 
     def restore_buffers(self, state: WorkerState) -> None:
-        self._load_buffers(safetensors.torch.load(state.buffers), "the checkpoint")
+        buffers = safetensors.torch.load(state.buffers)
+        shapes = {get_plain_name(name): value.shape for name, value in buffers.items()}
+        for name, buffer in self.model.named_buffers():
+            shape = shapes.get(get_plain_name(name), buffer.shape)
+            if shape != buffer.shape and self._has_same_inputs(state):  # The script resizes it.
+                buffer.data = buffer.new_empty(shape)
+        self._load_buffers(buffers, "the checkpoint")
+
+    def _has_same_inputs(self, state: WorkerState) -> bool:
+        values = decode_value(state.trainer_state)["trainer"] if state.trainer_state else {}
+        return values.get("variable_record", {}).get("input_crc") == self.input_crc
 
     def encode_entries(self) -> dict[Any, bytes]:
         """Return the entries of `state`, except schedulers, which select no data."""
@@ -154,11 +170,31 @@ class LocalState:
                 reason = " ".join(str(error).split())
                 raise ValueError(f"{origin} is of a different model: {reason}") from error
 
+    def _list_model_prefixes(self, value: Stateful) -> tuple[str, ...]:
+        """Return the key prefixes of the parts of the model within the module `value`."""
+        modules = (
+            value.named_modules(remove_duplicate=False) if isinstance(value, nn.Module) else ()
+        )
+        return tuple(f"{name}." for name, module in modules if id(module) in self._managed_ids)
+
+    def _get_state_dict(self, value: Stateful) -> Any:
+        if prefixes := self._list_model_prefixes(value):
+            return _omit_keys(value.state_dict(), prefixes)
+        return value.state_dict()
+
+    def _load_state_dict(self, value: Stateful, state_dict: Any) -> None:
+        if isinstance(value, nn.Module) and (prefixes := self._list_model_prefixes(value)):
+            missing, unexpected = value.load_state_dict(_omit_keys(state_dict, prefixes), False)
+            if keys := [key for key in missing + unexpected if not key.startswith(prefixes)]:
+                raise ValueError(f"{type(value).__name__} in `state` differs in the keys {keys}")
+        else:
+            value.load_state_dict(state_dict)
+
     def _get_user_values(self) -> Any:
         if isinstance(self._user_state, Stateful):
-            return self._user_state.state_dict()
+            return self._get_state_dict(self._user_state)
         return {
-            name: value.state_dict() if isinstance(value, Stateful) else value
+            name: self._get_state_dict(value) if isinstance(value, Stateful) else value
             for name, value in self._user_state.items()
             if id(value) not in self._managed_ids
         }
@@ -166,13 +202,13 @@ class LocalState:
     def _load_user_values(self, values: Any) -> None:
         state = self._user_state
         if isinstance(state, Stateful):
-            state.load_state_dict(values)
+            self._load_state_dict(state, values)
             return
         for name, value in values.items():
             if not isinstance(state.get(name), Stateful):
                 state[name] = value
             elif id(state[name]) not in self._managed_ids:
-                state[name].load_state_dict(value)
+                self._load_state_dict(state[name], value)
         for name in state.keys() - values.keys() - self._declared_names:
             if id(state[name]) not in self._managed_ids:
                 del state[name]

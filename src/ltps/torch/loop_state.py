@@ -48,8 +48,9 @@ class LoopState:
         self.source: FunctionSource | LoaderSource | None = None
         self.counters: LoopCounters | None = None
         self.divergence = DivergenceMonitor()
+        local_state.input_crc = compute_input_crc(client.config)
         self.variables = VariableMonitor(
-            local_state, compute_input_crc(client.config), self._has_generator, client.events.emit
+            local_state, local_state.input_crc, self._has_generator, client.events.emit
         )
         self.generation = 0
         self.next_step = 0

@@ -28,6 +28,8 @@ from ltps.torch.script_optimizers import (
 
 SavedEdits = tuple[int, dict[tuple[str, str], tuple[Any, Any]]]
 """Part of the checkpoint format: a step, and (initial value, value) by (group name, option)."""
+_Edits = Mapping[tuple[int, str], tuple[Any, Any]]
+"""The values of `SavedEdits`, by group index instead of name."""
 
 _SNAPSHOT_COUNT = 4
 _EARLY_DECAY_FACTOR = 10
@@ -76,6 +78,21 @@ class Schedule:
             self._get_first_name(group["params"]) or str(index)
             for index, (_, group) in enumerate(self._groups)
         ]
+        self._group_indexes = {
+            self._parameter_names[parameter]: index
+            for index, (_, group) in enumerate(self._groups)
+            for parameter in group["params"]
+            if parameter in self._parameter_names
+        } | {name: index for index, name in enumerate(self._group_names)}
+        """By any name under which a run with another order of parameters has saved a group."""
+        self._base_rates = [
+            (member, name, list(vars(member)[name]))
+            for scheduler in self._script_schedulers
+            for member in _list_members(scheduler)
+            for name in ("base_lrs", "max_lrs")
+            if name in vars(member)
+        ]
+        self._has_fixed_initial_options = False
         self._remote_optimizers: list[RemoteOptimizer] = []
         self._step = 0
         self._has_begun_loop = False
@@ -85,19 +102,27 @@ class Schedule:
         """After loading a checkpoint of release 0.2 or earlier: skipped epochs repeat the edits."""
         self._snapshots: deque[_Snapshot] = deque(maxlen=_SNAPSHOT_COUNT)
         self._record_initial_options()
+        self._first_loop_options = self._initial_options
 
     def disable_local_updates(self) -> None:
         self._remote_optimizers = [
             RemoteOptimizer(item, self._describe_optimizer(item)) for item in self.optimizers
         ]
 
+    def fix_initial_options(self) -> None:
+        """Call this before the script can tell a resume from a start: each run has set these."""
+        if not self._has_fixed_initial_options:
+            self._has_fixed_initial_options = True
+            self._check_unmodified()
+            self._record_initial_options()
+
     def begin_loop(self) -> None:
-        """The options at the first loop are the initial ones: each run of the script sets them."""
         if self._has_begun_loop:
             return
         self._has_begun_loop = True
         self._check_unmodified()
-        self._record_initial_options()
+        self.fix_initial_options()
+        self._first_loop_options = self._read_options()
         self._check_schedulers()
         self._variables = self._read_variables()
         # Unlike other schedulers, it leaves no mark on its optimizer.
@@ -149,7 +174,13 @@ class Schedule:
         if self._is_replaying_edits:
             return None
         self._record_edits()
-        return self._step, {
+        scheduled = [scheduler.optimizer for scheduler in self._script_schedulers]
+        base_rates = {
+            (name, "initial_lr"): (float(group["initial_lr"]), None)
+            for name, (optimizer, group) in zip(self._group_names, self._groups, strict=True)
+            if optimizer in scheduled and "initial_lr" in group
+        }
+        return self._step, base_rates | {
             (self._group_names[index], option): (
                 self._initial_options[index][option],
                 self._options[index][option],
@@ -162,7 +193,13 @@ class Schedule:
         if saved is None:
             self._is_replaying_edits = True
             return
-        step, values = saved[0], self._convert_edits(saved[1])
+        edits = {
+            (self._group_indexes[name], option): edit
+            for (name, option), edit in saved[1].items()
+            if name in self._group_indexes
+        }
+        self._restore_edited_base_rates(edits)
+        step, values = saved[0], self._convert_edits(edits)
         self._record_edits()
         if not (values or self._edited_keys):
             return
@@ -173,16 +210,25 @@ class Schedule:
             self._groups[index][1][option] = tuple(value) if isinstance(value, list) else value
         self._edited_keys, self._options = set(values), self._read_options()
 
-    def _convert_edits(
-        self, edits: Mapping[tuple[str, str], tuple[Any, Any]]
-    ) -> dict[tuple[int, str], Any]:
+    def _restore_edited_base_rates(self, edits: _Edits) -> None:
+        """A scheduler in `state` has loaded those of the earlier run."""
+        for index, (optimizer, group) in enumerate(self._groups):
+            saved = edits.get((index, "initial_lr"))
+            if saved and "initial_lr" in group and saved[0] != float(group["initial_lr"]):
+                offset = sum(item is optimizer for item, _ in self._groups[:index])
+                for scheduler, name, rates in self._base_rates:
+                    if scheduler.optimizer is optimizer:
+                        vars(scheduler)[name][offset] = rates[offset]
+
+    def _convert_edits(self, edits: _Edits) -> dict[tuple[int, str], Any]:
         """A changed initial value in the script scales a saved "lr", and replaces other options."""
         values = {}
-        for index, name in enumerate(self._group_names):
-            for option, initial in self._initial_options[index].items():
-                if (edit := edits.get((name, option))) is None:
+        for index, options in enumerate(self._initial_options):
+            for option, initial in options.items():
+                if (edit := edits.get((index, option))) is None:
                     continue
-                if edit[0] == initial:
+                # Release 0.3 always saved the value at the first loop.
+                if edit[0] in (initial, self._first_loop_options[index][option]):
                     values[index, option] = edit[1]
                 elif option == "lr" and edit[0]:
                     values[index, option] = edit[1] * initial / edit[0]

@@ -134,7 +134,7 @@ class Trainer:
         self._model = model
         self._checked_locations: set[object] = set()
         self._validation = ValidationMonitor(
-            self._client, model, lambda: self.step_index >= self._loop.state.next_step
+            self._client, model, lambda: self._loop.step_index >= self._loop.state.next_step
         )
         self._data_scope: DataScope | None = None
         # A closure, unlike a bound method, keeps copy.deepcopy(model) from copying the Trainer.
@@ -146,6 +146,7 @@ class Trainer:
     @property
     def step_index(self) -> int:
         """The latest batch's step. It rewinds on a rollback, and jumps only in a stateless loop."""
+        self._schedule.fix_initial_options()
         return self._loop.step_index
 
     @property
@@ -188,6 +189,8 @@ class Trainer:
         elif error_type is None:
             self._audit.check_registration()
             self._loop.finish_after_loops()
+        elif issubclass(error_type, Exception) and self._loop.has_placeholder_rows:
+            self._loop.restart_if_rolled_back()
         elif issubclass(error_type, Exception) and error_type is not JobEndedError:
             self._loop.restart_for_replay()
         self._schedule.warn_of_unused_schedulers()
@@ -303,7 +306,7 @@ class Trainer:
             str(name): _convert_scalar(value) for name, value in values.items()
         }
         if not (self.is_skipping or self._loop.is_interrupted()):
-            self._client.events.emit(MetricsLogged(self.step_index, "training", scalars))
+            self._client.events.emit(MetricsLogged(self._loop.step_index, "training", scalars))
 
     def average_metrics(
         self, values: Mapping[str, SupportsFloat], weight: SupportsFloat = 1.0

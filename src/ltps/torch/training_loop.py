@@ -51,6 +51,8 @@ class TrainingLoop:
         self.is_entered = False
         """Whether the script is in the Trainer's `with` block."""
         self.has_averaged_before_loop = False
+        self.has_placeholder_rows = False
+        """Whether a lookup of the open step has returned zeros, on which the script may fail."""
         self.norm_limit: tuple[float, float] | None = None
         """The `max_norm` and `norm_type` with which the shards clip the open step."""
         self.norm_results = NormResults()
@@ -314,8 +316,9 @@ class TrainingLoop:
     def check_lookup(self, is_training: bool) -> None:
         """A lookup during a rollback has no values, so only a discarded step may use it."""
         is_discarded = self._is_step_open and is_training and torch.is_grad_enabled()
-        if not is_discarded:
+        if not (is_discarded and self.is_entered):
             self.restart_if_rolled_back()
+        self.has_placeholder_rows = self._client.is_step_interrupted()
 
     def restart_if_rolled_back(self) -> None:
         if not self.is_finished and self._client.is_step_interrupted():
@@ -414,7 +417,7 @@ class TrainingLoop:
     def _begin_step(self) -> StepStart | None:
         with self._client.script_clock.exclude_time():
             self._replica.reset_step()
-            self._start = self._client.begin_step()
+            self._start, self.has_placeholder_rows = self._client.begin_step(), False
             self._replica.record_published_values()
         if averaged_norm := self._client.averaged_norm:
             self.norm_results.set_averaged_norm(*averaged_norm)

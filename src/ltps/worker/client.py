@@ -49,6 +49,8 @@ class ScriptRestart(BaseException):
 class WorkerClient:
     is_restarting = False
     """True from `restart_script` until the next run of the script has completed a step."""
+    _is_unwinding = False
+    """True from `restart_script` until the next run of the script has declared its model."""
     averaged_norm: tuple[int, float] | None = None
     """The newest clipped step whose result `begin_step` has received, and its gradient's norm."""
     script_clock = ScriptClock()
@@ -78,6 +80,7 @@ class WorkerClient:
                 "a child process of a worker cannot look up tables or use the Trainer; "
                 "do that in the training loop, or set num_workers=0"
             )
+        self._continue_unwinding()
         future: Future[Any] = Future()
 
         def run(now: float) -> None:
@@ -93,6 +96,10 @@ class WorkerClient:
             except TimeoutError:
                 if self._node.is_closed and self._node.outcome:
                     raise JobEndedError(self._node.outcome) from None
+
+    def _continue_unwinding(self) -> None:
+        if self._is_unwinding:  # A bare `except` has caught the earlier one.
+            raise ScriptRestart
 
     def wait_for_identity(self) -> Peer:
         if self._identity is None:
@@ -110,6 +117,7 @@ class WorkerClient:
         data_scope: DataScope,
         initial_state: WorkerState | None = None,
     ) -> Layout:
+        self._is_unwinding = False
         if not self.is_restarting:
             values = ArraySpool(initial_values if self._node.control.saved_step is None else {})
             self._layout: Layout = self._run_operation(
@@ -123,7 +131,7 @@ class WorkerClient:
 
     def restart_script(self) -> NoReturn:
         """Run the script again without leaving the job; it repeats the latest `begin_step`."""
-        self.is_restarting = self._repeats_start = True
+        self.is_restarting = self._repeats_start = self._is_unwinding = True
         raise ScriptRestart
 
     def restrict_data_scope(self, data_scope: DataScope) -> None:
@@ -146,12 +154,18 @@ class WorkerClient:
     def begin_step(self) -> StepStart | None:
         """Wait until parameters are current. Return None if no step is left."""
         if self._repeats_start:
+            # A `finally` block may have restored the parameters of an undone step.
+            self._run_operation(lambda set_result, _: self._reload_dense(set_result))
             self._repeats_start = False
             return self._start
         self.is_restarting, self._requested_rows = False, {}
         self._start = self._run_operation(lambda set_result, _: self._node.begin_step(set_result))
         self.averaged_norm = self._node.get_averaged_norm()
         return self._start
+
+    def _reload_dense(self, on_done: Callable[[None], None]) -> None:
+        self._node.reload_dense()
+        on_done(None)
 
     def is_step_interrupted(self) -> bool:
         return self._node.is_step_interrupted()
@@ -203,6 +217,7 @@ class WorkerClient:
         Call this at most once per step. Return False, and send nothing, if one is not finite.
         `is_flush` is true if that `push_gradient` has `is_flush` or `awaits_all_workers`.
         """
+        self._continue_unwinding()
         encoded = self._early_rows = self._node.encode_gradient(Gradient(*NO_ROWS, tables))
         if encoded.is_finite:
             self._loop.call_soon(lambda _: self._node.push_rows(encoded, hyperparameters, is_flush))
@@ -235,6 +250,7 @@ class WorkerClient:
         `awaits_all_workers` makes the step wait for every worker, as a flush does.
         """
         gradient = dataclasses.replace(gradient, is_clipped=norm_limit is not None)
+        self._continue_unwinding()
         encoded = self._node.encode_gradient(gradient, self._send_slice)
         self._loop.call_soon(
             functools.partial(

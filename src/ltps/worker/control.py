@@ -12,7 +12,11 @@ from ltps.checkpoint.replication import PartExchange, PartRangeRequest
 from ltps.config.schema import DataScope
 from ltps.control import messages
 from ltps.control.reader_messages import PartitionsAssigned, ReaderStatus
-from ltps.control.sequential_messages import SequentialStepsConfirmed, SequentialStepsRequired
+from ltps.control.sequential_messages import (
+    GenerationEntered,
+    SequentialStepsConfirmed,
+    SequentialStepsRequired,
+)
 from ltps.exchange.assignment import Assignment, ExitCode, Outcome, WorkerState
 from ltps.link.interfaces import Message, NodeContext, Peer, PeerId, Priority
 from ltps.tensors.layout import Layout
@@ -60,7 +64,9 @@ class WorkerControl(ScriptSession):
         self.first_step: int | None = None
         """Of a rejoining worker."""
         self.is_sequential = False
-        self._confirmed_generation = 0
+        self.has_script_started = False
+        """Set by the owner: whether a `begin_step` has returned."""
+        self._confirmed_generation = self._entered_generation = 0
         self._incomplete_generation = 0
         """The latest one that this worker knows to have lacked a worker at some time."""
         self._unconfirmed_states: list[tuple[WorkerState, bool]] = []
@@ -101,12 +107,19 @@ class WorkerControl(ScriptSession):
         if not self.is_sequential:
             self.is_sequential = True
             self._send_persistent(SequentialStepsRequired(step, self.last_jump))
+            self._send_persistent(GenerationEntered(self._entered_generation))
 
     @property
     def is_awaiting_confirmation(self) -> bool:
-        """Whether a worker may have missed a step, so that this one must not push a gradient."""
+        """Whether a further rollback may be needed, so that this worker must not train yet."""
         may_have_gap = self._generation in (self._incomplete_generation, self.last_jump[0])
-        return may_have_gap and self._is_unconfirmed()
+        return (may_have_gap or not self.has_script_started) and self._is_unconfirmed()
+
+    def enter_generation(self) -> None:
+        if self._entered_generation != self._generation:
+            self._entered_generation = self._generation
+            if self.is_sequential:
+                self._send_persistent(GenerationEntered(self._generation))
 
     def _is_unconfirmed(self) -> bool:
         return self.is_sequential and self._confirmed_generation != self._generation
@@ -308,6 +321,8 @@ class WorkerControl(ScriptSession):
             self.assignment, self._next_assignment = self._next_assignment, None
             self.checkpoint_step, self.step = self._announced_step, None
             self._generation = message.generation
+            if not self.has_script_started:
+                self.enter_generation()
             self._unconfirmed_states.clear()
             self._sent_states.clear()
             self._has_finished = self._is_immediate = False

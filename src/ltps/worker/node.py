@@ -157,7 +157,7 @@ class WorkerNode:
         def try_begin(now: float) -> float | None:
             if (plane := self._data_plane) is None or not self._may_proceed(plane, now):
                 return math.inf
-            if self.control.is_awaiting_confirmation:
+            if self._must_await_confirmation():
                 return math.inf
             if plane.has_steps_left and not plane.can_start_step():
                 return math.inf
@@ -167,10 +167,21 @@ class WorkerNode:
             if not (self.control.is_initial_worker or self._get_caller_data_plane()):
                 self.control.last_jump = plane.context.generation, plane.step
             self._caller_generation = plane.context.generation
+            self.control.has_script_started = True
             on_ready(step_start)
             return None
 
         self._operation = try_begin
+
+    def _must_await_confirmation(self) -> bool:
+        if must_wait := self.control.is_awaiting_confirmation:
+            self.control.enter_generation()
+        return must_wait
+
+    def reload_dense(self) -> None:
+        """Undo the script's changes to the parameters of its current step."""
+        if plane := self._get_caller_data_plane():
+            plane.read_dense(self.dense)
 
     def require_sequential_steps(self, step: int, on_ready: Callable[[bool], None]) -> None:
         """Make every worker run each iteration from `step` on; see `SequentialStepsRequired`.
@@ -181,7 +192,7 @@ class WorkerNode:
 
         def try_confirm(now: float) -> float | None:
             is_current = self._get_caller_data_plane() is not None
-            if is_current and self.control.is_awaiting_confirmation:
+            if is_current and self._must_await_confirmation():
                 return math.inf
             on_ready(is_current)
             return None
@@ -300,6 +311,7 @@ class WorkerNode:
         script_s: float | None = None,
     ) -> None:
         if plane := self._get_caller_data_plane():
+            self.control.enter_generation()
             plane.script_s = script_s
             partition = self.get_partition(plane.step)
             plane.push_gradient(
@@ -330,6 +342,7 @@ class WorkerNode:
         if (plane := self._get_caller_data_plane()) is None:
             on_ready(values)
             return
+        control.enter_generation()
         step = control.saved_step if control.job_outcome else plane.step
         control.offer_metrics(plane.context.generation, step or 0, values, weight, progress)
 
@@ -357,6 +370,7 @@ class WorkerNode:
         """
         self.control.needs_shards = on_finished is not None
         if plane := self._get_caller_data_plane():
+            self.control.enter_generation()
             self.control.end_loading()
         has_reported, self._is_idle = False, True
 

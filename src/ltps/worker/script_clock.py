@@ -15,10 +15,11 @@ class ScriptClock:
     def __init__(self) -> None:
         self.forward_pass_count = 0
         """Of all modules."""
+        self.replayed_batch_count = 0
         self._is_validating: Callable[[], bool] = lambda: False
         self._cpu_clock_id = time.CLOCK_PROCESS_CPUTIME_ID
         self._sample = (0, 0.0, 0.0)
-        """The forward pass count, the CPU time and the time of the latest `poll_activity`."""
+        """The sum of those counts, the CPU time and the time of the latest `poll_activity`."""
         self._elapsed_s = 0.0
         self._resume_time: float | None = None
         self._pause_depth = 0
@@ -30,12 +31,13 @@ class ScriptClock:
 
     def poll_activity(self) -> bool:
         """Return whether the script has computed since the last call, and so is not hung."""
-        pass_count, cpu_s, now = self._sample
+        previous_count, cpu_s, now = self._sample
+        count = self.forward_pass_count + self.replayed_batch_count
         with contextlib.suppress(OSError):  # The thread has exited.
             cpu_time_s = time.clock_gettime(self._cpu_clock_id)
-            self._sample = (self.forward_pass_count, cpu_time_s, time.monotonic())
+            self._sample = (count, cpu_time_s, time.monotonic())
         is_busy = self._sample[1] - cpu_s > MIN_ACTIVE_CPU_SHARE * (self._sample[2] - now)
-        return self.forward_pass_count != pass_count or (is_busy and self._is_validating())
+        return count != previous_count or (is_busy and self._is_validating())
 
     @contextlib.contextmanager
     def exclude_time(self) -> Iterator[None]:

@@ -1,0 +1,51 @@
+"""A script that a rollback runs again in its process behaves as in a new one."""
+
+import numpy as np
+import pytest
+
+from tests.support.jobs import wait_until
+from tests.training.settings import EXACT_MODE
+
+SCRIPT = """
+    import time, torch, ltps
+    from inputs import targets
+
+    def validate_model():
+        directory = trainer.config.job.script.parent
+        (directory / "waiting").touch()
+        while not (directory / "continue").exists():
+            time.sleep(0.02)
+        trainer.average_metrics({{"loss": 0}})
+
+    targets.values *= {scale}
+    model = torch.nn.ParameterDict({{"weight": torch.zeros(1)}})
+    with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), 0.05)) as trainer:
+        for epoch in range(2):
+            for target in trainer.iterate_batches(targets.values):
+                trainer.minimize_loss((model.weight - target).square().sum())
+            weight = model.weight.detach().clone()
+            try:
+                validate_model()
+            {handler}
+"""
+
+
+@pytest.mark.parametrize(
+    ("scale", "handler"),
+    [
+        pytest.param(2, "finally: pass", id="imported_module"),
+        pytest.param(1, "finally: model.weight.data.copy_(weight)", id="swapped_weights"),
+        pytest.param(1, "except: pass", id="bare_except"),
+    ],
+)
+def test_rollback_in_a_validation_leaves_no_trace(jobs, scale, handler):
+    (jobs.directory / "inputs").mkdir()
+    (jobs.directory / "inputs/targets.py").write_text("import torch\nvalues = torch.ones(4)")
+    script = SCRIPT.format(scale=scale, handler=handler)
+    job = jobs.start_job(jobs.write_job(script, EXACT_MODE | {"checkpoint.interval_s": 3600}))
+    wait_until((jobs.directory / "waiting").exists)
+    job.signal_node("server:1")
+    job.wait_for_event("generation_started", generation=2)
+    (jobs.directory / "continue").touch()
+    job.wait_for_exit()
+    np.testing.assert_allclose(job.load_model()["weight"], scale * (1 - 0.9**8), rtol=1e-5)
