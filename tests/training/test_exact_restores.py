@@ -187,6 +187,7 @@ def test_edited_initial_rate_outlasts_the_next_scheduler_step(jobs):
     [
         pytest.param(STATEFUL_STREAM, [8, 9, 14], id="repeated_resumes"),
         pytest.param(SHUFFLE_BY_PASS_COUNT + TWO_EPOCHS, [28], id="state_dict_without_order"),
+        pytest.param(NODES_PIPELINE + TWO_EPOCHS, [28], id="nodes_pipeline"),
         pytest.param(SHUFFLED_FILES, [STOP_SIGNAL], id="shuffled_files"),
         pytest.param(REORDERED_GROUP, [7], id="group_order"),
         pytest.param(RATE_FROM_STEP_INDEX, [12], id="step_index"),
@@ -199,9 +200,9 @@ def test_resume_equals_pytorch(jobs, script, interruptions):
 
 
 def test_order_that_neither_a_state_dict_nor_a_replay_restores_is_refused(jobs):
-    job_file = write_job(jobs, NODES_PIPELINE + TWO_EPOCHS, SINGLE_WORKER)
-    run_until_interruption(jobs, job_file, 28)
+    job_file = write_job(jobs, NODES_PIPELINE + TWO_EPOCHS.replace("(2)", "(7)"), SINGLE_WORKER)
+    run_until_interruption(jobs, job_file, 128)
     job = jobs.start_job(job_file, "--resume")
     job.wait_for_exit(ExitCode.INVALID_INPUT)
-    assert "cannot continue epoch 1" in job.read_output()
-    assert job.get_status()["saved_step"] == 28
+    assert "cannot continue epoch 6" in job.read_output()
+    assert job.get_status()["saved_step"] == 128
