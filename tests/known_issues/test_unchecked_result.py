@@ -73,7 +73,6 @@ def test_failed_evaluation_fails_a_job_that_reached_its_stop_time(jobs, tmp_path
     jobs.run_job(jobs.write_job(script, SINGLE_WORKER | settings), ExitCode.FAILED)
 
 
-@mark_known_issue("exit code 3 is returned without a model")
 def test_job_that_starts_after_its_stop_time_reports_no_success(jobs):
     settings = SINGLE_WORKER | {"job.stop_time": format_stop_time(-60)}
     job = jobs.run_job(jobs.write_job(create_script(), settings), None)

@@ -88,7 +88,9 @@ def source(partition_index, step):
         for index, first_sample in enumerate([0, *first_samples]):
             overrides = {"job.step_count": step_count, "job.arguments": [str(first_sample)]}
             roles = {"worker_count": 1} if index else {"run_coordinator": True, "server_count": 2}
-            hosts.append(jobs.start_node(job_file, f"host-{index}", overrides=overrides, **roles))
+            hosts.append(
+                jobs.start_node(job_file, f"host-{index}/output", overrides=overrides, **roles)
+            )
         return hosts
 
     for host in start_hosts(10, [0, 120]):

@@ -3,6 +3,7 @@
 import re
 import shutil
 import signal
+from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
 import pytest
@@ -14,6 +15,7 @@ from ltps.config.loading import ConfigError
 from ltps.exchange.assignment import ExitCode
 from ltps.launcher import restart
 from ltps.launcher.addresses import LOOPBACK_HOST, find_free_port
+from ltps.launcher.directories import claim_host_directory
 from ltps.launcher.model_export import export_from_directory
 from tests.launcher.scripts import ENDLESS_STEP_COUNT, EXACT_SETTINGS, create_script
 from tests.support.etcd import EtcdCluster
@@ -118,7 +120,7 @@ def test_arguments_of_the_workers_hosts_are_compared(jobs):
         options = {"server_count": 2, "run_coordinator": True, "overrides": overrides}
         job = jobs.start_node(job_file, "output", **options)
         overrides = overrides | {"job.arguments": [argument]}
-        worker = jobs.start_node(job_file, "worker", worker_count=1, overrides=overrides)
+        worker = jobs.start_node(job_file, "worker/output", worker_count=1, overrides=overrides)
         job.wait_for_exit(expected_exit_code)
         worker.wait_for_exit(expected_exit_code)
         return job
@@ -129,12 +131,14 @@ def test_arguments_of_the_workers_hosts_are_compared(jobs):
     assert_weight(run_hosts("300", 4, 0), 304)
 
 
-def test_requeued_restart_resumes(jobs):
+@pytest.mark.parametrize("name", ["BATCH", "production"])
+def test_requeued_restart_resumes(jobs, name):
     job_file = jobs.write_job(SCRIPT, SETTINGS)
     jobs.run_job(job_file)
     for step_count, first_steps in ((2, [0]), (4, [0, 2])):
         overrides = SECOND_NIGHT | {"job.step_count": step_count}
-        environment = {"ENVIRONMENT": "BATCH", "SLURM_JOB_ID": "7"}
+        environment = {"ENVIRONMENT": name, "SLURM_JOB_ID": "7", "PATH": str(jobs.directory)}
+        environment["SLURM_RESTART_COUNT"] = str(len(first_steps) - 1)
         job = jobs.start_job(job_file, "--restart", overrides=overrides, environment=environment)
         job.wait_for_exit()
         assert_weight(job, 200 + step_count)
@@ -142,13 +146,10 @@ def test_requeued_restart_resumes(jobs):
     job.verify_logs()
 
 
-def test_restart_that_has_not_reached_the_stores_is_not_forgotten(tmp_path):
-    (tmp_path / "model.safetensors").touch()
-    (tmp_path / "notes.txt").touch()
-    restart.prepare_output_directory(tmp_path, "first", is_forced=False)
-    assert sorted(path.name for path in tmp_path.iterdir()) == ["notes.txt", "restart-id"]
-    with pytest.raises(ConfigError, match="pass --restart again, or --resume"):
-        restart.prepare_output_directory(tmp_path, None, is_forced=False)
+def test_restart_of_release_0_3_that_has_not_reached_the_stores_is_not_forgotten(tmp_path):
+    (tmp_path / "restart-id").touch()
+    with pytest.raises(ConfigError, match="pass --resume to continue from them, or repeat"):
+        restart.check_no_pending_restart(tmp_path)
 
 
 def test_hosts_follow_the_replicated_run(jobs, tmp_path):
@@ -214,10 +215,10 @@ def test_standby_that_was_down_during_a_restart_clears_its_directory(jobs, tmp_p
         jobs.coordinator += f",{LOOPBACK_HOST}:{find_free_port()}"
         options = {"worker_count": 1, "server_count": 2, "run_coordinator": True}
         leader = jobs.start_node(job_file, "leader", "--restart", **options)
-        wait_until(lambda: "joined the job" in leader.read_output())
+        wait_until((leader.output_directory / "restart-id").exists)
         leader.wait_for_step(1)
         standby = jobs.start_node(job_file, "standby", run_coordinator=True)
-        wait_until(lambda: standby.read_output().count("joined the job") == 2)
+        wait_until(lambda: (standby.output_directory / "restart-id").exists())
         finish_path.touch()
         standby.wait_for_exit()
         leader.wait_for_exit()
@@ -248,3 +249,53 @@ def test_runs_share_a_data_directory(jobs, tmp_path):
     job = run_hosts("third", "second", SECOND_NIGHT, ExitCode.INVALID_INPUT)
     assert "no trace" in job.read_output()
     assert not (job.output_directory / "model.safetensors").exists()
+
+
+def test_copied_stores_of_two_runs_stay_apart(jobs, tmp_path):
+    job_file = jobs.write_job(SCRIPT, SETTINGS)
+
+    def run_host(output_name, disk, *arguments, **options):
+        options |= {"worker_count": 1, "server_count": 2, "run_coordinator": True}
+        arguments += ("--data-directory", tmp_path / disk)
+        (job := jobs.start_node(job_file, output_name, *arguments, **options)).wait_for_exit()
+        return job
+
+    run_host("first", "old")
+    second = run_host("second", "old", overrides=SECOND_NIGHT)
+    shutil.rmtree(second.output_directory / "collected-checkpoint")
+    shutil.copytree(tmp_path / "old" / "hosts", tmp_path / "new" / "hosts")
+    assert_weight(run_host("first", "new", "--restart"), 105)
+    assert_weight(run_host("second", "new", overrides=SECOND_NIGHT | {"job.step_count": 7}), 207)
+
+
+def test_copy_of_a_host_directory_gets_a_stable_host_id_of_its_own(tmp_path):
+    def read_host_id(name):
+        with ProcessPoolExecutor(1) as pool:  # The directory's lock lasts until the process exits.
+            arguments = tmp_path / name, tmp_path / name, "main", False, 0, True, False
+            return pool.submit(claim_host_directory, *arguments).result().host_id
+
+    host_id = read_host_id("original")
+    shutil.copytree(tmp_path / "original", tmp_path / "copy")
+    (tmp_path / "original").rename(tmp_path / "moved")
+    assert read_host_id("copy") == read_host_id("copy") != host_id == read_host_id("moved")
+
+
+def test_damaged_files_beside_the_stores_do_not_block_a_resume(jobs, tmp_path):
+    script = create_script(SETUP, "if batch == 2: trainer.average_metrics({'auc': 0.9})")
+    settings = {"checkpoint.best_metric": "auc", "checkpoint.best_mode": "max"}
+    job_file = jobs.write_job(script, SETTINGS | settings)
+    options = {"worker_count": 1, "server_count": 2, "run_coordinator": True}
+    arguments = job_file, "output", "--data-directory", tmp_path / "data"
+    jobs.start_node(*arguments, "--restart", **options).wait_for_exit()
+    for pattern in "metrics.json", "restart-id", "owners/*", "run.json":
+        paths = list(tmp_path.rglob(pattern))
+        assert paths
+        for path in paths:
+            path.write_bytes(b"\xff" * path.stat().st_size)
+    path = tmp_path / "output/coordinator/metadata.sqlite"
+    path.write_bytes(path.read_bytes().replace(b"version INTEGER", b"versioo INTEGER"))
+    job = jobs.start_node(*arguments, overrides={"job.step_count": 7}, **options)
+    job.wait_for_exit()
+    assert_weight(job, 107)
+    assert job.get_report()["best_checkpoint"]["step"] == 2
+    assert [item["first_step"] for item in job.read_events("generation_started")] == [0, 5]

@@ -1,6 +1,7 @@
 """Output directories that `ltps node` of each release wrote. Never regenerate them.
 
-Both jobs finished at step 3 of `releases/train.py`. The second has a dynamic table (format 2).
+One job of each release finished at step 3 of `releases/train.py`, and another was killed after its
+first checkpoint. From release 0.2 on, they have a dynamic table (format 2).
 """
 
 import json
@@ -12,6 +13,7 @@ import pytest
 import torch
 from safetensors.numpy import load_file
 
+from ltps.analysis.summary_file import load_summary
 from ltps.checkpoint.records import StopRequest
 from ltps.checkpoint.warm_start.checkpoint_source import CheckpointSource
 from ltps.checkpoint.warm_start.state_source import StateSource
@@ -25,7 +27,7 @@ from tests.launcher.releases import train
 from tests.launcher.scripts import EXACT_SETTINGS
 
 RELEASES = Path(__file__).with_name("releases")
-TABLE_KINDS = {"0.1": "fixed", "0.2": "dynamic"}
+TABLE_KINDS = {"0.1": "fixed", "0.2": "dynamic", "0.3": "dynamic"}
 SETTINGS = {**EXACT_SETTINGS, "cluster.worker_count": 1, "job.step_count": 3}
 
 
@@ -76,11 +78,29 @@ def test_run_starts_another_job_and_resumes(jobs, release):
     assert_equals_pytorch(job.load_model(), release, train.IDS)
 
 
+@pytest.mark.parametrize("release", TABLE_KINDS)
+def test_killed_run_exports_starts_another_job_and_resumes(jobs, tmp_path, release):
+    directory = shutil.copytree(RELEASES / f"{release}-killed", tmp_path / "old")
+    settings = SETTINGS | {"job.arguments": [TABLE_KINDS[release]], "job.step_count": 6}
+    job_file = jobs.write_job(RELEASES / "train_slowly.py", settings)
+    step = export_from_directory(directory, tmp_path / "model")
+    assert 0 < step == load_summary(directory).saved_step < 6
+    assert_equals_pytorch(load_file(tmp_path / "model"), release, train.IDS[:step])
+
+    job = jobs.run_job(job_file, overrides={"job.initial_checkpoint": directory})
+    assert_equals_pytorch(job.load_model(), release, train.IDS[:step] + train.IDS)
+
+    job = jobs.start_node(job_file, "old", worker_count=1, server_count=2, run_coordinator=True)
+    job.wait_for_exit()
+    assert job.read_events("generation_started")[-1]["first_step"] == step
+    assert_equals_pytorch(job.load_model(), release, train.IDS)
+
+
 def create_ending(exit_code):
     return {"event": "job_ended", "exit_code": exit_code, "reason": "low AUC", "saved_step": 3}
 
 
-@pytest.mark.parametrize("release", TABLE_KINDS)
+@pytest.mark.parametrize("release", ["0.1", "0.2"])
 @pytest.mark.parametrize(
     ("events", "has_failed"),
     [
@@ -120,7 +140,8 @@ def test_stop_job_of_release_0_2_is_read_from_its_logs(jobs):
     assert request.local_run.inputs == request.inputs
 
 
-def test_new_run_leaves_the_stores_of_release_0_1_in_its_data_directory(jobs):
+@pytest.mark.parametrize("has_coordinator", [True, False])
+def test_new_run_leaves_the_stores_of_release_0_1_in_its_data_directory(jobs, has_coordinator):
     job_file, data_directory = write_job(jobs, "0.1"), jobs.directory / "data"
     shutil.copytree(RELEASES / "0.1" / "hosts", data_directory / "hosts")
     job = jobs.start_node(
@@ -129,9 +150,13 @@ def test_new_run_leaves_the_stores_of_release_0_1_in_its_data_directory(jobs):
         *("--data-directory", data_directory),
         worker_count=1,
         server_count=2,
-        run_coordinator=True,
+        run_coordinator=has_coordinator,
         overrides={"job.step_count": 4},
     )
+    if not has_coordinator:
+        job = jobs.start_node(
+            job_file, "new", run_coordinator=True, overrides={"job.step_count": 4}
+        )
     job.wait_for_exit()
     assert [event["first_step"] for event in job.read_events("generation_started")] == [0]
     assert len(list(data_directory.glob("hosts/*/server-*/checkpoints/*-step-3"))) >= 2

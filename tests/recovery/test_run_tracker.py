@@ -108,9 +108,10 @@ def test_changed_inputs_need_resume(hosts, key, exit_code, has_metadata):
     hosts.run_job(exit_code)
     hosts.metadata = hosts.metadata if has_metadata else JobMetadata()
     if (key, exit_code, has_metadata) != ("job.script", ExitCode.FAILED, True):
-        with pytest.raises(JobError, match=r"--resume.*--restart.*--output-directory") as error:
+        with pytest.raises(JobError, match=r"--resume.*--output-directory") as error:
             hosts.launch({key: "other"})
         assert error.value.outcome.exit_code == ExitCode.INVALID_INPUT
+        assert "--restart" not in error.value.outcome.reason
     else:
         assert hosts.launch({key: "other"}) == 10
     assert hosts.launch({key: "other"}, is_resume_forced=True) == 10

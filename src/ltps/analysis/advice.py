@@ -54,10 +54,10 @@ STEP_PARTS = {
     ),
 }
 FAILURE_ACTIONS: dict[int, str] = {
-    ExitCode.FAILED: "Correct the script and run the same command, or the data and add --restart",
-    ExitCode.DIVERGED: "Correct the data or lower the learning rate, and rerun with --restart",
+    ExitCode.FAILED: "Correct the script and run the same command; corrected data needs a new run",
+    ExitCode.DIVERGED: "Correct the data or lower the learning rate, and begin a new run",
     ExitCode.STALLED: "Restore the nodes that the message names, and run the same command",
-    ExitCode.CHECKPOINT_LOST: "Restore the data directories, or rerun with --restart",
+    ExitCode.CHECKPOINT_LOST: "Restore the missing hosts or stores, and run the same command",
 }
 _FINDING_ACTIONS = {
     "network_loss": "Check the links and network interfaces of {}",

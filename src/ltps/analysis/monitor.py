@@ -65,7 +65,9 @@ class JobMonitor:
         self._live: Live | None = None
 
         self._summary = read_saved_summary(output_directory)
-        self._follower = EventFollower(output_directory, after=self._summary.get_positions())
+        self._follower = EventFollower(
+            output_directory, self._summary.get_positions(), is_accepted_only=True
+        )
         self._on_traceback = None  # The existing events belong to earlier runs.
         self._observe_records(self._follower.iterate_to_end())
         self._on_traceback = on_traceback

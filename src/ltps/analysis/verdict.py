@@ -237,7 +237,9 @@ def _find_missing_training(summary: JobSummary) -> str | None:
         if process.header.node.startswith("worker:")
     }
     trained = {index for index, counts in summary.data.partitions.items() if counts.trained_count}
-    if empty := sorted(sites.keys() - trained):
+    # A refused launch may have had more workers.
+    partitions = range(summary.get_setting("cluster", "worker_count") or len(sites))
+    if empty := sorted(sites.keys() & set(partitions) - trained):
         return (
             f"the data was uneven: no batch of partition {format_names(map(str, empty))} "
             f"(site {format_names(sorted({sites[index] for index in empty}))}) was trained"

@@ -14,6 +14,7 @@ from ltps.checkpoint.records import GenerationRecord, RunRecord, Slot
 from ltps.checkpoint.replication import PartLocation
 from ltps.checkpoint.score import Score
 from ltps.config.schema import DataScope, JobConfig
+from ltps.control.run_identity import HostDescription, RunIdentity
 from ltps.exchange.assignment import Outcome, WorkerState
 from ltps.link.interfaces import Message, Peer, PeerId
 from ltps.tensors.model import ModelSpec
@@ -187,6 +188,11 @@ class Register(Message, frozen=True):
     """Of a worker's script and its modules, which must be equal on all hosts."""
     argument_digest: str = ""
     """Of `job.arguments` on the sender's host."""
+    host: HostDescription | None = None
+    run: RunIdentity | None = None
+    """What a leader has last announced to the sender, or else to its launcher."""
+    saved_step: int | None = None
+    """The newest that an earlier leader of this run has reported to the sender."""
 
 
 class Registered(Message, frozen=True):
@@ -393,9 +399,11 @@ class RestartExpected(Message, frozen=True):
 
 
 class RunAnnounced(Message, frozen=True):
-    """Tells a launcher whether its directories hold the logs of a discarded run."""
+    identity: RunIdentity
 
-    restart_id: str | None
+
+class UnownedStoresRejected(Message, frozen=True):
+    """Answers a registration: the host has to start again without its unowned stores."""
 
 
 # The end of a job.

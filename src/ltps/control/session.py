@@ -12,6 +12,7 @@ from ltps.control.path_probing import probe_server_paths
 from ltps.control.peer_list import AssignmentDecoder, PeerList, apply_delta
 from ltps.control.probing import get_probe_count
 from ltps.control.reachability import ReachabilityMonitor
+from ltps.control.run_identity import HostRun, RunIdentity
 from ltps.exchange.assignment import EXPORTING_EXIT_CODES, ExitCode, Outcome
 from ltps.link.interfaces import ChunkBatch, Message, NodeContext, Peer, PeerId, Role
 
@@ -38,6 +39,10 @@ class SessionNode:
         self.saved_step: int | None = None
         self.source_digests: dict[str, str] = {}
         """Set by the owner of a worker's session."""
+        self.host_run: HostRun | None = None
+        """Set by the owner of a session that belongs to a launcher's host."""
+        self.run_identity: RunIdentity | None = None
+        self._is_refused = False
         self._metadata_error: str | None = None
         self._context = context
         self._network = context.network
@@ -155,6 +160,7 @@ class SessionNode:
         self._send_registration(None)
 
     def _send_registration(self, server_status: messages.ServerStatus | None) -> None:
+        has_job_started = self._generation > 0 or self.job_step is not None
         registration = messages.Register(
             term=self._reply.term,
             session_number=self._session_number,
@@ -162,7 +168,7 @@ class SessionNode:
             site=self._context.site,
             index=self.identity.index if self.identity else None,
             requested_index=self._context.requested_index,
-            has_job_started=self._generation > 0 or self.job_step is not None,
+            has_job_started=has_job_started,
             chunk_size=self._network.get_chunk_size(),
             settings=messages.get_shared_settings(self._context.config),
             job_outcome=self.job_outcome,
@@ -170,6 +176,9 @@ class SessionNode:
             server_status=server_status,
             source_digests=self.source_digests,
             argument_digest=compute_checksum([repr(self._context.config.job.arguments).encode()]),
+            host=self.host_run.description if self.host_run else None,
+            run=self.run_identity or (self.host_run.read_identity() if self.host_run else None),
+            saved_step=self.saved_step if has_job_started else None,
         )
         if self._leader is not None:
             self._network.send_message(self._leader, registration)
@@ -213,17 +222,15 @@ class SessionNode:
                 self._network.send_unreliable(address, heartbeat)
 
     def _handle_reply(self, source: PeerId, reply: messages.HeartbeatReply) -> None:
-        if reply.sequence <= self._reply.sequence:
+        if reply.sequence <= self._reply.sequence or self._is_refused:
             return
         is_new_term = (source, reply.term) != (self._leader, self._reply.term)
         if is_new_term and self._sequence - reply.sequence > HEARTBEATS_PER_TIMEOUT:
             return
         self._leader, self._reply, self._reply_time = source, reply, self._clock.now
         self._metadata_error = None
-        if reply.step is not None:
-            self.job_step = reply.step
-        if reply.saved_step is not None and self.job_outcome is None:
-            self.saved_step = reply.saved_step
+        if self._is_registered and not is_new_term:
+            self._copy_job_progress()
         if reply.eviction_reason is not None:
             self._set_outcome(Outcome(ExitCode.EVICTED, f"evicted: {reply.eviction_reason}"))
         elif is_new_term:
@@ -235,17 +242,30 @@ class SessionNode:
             reason = f"this host has ltps {__version__}, but the coordinator has {reply.version}"
             self._set_outcome(Outcome(ExitCode.INVALID_INPUT, reason))
 
+    def _copy_job_progress(self) -> None:
+        """Until the leader has accepted the registration, its replies may describe another run."""
+        if self._reply.step is not None:
+            self.job_step = self._reply.step
+        if self._reply.saved_step is not None and self.job_outcome is None:
+            self.saved_step = self._reply.saved_step
+
     def _handle_session_message(self, message: Message) -> None:
         match message:
             case messages.Registered() if message.session_number == self._session_number:
+                self._copy_job_progress()
                 self._complete_registration(message.identity)
             case messages.RegistrationRefused():
-                self._set_outcome(message.outcome)
+                self._is_refused = True
+                self._set_outcome(self.job_outcome or message.outcome)
             case messages.SessionProbe() if self._leader:
                 self._reply_time, self._idle_tick_count = self._clock.now, 0
                 self._network.send_unreliable(self._leader, message)
             case _ if not self._is_registered:
                 return
+            case messages.RunAnnounced(identity):
+                self.run_identity = identity
+                if self.host_run and self._slot.role == "launcher":
+                    self.host_run.publish_identity(identity)
             case messages.PeersChanged():
                 self._update_peers(message.delta)
             case messages.EndJob():

@@ -87,7 +87,7 @@ class BestCheckpointSelector:
             saved = [
                 _Candidate(Score(step, manifest.metrics), manifest.checkpoint_id.generation)
                 for step, manifest in sorted(self._manifests.items())
-                if manifest.metrics
+                if manifest.metrics and not self._cluster.run.is_delivered
             ]
             self._candidates = [
                 item
@@ -103,6 +103,8 @@ class BestCheckpointSelector:
         best, record = self._catalog.run.best, self._catalog.record
         if best is None or record is None:
             return
+        if self._catalog.is_restart_pending and not self._cluster.membership.has_job_started:
+            return  # The record may be that of the run to discard.
         key = best.manifest.checkpoint_id
         score = Score(key.step, best.metrics)
         change = messages.BestChanged(score, record.history_id, record.is_abandoned(key))
@@ -112,6 +114,9 @@ class BestCheckpointSelector:
                 self._cluster.membership.send_message(member, change)
 
     def _update_threshold_result(self, repeated_step: int | None) -> None:
+        run = self._cluster.run
+        if run.is_delivered or not (run.is_accepted or self._cluster.membership.has_job_started):
+            return
         result, record = None, self._catalog.record
         if (threshold := self._config.best_threshold) is not None:
             recorded = record and record.run.threshold_result

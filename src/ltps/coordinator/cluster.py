@@ -3,14 +3,14 @@
 from ltps.checkpoint.format import CheckpointId, PartInfo
 from ltps.control.clock import ActiveClock
 from ltps.coordinator.catalog import Catalog
-from ltps.coordinator.leadership import Leadership
+from ltps.coordinator.leadership import JobMetadata, Leadership
 from ltps.coordinator.member import Member
 from ltps.coordinator.membership import Membership
 from ltps.coordinator.placement import Connectivity
 from ltps.coordinator.replicas import ReplicaSet
 from ltps.coordinator.rollbacks import RollbackHistory
 from ltps.coordinator.run_request import RunRequest
-from ltps.coordinator.run_tracker import RunTracker
+from ltps.coordinator.run_tracker import RunTracker, is_own_record
 from ltps.coordinator.sequential_steps import SequentialSteps
 from ltps.coordinator.store_roles import StoreRoles
 from ltps.link.interfaces import NodeContext
@@ -25,7 +25,10 @@ class Cluster:
         self.events = context.events
         self.peer_id = context.network.peer_id
         self.clock = clock
-        self.logged_saved_step = request.logged_saved_step
+        has_own_metadata = not context.config.metadata.etcd_endpoints
+        record = leadership.metadata.record
+        if record and not (has_own_metadata or is_own_record(request, record)):
+            leadership.metadata = JobMetadata()
         self.membership = Membership(context, clock, leadership.metadata.indexes)
         retention_count = context.config.checkpoint.retention_count
         server_count = context.config.cluster.get_server_count()
@@ -33,7 +36,6 @@ class Cluster:
             self.membership, leadership, clock, retention_count, self.peer_id.hex(), server_count
         )
         self._store_roles = StoreRoles(self.catalog, context.events)
-        has_own_metadata = not context.config.metadata.etcd_endpoints
         self.run = RunTracker(request, self.membership, self.catalog, has_own_metadata)
         self.connectivity = Connectivity(self.membership, clock)
         self.rollbacks = RollbackHistory(context.config, clock)
@@ -43,6 +45,10 @@ class Cluster:
         self.model: ModelSpec | None = None
         self.declaration_time = clock.now
         """When a worker last declared the model."""
+
+    @property
+    def logged_saved_step(self) -> int | None:
+        return self.run.get_logged_saved_step()
 
     def update_state(self) -> None:
         """Derive the shared state from the members' latest messages."""

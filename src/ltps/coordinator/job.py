@@ -26,9 +26,11 @@ from ltps.coordinator.member import Member
 from ltps.coordinator.placement_changes import PlacementController
 from ltps.coordinator.recovery import RecoveryAttempt
 from ltps.coordinator.replicas import list_replicas, sort_replicas
+from ltps.coordinator.run_admission import RunAdmission
 from ltps.coordinator.script_requests import ScriptRequests
 from ltps.coordinator.shutdown import Shutdown
 from ltps.coordinator.slow_servers import SlowServerDetector
+from ltps.coordinator.warm_start import WarmStartCheck
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.link.interfaces import Message, PeerId
 from ltps.logs.control_events import JobStarted, RecoveryBlocked, StoreFailed
@@ -54,6 +56,10 @@ class JobController:
         self._clock = cluster.clock
         self._membership = self.cluster.membership
         self._catalog = self.cluster.catalog
+        host_run = cluster.run.request.host_run
+        self._admission = RunAdmission(cluster, host_run) if host_run else None
+        self._warm_start_check = WarmStartCheck(cluster)
+        cluster.run.check_warm_start = self._warm_start_check.require_warm_start
         self._best = BestCheckpointSelector(cluster)
         self._scripts = ScriptRequests(cluster, self._best)
         self._shutdown = Shutdown(self.cluster)
@@ -101,18 +107,33 @@ class JobController:
 
     def handle_message(self, source: PeerId, message: Message) -> None:
         if isinstance(message, messages.Register) and message.term == self.term:
-            is_only_coordinator = not self.cluster.config.metadata.etcd_endpoints
-            if message.job_outcome and is_only_coordinator and self.saved_step is not None:
-                self._end_job(message.job_outcome)  # Or the log of this launch has no outcome.
-            elif message.job_outcome:
-                self.job_outcome = self.job_outcome or message.job_outcome
-            elif self.job_outcome is None:
-                self._log_start()
-            self._membership.handle_registration(source, message)
+            if self._admission:
+                self._admission.add_registration(source, message)
+                self._admit_processes(self._admission)
+            else:
+                self._register_process(source, message)
         elif member := self._membership.members.get(source):
             self._handle_member_message(member, message)
 
+    def _admit_processes(self, admission: RunAdmission) -> None:
+        while item := admission.take_registration(has_job_ended=self.job_outcome is not None):
+            self._register_process(*item)
+        if admission.refusal:
+            self._end_job(admission.refusal)
+
+    def _register_process(self, source: PeerId, registration: messages.Register) -> None:
+        outcome = registration.job_outcome
+        if not (outcome or self.job_outcome):
+            self._log_start()
+        if self._membership.handle_registration(source, registration) and outcome:
+            is_only_coordinator = not self.cluster.config.metadata.etcd_endpoints
+            if is_only_coordinator and self.saved_step is not None:
+                self._end_job(outcome)  # Or the log of this launch has no outcome.
+            self.job_outcome = self.job_outcome or outcome
+
     def update_job(self) -> None:
+        if self._admission:
+            self._admit_processes(self._admission)
         self._membership.update_members(should_log=self.job_outcome is None)
         if self.job_outcome is None:
             try:
@@ -120,6 +141,8 @@ class JobController:
             except JobError as error:
                 self.request_stop(error.outcome, error.should_save)
             self._check_end()
+        if self._admission:
+            self._admission.announce_run()
         self._serve_scripts()
         if self.job_outcome:
             self.may_exit = self._shutdown.announce_outcome(self.job_outcome)
@@ -149,6 +172,8 @@ class JobController:
             case messages.PartLoaded() if message.generation == self._catalog.generation:
                 if self._failed_attempt_count < _MAX_PROGRESSING_ATTEMPT_COUNT:
                     self._progress_time = self._clock.now
+            case WarmStartInspected(generation=0):
+                self._warm_start_check.selection.handle_offer(member, message)
             case WarmStartInspected() if self._attempt:
                 self._attempt.warm_start.handle_offer(member, message)
             case messages.RestoreEnded() if self._attempt:
@@ -469,6 +494,6 @@ class JobController:
 
     def _end_job(self, outcome: Outcome) -> None:
         if self.job_outcome is None:
-            self.job_outcome = outcome
+            self.job_outcome = outcome = self.cluster.run.resolve_outcome(outcome)
             self._log_start()
             self.cluster.events.emit(self.cluster.run.create_end_event(outcome))

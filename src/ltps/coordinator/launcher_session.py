@@ -80,7 +80,7 @@ class CoordinatorClient(SessionNode):
     @property
     def is_stopping(self) -> bool:
         """Whether the leader is about to end the job."""
-        return self._reply.is_stopping
+        return self._is_registered and self._reply.is_stopping
 
     def request_checkpoint(self, step: int | None = None) -> None:
         """Ask for a checkpoint at `step`, or else for one that is newer than `saved_step`."""

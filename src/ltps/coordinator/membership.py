@@ -95,14 +95,22 @@ class Membership:
                 return f"{name} differs between {host} and host {first.slot.host_id}"
         return None
 
-    def handle_registration(self, source: PeerId, registration: messages.Register) -> None:
+    def refuse_process(self, peer_id: PeerId, outcome: Outcome) -> None:
+        self._network.send_message(peer_id, messages.RegistrationRefused(outcome))
+        if member := self.members.get(peer_id):
+            self._remove_member(member)
+        if outcome.reason not in self._refusal_reasons:
+            self._refusal_reasons.add(outcome.reason)
+            self._context.events.emit(HostRefused(outcome.reason))
+
+    def reject_stores(self, peer_id: PeerId) -> None:
+        self._network.send_message(peer_id, messages.UnownedStoresRejected())
+
+    def handle_registration(self, source: PeerId, registration: messages.Register) -> bool:
+        """Return False if the process is refused."""
         if reason := self._describe_mismatch(registration):
-            refusal = messages.RegistrationRefused(Outcome(ExitCode.INVALID_INPUT, reason))
-            self._network.send_message(source, refusal)
-            if reason not in self._refusal_reasons:
-                self._refusal_reasons.add(reason)
-                self._context.events.emit(HostRefused(reason))
-            return
+            self.refuse_process(source, Outcome(ExitCode.INVALID_INPUT, reason))
+            return False
         if registration.has_job_started and not self.has_job_started:
             self.has_job_started = self._is_successor = True
         # A launcher may learn the outcome of a short job without ever having seen a step.
@@ -117,6 +125,7 @@ class Membership:
         }
         if not self._admit_process(source, registration):
             self._waiting[source] = registration
+        return True
 
     def handle_heartbeat(self, source: PeerId, heartbeat: messages.Heartbeat, term: int) -> None:
         if source in self._exited:

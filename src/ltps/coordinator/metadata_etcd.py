@@ -32,24 +32,17 @@ class EtcdMetadataStore:
             raise ValueError("metadata.etcd_endpoints is empty")
         self._clients = deque(EtcdClient(endpoint, files, timeout_s) for endpoint in endpoints)
         self._leader_key = _encode(f"{prefix}/leader".encode())
-        self._owners = f"{prefix}/owners"
         self._value_key = _encode(f"{prefix}/state".encode())
         self._lease_id: str | None = None
         self._compaction_key = _encode(f"{prefix}/compaction".encode())
         """Its revision is the one up to which the next compaction goes, by whichever leader."""
         self._report_warning = report_warning
 
-    def register_coordinator(self, index: int, output_directory: bytes) -> None:
-        """Delete the value if coordinator `index` had another `output_directory` in its run."""
-        key, value = _encode(f"{self._owners}/{index}".encode()), _encode(output_directory)
-        owners = {"key": f"{self._owners}/", "range_end": f"{self._owners}0"}
-        ranges = {name: _encode(text.encode()) for name, text in owners.items()}
-        put = {"request_put": {"key": key, "value": value}}
-        deletions = [{"request_delete_range": item} for item in (ranges, {"key": self._value_key})]
-        # A comparison with the value of an absent key fails.
-        has_changed = {"key": key, "target": "VALUE", "result": "NOT_EQUAL", "value": value}
-        self._post("/kv/txn", {"compare": [has_changed], "success": deletions})
-        self._post("/kv/txn", {"success": [put]})
+    def check_access(self) -> None:
+        """Raise MetadataAccessError unless this user may read and write. It changes nothing."""
+        is_impossible = {"key": self._value_key, "target": "VERSION", "version": -1}
+        put = {"request_put": {"key": self._value_key}}
+        self._post("/kv/txn", {"compare": [is_impossible], "success": [put]})
 
     def acquire_lease(self, holder: bytes, duration_s: float) -> bool:
         leader = self._get_entry(self._leader_key)

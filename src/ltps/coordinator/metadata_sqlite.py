@@ -15,6 +15,12 @@ INSERT OR IGNORE INTO metadata VALUES (0, 0, x'');
 """
 
 
+def _is_corruption(error: sqlite3.DatabaseError | UnicodeDecodeError) -> bool:
+    """The statements are constant, so SQLITE_ERROR means that the stored schema is damaged."""
+    names = ("SQLITE_CORRUPT", "SQLITE_NOTADB", "SQLITE_ERROR")
+    return isinstance(error, UnicodeDecodeError) or error.sqlite_errorname in names
+
+
 class SqliteMetadataStore:
     """The lease is a file lock: it ignores the clock, and ends as soon as its process does."""
 
@@ -68,9 +74,8 @@ class SqliteMetadataStore:
         with self._translate_errors():
             try:
                 return run_transaction()
-            except sqlite3.DatabaseError as error:
-                is_corrupt = error.sqlite_errorname in ("SQLITE_CORRUPT", "SQLITE_NOTADB")
-                if not is_corrupt or self._lock_file is None:
+            except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
+                if not _is_corruption(error) or self._lock_file is None:
                     raise
             # The checkpoint stores hold the generations and manifests, so empty metadata is safe.
             self._path.replace(f"{self._path}.corrupt")
@@ -80,5 +85,5 @@ class SqliteMetadataStore:
     def _translate_errors(self) -> Iterator[None]:
         try:
             yield
-        except (OSError, sqlite3.Error) as error:
+        except (OSError, sqlite3.Error, UnicodeDecodeError) as error:
             raise MetadataError(f"cannot lock, read or write {self._path}: {error}") from error

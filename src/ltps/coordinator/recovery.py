@@ -133,6 +133,8 @@ class RecoveryAttempt:
         cluster = self._cluster
         expected_count = cluster.config.cluster.get_server_count()
         absent_slots = set(self._catalog.count_voters(self._servers).absent.values())
+        if cluster.run.request.would_discard_run(self._catalog.run.restart_id):
+            absent_slots = set()
         record = self._catalog.record
         # Fewer servers may serve the stores of all.
         voters = record.voter_sets[-1] if record and record.voter_sets else {}

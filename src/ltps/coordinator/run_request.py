@@ -5,6 +5,7 @@ from typing import Any
 import msgspec
 
 from ltps.checkpoint.records import RunRecord
+from ltps.control.run_identity import HostRun
 
 JOB_KEYS = ("job.arguments", "job.seed", "job.initial_state", "job.initial_checkpoint")
 WARM_START_KEY = "the model at the path of the warm start"
@@ -23,3 +24,20 @@ class RunRequest(msgspec.Struct, frozen=True):
     step_count: int | None = None
     local_run: RunRecord = RunRecord()
     """Stands in if the stores have no record of the run, as after an upgrade or an import."""
+    is_logged_as_finished: bool = False
+    history_ids: frozenset[str] = frozenset()
+    """The runs of which the output directory shows a saved checkpoint."""
+    ended_launch_ids: list[str] = []
+    sibling_runs: dict[str, str | None] = {}
+    """The history ids in this coordinator's other output directories, by path."""
+    host_run: HostRun | None = None
+    """None without a launcher, as in the simulator."""
+
+    def would_discard_run(self, restart_id: str | None) -> bool:
+        """Return whether this launch has a `--restart` other than the one with `restart_id`.
+
+        A Slurm job that cannot tell whether it is a batch job appends a suffix to its id, until it
+        is requeued.
+        """
+        known_ids = (restart_id, restart_id.rpartition("/")[0]) if restart_id else ()
+        return self.restart_id not in (None, *known_ids)

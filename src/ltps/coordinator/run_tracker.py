@@ -4,13 +4,13 @@ The decision uses the replicated RunRecord, so it does not depend on any one hos
 journal/run-identity.md has the alternatives.
 """
 
+from collections.abc import Callable
 from typing import Any
 
 import msgspec
 
 from ltps.checkpoint.format import CheckpointId
-from ltps.checkpoint.records import RunEnding, RunRecord, StopRequest
-from ltps.control import messages
+from ltps.checkpoint.records import GenerationRecord, RunEnding, RunRecord, StopRequest
 from ltps.control.script_messages import FinishRequested
 from ltps.coordinator.catalog import Catalog
 from ltps.coordinator.errors import JobError, format_names
@@ -30,18 +30,43 @@ class RunTracker:
         """`has_own_metadata` is set if the metadata store is part of the output directory."""
         self.restarting_hosts: set[str] = set()
         """Those whose launchers have `--restart`."""
-        self._request = request
+        self.is_directory_elsewhere = False
+        """Whether the stores' run still has another output directory on this host."""
+        self.check_warm_start: Callable[[], None] = lambda: None
+        """Raises until the warm start is known to be usable."""
+        self.request = request
         self._membership = membership
         self._catalog = catalog
         self._is_known = request.logged_saved_step is not None or (
             has_own_metadata and catalog.saved is not None
         )
         """Whether the output directory has a trace of a saved checkpoint."""
-        self._is_accepted = False
+        self.is_accepted = False
         self._earlier_ending: RunEnding | None = None
         """That of the checkpoint which this launch found, unless it has `--resume`."""
-        self._announced: set[Member] = set()
+        self._initial_id: CheckpointId | None = None
+        """The checkpoint that this launch found."""
         catalog.is_restart_pending = request.restart_id is not None
+
+    @property
+    def is_delivered(self) -> bool:
+        """Whether an earlier launch has delivered the newest checkpoint as the run's model."""
+        ending, manifest = self._earlier_ending, self._catalog.manifest
+        if not (ending and manifest and _is_delivered(ending)):
+            return False
+        return ending.checkpoint_id.step == manifest.checkpoint_id.step
+
+    def get_logged_saved_step(self) -> int | None:
+        """Return the newest saved step of this run in the logs of any coordinator's host."""
+        hosts = [member.registration.host for member in self._membership.get_members("launcher")]
+        if self.request.host_run is None:
+            return self.request.logged_saved_step
+        steps = (
+            host.logged_saved_step
+            for host in (*hosts, self.request.host_run.description)
+            if host and self._catalog.run.restart_id in (None, host.logged_restart_id)
+        )
+        return max((step for step in steps if step is not None), default=None)
 
     def accept_launch(self, servers: list[Member]) -> None:
         """Check the quorum and prepare a grant. Raises JobError if this launch must not train."""
@@ -55,44 +80,51 @@ class RunTracker:
             catalog.update_run(inputs=inputs, parent=None, stop_request=None, ending=None)
             catalog.update_run(argument_digests=[])
         else:
+            self._check_history(manifest.history_id)
+            self._initial_id = manifest.checkpoint_id
             run = self._read_earlier_run(manifest.checkpoint_id)
             changed_keys = _list_changed_keys(run.inputs, inputs)
-            if not self._request.is_resume_forced:
+            if not self.request.is_resume_forced:
                 self._earlier_ending = run.get_ending(manifest.checkpoint_id)
                 self._check_earlier_run(run, manifest.checkpoint_id.step, changed_keys)
             else:
                 catalog.update_run(argument_digests=[])
             stop = run.stop_request
-            if self._request.is_resume_forced or (stop and stop.step > manifest.checkpoint_id.step):
+            if self.request.is_resume_forced or (stop and stop.step > manifest.checkpoint_id.step):
                 stop = None
             inputs = inputs | run.inputs | {key: inputs[key] for key in changed_keys}
             catalog.update_run(inputs=inputs, stop_request=stop, ending=run.ending)
             if stop:  # Only the export is missing.
-                self._is_accepted = True
+                self.is_accepted = True
                 outcome = self.create_finished_outcome(manifest.checkpoint_id.step)
                 raise JobError.from_outcome(outcome)
-        request = self._request
+        request = self.request
         catalog.update_run(output_directory=request.output_directory, step_count=request.step_count)
-        self._is_accepted = True
+        self.is_accepted = True
 
     def follow_job(self, request: FinishRequested | None, step: int | None) -> None:
-        """Record a call of `stop_job`, and tell the launchers which run is training."""
+        """Record a call of `stop_job`, and the arguments of new workers."""
         catalog = self._catalog
-        if self._membership.has_job_started and catalog.record and not self._is_accepted:
+        if self._membership.has_job_started and catalog.record and not self.is_accepted:
             self._join_running_job()
-        if self._is_accepted and catalog.run.restart_id is None:
+        if self.is_accepted and catalog.run.restart_id is None:
             self._refuse_restarting_hosts()
-        if request and self._is_accepted and catalog.run.stop_request is None:
+        if request and self.is_accepted and catalog.run.stop_request is None:
             # An evaluation script's request has no step.
             catalog.update_run(stop_request=StopRequest(request.step or step or 0, request.reason))
-        if self._is_accepted:
+        if self.is_accepted:
             self._record_arguments()
-        if self._is_accepted and catalog.has_committed:
-            for member in self._membership.get_members("launcher"):
-                if member not in self._announced:
-                    self._announced.add(member)
-                    announcement = messages.RunAnnounced(catalog.run.restart_id)
-                    self._membership.send_message(member, announcement)
+
+    def resolve_outcome(self, outcome: Outcome) -> Outcome:
+        """`job.stop_time` delivers a model, which requires one that is trained and undelivered."""
+        manifest = self._catalog.manifest
+        if outcome.exit_code != ExitCode.STOP_TIME or not self._catalog.has_committed:
+            return outcome
+        if manifest is None:
+            return Outcome(ExitCode.FAILED, f"nothing was trained: {outcome.reason}")
+        if self.is_delivered:
+            return self.create_finished_outcome(manifest.checkpoint_id.step)
+        return outcome
 
     def create_finished_outcome(self, step: int) -> Outcome:
         """It is a failure if the checkpoint at `step` is untrained or was delivered before."""
@@ -113,7 +145,7 @@ class RunTracker:
         """The logs describe the run, which a refused launch has not changed."""
         saved, ending = self._catalog.saved, self._earlier_ending
         refusal = outcome.reason if outcome.is_refusal else None
-        if not (self._is_known or self._is_accepted or self._membership.has_job_started):
+        if not (self._is_known or self.is_accepted or self._membership.has_job_started):
             saved = None
         elif refusal and ending and ending.is_exported:
             earlier, step = ending.outcome, ending.checkpoint_id.step
@@ -127,7 +159,12 @@ class RunTracker:
     def record_ending(self, outcome: Outcome, is_exported: bool, is_result: bool = False) -> None:
         """`is_result` is set if this launch has reached the export, and so judged the model."""
         manifest = self._catalog.manifest
-        if manifest is None or not (self._is_accepted or self._membership.has_job_started):
+        if manifest is None or not (self.is_accepted or self._membership.has_job_started):
+            return
+        if (
+            outcome.exit_code == ExitCode.INVALID_INPUT
+            and manifest.checkpoint_id == self._initial_id
+        ):
             return
         previous = self._catalog.run.get_ending(manifest.checkpoint_id)
         is_rejected = is_result and outcome.exit_code == ExitCode.FAILED
@@ -146,10 +183,11 @@ class RunTracker:
             self._catalog.update_run(argument_digests=sorted(digests.union(recorded)))
 
     def _apply_restart(self, servers: list[Member]) -> None:
-        catalog, restart_id = self._catalog, self._request.restart_id
+        catalog, restart_id = self._catalog, self.request.restart_id
         if restart_id is None:
             self._refuse_restarting_hosts()
-        elif catalog.run.restart_id != restart_id:
+        elif self.request.would_discard_run(catalog.run.restart_id):
+            self.check_warm_start()
             catalog.discard_runs(servers, restart_id)
         catalog.is_restart_pending = False
         catalog.merge_reports(servers)
@@ -166,27 +204,37 @@ class RunTracker:
         """A coordinator's host may rejoin with the command line that restarted the run."""
         self._catalog.is_restart_pending = False
         run = self._catalog.run
-        if self._request.restart_id not in (None, run.restart_id) and (
-            run.restart_id is None or _list_changed_keys(run.inputs, self._request.inputs)
+        if self.request.would_discard_run(run.restart_id) and (
+            run.restart_id is None or _list_changed_keys(run.inputs, self.request.inputs)
         ):
             raise JobError(
                 ExitCode.INVALID_INPUT,
                 "--restart found the earlier job still running on other hosts, and has stopped "
                 "it: start all hosts again",
             )
-        if self._request.logged_saved_step is not None and not self._request.is_resume_forced:
+        if self.request.logged_saved_step is not None and not self.request.is_resume_forced:
             self._membership.argument_digests = run.argument_digests
-        self._is_accepted = True
+        self.is_accepted = True
+
+    def _check_history(self, history_id: str) -> None:
+        own_ids = self.request.history_ids
+        if own_ids and own_ids.isdisjoint([history_id, *self._catalog.run.discarded_history_ids]):
+            reason = (
+                f"the servers' stores hold run {history_id}, but the output directory of the "
+                f"coordinator holds run {format_names(sorted(own_ids))}: pass the directories of "
+                "one run on every host"
+            )
+            raise JobError.from_outcome(Outcome(ExitCode.INVALID_INPUT, reason, is_refusal=True))
 
     def _collect_inputs(self) -> dict[str, Any]:
         """The coordinator's host need not have the script."""
-        inputs = dict(self._request.inputs)
+        inputs = dict(self.request.inputs)
         for member in self._membership.get_members("worker"):
             inputs |= member.registration.source_digests
         return inputs
 
     def _read_earlier_run(self, checkpoint_id: CheckpointId) -> RunRecord:
-        record, run = self._catalog.record, self._request.local_run
+        record, run = self._catalog.record, self.request.local_run
         if record and record.run.inputs:
             return record.run
         ending = run.ending
@@ -200,7 +248,8 @@ class RunTracker:
         if exit_code == ExitCode.FAILED:  # The script may be corrected after an exception.
             changed_keys = [key for key in changed_keys if key in DATA_KEYS]
         was_interrupted = run.inputs and _may_lose_directory(ending)
-        request = self._request
+        was_interrupted = was_interrupted and not self.is_directory_elsewhere
+        request = self.request
         is_moved_extension = (
             run.step_count == step < (request.step_count or 0)
             and run.output_directory != request.output_directory
@@ -222,10 +271,27 @@ class RunTracker:
         raise JobError.from_outcome(_create_refusal(problem))
 
 
+def is_own_record(request: RunRequest, record: GenerationRecord) -> bool:
+    """Return whether `record`, from a metadata store that runs share, is of this launch's run."""
+    if request.host_run is None:
+        return True
+    identity, host, run = request.host_run.read_identity(), request.host_run.description, record.run
+    if identity and identity.history_id:
+        return identity.history_id == record.history_id
+    if own_ids := host.history_ids - host.unowned_history_ids:
+        return not own_ids.isdisjoint([record.history_id, *run.discarded_history_ids])
+    if not run.inputs:  # Of a release up to 0.2.
+        return request.logged_saved_step is not None
+    if run.output_directory != request.output_directory:
+        return False
+    is_lost = _may_lose_directory(run.ending) and not _list_changed_keys(run.inputs, request.inputs)
+    return is_lost or request.logged_saved_step is not None
+
+
 def _create_refusal(problem: str) -> Outcome:
     reason = (
-        f"{problem}; pass --resume to continue that run, pass --restart to discard it, or use a "
-        "new --output-directory on every host"
+        f"{problem}; pass --resume to continue that run, or use a new --output-directory on every "
+        "host to begin another"
     )
     return Outcome(ExitCode.INVALID_INPUT, reason, is_refusal=True)
 

@@ -98,5 +98,23 @@ class WarmStartSelection:
         raise JobError(ExitCode.INVALID_INPUT, error)
 
 
+class WarmStartCheck:
+    """A selection that precedes the grant with which `--restart` erases the stores."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self.selection = WarmStartSelection(cluster, generation=0)
+
+    def require_warm_start(self) -> None:
+        """Raise JobError if the source is unusable, and RecoveryBlockedError until it is read."""
+        try:
+            is_ready = self.selection.advance_selection()
+        except RecoveryBlockedError:
+            self.selection.provider = None
+            raise
+        if not is_ready:
+            raise RecoveryBlockedError(self.selection.describe_wait() or "no launcher is running")
+
+
 def _describe_host(launcher: Member) -> str:
     return f"host {launcher.peer.address[0]} ({launcher.peer.name}, site {launcher.peer.site})"

@@ -4,21 +4,21 @@ While the job runs, it holds only the score of the checkpoint that the run's rec
 job ends, the launcher adds that checkpoint and its model, as it does for the newest one.
 """
 
-import os
+import contextlib
 import shutil
 from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
 
-from ltps.checkpoint.discovery import BEST_DIRECTORY_PREFIX, find_stores, read_history_ids
+from ltps.checkpoint.discovery import BEST_DIRECTORY_PREFIX, read_history_ids
 from ltps.checkpoint.export import (
     export_checkpoint,
     find_checkpoint_at_step,
     find_newest_local_checkpoint,
 )
 from ltps.checkpoint.file_system import LocalFileSystem
-from ltps.checkpoint.format import CheckpointError, Manifest
+from ltps.checkpoint.format import CheckpointError, CorruptDataError, Manifest
 from ltps.checkpoint.records import GenerationRecord, RunEnding, RunRecord
 from ltps.checkpoint.score import (
     BEST_DIRECTORY_NAME,
@@ -35,6 +35,7 @@ from ltps.launcher.directories import MODEL_FILE_NAME
 from ltps.launcher.launch import Launch
 from ltps.launcher.model_export import link_checkpoint, start_download
 from ltps.launcher.output import print_error
+from ltps.launcher.result_files import remove_checkpoint_copy
 from ltps.link.transport.event_loop import EventLoop
 
 
@@ -53,15 +54,22 @@ class BestDirectory:
         self._change: BestChanged | None = None
         self._reported_score: Score | None = None
         self._is_evaluated_step_unknown = False
-        self.score = read_score(self._path) if self._is_enabled else None
+        self.score = self._read_score() if self._is_enabled else None
         if self.score and (history_id := self._read_history_id()):
             self._report_score(self.score, history_id)  # A final evaluation follows the job's end.
+
+    def forget_score(self) -> None:
+        """Call it once `--restart` has removed the directory's files."""
+        self.score = self._reported_score = self._change = None
 
     def follow_record(self) -> None:
         if self._is_evaluated_step_unknown and (score := read_score(self._evaluation_directory)):
             self._is_evaluated_step_unknown = False
             self._pin_checkpoints(score.step, score.step + 1)
         if not self._is_enabled or (change := self._client.best_change) is self._change:
+            return
+        identity = self._client.run_identity
+        if change and identity and identity.history_id not in (None, change.history_id):
             return
         self._change = change
         # The record lacks a copy of release 0.2 or earlier, which remains until it is surpassed.
@@ -113,7 +121,7 @@ class BestDirectory:
         if (score := self.score) is None:
             return
         missed = describe_missed_threshold(score, self._config)
-        if read_score(self._path) != score or not self._read_history_id():
+        if self._read_score() != score or not self._read_history_id():
             sources = [self._launch.store_root, self._download_path]
             checkpoint = find_checkpoint_at_step(sources, score.step)
             self._remove_copy()
@@ -149,6 +157,11 @@ class BestDirectory:
         run_ids = read_history_ids([self._launch.store_root])
         return bool(run_ids) and history_id not in run_ids
 
+    def _read_score(self) -> Score | None:
+        with contextlib.suppress(CorruptDataError):  # The run's record has the score too.
+            return read_score(self._path)
+        return None
+
     def _read_history_id(self) -> str | None:
         """Return None unless the directory holds a checkpoint."""
         return min(read_history_ids([self._path]), default=None)
@@ -164,11 +177,11 @@ class BestDirectory:
     def _remove_copy(self) -> None:
         if self._path.is_symlink():  # As releases up to 0.2 wrote it.
             self._path.unlink()
-        elif find_stores([self._path]):
-            self._path.rename(self._path.with_name(BEST_DIRECTORY_PREFIX + os.urandom(4).hex()))
-        for path in self._path.parent.glob(f"{BEST_DIRECTORY_PREFIX}*"):
-            if path != self._download_path:
-                shutil.rmtree(path, ignore_errors=True)
+        if self._path.is_dir():
+            (self._path / MODEL_FILE_NAME).unlink(missing_ok=True)
+        for path in self._path, *self._path.parent.glob(f"{BEST_DIRECTORY_PREFIX}*"):
+            if path != self._download_path and not path.is_symlink():
+                remove_checkpoint_copy(path)
 
     def _report_score(self, score: Score, history_id: str | None) -> None:
         self._reported_score = score

@@ -14,6 +14,7 @@ from ltps.checkpoint.format import CheckpointError
 from ltps.checkpoint.records import GenerationRecord, RunEnding, RunRecord
 from ltps.checkpoint.store import CheckpointStore, StoreReader
 from ltps.exchange.assignment import Outcome
+from ltps.file_sync import sync_path
 
 
 class CollectedCheckpoint:
@@ -42,6 +43,7 @@ class CollectedCheckpoint:
             self.step = None
             shutil.rmtree(self._path, ignore_errors=True)
             directory.rename(self._path)
+        sync_path(self._path.parent)
         shutil.rmtree(self._outdated_path, ignore_errors=True)
 
 

@@ -3,23 +3,32 @@
 A data directory holds one host directory per launcher, so several hosts may share it. A launcher
 claims whichever host directory of its run is unlocked: stores are not tied to the machine that
 wrote them. If the data directory is not the output directory, `owners/HOST_ID` names the output
-directory that a host directory belongs to, so that several runs may share it too.
+directory that a host directory belongs to, so that several runs may share it too. An existing
+directory gets a new owner only once the coordinator has accepted its stores.
 """
 
+import ast
 import contextlib
 import fcntl
 import os
-import shutil
+import socket
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import quote
 
-from ltps.checkpoint.discovery import COLLECTED_STORE_NAME, read_history_ids
+from ltps.checkpoint.discovery import read_history_ids
 from ltps.checkpoint.file_system import LocalFileSystem
 from ltps.checkpoint.store import StoreReader
 from ltps.config.loading import ConfigError
+from ltps.launcher.run_trace import (
+    format_path,
+    read_output_history_ids,
+    read_trace,
+    update_trace,
+    write_durably,
+)
 
 MODEL_FILE_NAME = "model.safetensors"
 PENDING_DIRECTORY_NAME = "pending-model"
@@ -91,55 +100,76 @@ def _get_owner_path(host_directory: Path) -> Path:
 
 def _read_owner(host_directory: Path) -> bytes:
     path = _get_owner_path(host_directory)
-    return path.read_bytes() if path.exists() else b""
+    owner = path.read_bytes() if path.exists() else b""
+    return owner if owner.startswith(b"/") else b""  # Earlier releases did not sync the file.
 
 
-def _has_run_record(host_directory: Path) -> bool:
-    stores = _list_stores(host_directory)
-    records = (StoreReader(LocalFileSystem(), store).read_record() for store in stores)
-    return any(record and record.run.inputs for record in records)
+def _write_owner(host_directory: Path, output_directory: Path) -> None:
+    path, owner = _get_owner_path(host_directory), output_directory.resolve()
+    if host_directory.parents[1].resolve() != owner and _read_owner(host_directory) != bytes(owner):
+        with describe_os_errors(f"write {path}"):
+            write_durably(path, bytes(owner))
 
 
-def _select_run_directories(
-    paths: list[Path], output_directory: Path, may_adopt_legacy: bool
-) -> list[Path]:
-    """Omit the host directories that belong to the run of another output directory."""
-    owner = bytes(output_directory.resolve())
-    own_paths = [path for path in paths if _read_owner(path) == owner]
+def _read_origin(host_directory: Path) -> Path | None:
+    """Return the output directory with which `host_directory` was used; None up to release 0.2."""
+    if origin := read_trace(host_directory).output_directory:
+        return Path(origin)
+    for store in _list_stores(host_directory):
+        record = StoreReader(LocalFileSystem(), store).read_record()
+        if record and record.run.output_directory:
+            return Path(ast.literal_eval(record.run.output_directory))
+    return None
+
+
+def _select_run_directories(paths: list[Path], output_directory: Path) -> list[Path]:
+    """Return the host directories that are known to belong to the run of `output_directory`."""
+    owner = output_directory.resolve()
+    own_paths = [path for path in paths if _read_owner(path) == bytes(owner)]
+    history_ids = read_history_ids(own_paths) | read_output_history_ids(output_directory)
+    if not history_ids:
+        unowned_paths = (path for path in paths if not _read_owner(path))
+        own_paths += [
+            path for path in unowned_paths if _read_origin(path) == Path(format_path(owner))
+        ]
+        history_ids = read_history_ids(own_paths)
     # The hosts of one run may have different output directories.
-    history_ids = read_history_ids([*own_paths, output_directory / COLLECTED_STORE_NAME])
+    return [path for path in paths if path in own_paths or history_ids & read_history_ids([path])]
 
-    def belongs_to_run(path: Path) -> bool:
-        if _read_owner(path) == owner or history_ids & read_history_ids([path]):
-            return True
-        # A directory without an owner was copied here, or is that of any run of release 0.1.
-        is_adoptable = _has_run_record(path) or (may_adopt_legacy and not history_ids)
-        return is_adoptable and not _read_owner(path)
 
-    return list(filter(belongs_to_run, paths))
+def _select_unowned_directories(
+    paths: list[Path], output_directory: Path, is_resume_forced: bool
+) -> list[Path]:
+    """Return the directories without an owner whose run may have moved to `output_directory`."""
+    origins = {path: _read_origin(path) for path in paths if not _read_owner(path)}
+    namesakes = [
+        path for path, origin in origins.items() if origin and origin.name == output_directory.name
+    ]
+    orphans = [
+        path
+        for path, origin in origins.items()
+        if is_resume_forced or origin is None or not os.path.exists(origin)
+    ]
+    return next((group for group in (namesakes, orphans) if len(read_history_ids(group)) == 1), [])
 
 
 @dataclass(frozen=True)
 class HostDirectory:
     path: Path
+    host_id: str
     adopted_paths: list[Path]
     """Host directories with stores that no other launcher claimed."""
     foreign_paths: list[Path]
     """Unused host directories with the stores of other runs."""
+    unowned_paths: list[Path]
+    """Those of `path` and `adopted_paths` that only the coordinator can attribute to the run."""
 
-    @property
-    def host_id(self) -> str:
-        return self.path.name
+    def has_legacy_stores(self) -> bool:
+        return any(_read_origin(path) is None for path in self.unowned_paths)
 
-    def import_store(self, source: Path) -> None:
-        """Copy the store `source`, if it exists and this host has no store of an earlier launch."""
-        if source.is_dir() and not _list_stores(self.path):
-            temporary_path = self.path / "import"
-            # Without store.json, the copy gets a store id of its own.
-            ignore = shutil.ignore_patterns("store.json")
-            with describe_os_errors(f"copy {source} to {temporary_path}"):
-                shutil.copytree(source, temporary_path, ignore=ignore, dirs_exist_ok=True)
-            temporary_path.rename(self.path / "server-imported")
+    def write_owners(self, output_directory: Path) -> None:
+        for path in self.path, *self.adopted_paths:
+            _write_owner(path, output_directory)
 
     def assign_stores(self, server_count: int) -> list[list[Path]]:
         """Return each server's own store directory, followed by those that it serves as well."""
@@ -159,29 +189,60 @@ def claim_host_directory(
     site: str,
     has_servers: bool,
     adoption_delay_s: float,
-    may_adopt_legacy: bool,
+    may_use_unowned_stores: bool,
+    is_resume_forced: bool,
 ) -> HostDirectory:
     """Lock an existing host directory, preferably one of `site`, or else create one."""
     root = data_directory / "hosts"
     prefix = quote(site, safe="")
     paths = sorted(root.glob("*/"), key=lambda path: (path.name.rpartition("-")[0] != prefix, path))
     paths = [path for path in paths if bool(_list_stores(path)) == has_servers]
-    run_paths = paths
-    if is_separate := data_directory.resolve() != output_directory.resolve():
-        run_paths = _select_run_directories(paths, output_directory, may_adopt_legacy)
+    run_paths, unowned_paths = paths, []
+    if data_directory.resolve() != output_directory.resolve():
+        run_paths = _select_run_directories(paths, output_directory)
+        knows_run = read_history_ids(run_paths) or read_output_history_ids(output_directory)
+        if may_use_unowned_stores and not knows_run:
+            unowned_paths = _select_unowned_directories(paths, output_directory, is_resume_forced)
+            run_paths = [path for path in paths if path in run_paths or path in unowned_paths]
     foreign_paths = [path for path in paths if path not in run_paths and not is_job_running(path)]
-    paths = run_paths
+    paths = sorted(run_paths, key=_is_copy)
     own_path = next((path for path in paths if acquire_lock(path) is not None), None)
     while own_path is None:
         path = root / f"{prefix}-{os.urandom(4).hex()}"
-        own_path = None if acquire_lock(path) is None else path
+        if acquire_lock(path) is not None:
+            _write_owner(own_path := path, output_directory)
     adopted_paths = _adopt_directories(paths, adoption_delay_s) if has_servers else []
-    for path in map(_get_owner_path, (own_path, *adopted_paths) if is_separate else ()):
-        with describe_os_errors(f"write {path}"):
-            path.parent.mkdir(exist_ok=True)
-            if not path.exists() or path.read_bytes() != bytes(output_directory.resolve()):
-                path.write_bytes(bytes(output_directory.resolve()))
-    return HostDirectory(own_path, adopted_paths, foreign_paths if has_servers else [])
+    unowned_paths = [path for path in unowned_paths if path in (own_path, *adopted_paths)]
+    return HostDirectory(
+        own_path,
+        _assign_host_id(own_path),
+        adopted_paths,
+        foreign_paths if has_servers else [],
+        unowned_paths,
+    )
+
+
+def _list_locations(host_directory: Path) -> list[str]:
+    """A move or a new mount keeps the first, and a restore from a backup keeps the second."""
+    status = (host_directory / "lock").stat()
+    path = format_path(host_directory.resolve())
+    return [f"{status.st_ino}:{status.st_ctime_ns}", f"{socket.gethostname()}:{path}"]
+
+
+def _is_copy(host_directory: Path) -> bool:
+    locations = set(read_trace(host_directory).locations)
+    with contextlib.suppress(FileNotFoundError):
+        return bool(locations) and locations.isdisjoint(_list_locations(host_directory))
+    return bool(locations)
+
+
+def _assign_host_id(host_directory: Path) -> str:
+    """A copy gets an id of its own, since another host may be using the original."""
+    host_id = read_trace(host_directory).host_id or host_directory.name
+    if _is_copy(host_directory):
+        host_id = f"{host_directory.name}-{os.urandom(4).hex()}"
+    update_trace(host_directory, host_id=host_id, locations=_list_locations(host_directory))
+    return host_id
 
 
 def _adopt_directories(paths: list[Path], delay_s: float) -> list[Path]:

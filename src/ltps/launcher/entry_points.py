@@ -11,11 +11,12 @@ import traceback
 from concurrent.futures import Future, wait
 from pathlib import Path
 
+from ltps.checkpoint.discovery import COLLECTED_STORE_NAME
 from ltps.checkpoint.evaluated_checkpoint import Checkpoint, set_current_checkpoint
 from ltps.checkpoint.file_system import LocalFileSystem
 from ltps.checkpoint.format import CheckpointError
 from ltps.checkpoint.score import Score, write_score
-from ltps.checkpoint.store import CheckpointStore
+from ltps.checkpoint.store import CheckpointStore, StoreReader
 from ltps.config.loading import ConfigError
 from ltps.coordinator.metadata import MetadataAccessError, MetadataError, MetadataStore
 from ltps.coordinator.metadata_sqlite import SqliteMetadataStore
@@ -125,7 +126,12 @@ class ProcessMain:
             CheckpointStore(LocalFileSystem(), Path(directory))
             for directory in (self._spec.data_directory, *self._spec.extra_store_directories)
         )
-        node = ServerNode(process.context, store, extra_stores)
+        collected = None
+        if self._launch.coordinator_address and self._spec.local_index == 0:
+            path = self._launch.output_directory / COLLECTED_STORE_NAME
+            collected = StoreReader(LocalFileSystem(), path)
+        node = ServerNode(process.context, store, extra_stores, collected)
+        node.host_run = self._launch.request.host_run
         return process.run_node(node, lambda: node.outcome)
 
     def _run_relay(self) -> Outcome:
@@ -139,6 +145,7 @@ class ProcessMain:
     def _run_worker(self) -> Outcome:
         process = NodeProcess(self._launch, self._spec, self._events)
         node = WorkerNode(process.context)
+        node.control.host_run = self._launch.request.host_run
         node.control.source_digests = self._launch.sources.compute_digests()
         if process.host_network:
             process.host_network.on_exit = lambda _: node.control.leave_job("its relay has exited")
@@ -274,7 +281,7 @@ def _open_metadata(connection: Connection, spec: ProcessSpec) -> MetadataStore:
         report_warning=functools.cache(lambda text: print_error(f"warning: {text}")),
     )
     try:
-        store.register_coordinator(spec.requested_index or 0, bytes(directory.resolve()))
+        store.check_access()
     except MetadataAccessError:
         raise
     except MetadataError:

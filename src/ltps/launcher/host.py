@@ -1,7 +1,6 @@
 """The launcher's main sequence: start the processes, supervise the job, collect its results."""
 
 import contextlib
-import datetime
 import math
 import shutil
 import signal
@@ -12,7 +11,6 @@ from importlib.util import find_spec
 
 from ltps.checkpoint.export import NoCheckpointError, export_checkpoint, find_newest_checkpoint
 from ltps.checkpoint.format import CheckpointError
-from ltps.config.schema import parse_stop_time
 from ltps.control.messages import EndAcknowledged
 from ltps.exchange.assignment import EXPORTING_EXIT_CODES, ExitCode, Outcome
 from ltps.launcher.best_checkpoint import BestDirectory
@@ -26,6 +24,7 @@ from ltps.launcher.log_service import LogService
 from ltps.launcher.model_export import publish_model, start_download
 from ltps.launcher.output import TracebackPrinter, print_error, print_in_background, run_monitor
 from ltps.launcher.process_messages import ProcessRole, ProcessSpec
+from ltps.launcher.run_follower import RunFollower
 from ltps.launcher.signals import record_stop_signals
 from ltps.launcher.supervisor import Process, Supervisor
 from ltps.launcher.task_queue import TaskQueue
@@ -47,9 +46,6 @@ class HostLauncher:
         self._has_coordinator = launch.coordinator_address is not None
         self._evaluation_directory = launch.host_directory.path / "evaluation"
         self._signals = record_stop_signals()
-        self._stop_time = math.inf
-        if self._has_coordinator and (stop_time := self._config.job.stop_time):
-            self._stop_time = parse_stop_time(stop_time, datetime.datetime.now()).timestamp()
         self._local_outcome: Outcome | None = None
         """This host's outcome, unless the job's arrives before `_local_outcome_time`."""
         self._local_outcome_time = math.inf
@@ -64,16 +60,20 @@ class HostLauncher:
         self._collected = CollectedCheckpoint(launch.output_directory)
         self._unused_worker_indexes = iter(range(launch.worker_count, launch.max_worker_count))
         self._tracebacks = TracebackPrinter()
+        self._monitor_stack = contextlib.ExitStack()
 
     def run(self) -> Outcome:
-        with contextlib.ExitStack() as monitor_stack, contextlib.ExitStack() as stack:
+        outcome = self._run_processes()
+        self._follower.end_launch(outcome)
+        return outcome
+
+    def _run_processes(self) -> Outcome:
+        with self._monitor_stack as monitor_stack, contextlib.ExitStack() as stack:
             self._start_fork_servers(stack)
             monitor_stack.enter_context(print_in_background())
             monitor_stack.callback(sync_logs, self._launch.output_directory)
-            if self._has_coordinator:
-                monitor_stack.enter_context(
-                    run_monitor(self._config, self._launch.output_directory, self._tracebacks)
-                )
+            if (results := self._launch.earlier_results) and not results.is_preserved:
+                self._start_monitor()
             self._start_client(stack)
             for spec in self._launch.plan_processes():
                 self._supervisor.start_process(spec)
@@ -83,6 +83,12 @@ class HostLauncher:
                 return Outcome(ExitCode.TERMINATED, "interrupted twice; nothing more was saved")
             except ChildProcessError as error:
                 return Outcome(ExitCode.FAILED, str(error))
+
+    def _start_monitor(self) -> None:
+        if results := self._launch.earlier_results:
+            monitor = run_monitor(self._config, self._launch.output_directory, self._tracebacks)
+            with results.release_results():
+                self._monitor_stack.enter_context(monitor)
 
     def _start_fork_servers(self, stack: contextlib.ExitStack) -> None:
         launch = self._launch
@@ -107,8 +113,11 @@ class HostLauncher:
         self._loop = launch.connection.open_loop()
         context = launch.connection.create_context(self._loop, launch.host_directory.host_id)
         self._logs = LogService(launch, self._loop)
-        self._client = LauncherNode(context, launch, self._logs, self._collected)
+        self._client = LauncherNode(context, launch, self._logs)
         self._best = BestDirectory(launch, self._loop, self._client, self._evaluation_directory)
+        self._follower = RunFollower(
+            launch, self._client, self._best, self._collected, self._start_monitor
+        )
         self._check_loop = stack.enter_context(run_in_background(self._loop, self._client))
         stack.callback(self._logs.close)
 
@@ -124,7 +133,7 @@ class HostLauncher:
                 self._request_stop(self._describe_signal())
             elif self._client.worker_requests:
                 self._start_additional_worker(self._client.worker_requests.popleft().partition)
-            elif time.time() >= self._stop_time and self._client.is_run_accepted:
+            elif time.time() >= self._launch.stop_time and self._client.is_run_accepted:
                 reason = f"reached job.stop_time = {self._config.job.stop_time}"
                 self._request_stop(Outcome(ExitCode.STOP_TIME, reason))
             elif self._has_coordinator:
@@ -176,7 +185,7 @@ class HostLauncher:
         self._check_loop()
         if self._file_tasks.is_idle():
             self._start_pending_evaluation()
-            self._file_tasks.submit_task(self._best.follow_record)
+            self._file_tasks.submit_task(partial(self._follower.follow_run, self._client.outcome))
         for process in self._supervisor.wait_for_exits(POLL_INTERVAL_S):
             self._logs.recover_lines(process.spec, process.was_stopped)
             self._handle_exit(process)
@@ -196,7 +205,8 @@ class HostLauncher:
         elif not process.needs_restart:
             if role == "worker" and outcome.exit_code == ExitCode.FAILED:
                 self._script_failure = self._script_failure or outcome
-            if outcome.exit_code == ExitCode.INVALID_INPUT and self._client.step is None:
+            is_invalid = outcome.exit_code == ExitCode.INVALID_INPUT and not outcome.is_refusal
+            if is_invalid and self._client.step is None:
                 self._abort_job(outcome)  # The refused host may be the one with the right script.
             elif role == "relay":  # It has no session in which to report a failure.
                 self._abort_job(outcome)
@@ -260,6 +270,7 @@ class HostLauncher:
     def _finish_job(self, outcome: Outcome) -> Outcome:
         self._has_ended = True
         self._file_tasks.stop_thread()
+        self._follower.follow_run(outcome)
         self._start_pending_evaluation()  # It is stopped below, like one that was running.
         self._supervisor.cancel_starts("worker", "relay", "evaluation")
         self._stop_processes("evaluation", timeout_s=0)
@@ -332,7 +343,8 @@ class HostLauncher:
         try:
             if self._has_exported and run and launch.is_collector:
                 record_result(launch.store_root, outcome, run)
-            self._best.complete_directory()
+            if self._has_exported or self._follower.may_change_results(outcome):
+                self._best.complete_directory()
             # An interrupted launch leaves the model to the next one.
             if self._has_exported and (
                 is_success or (run and outcome.exit_code == ExitCode.FAILED)

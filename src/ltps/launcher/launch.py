@@ -10,9 +10,10 @@ from ltps.checkpoint.discovery import COLLECTED_STORE_NAME
 from ltps.coordinator.run_request import RunRequest
 from ltps.launcher.connection import Connection
 from ltps.launcher.directories import MODEL_FILE_NAME, PENDING_DIRECTORY_NAME, HostDirectory
+from ltps.launcher.earlier_files import EarlierLogs, EarlierResults
 from ltps.launcher.fault_state import FaultState
 from ltps.launcher.process_messages import ProcessRole, ProcessSpec, ReportChannel
-from ltps.launcher.restart import EarlierFiles
+from ltps.launcher.run_trace import COORDINATOR_DIRECTORY_NAME
 from ltps.launcher.sources import SourceSnapshot
 from ltps.link.interfaces import Address
 from ltps.link.transport.host_network import create_listener
@@ -35,7 +36,10 @@ class Launch:
     faults: FaultState
     sources: SourceSnapshot
     request: RunRequest
-    earlier_files: EarlierFiles
+    earlier_logs: EarlierLogs
+    earlier_results: EarlierResults | None
+    """None on a host without a coordinator."""
+    stop_time: float
     reports: ReportChannel = field(default_factory=ReportChannel)
     relay_listeners: dict[str, socket.socket] = field(default_factory=dict)
     """By site: the socket of the relay that the host's workers of that site share."""
@@ -100,7 +104,7 @@ class Launch:
     def plan_processes(self) -> list[ProcessSpec]:
         specs = []
         if self.coordinator_address:
-            directory = str(self.output_directory / "coordinator")
+            directory = str(self.output_directory / COORDINATOR_DIRECTORY_NAME)
             site = self.connection.site
             index = self.connection.coordinator_addresses.index(self.coordinator_address)
             specs.append(ProcessSpec("coordinator", 0, site, directory, index))

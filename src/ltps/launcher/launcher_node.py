@@ -1,13 +1,12 @@
 """The launcher's network endpoint: a coordinator client that also ships and collects logs."""
 
-import functools
 import math
 import threading
 import time
 
-from ltps.control.messages import RestartExpected, RunAnnounced
+from ltps.control.messages import RestartExpected, UnownedStoresRejected
 from ltps.coordinator.launcher_session import CoordinatorClient
-from ltps.launcher.collected_checkpoint import CollectedCheckpoint
+from ltps.launcher.earlier_files import RelaunchError
 from ltps.launcher.launch import Launch
 from ltps.launcher.log_service import POLL_INTERVAL_S, LogService
 from ltps.launcher.log_shipping import LogAcknowledgment, LogBatch
@@ -21,20 +20,20 @@ RESOLUTION_INTERVAL_S = 1.0
 class LauncherNode(CoordinatorClient):
     has_scripts = True
 
-    def __init__(
-        self, context: NodeContext, launch: Launch, logs: LogService, collected: CollectedCheckpoint
-    ) -> None:
+    def __init__(self, context: NodeContext, launch: Launch, logs: LogService) -> None:
         super().__init__(context, is_collector=launch.coordinator_address is not None)
-        self.is_run_accepted = False
-        """Until it is set, the stores may hold a run whose model this launch must not export."""
-        self._collected = collected
-        self._followed_step: int | None = None
+        self.host_run = launch.request.host_run
         if launch.request.restart_id:
             self._send_persistent(RestartExpected())
         self._launch = launch
         self._logs = logs
         self._notice_time = time.monotonic() + NOTICE_DELAY_S
         self._resolution_time = self._notice_time
+
+    @property
+    def is_run_accepted(self) -> bool:
+        """Until it is set, the stores may hold a run whose model this launch must not export."""
+        return bool(self.run_identity and self.run_identity.history_id)
 
     def _complete_registration(self, identity: Peer) -> None:
         if self.identity is None and not self._launch.is_whole_cluster:
@@ -49,16 +48,10 @@ class LauncherNode(CoordinatorClient):
     def handle_message(self, source: PeerId, message: Message, now: float) -> None:
         if isinstance(message, LogBatch | LogAcknowledgment):
             self._logs.handle_message(source, message)
+        elif isinstance(message, UnownedStoresRejected):
+            raise RelaunchError(None)
         else:
             super().handle_message(source, message, now)
-
-    def _handle_leader_message(self, message: Message) -> None:
-        if isinstance(message, RunAnnounced):
-            self.is_run_accepted = True
-            follow_run = self._launch.earlier_files.follow_run
-            self._logs.submit_task(functools.partial(follow_run, message.restart_id))
-        else:
-            super()._handle_leader_message(message)
 
     def _resolve_coordinators(self) -> None:
         self._launch.connection.resolve_coordinators()
@@ -68,9 +61,6 @@ class LauncherNode(CoordinatorClient):
         launch, timer = self._launch, min(super().poll(now), now + POLL_INTERVAL_S)
         collectors = [] if launch.is_whole_cluster else self.collectors
         self._logs.poll_logs([peer.peer_id for peer in collectors], bool(self.job_outcome))
-        if (step := self.saved_step) != self._followed_step and step and launch.coordinator_address:
-            self._followed_step = step
-            self._logs.submit_task(functools.partial(self._collected.follow_saved_step, step))
         if launch.is_whole_cluster:
             return timer
         if self.identity is None and now >= self._notice_time:

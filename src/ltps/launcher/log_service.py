@@ -97,7 +97,7 @@ class LogService:
                 shipper = LogShipper(launch.log_directory, launch.faults, send_batch, now)
                 self._shippers[peer_id] = shipper
         for shipper in self._shippers.values():
-            shipper.poll(now, self._is_draining, launch.earlier_files.withheld_logs)
+            shipper.poll(now, self._is_draining, launch.earlier_logs.withheld_names)
         self.is_drained = self._is_draining and not (
             any(shipper.is_active(now) for shipper in self._shippers.values())
             or (has_job_ended and self._collector.is_active(now))

@@ -1,133 +1,83 @@
-"""Removes a discarded run's logs and results from a host. The coordinator erases its stores.
+"""The id and the preconditions of `--restart`.
 
 The file `restart-id` names the `--restart` that began the run whose files a directory holds. A host
-that was down during a restart notices the difference when the coordinator announces the run.
+removes those files when the coordinator announces a run with another id, and never before.
 """
 
+import contextlib
 import os
-import shutil
-import sys
+import subprocess
+import time
 from pathlib import Path
-from typing import NoReturn
 
-from ltps.analysis.status import STATUS_FILE_NAME
-from ltps.analysis.summary_file import SUMMARY_FILE_NAME, replace_file
-from ltps.checkpoint.discovery import (
-    BEST_DIRECTORY_PREFIX,
-    COLLECTED_STORE_NAME,
-    OUTDATED_STORE_NAME,
-)
-from ltps.checkpoint.score import BEST_DIRECTORY_NAME
 from ltps.config.loading import ConfigError
-from ltps.launcher.directories import MODEL_FILE_NAME, PENDING_DIRECTORY_NAME
-from ltps.launcher.output import print_error
-from ltps.launcher.run_inputs import LEGACY_INPUTS_NAME
-from ltps.logs.event_log import get_log_root, list_logs
+from ltps.config.schema import JobConfig
+from ltps.launcher.result_files import list_result_paths
+from ltps.launcher.run_trace import write_durably
 
 _ID_FILE_NAME = "restart-id"
 _PENDING_ID = ""
-"""The output directory is cleared, but the stores may still hold the earlier run."""
-_RESULT_PATTERNS = (
-    MODEL_FILE_NAME,
-    PENDING_DIRECTORY_NAME,
-    BEST_DIRECTORY_NAME,
-    f"{BEST_DIRECTORY_PREFIX}*",
-    COLLECTED_STORE_NAME,
-    OUTDATED_STORE_NAME,
-    LEGACY_INPUTS_NAME,
-    SUMMARY_FILE_NAME,
-    STATUS_FILE_NAME,
-    "report.html",
-    "tensorboard",
-)
+"""Release 0.3 has cleared the output directory, but the stores may still hold the earlier run."""
+_SQUEUE_TIMEOUT_S = 10
 
 
-class DiscardedRunError(Exception):
-    """The launcher has read the output directory of a run that `restart_id` has discarded."""
-
-    def __init__(self, restart_id: str) -> None:
-        self.restart_id = restart_id
-
-
-def choose_restart_id() -> str:
-    """Return an id that is equal only for a scheduler's attempts at one job."""
+def find_scheduler_restart_id() -> str | None:
+    """Return an id that is equal only for a scheduler's attempts at one job, if there is one."""
+    if restart_id := os.environ.get("LTPS_RESTART_ID"):
+        return restart_id
+    job_id = os.environ.get("SLURM_JOB_ID")
     # An interactive Slurm allocation keeps its id across the commands that a user types.
-    is_batch_job = os.environ.get("ENVIRONMENT") == "BATCH"
-    slurm_id = os.environ.get("SLURM_JOB_ID") if is_batch_job else None
-    return os.environ.get("LTPS_RESTART_ID") or slurm_id or os.urandom(8).hex()
+    return job_id if job_id and _is_batch_job(job_id) else None
 
 
-def _read_restart_id(directory: Path) -> str | None:
+def create_restart_id() -> str:
+    """Return a unique id. A requeued Slurm job recognizes it; see `would_discard_run`."""
+    return "/".join(filter(None, [os.environ.get("SLURM_JOB_ID"), os.urandom(8).hex()]))
+
+
+def _is_batch_job(job_id: str) -> bool:
+    is_requeued = os.environ.get("SLURM_RESTART_COUNT", "0") != "0"
+    if is_requeued or os.environ.get("ENVIRONMENT") == "BATCH":
+        return True
+    with contextlib.suppress(OSError, subprocess.SubprocessError):  # A container may lack squeue.
+        command = ["squeue", "--noheader", f"--jobs={job_id}", "--Format=BatchFlag"]
+        result = subprocess.run(command, capture_output=True, timeout=_SQUEUE_TIMEOUT_S)
+        return b"1" in result.stdout.split()
+    return False
+
+
+def read_restart_id(directory: Path) -> str | None:
     path = directory / _ID_FILE_NAME
-    return path.read_text() if path.exists() else None
+    return path.read_text(errors="replace") if path.exists() else None
 
 
-def _write_restart_id(directory: Path, restart_id: str) -> None:
-    replace_file(directory / _ID_FILE_NAME, restart_id.encode())
+def write_restart_id(directory: Path, restart_id: str | None) -> None:
+    if restart_id is None:
+        (directory / _ID_FILE_NAME).unlink(missing_ok=True)
+    elif restart_id != read_restart_id(directory):
+        write_durably(directory / _ID_FILE_NAME, restart_id.encode())
 
 
-def _remove_path(path: Path) -> None:
-    if path.is_dir() and not path.is_symlink():
-        shutil.rmtree(path)
-    else:
-        path.unlink(missing_ok=True)
-
-
-def _clear_output_directory(directory: Path) -> None:
-    _write_restart_id(directory, _PENDING_ID)
-    paths = [path for pattern in _RESULT_PATTERNS for path in directory.glob(pattern)]
-    for path in (*paths, get_log_root(directory)):
-        _remove_path(path)
-
-
-def prepare_output_directory(directory: Path, restart_id: str | None, is_forced: bool) -> None:
-    """Clear the directory for `restart_id`, unless that has begun the run in it."""
-    recorded_id = _read_restart_id(directory)
-    if restart_id not in (None, recorded_id):
-        _clear_output_directory(directory)
-    elif recorded_id == _PENDING_ID and not is_forced:
+def check_no_pending_restart(directory: Path) -> None:
+    if read_restart_id(directory) == _PENDING_ID:
         raise ConfigError(
             f"{directory}: a launch with --restart ended before it had discarded the checkpoints; "
-            "pass --restart again, or --resume to continue from them"
+            "pass --resume to continue from them, or repeat that launch"
         )
 
 
-def relaunch_cleared(directory: Path, restart_id: str) -> NoReturn:
-    """Clear the output directory, and replace this process with a new launcher."""
-    _clear_output_directory(directory)
-    _write_restart_id(directory, restart_id)
-    os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
-
-
-class EarlierFiles:
-    """What earlier launches left on this host. Create it before any process starts."""
-
-    def __init__(
-        self, host_directory: Path, output_directory: Path | None, own_id: str | None
-    ) -> None:
-        """`output_directory` is None on a host without a coordinator."""
-        self.withheld_logs = frozenset(list_logs(host_directory))
-        """They are not shipped until they are known to belong to the running job's run."""
-        self._own_id = own_id
-        self._host_directory = host_directory
-        self._output_directory = output_directory
-        self._has_results = bool(output_directory and list_logs(output_directory))
-
-    def follow_run(self, restart_id: str | None) -> None:
-        """Keep the files only if `restart_id` began their run."""
-        if restart_id not in (None, _read_restart_id(self._host_directory)):
-            for name in self.withheld_logs:
-                _remove_path(get_log_root(self._host_directory) / name)
-            _write_restart_id(self._host_directory, restart_id)
-        self.withheld_logs = frozenset()
-        if (directory := self._output_directory) is None:
-            return
-        recorded_id = _read_restart_id(directory)
-        if restart_id is None:
-            _remove_path(directory / _ID_FILE_NAME)
-        elif restart_id != recorded_id:
-            if self._has_results and recorded_id != _PENDING_ID:
-                raise DiscardedRunError(restart_id)
-            if self._own_id not in (None, restart_id):
-                print_error("--restart: joined the run that an earlier --restart has begun")
-            _write_restart_id(directory, restart_id)
+def check_restart(directory: Path, config: JobConfig, stop_time: float) -> None:
+    """Refuse to discard the run in the output directory `directory` for one that cannot train."""
+    if stop_time <= time.time():
+        raise ConfigError(
+            f"job.stop_time = {config.job.stop_time} has passed, so --restart would discard the "
+            f"run in {directory} and train nothing"
+        )
+    if source := config.job.initial_checkpoint or config.job.initial_state:
+        paths = [directory / "hosts", *list_result_paths(directory)]
+        source = source.resolve()
+        if source == directory.resolve() or any(source.is_relative_to(p.resolve()) for p in paths):
+            raise ConfigError(
+                f"{config.job.describe_warm_start()} is part of the run that --restart would "
+                "discard: use a new --output-directory instead"
+            )

@@ -8,7 +8,7 @@ import msgspec
 
 from ltps.analysis.summary_file import load_summary, replace_file
 from ltps.checkpoint.discovery import COLLECTED_STORE_NAME, find_stores, select_run
-from ltps.checkpoint.format import CheckpointId
+from ltps.checkpoint.format import CheckpointId, compute_checksum
 from ltps.checkpoint.records import RunEnding, RunRecord, StopRequest
 from ltps.config.loading import ConfigError
 from ltps.config.schema import JobConfig
@@ -16,6 +16,7 @@ from ltps.config.script_config import LAUNCH_RECORD_NAME
 from ltps.coordinator.run_request import JOB_KEYS, RunRequest
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.launcher.directories import MODEL_FILE_NAME
+from ltps.launcher.run_trace import COORDINATOR_DIRECTORY_NAME, read_output_history_ids, read_trace
 from ltps.launcher.sources import SourceSnapshot
 from ltps.logs.control_events import JobEnded
 from ltps.logs.event_log import list_logs
@@ -33,13 +34,31 @@ def complete_run_request(
         inputs=inputs,
         output_directory=ascii(str(output_directory.resolve())),
         step_count=config.job.step_count,
+        history_ids=read_output_history_ids(output_directory),
+        ended_launch_ids=read_trace(output_directory / COORDINATOR_DIRECTORY_NAME).ended_launch_ids,
     )
     summary = load_summary(output_directory) if list_logs(output_directory) else None
     if summary is None or summary.saved_step is None:
         return request
     _, record = select_run(find_stores([output_directory / COLLECTED_STORE_NAME]))
     run = record.run if record else _read_legacy_run(output_directory, summary.ended)
-    return msgspec.structs.replace(request, logged_saved_step=summary.saved_step, local_run=run)
+    ended = summary.ended
+    is_finished = bool(ended and ended.exit_code == ExitCode.FINISHED and not ended.is_provisional)
+    return msgspec.structs.replace(
+        request,
+        logged_saved_step=summary.saved_step,
+        local_run=run,
+        is_logged_as_finished=is_finished,
+    )
+
+
+def compute_input_digests(config: JobConfig, inputs: dict[str, Any]) -> dict[str, str]:
+    """Return digests of the job's keys and of `inputs`, with one for a script and its modules."""
+    groups: dict[str, list[Any]] = {}
+    for key, value in sorted((_select_inputs(config.job.model_dump(mode="json")) | inputs).items()):
+        if value is not None:
+            groups.setdefault(key.partition("'s module")[0], []).append(value)
+    return {key: compute_checksum([ascii(values).encode()])[:16] for key, values in groups.items()}
 
 
 def check_warm_start_exists(config: JobConfig) -> None:

@@ -1,29 +1,44 @@
 """Claims a host's directories, runs its launcher and reports the outcome."""
 
 import contextlib
+import datetime
+import math
+import os
 import sys
 from collections.abc import Iterator
 from importlib.util import find_spec
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, NoReturn
 
-from ltps.checkpoint.discovery import COLLECTED_STORE_NAME, find_stores
+import msgspec
+
+from ltps.checkpoint.discovery import find_stores, read_history_ids
 from ltps.checkpoint.format import CheckpointError
 from ltps.config.loading import ConfigError
+from ltps.config.schema import JobConfig, parse_stop_time
+from ltps.control.run_identity import HostDescription, HostRun
 from ltps.coordinator.errors import format_names
 from ltps.coordinator.run_request import RunRequest
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.launcher import addresses, directories, restart
+from ltps.launcher.earlier_files import EarlierLogs, EarlierResults, RelaunchError
 from ltps.launcher.fault_state import FaultState, write_active_faults
 from ltps.launcher.launch_record import LOCAL_SECRET_NAME, LaunchRecord, write_launch_record
 from ltps.launcher.output import print_error, print_if_slow, print_result
-from ltps.launcher.run_inputs import check_warm_start_exists, complete_run_request
+from ltps.launcher.run_inputs import (
+    check_warm_start_exists,
+    complete_run_request,
+    compute_input_digests,
+)
+from ltps.launcher.run_trace import find_sibling_runs, format_path, read_trace, update_trace
 from ltps.launcher.sources import SourceSnapshot
 from ltps.link.interfaces import Address
 from ltps.link.transport.faults_file import FaultFile
 
 AUXILIARY_PORT_COUNT = 5
 """The launcher, the coordinator, the relay, the evaluation and `ltps export`."""
+_REJECTED_STORES_VARIABLE = "LTPS_HAS_REJECTED_STORES"
+"""Set by a launcher for the one that replaces it."""
 
 
 class HostOptions(NamedTuple):
@@ -62,33 +77,36 @@ def launch_host(record: LaunchRecord, options: HostOptions) -> int:
     sources = SourceSnapshot(record.config.job.script)
     if options.should_restart and options.is_resume_forced:
         raise ConfigError("--restart and --resume exclude each other")
-    restart_id = restart.choose_restart_id() if options.should_restart else None
+    scheduler_id = restart.find_scheduler_restart_id() if options.should_restart else None
+    restart_id = (scheduler_id or restart.create_restart_id()) if options.should_restart else None
     request = RunRequest(is_resume_forced=options.is_resume_forced, restart_id=restart_id)
+    results, coordinator_index, stop_time = None, None, math.inf
     if coordinator_address:
+        if text := record.config.job.stop_time:
+            stop_time = parse_stop_time(text, datetime.datetime.now()).timestamp()
         directories.lock_output_directory(output_directory)
-        restart.prepare_output_directory(output_directory, restart_id, options.is_resume_forced)
+        coordinator_index = record.coordinator_addresses.index(coordinator_address)
         request = complete_run_request(request, output_directory, record.config, sources)
-        if is_whole_cluster and not find_stores([output_directory]):
-            check_warm_start_exists(record.config)
+        sibling_runs = find_sibling_runs(options.output_directory, coordinator_index)
+        request = msgspec.structs.replace(request, sibling_runs=sibling_runs)
+        results = _open_output_directory(output_directory, record, request, stop_time)
+        update_trace(results.trace_directory, coordinator_index=coordinator_index)
         write_active_faults(output_directory, options.faults)
         write_launch_record(output_directory, record)
-    is_new_run = coordinator_address and request.logged_saved_step is None
     host_directory = directories.claim_host_directory(
         data_directory,
         output_directory,
         record.site,
         has_servers=server_count > 0,
         adoption_delay_s=0 if is_whole_cluster else directories.ADOPTION_DELAY_S,
-        may_adopt_legacy=options.is_resume_forced or not is_new_run,
+        may_use_unowned_stores=not os.environ.pop(_REJECTED_STORES_VARIABLE, None),
+        is_resume_forced=options.is_resume_forced,
     )
     if foreign_paths := host_directory.foreign_paths:
         print_error(
             f"ignoring the stores of other output directories in {foreign_paths[0].parent} "
             f"({format_names(path.name for path in foreign_paths)}); see {data_directory}/owners"
         )
-    if coordinator_address and server_count:
-        with print_if_slow("copying the collected checkpoint to the data directory"):
-            host_directory.import_store(output_directory / COLLECTED_STORE_NAME)
 
     # These imports load or compile every Numba kernel, so they follow the validation.
     with print_if_slow("loading kernels; the first run after an installation compiles them"):
@@ -99,6 +117,11 @@ def launch_host(record: LaunchRecord, options: HostOptions) -> int:
 
     if coordinator_address:
         request = add_input_files(request, record.config)
+    host = _describe_host(record.config, options, request, host_directory)
+    host = msgspec.structs.replace(
+        host, coordinator_index=coordinator_index, scheduler_restart_id=scheduler_id
+    )
+    request = msgspec.structs.replace(request, host_run=HostRun(host))
     launch = Launch(
         Connection(record),
         output_directory,
@@ -110,19 +133,71 @@ def launch_host(record: LaunchRecord, options: HostOptions) -> int:
         FaultState(options.faults),
         sources,
         request,
-        restart.EarlierFiles(
-            host_directory.path, coordinator_address and output_directory, restart_id
-        ),
+        EarlierLogs(host_directory.path),
+        results,
+        stop_time,
     )
     try:
         outcome = HostLauncher(launch).run()
-    except restart.DiscardedRunError as error:
-        print_error(f"{output_directory} holds a run that --restart has discarded; clearing it")
-        restart.relaunch_cleared(output_directory, error.restart_id)
+    except RelaunchError as error:
+        _relaunch_host(error, results, output_directory)
     if coordinator_address:
         (output_directory / LOCAL_SECRET_NAME).unlink(missing_ok=True)
+    if results and results.is_preserved:  # The next launch still has to discard the run.
+        options = options._replace(should_restart=False)
     _print_outcome(outcome, options, output_directory)
     return int(outcome.exit_code)
+
+
+def _open_output_directory(
+    directory: Path, record: LaunchRecord, request: RunRequest, stop_time: float
+) -> EarlierResults:
+    """Make the checks that need no other host, and preserve the results that they put at risk."""
+    results = EarlierResults(directory)
+    is_restart = request.would_discard_run(restart.read_restart_id(directory))
+    if not (is_restart or request.is_resume_forced):
+        restart.check_no_pending_restart(directory)
+    if record.secret_file is None and not find_stores([directory]):
+        check_warm_start_exists(record.config)
+    if is_restart and results.has_run:
+        restart.check_restart(directory, record.config, stop_time)
+    if (is_restart and results.has_run) or request.is_logged_as_finished:
+        results.preserve_results()
+    return results
+
+
+def _describe_host(
+    config: JobConfig,
+    options: HostOptions,
+    request: RunRequest,
+    directory: directories.HostDirectory,
+) -> HostDescription:
+    stored_ids = frozenset(read_history_ids([directory.path, *directory.adopted_paths]))
+    traced_ids = filter(None, [read_trace(directory.path).history_id])
+    return HostDescription(
+        output_directory=format_path(options.output_directory),
+        resolved_directory=format_path(options.output_directory.resolve()),
+        input_digests=compute_input_digests(config, request.inputs),
+        has_restart=options.should_restart,
+        history_ids=stored_ids.union(request.history_ids, traced_ids),
+        stored_history_ids=stored_ids,
+        unowned_history_ids=frozenset(read_history_ids(directory.unowned_paths)),
+        has_legacy_stores=directory.has_legacy_stores(),
+        logged_saved_step=request.logged_saved_step,
+        logged_restart_id=restart.read_restart_id(options.output_directory),
+    )
+
+
+def _relaunch_host(
+    error: RelaunchError, results: EarlierResults | None, output_directory: Path
+) -> NoReturn:
+    """Replace this process with a new launcher."""
+    if error.identity and results:
+        print_error(f"{output_directory} holds a run that --restart has discarded; clearing it")
+        results.discard_results(error.identity)
+    else:
+        os.environ[_REJECTED_STORES_VARIABLE] = "1"
+    os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
 
 
 def _print_outcome(outcome: Outcome, options: HostOptions, output_directory: Path) -> None:

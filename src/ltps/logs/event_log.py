@@ -20,6 +20,8 @@ from ltps.logs.segments import SegmentReader, SegmentWriter, find_tail_start, is
 from ltps.logs.training_events import BatchExpired
 
 LOG_NAME_PATTERN = re.compile(r"[a-z]+-[^/]+")
+ACCEPTED_LOGS_NAME = "accepted.txt"
+"""If this file exists, the logs that it omits are of launches that have not changed the run."""
 FLUSH_INTERVAL_S = 0.2
 SYNC_INTERVAL_S = 5.0
 MAX_BATCH_RECORD_COUNT = 50_000
@@ -42,7 +44,15 @@ def get_log_root(directory: Path) -> Path:
 
 
 def list_logs(directory: Path) -> list[str]:
-    """Return the "ROLE-INCARNATION" name of each log below `directory`."""
+    """Return the "ROLE-INCARNATION" name of each log of the run in `directory`."""
+    names = list_all_logs(directory)
+    with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+        data = (get_log_root(directory) / ACCEPTED_LOGS_NAME).read_bytes()
+        return sorted(set(names).intersection(os.fsdecode(data).splitlines()))
+    return names
+
+
+def list_all_logs(directory: Path) -> list[str]:
     try:
         return sorted(filter(LOG_NAME_PATTERN.fullmatch, os.listdir(get_log_root(directory))))
     except (FileNotFoundError, NotADirectoryError):
@@ -171,10 +181,17 @@ class EventWriter:
 class EventFollower:
     """Reads the logs below `output_directory` incrementally, in order per incarnation.
 
-    `after` maps an incarnation to the last sequence number to skip.
+    `after` maps an incarnation to the last sequence number to skip. With `is_accepted_only`, it
+    reads only the logs of `list_logs`.
     """
 
-    def __init__(self, output_directory: Path, after: Mapping[str, int] | None = None) -> None:
+    def __init__(
+        self,
+        output_directory: Path,
+        after: Mapping[str, int] | None = None,
+        is_accepted_only: bool = False,
+    ) -> None:
+        self._list_logs = list_logs if is_accepted_only else list_all_logs
         self._output_directory = output_directory
         self._after = dict(after or {})
         self._readers: dict[str, SegmentReader] = {}
@@ -189,7 +206,7 @@ class EventFollower:
 
     def iterate_records(self) -> Iterator[Record]:
         """Yield the records of one `poll`. Those that die young cost no garbage collection."""
-        for name in list_logs(self._output_directory):
+        for name in self._list_logs(self._output_directory):
             if name not in self._readers:
                 directory = get_log_root(self._output_directory) / name
                 last_sequence = self._after.get(name.partition("-")[2], -1)
@@ -247,4 +264,4 @@ def read_last_events(output_directory: Path, tags: Iterable[str]) -> list[Record
 
 def read_events(output_directory: Path, after: Mapping[str, int] | None = None) -> Iterator[Record]:
     """Yield the records written so far, in the order of `EventFollower.poll`."""
-    return EventFollower(output_directory, after).iterate_to_end()
+    return EventFollower(output_directory, after, is_accepted_only=True).iterate_to_end()

@@ -232,6 +232,11 @@ def apply_store_update(store: CheckpointStore, update: messages.UpdateStores) ->
     generation, discarded_ids = update.record.generation, update.record.run.discarded_history_ids
     if discarded_ids and read_store_report(store).get_history_ids().intersection(discarded_ids):
         store.erase_run()
+    for stored in filter(None, store.read_manifests().values()):
+        if stored.history_id != update.record.history_id:
+            raise CheckpointError(
+                f"the store holds run {stored.history_id}, not {update.record.history_id}"
+            )
     if generation < store.granted_generation + update.is_grant:
         raise StaleGenerationError(
             f"generation {generation} is refused: {store.granted_generation} is already granted"

@@ -1,0 +1,207 @@
+"""Nights share a secret, an address and an etcd prefix, and hosts of one outlive it."""
+
+import shutil
+import signal
+import socket
+import time
+
+import pytest
+
+from ltps.exchange.assignment import ExitCode
+from ltps.launcher.addresses import LOOPBACK_HOST, find_free_port
+from tests.support.etcd import EtcdCluster
+from tests.support.jobs import wait_until
+from tests.support.udp_proxy import UdpProxy
+
+STEP_COUNT = 30
+SCRIPT = """
+import os, pathlib, sys, time
+import torch
+import ltps.torch
+
+night = int(os.environ["NIGHT"])
+model = torch.nn.ParameterDict({"counts": torch.nn.Parameter(torch.zeros(5))})
+hold_path = pathlib.Path(__file__).with_name(f"hold-{night}")
+with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), lr=1.0)) as trainer:
+    for step in trainer.iterate_batches(lambda partition, step: step):
+        (-model["counts"][night]).backward()
+        trainer.step()
+        time.sleep(0.02)
+        if trainer.step_index >= 30 and not hold_path.exists():
+            trainer.stop_job("released")
+"""
+SETTINGS = {
+    "sync.staleness_bound": 0,
+    "sync.loss_limit": 0,
+    "transport.encoding": None,
+    "checkpoint.interval_s": 0.5,
+}
+COORDINATOR = {"run_coordinator": True}
+STORAGE = {"worker_count": 1, "server_count": 2}
+WORKER = {"worker_count": 1}
+
+
+class Nights:
+    def __init__(self, jobs, settings=None, has_arguments=True):
+        self._jobs = jobs
+        self._job_file = jobs.write_job(SCRIPT, SETTINGS | (settings or {}))
+        self._has_arguments = has_arguments
+
+    def start_host(self, name, night, options, *arguments):
+        return self._jobs.start_node(
+            self._job_file,
+            f"{name}/nights/{night}",
+            *arguments,
+            overrides={"job.arguments": [str(night)] * self._has_arguments},
+            environment={"NIGHT": str(night)},
+            **options,
+        )
+
+    def hold_night(self, night):
+        (self._jobs.directory / f"hold-{night}").touch()
+
+    def finish_night(self, night, coordinator, *others):
+        """Assert that each step of the model had the data of `night` alone."""
+        (self._jobs.directory / f"hold-{night}").unlink(missing_ok=True)
+        for host in coordinator, *others:
+            host.wait_for_exit()
+        step = coordinator.read_events("job_ended")[-1]["saved_step"]
+        assert step >= STEP_COUNT
+        counts = coordinator.load_model()["counts"].tolist()
+        assert counts == [step * (index == night) for index in range(5)]
+        processes = coordinator.read_events("process_started")
+        assert all(f"/nights/{night}/" in item["data_directory"] for item in processes)
+        coordinator.verify_logs()
+
+
+def wait_for_join(host):
+    wait_until(lambda: "joined the job" in host.read_output())
+
+
+def read_stores(host):
+    paths = host.output_directory.glob("hosts/*/server-*/**/*")
+    return {path: path.read_bytes() for path in paths if path.suffix in (".json", ".safetensors")}
+
+
+def test_each_night_has_its_own_data_while_hosts_of_the_previous_one_return(jobs, tmp_path):
+    def start_night(night):
+        nights.hold_night(night)
+        return [nights.start_host(*item) for item in zip("abc", [night] * 3, roles, strict=True)]
+
+    roles = COORDINATOR, STORAGE, WORKER
+    with EtcdCluster(tmp_path / "etcd") as etcd:
+        nights = Nights(jobs, {"metadata.etcd_endpoints": etcd.endpoints})
+        # The coordinator's host is killed, and the others keep training night 1.
+        first = start_night(1)
+        first[0].wait_for_event("checkpoint_saved")
+        first[0].kill_host()
+
+        # A spare host is paused until night 3 trains.
+        second = start_night(2)
+        second[0].wait_for_event("checkpoint_saved")
+        for host in first[1:]:
+            host.wait_for_exit(ExitCode.STALLED, timeout_s=60)
+        wait_for_join(paused := nights.start_host("d", 2, WORKER))
+        paused.signal_host(signal.SIGSTOP)
+        nights.finish_night(2, *second)
+
+        # A spare worker is cut off from the coordinator until night 1 resumes.
+        third = start_night(3)
+        third[0].wait_for_event("checkpoint_saved")
+        paused.signal_host(signal.SIGCONT)
+        # Its sockets may hold the outcome of night 2.
+        assert paused.wait_for_exit(None, timeout_s=60) in (ExitCode.FINISHED, ExitCode.STALLED)
+        with UdpProxy(jobs.coordinator) as proxy:
+            address, jobs.coordinator = jobs.coordinator, proxy.address
+            wait_for_join(cut_off := nights.start_host("d", 3, WORKER))
+            jobs.coordinator, proxy.is_blocked = address, True
+            nights.finish_night(3, *third)
+
+            start_time = time.time()
+            first = start_night(1)
+            first[0].wait_for_event("checkpoint_saved", lambda item: item["time"] > start_time)
+            proxy.is_blocked = False
+            cut_off.wait_for_exit(ExitCode.STALLED, timeout_s=60)
+        nights.finish_night(1, *first)
+    assert first[0].read_events("generation_started")[-1]["first_step"] > 0
+
+
+@pytest.mark.parametrize("night", [1, 2])
+def test_coordinator_without_a_directory_adopts_only_its_own_night(jobs, night):
+    nights = Nights(jobs, {"cluster.worker_count": 1}, has_arguments=False)
+    nights.hold_night(1)
+    coordinator, host = nights.start_host("a", 1, COORDINATOR), nights.start_host("b", 1, STORAGE)
+    coordinator.wait_for_event("checkpoint_saved")
+    coordinator.kill_host()
+    shutil.rmtree(coordinator.output_directory)
+    coordinator = nights.start_host("a", night, COORDINATOR)
+    if night == 2:
+        host.wait_for_exit(ExitCode.STALLED, timeout_s=60)
+        host = nights.start_host("b", 2, STORAGE)
+    coordinator.wait_for_event("checkpoint_saved")
+    (jobs.directory / "hold-1").unlink()
+    coordinator.wait_for_exit()
+    counts = coordinator.load_model()["counts"]
+    assert counts[night] == counts.sum() >= STEP_COUNT
+    assert len(coordinator.read_events("generation_started")) == night - 1
+
+
+@pytest.mark.parametrize("has_arguments", [True, False])
+def test_host_that_never_joined_its_night_does_not_join_the_next(jobs, has_arguments):
+    nights = Nights(jobs, has_arguments=has_arguments)
+    if not has_arguments:  # Then only night 1's directory shows that it is another run.
+        nights.finish_night(
+            1, nights.start_host("a", 1, COORDINATOR | STORAGE | {"worker_count": 2})
+        )
+    late_host = nights.start_host("a", 1, WORKER)
+    coordinator = nights.start_host("a", 2, COORDINATOR | STORAGE)
+    late_host.wait_for_exit(ExitCode.INVALID_INPUT)
+    assert "belongs to another run" in late_host.read_output()
+    nights.finish_night(2, coordinator, nights.start_host("b", 2, WORKER))
+
+
+def test_outcome_of_an_earlier_night_does_not_end_the_next(jobs, tmp_path):
+    script, path = tmp_path / "evaluate.py", str(tmp_path / "evaluate")
+    script.write_text(f"import os, time\nwhile not os.path.exists({path!r}): time.sleep(0.05)")
+    nights = Nights(jobs, {"job.evaluation_script": script}, has_arguments=False)
+    coordinator = nights.start_host("a", 1, COORDINATOR | STORAGE)
+    paused = nights.start_host("b", 1, WORKER)
+    wait_until(lambda: len(coordinator.read_events("log_closed")) >= 2)
+    paused.signal_host(signal.SIGSTOP)
+    (tmp_path / "evaluate").touch()
+    coordinator.wait_for_exit()
+
+    nights.hold_night(2)
+    coordinator = nights.start_host("a", 2, COORDINATOR | STORAGE | {"worker_count": 2})
+    coordinator.wait_for_event("checkpoint_saved")
+    paused.signal_host(signal.SIGCONT)
+    paused.wait_for_exit()
+    assert not coordinator.read_events("job_ended")
+    nights.finish_night(2, coordinator)
+
+
+def test_host_with_the_stores_of_another_night_is_refused_unchanged(jobs):
+    nights = Nights(jobs, {"cluster.worker_count": 1}, has_arguments=False)
+    host = nights.start_host("b", 1, STORAGE)
+    nights.finish_night(1, nights.start_host("a", 1, COORDINATOR), host)
+    stores = read_stores(host)
+    nights.hold_night(2)
+    coordinator = nights.start_host("a", 2, COORDINATOR | STORAGE)
+    coordinator.wait_for_event("checkpoint_saved")
+    nights.start_host("b", 1, {"server_count": 2}).wait_for_exit(ExitCode.INVALID_INPUT)
+    nights.finish_night(2, coordinator)
+    assert read_stores(host) == stores
+
+
+def test_new_standby_ignores_the_metadata_of_the_previous_night(jobs, tmp_path):
+    with EtcdCluster(tmp_path / "etcd") as etcd:
+        settings = {"cluster.worker_count": 1, "cluster.stall_timeout_s": 90}
+        nights = Nights(jobs, settings | {"metadata.etcd_endpoints": etcd.endpoints}, False)
+        port = int(jobs.coordinator.rpartition(":")[2])
+        jobs.coordinator += f",{LOOPBACK_HOST}:{find_free_port()}"
+        nights.finish_night(1, nights.start_host("a", 1, COORDINATOR | STORAGE))
+        with socket.socket(type=socket.SOCK_DGRAM) as reservation:
+            reservation.bind(
+                (LOOPBACK_HOST, port)
+            )  # The next coordinator binds the second address.
+            nights.finish_night(2, nights.start_host("b", 2, COORDINATOR | STORAGE))
