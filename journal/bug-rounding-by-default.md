@@ -16,6 +16,7 @@ harmed a new model.
 | Rows had 4.8 times the documented error | Updates were measured on the first 32 rows of the first stage, the frequent ones | Random rows of every stage |
 | A frozen -inf became NaN | Its difference from itself was sent | Equal values have the difference 0 |
 | Gradients of 1.003 and -1 cancelled for 1,000 steps | bf16 was rounded to nearest, without feedback | It is rounded stochastically |
+| After `break` or `stop_job`, a script kept rounded parameters | Only a step that was known to be the last was published exactly | A finished job's shards repeat their last version as fp32 |
 
 **Cost.** On `reference` at 10% loss, at commit abeddbf, the mean step was 422 ms with fp32, 152 ms with these encodings and
 628 ms with tuned TCP (medians of three). With `"compact"`, frozen tables and rows whose updates are below int16's resolution take twice

@@ -1,6 +1,8 @@
 """Values that must not be rounded, by default and with `transport.encoding = "compact"`."""
 
+import numpy as np
 import pytest
+from safetensors.numpy import load_file
 
 HEADER = "import ltps, torch, safetensors.torch\nfrom torch import nn\ntorch.manual_seed(0)\n"
 
@@ -45,3 +47,33 @@ def test_gradients_and_parameters_travel_exactly_by_default(jobs):
 def test_compact_encoding_leaves_frozen_values_exact(jobs, actual, expected):
     job = run_script(jobs, FROZEN_SCRIPT.format(actual=actual, expected=expected), "compact")
     assert job.read_events("job_ended")[-1]["saved_step"] == 10
+
+
+@pytest.mark.parametrize("statement", ["trainer.stop_job()", "break"])
+def test_script_keeps_the_exported_values_after_an_early_stop(jobs, statement):
+    script = f"""
+model = nn.ModuleList([nn.Linear(64, 4, bias=False), nn.Embedding(4, 64, sparse=True)])
+with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), lr=0.1)) as trainer:
+    for ids in trainer.iterate_batches([torch.arange(4)] * 30):
+        trainer.minimize_loss((model[0].weight + model[1](ids) - 3).square().sum())
+        if trainer.step_index == 10:
+            {statement}
+    values = {{"0.weight": model[0].weight.clone(), "1.weight": model[1](ids).clone()}}
+safetensors.torch.save_file(values, f"{jobs.directory}/worker-{{trainer.worker_index}}")
+"""
+    expected = run_script(jobs, script, "compact", step_count=None).load_model()
+    for index in range(2):
+        np.testing.assert_equal(load_file(jobs.directory / f"worker-{index}"), expected)
+
+
+def test_gradients_that_nearly_cancel_pass_a_relay_without_bias(jobs):
+    script = """
+model = nn.Linear(64, 16, bias=False)
+nn.init.zeros_(model.weight)
+with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), lr=1.0)) as trainer:
+    for slope in trainer.iterate_batches(lambda partition, step: (1.003, -1.0)[partition]):
+        (slope * model.weight.sum()).backward()
+        trainer.step(1.0)
+"""
+    weight = run_script(jobs, script, "compact", step_count=100).load_model()["weight"]
+    assert weight.mean() == pytest.approx(-0.15, rel=0.05)

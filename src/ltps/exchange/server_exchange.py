@@ -176,6 +176,10 @@ class ServerExchange:
         for shard in self._shards.values():
             shard.handle_join(step)
 
+    def publish_final_values(self) -> None:
+        for shard in self._shards.values():
+            shard.publish_final_values()
+
     def set_update_log(self, shard: int, log: UpdateLog | None) -> None:
         """Record the later updates of `shard` in `log`, if this server still owns the shard."""
         if shard in self._shards:

@@ -144,6 +144,15 @@ class Shard:
             )
             on_reached(self._shard, self._state)
 
+    def publish_final_values(self) -> None:
+        """Repeat a finished job's last version exactly, as the next one: scripts keep it."""
+        if not self._context.is_exact and self.dense_version == self.version:
+            version, values = self.version + 1, self._state.parameters[DENSE_SEGMENT]
+            chunks = self._dense.set_version(self._shard, version, values, is_exact=True)
+            self.service.publisher.publish_chunks(version, chunks)
+            self._rows.record_update({}, version, version, is_flush=True)
+            self._is_frozen = True
+
     def request_freeze(self, on_frozen: Callable[[bytes], None] | None) -> None:
         """Stop after the next step, or between steps if none closes. None resumes the shard."""
         self._on_frozen, self._is_frozen = on_frozen, False

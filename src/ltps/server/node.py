@@ -161,6 +161,8 @@ class ServerNode(SessionNode):
             case messages.EndJob(may_exit=True):
                 self._send_persistent(messages.EndAcknowledged())
                 self._set_outcome(message.outcome)
+            case messages.EndJob(outcome=Outcome(exit_code=ExitCode.FINISHED)) if self.data_plane:
+                self.data_plane.publish_final_values()
 
     def _handle_peer_message(self, source: PeerId, message: Message) -> None:
         if isinstance(

@@ -247,11 +247,13 @@ class WorkerControl(ScriptSession):
         return self.is_script_waiting()
 
     def _needs_parameters(self) -> bool:
+        is_rounded = self._context.config.transport.encoding == "compact"
+        version = (self.saved_step or 0) + is_rounded  # See `Shard.publish_final_values`.
         return (
             self._has_finished
             and self.job_outcome is not None
             and self.job_outcome.exit_code == ExitCode.FINISHED
-            and not self.has_final_parameters(self.saved_step or 0)
+            and not self.has_final_parameters(version)
         )
 
     def _defer_outcome(self, outcome: Outcome) -> None:
