@@ -49,8 +49,11 @@ def test_compact_encoding_leaves_frozen_values_exact(jobs, actual, expected):
     assert job.read_events("job_ended")[-1]["saved_step"] == 10
 
 
-@pytest.mark.parametrize("statement", ["trainer.stop_job()", "break"])
-def test_script_keeps_the_exported_values_after_an_early_stop(jobs, statement):
+@pytest.mark.parametrize(
+    ("statement", "names"),
+    [("trainer.stop_job()", ["0.weight", "1.weight"]), ("break", ["0.weight"])],
+)
+def test_script_keeps_the_exported_values_after_an_early_stop(jobs, statement, names):
     script = f"""
 model = nn.ModuleList([nn.Linear(64, 4, bias=False), nn.Embedding(4, 64, sparse=True)])
 with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), lr=0.1)) as trainer:
@@ -58,10 +61,13 @@ with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), lr=0.1)) as t
         trainer.minimize_loss((model[0].weight + model[1](ids) - 3).square().sum())
         if trainer.step_index == 10:
             {statement}
-    values = {{"0.weight": model[0].weight.clone(), "1.weight": model[1](ids).clone()}}
+    # After a break, the job finishes only at the end of the block, where its tables close.
+    values = {{"1.weight": model[1](ids).clone()}} if trainer.is_finished else {{}}
+values["0.weight"] = model[0].weight.clone()
 safetensors.torch.save_file(values, f"{jobs.directory}/worker-{{trainer.worker_index}}")
 """
-    expected = run_script(jobs, script, "compact", step_count=None).load_model()
+    model = run_script(jobs, script, "compact", step_count=None).load_model()
+    expected = {name: model[name] for name in names}
     for index in range(2):
         np.testing.assert_equal(load_file(jobs.directory / f"worker-{index}"), expected)
 

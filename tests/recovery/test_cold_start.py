@@ -1,0 +1,98 @@
+"""A relaunch resumes from the saved step, whichever disk was lost and whichever host is late."""
+
+import shutil
+import time
+
+import pytest
+
+from ltps.exchange.assignment import ExitCode
+from tests.recovery.storage_hosts import StorageHosts
+from tests.recovery.support import stop_job, wait_for_next_checkpoint, wait_for_next_event
+from tests.support.jobs import wait_until
+
+SHORT_WAIT = {"cluster.stall_timeout_s": 25}
+
+
+def crash_job(hosts):
+    """Return the saved step."""
+    hosts.kill_hosts()
+    return hosts.job.read_events("checkpoint_saved")[-1]["step"]
+
+
+def resume_with_late_hosts(hosts, first_names, late_names):
+    """Return the first step of a launch whose late hosts start once it has decided to wait."""
+    start = time.time()
+    job = hosts.start_hosts(first_names)
+
+    def has_decided():
+        return any(
+            record["event"] == "generation_started" or "may hold" in record.get("reason", "")
+            for record in job.read_events()
+            if record["time"] > start
+        )
+
+    if late_names:
+        wait_until(has_decided)
+        hosts.start_hosts(late_names)
+    return wait_for_next_event(job, "generation_started", start, timeout_s=90)["first_step"]
+
+
+def revert_majority(hosts):
+    """Leave the newest checkpoint's manifest only on host b, and return its step."""
+    hosts.start_training()
+    crash_job(hosts)
+    shutil.copytree(hosts.get_directory("a"), backup := hosts.get_directory("backup"))
+    wait_for_next_checkpoint(hosts.start_hosts("ab", overrides=SHORT_WAIT))
+    saved_step = crash_job(hosts)
+    hosts.erase_host("a")
+    backup.rename(hosts.get_directory("a"))
+    return saved_step
+
+
+def test_launch_waits_for_the_only_store_with_the_newest_checkpoint(jobs):
+    hosts = StorageHosts(jobs, dict.fromkeys("abc", 1))
+    saved_step = revert_majority(hosts)
+    assert resume_with_late_hosts(hosts, "ac", "b") >= saved_step
+
+
+def test_newer_checkpoint_that_appears_after_the_wait_is_restored(jobs):
+    hosts = StorageHosts(jobs, dict.fromkeys("abc", 1))
+    saved_step, start = revert_majority(hosts), time.time()
+    overrides = SHORT_WAIT | {"checkpoint.interval_s": 3600}
+    job = hosts.start_hosts("ac", overrides=overrides)
+    outdated = wait_for_next_event(job, "generation_started", start)
+    hosts.start_hosts("b", overrides=overrides)
+    restored = wait_for_next_event(job, "generation_started", outdated["time"], timeout_s=90)
+    assert outdated["first_step"] < saved_step <= restored["first_step"]
+    assert "only 2 of 3 servers are running" in job.read_output()
+
+
+def test_launch_on_an_empty_disk_waits_for_the_other_host(jobs):
+    hosts = StorageHosts(jobs, {"a": 2, "b": 1})
+    hosts.start_training()
+    saved_step = crash_job(hosts)
+    hosts.erase_host("a")
+    assert resume_with_late_hosts(hosts, "a", "b") >= saved_step
+
+
+@pytest.mark.parametrize("server_count", [2, 3])
+def test_host_with_half_of_the_stores_or_more_returns_empty(jobs, server_count):
+    hosts = StorageHosts(jobs, {"a": 2, "b": server_count})
+    job = hosts.start_training()
+    saved = job.read_events("checkpoint_saved")[-1]
+    hosts.erase_host("b")
+    hosts.start_hosts("b")
+    restored = wait_for_next_event(job, "generation_started", saved["time"], timeout_s=90)
+    wait_for_next_checkpoint(job)
+    stop_job(job)
+    assert restored["first_step"] >= saved["step"]
+    assert hosts.has_parts_on_two_hosts(job.read_events("checkpoint_saved")[-1])
+
+
+def test_collected_checkpoint_is_resumed_beside_a_remaining_store(jobs):
+    hosts = StorageHosts(jobs, dict.fromkeys("abc", 1))
+    saved_step = stop_job(hosts.start_training())["saved_step"]
+    for name in "bc":
+        hosts.launchers[name].wait_for_exit(ExitCode.TERMINATED)
+        hosts.erase_host(name)
+    assert resume_with_late_hosts(hosts, "abc", "") == saved_step
