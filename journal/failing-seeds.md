@@ -5,6 +5,9 @@ The seeds below still fail. "Oracle" marks those that the oracle reports; only `
 
 ## One step without enough readers
 
+Only a stateless job can have these, since a [sequential one](bug-guessed-rejoin.md) admits no worker. Since hops wait for a rejoining worker,
+1105004 and 1700737 pass, possibly only because their timing has changed. The other three still fail, each after at least three overlapping faults.
+
 | Seed | Cause |
 |---|---|
 | `1601803 --restarts --relays` (oracle) | A rejoining worker had chosen a returning worker's partition for a step, and was then lost. The admission needs that step closed, and the others trained it. Making them wait is the deadlock of seed 211372; closing it empty was not tried |

@@ -13,6 +13,7 @@ SEEDS = {
         *("1810071 --handovers --relays", "1410681 --restarts --relays"),
         "1601190 --restarts --relays",
     ],
+    "readers": ["1601803 --restarts --relays", "1208698 --restarts", "1803540 --restarts --relays"],
     "false_finding": ["1806385 --relays", "1506571 --relays"],
     "hang": ["1505246", "8100056 --restarts --relays"],
 }
