@@ -12,6 +12,7 @@ Without a record, one server was a majority. The collected checkpoint was import
 **Fix.** A cold start waits for every recorded voter and expected server until 2 T before the stall timeout, and then warns.
 If a store arrives later with a newer manifest of the running generation, the job restores that checkpoint; it used to call it
 saved while the shards held other values. A server offers the collected checkpoint in place, read-only and without a vote.
+No restore goes below a saved step that the logs or a running process know of.
 The search for stores follows links at and in `hosts`, but no others, which may lead to another run.
 
 A shorter wait for disks that are not copies was rejected: a reverted snapshot of a volume is no copy.

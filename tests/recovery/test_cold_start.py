@@ -1,13 +1,21 @@
 """A relaunch resumes from the saved step, whichever disk was lost and whichever host is late."""
 
 import shutil
+import signal
+import subprocess
 import time
+from functools import partial
 
 import pytest
 
 from ltps.exchange.assignment import ExitCode
 from tests.recovery.storage_hosts import StorageHosts
-from tests.recovery.support import stop_job, wait_for_next_checkpoint, wait_for_next_event
+from tests.recovery.support import (
+    stop_job,
+    wait_for_next_checkpoint,
+    wait_for_next_event,
+    write_job,
+)
 from tests.support.jobs import wait_until
 
 SHORT_WAIT = {"cluster.stall_timeout_s": 25}
@@ -96,3 +104,27 @@ def test_collected_checkpoint_is_resumed_beside_a_remaining_store(jobs):
         hosts.launchers[name].wait_for_exit(ExitCode.TERMINATED)
         hosts.erase_host(name)
     assert resume_with_late_hosts(hosts, "abc", "") == saved_step
+
+
+@pytest.mark.parametrize("witness", ["logs", "workers"])
+def test_stores_that_are_all_older_than_a_known_saved_step_are_not_resumed(jobs, witness):
+    job_file, directory = write_job(jobs, {"cluster.sites": ["main"]}), jobs.directory / "a"
+    start_servers = partial(jobs.start_node, job_file, "a", server_count=3, run_coordinator=True)
+    start_workers = partial(jobs.start_node, job_file, "b", worker_count=3)
+    job, workers = start_servers(), start_workers()
+    wait_for_next_checkpoint(job)
+    job.signal_host(signal.SIGSTOP)
+    subprocess.run(["cp", "-a", directory, jobs.directory / "backup"], check=False)
+    job.signal_host(signal.SIGCONT)
+    for _ in range(2):  # The workers have then heard of the first one.
+        wait_for_next_checkpoint(job)
+    job.kill_host()
+    for name in ["hosts", "coordinator"] if witness == "logs" else [""]:
+        (directory / name).rename(jobs.directory / f"lost-{name}")
+        (jobs.directory / "backup" / name).rename(directory / name)
+    if witness == "logs":
+        workers.kill_host()
+        start_workers()
+    job = start_servers()
+    job.wait_for_exit(ExitCode.CHECKPOINT_LOST, timeout_s=90)
+    assert "was saved, but no running store has one after step" in job.read_output()

@@ -180,7 +180,9 @@ class RecoveryAttempt:
 
     def _check_saved_step(self, restored_step: int) -> None:
         """Raise if the logs or a running process know of a later saved step than the stores."""
-        if restored_step or (saved_step := self._cluster.logged_saved_step) is None:
+        members = self._cluster.membership.members.values()
+        steps = [self._cluster.logged_saved_step, *(m.registration.saved_step for m in members)]
+        if (saved_step := max(step or 0 for step in steps)) <= restored_step:
             return
         found = f"one after step {restored_step}" if restored_step else "one"
         reason = (
