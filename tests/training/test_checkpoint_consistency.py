@@ -147,3 +147,33 @@ def test_rollbacks_under_packet_loss_lose_no_row(jobs):
     model = job.load_model()
     is_restored = (model["0.ids"] >= 0) & (model["0.ids"] < 2000 * step)
     assert np.array_equal(model["0.weight"][is_restored], np.ones((2000 * step, 32)))
+
+
+@pytest.mark.parametrize("epoch_count", [None, 1])
+def test_validation_uses_the_buffers_of_the_export(jobs, epoch_count):
+    script = f"""
+        import torch, ltps
+
+        model = torch.nn.BatchNorm1d(1, momentum=1, eps=1e-12)
+        with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), lr=0)) as trainer:
+            batch = torch.tensor([[-1.0], [0], [1]]) - 2 - 10 * trainer.worker_index
+            for batch in trainer.iterate_batches([batch] * 3, {epoch_count}):
+                trainer.minimize_loss(model(batch).square().sum())
+            trainer.average_metrics({{"score": model.eval()(torch.zeros(1, 1))}})
+    """
+    job = jobs.run_job(jobs.write_job(script, BEST_SETTINGS))
+    (metrics,) = job.read_events("metrics", source="evaluation")
+    assert metrics["values"]["score"] == -job.load_model()["running_mean"] == 2
+
+
+def test_discarded_batch_leaves_the_buffers_finite(jobs):
+    script = """
+        import torch, ltps
+
+        model = torch.nn.BatchNorm1d(1, momentum=0.5)
+        batches = [torch.tensor([[value], [9.0]]) for value in (7, torch.nan, 7, 7)]
+        with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), lr=0.01)) as trainer:
+            for batch in trainer.iterate_batches(batches):
+                trainer.minimize_loss(model(batch).square().sum())
+    """
+    assert jobs.run_job(jobs.write_job(script, DEFAULT_ENCODING)).load_model()["running_mean"] == 7

@@ -36,6 +36,8 @@ class StopRequest(msgspec.Struct, frozen=True):
 
     step: int
     reason: str
+    generation: int = 0
+    """As in `FinishRequested`."""
 
 
 class RunEnding(msgspec.Struct, frozen=True):
@@ -130,6 +132,10 @@ class GenerationRecord(msgspec.Struct, frozen=True, kw_only=True):
         """Return whether `base_generation` skipped the checkpoint, which was thus never saved."""
         is_after_base = self.base is None or checkpoint_id > self.base
         return is_after_base and checkpoint_id.generation < self.base_generation
+
+    def has_undone_call(self, generation: int, step: int) -> bool:
+        """Return whether a restore has preceded a script's call. Generation 0 is never undone."""
+        return generation > 0 and self.is_abandoned(CheckpointId(generation, step))
 
     def intersects_every_quorum(self, store_ids: Collection[str]) -> bool:
         return bool(self.voter_sets) and all(

@@ -11,6 +11,28 @@ class FinishRequested(Message, frozen=True):
 
     step: int
     reason: str
+    generation: int = 0
+    """Of the script's call, which a rollback below `step` undoes; 0 if none does."""
+
+
+class FinishConfirmed(Message, frozen=True):
+    """Every worker has a FinishRequested, so none trains on without the receiver."""
+
+    generation: int
+
+
+class BuffersRequested(Message, frozen=True):
+    """Asks worker `index` for its buffers. The coordinator forwards it, and the reply."""
+
+    generation: int
+    step: int
+    index: int
+
+
+class BuffersProvided(Message, frozen=True):
+    request: BuffersRequested
+    buffers: bytes | None
+    """None unless the worker has trained the step before `request.step`."""
 
 
 class ScriptActive(Message, frozen=True):
@@ -53,5 +75,11 @@ class MetricsAveraged(Message, frozen=True):
 
 
 ScriptRequest = (
-    FinishRequested | ScriptActive | MetricsOffered | AveragingDeclined | MetricsAveraged
+    FinishRequested
+    | BuffersRequested
+    | BuffersProvided
+    | ScriptActive
+    | MetricsOffered
+    | AveragingDeclined
+    | MetricsAveraged
 )

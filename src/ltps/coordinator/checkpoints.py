@@ -186,7 +186,7 @@ class CheckpointScheduler:
         self._sample_step()
         self.is_due, self.is_version_due = self.is_version_due, False
         for pending in list(self._pending.values()):
-            if self._is_abandoned(pending):
+            if self._is_abandoned(pending) and not pending.announcement.score:
                 self._drop_pending(pending)
             else:
                 self._advance_pending(pending)
@@ -214,6 +214,8 @@ class CheckpointScheduler:
     def find_failure(self) -> str | None:
         """Drop each checkpoint that has lost a part. Return why, if no later one can replace it."""
         for pending in list(self._pending.values()):
+            if pending.announcement.score and self._is_abandoned(pending):
+                return f"a server that holds the only snapshot of {pending.checkpoint_id} is slow"
             if pending.manifest is None and (parts := pending.replicas.find_lost_parts()):
                 if pending.announcement.is_final or pending.announcement.is_immediate:
                     return f"{format_names(parts)} of {pending.checkpoint_id} has no intact replica"

@@ -109,9 +109,13 @@ class RunTracker:
             self._join_running_job()
         if self.is_accepted and catalog.run.restart_id is None:
             self._refuse_restarting_hosts()
-        if request and self.is_accepted and catalog.run.stop_request is None:
+        stop, record = catalog.run.stop_request, catalog.record
+        if stop and record and record.has_undone_call(stop.generation, stop.step):
+            catalog.update_run(stop_request=None)
+        elif request and self.is_accepted and catalog.run.stop_request is None:
             # An evaluation script's request has no step.
-            catalog.update_run(stop_request=StopRequest(request.step or step or 0, request.reason))
+            stop = StopRequest(request.step or step or 0, request.reason, request.generation)
+            catalog.update_run(stop_request=stop)
         if self.is_accepted:
             self._record_arguments()
 

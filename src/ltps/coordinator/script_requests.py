@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from ltps.checkpoint.score import Score
 from ltps.control import script_messages as messages
 from ltps.coordinator.best_checkpoint import BestCheckpointSelector
+from ltps.coordinator.buffer_requests import BufferRequests
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.errors import format_names
 from ltps.coordinator.member import Member
@@ -34,6 +35,9 @@ class ScriptRequests:
         self._best = best
         self._membership = cluster.membership
         self._finish_recipients: set[Member] = set()
+        self._finish_senders: set[Member] = set()
+        self._confirmed_generations: dict[Member, int] = {}
+        self._buffers = BufferRequests(cluster.membership)
         self._offers: dict[Member, messages.MetricsOffered] = {}
         self._averaging: _Averaging | None = None
         self._validator_indexes: defaultdict[str, set[int]] = defaultdict(set)
@@ -44,8 +48,14 @@ class ScriptRequests:
     def handle_message(self, member: Member, message: messages.ScriptRequest) -> None:
         averaging = self._averaging
         match message:
-            case messages.FinishRequested():
+            case messages.FinishRequested() if not self._is_undone(message):
+                self._forget_undone_finish()
                 self.finish_request = self.finish_request or message
+                self._finish_senders.add(member)
+            case messages.BuffersRequested():
+                self._buffers.pending[member] = message
+            case messages.BuffersProvided():
+                self._buffers.handle_reply(message)
             case messages.ScriptActive():
                 member.script_activity_time = self.activity_time = self._cluster.clock.now
             case messages.MetricsOffered():
@@ -63,7 +73,7 @@ class ScriptRequests:
                     self._inherited_results.append(message)
 
     def has_requests(self) -> bool:
-        return bool(self.finish_request or self._offers)
+        return bool(self.finish_request or self._offers or self._buffers.pending)
 
     def serve_requests(
         self, workers: list[Member], are_workers_known: bool, exited: Collection[Member]
@@ -72,8 +82,13 @@ class ScriptRequests:
 
         `exited` has the members that have left a finished job.
         """
+        self._forget_undone_finish()
         if self.finish_request:
             self._send_once(self.finish_request, workers, self._finish_recipients)
+            if are_workers_known and self._finish_senders.issuperset(workers):
+                self._confirm_finish(workers)
+        if are_workers_known:
+            self._buffers.forward_requests(workers)
         for result in self._inherited_results:
             self._send_result(result)
         # A worker withdraws its offer when it learns of the rollback.
@@ -98,6 +113,20 @@ class ScriptRequests:
         if not self._best.is_awaiting_snapshot:
             self._send_result(averaging.result)
             self._averaging = None
+
+    def _is_undone(self, request: messages.FinishRequested) -> bool:
+        record = self._cluster.catalog.record
+        return record is not None and record.has_undone_call(request.generation, request.step)
+
+    def _forget_undone_finish(self) -> None:
+        if self.finish_request and self._is_undone(self.finish_request):
+            self.finish_request, self._finish_recipients, self._finish_senders = None, set(), set()
+
+    def _confirm_finish(self, workers: list[Member]) -> None:
+        for member in workers:
+            if self._confirmed_generations.get(member) != member.generation:
+                self._confirmed_generations[member] = member.generation
+                self._membership.send_message(member, messages.FinishConfirmed(member.generation))
 
     def _compute_result(
         self, averaging: _Averaging, exited: Collection[Member]
@@ -130,9 +159,8 @@ class ScriptRequests:
             self._validator_indexes[name] |= offering
         if known and offering - known and self._cluster.config.checkpoint.best_metric in names:
             self._best.invalidate_scores(step)
-        # If only some workers validate, the loss of another one does not change the mean.
-        indexes = known if passive - known else range(self._cluster.config.cluster.worker_count)
-        if missing := sorted(set(indexes) - offering):
+        indexes = set(range(self._cluster.config.cluster.worker_count))
+        if missing := sorted(indexes - (passive - known) - offering):
             cause = "did not call it" if passive.issuperset(missing) else "was lost or stopped"
             message = (
                 f"average_metrics at step {step} has no values of "

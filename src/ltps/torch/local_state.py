@@ -47,6 +47,9 @@ class LocalState:
         self.input_crc: int | None = None
         """Set by the owner; see `compute_input_crc`."""
         self._schedule = schedule
+        self._snapshot_buffers: dict[str, Tensor] = {}
+        self._substitutions: list[tuple[Tensor, Tensor, Tensor]] | None = None
+        """A buffer, its own values, and those of another worker that it holds instead."""
         self._managed_ids = set(
             map(id, (*model.modules(), *schedule.optimizers, *schedule.schedulers))
         )
@@ -78,7 +81,9 @@ class LocalState:
 
         `trainer_values` is an immutable dataclass instance.
         """
+        self.restore_own_buffers()
         buffers = {name: value.detach().clone() for name, value in self._get_buffers().items()}
+        self._snapshot_buffers = buffers
         encode_user_values = snapshot_value(self._get_user_values(), "state")
         edits = self._schedule.save_edits()
 
@@ -109,8 +114,36 @@ class LocalState:
             return values["trainer"] | {"random_states": {"torch": values["rng"].numpy().tobytes()}}
         return values["trainer"]
 
+    @property
+    def has_substitute_buffers(self) -> bool:
+        return self._substitutions is not None
+
+    def substitute_buffers(self, fetch_buffers: Callable[[], bytes | None]) -> None:
+        """Use another worker's buffers, except those that have changed since the last snapshot."""
+        self._substitutions, buffers = [], self._get_buffers()
+        data = fetch_buffers() if buffers else None
+        for name, other in (safetensors.torch.load(data) if data else {}).items():
+            buffer, own = buffers[name], self._snapshot_buffers[name]
+            if buffer.equal(own) and own.shape == other.shape:
+                self._substitutions.append((buffer, own, other))
+                buffer.data.copy_(other)
+
+    def restore_own_buffers(self) -> None:
+        """Undo `substitute_buffers` for those that the script has not changed since."""
+        substitutions, self._substitutions = self._substitutions, None
+        for buffer, own, other in substitutions or ():
+            if buffer.equal(other):
+                buffer.data.copy_(own)
+
+    def restore_non_finite_buffers(self) -> None:
+        """Undo a discarded batch's effect on each buffer to which it added non-finite values."""
+        for name, buffer in self._get_buffers().items():
+            earlier = self._snapshot_buffers.get(name, buffer)
+            if earlier.shape == buffer.shape and (earlier.isfinite() > buffer.isfinite()).any():
+                buffer.data.copy_(earlier)
+
     def restore_buffers(self, state: WorkerState) -> None:
-        buffers = safetensors.torch.load(state.buffers)
+        buffers, self._substitutions = safetensors.torch.load(state.buffers), None
         shapes = {get_plain_name(name): value.shape for name, value in buffers.items()}
         for name, buffer in self.model.named_buffers():
             shape = shapes.get(get_plain_name(name), buffer.shape)

@@ -134,7 +134,10 @@ class Trainer:
         self._model = model
         self._checked_locations: set[object] = set()
         self._validation = ValidationMonitor(
-            self._client, model, lambda: self._loop.step_index >= self._loop.state.next_step
+            self._client,
+            model,
+            lambda: self._loop.step_index >= self._loop.state.next_step,
+            self._loop.load_exported_buffers,
         )
         self._data_scope: DataScope | None = None
         # A closure, unlike a bound method, keeps copy.deepcopy(model) from copying the Trainer.

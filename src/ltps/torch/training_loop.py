@@ -57,6 +57,7 @@ class TrainingLoop:
         """The `max_norm` and `norm_type` with which the shards clip the open step."""
         self.norm_results = NormResults()
         self._client = client
+        self._local_state = local_state
         self._replica = replica
         self._schedule = schedule
         self._prefetcher = prefetcher
@@ -297,6 +298,19 @@ class TrainingLoop:
             self.state.end_skipping()
             self._offer_state(is_mid_iteration=True)
 
+    def load_exported_buffers(self) -> None:
+        """Give a validation the buffers that an export of the current version would have."""
+        state, local_state = self.state, self._local_state
+        is_in_step = self._is_step_open and not self._loop_end_state
+        if is_in_step or state.is_skipping or not (self.is_entered and state.trained_version):
+            return
+        if self._client.config.checkpoint.best_metric and not local_state.has_substitute_buffers:
+            local_state.substitute_buffers(self._fetch_exported_buffers)
+
+    def _fetch_exported_buffers(self) -> bytes | None:
+        replies = map(self._client.fetch_buffers, range(self._worker_index))
+        return next(filter(None, replies), None)
+
     def begin_averaging(self) -> None:
         """A mean needs the call of every worker, so none may miss this part of the script."""
         if self.state.source is None:
@@ -305,7 +319,8 @@ class TrainingLoop:
 
     def request_finish(self, reason: str) -> None:
         if self._start and not (self.state.is_skipping or self.is_interrupted()):
-            self._client.request_finish(self._start.step + self._is_step_open, reason)
+            step = self._start.step + self._is_step_open
+            self._client.request_finish(self._start.generation, step, reason)
 
     def is_interrupted(self) -> bool:
         """Return whether a rollback has undone the step that the script is at."""
@@ -385,6 +400,7 @@ class TrainingLoop:
                     self._offer_state()
                     return
             elif batch := batches.take_batch(self.step_index):
+                self._local_state.restore_own_buffers()
                 self.partition_index = batch.partition
                 self._replica.begin_batch(
                     batch.value, self._request_predicted_rows(batch, self.step_index)
@@ -482,6 +498,8 @@ class TrainingLoop:
             awaits_all_workers=self._awaits_all_workers,
         )
         self._last_norm_limit, self.norm_limit = self.norm_limit, None
+        if not is_finite:
+            self._local_state.restore_non_finite_buffers()
         divergence = self.state.divergence
         if loss is None:
             divergence.record_gradient_norm(estimate_norm(gradient) if is_finite else math.nan)

@@ -1,5 +1,6 @@
 """Tells a script that validates from one that hangs, and validation time from step time."""
 
+import os
 import time
 import warnings
 from collections.abc import Callable
@@ -25,12 +26,19 @@ class ValidationMonitor:
     """Shared, since a restarted script has a new Trainer."""
 
     def __init__(
-        self, client: WorkerClient, model: nn.Module, is_step_open: Callable[[], bool]
+        self,
+        client: WorkerClient,
+        model: nn.Module,
+        is_step_open: Callable[[], bool],
+        on_evaluation: Callable[[], None],
     ) -> None:
         self._client = client
         self._model = model
         self._module_ids = set(map(id, model.modules()))
         self._is_step_open = is_step_open
+        self._on_evaluation = on_evaluation
+        self._process_id = os.getpid()
+        """A loader process inherits the hook."""
         self._pause_start: float | None = None
         self._step_end: float | None = None
         """When the previous step returned, until the next one's first forward pass."""
@@ -70,3 +78,6 @@ class ValidationMonitor:
             self.end_pause()
         else:
             self.begin_pause()
+        is_evaluation = id(module) in self._module_ids and not self._model.training
+        if is_evaluation and os.getpid() == self._process_id:
+            self._on_evaluation()

@@ -11,7 +11,7 @@ from typing import Any, NoReturn, Protocol
 import numpy as np
 
 from ltps.config.schema import DataScope
-from ltps.control.script_messages import LoopProgress
+from ltps.control.script_messages import FinishRequested, LoopProgress
 from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
 from ltps.exchange.pull.step_rows import Lookup
 from ltps.exchange.push.gradient_encoder import EncodedGradient
@@ -282,11 +282,21 @@ class WorkerClient:
         if self._control:
             self._control.offers.add_offer(generation, step, encode)
 
-    def request_finish(self, step: int, reason: str) -> None:
+    def request_finish(self, generation: int, step: int, reason: str) -> None:
         """Ask all workers, this one included, not to start `step`."""
         if control := self._control:
-            control.finish_step = min(control.finish_step, step)
-            self._loop.call_soon(lambda _: control.request_finish(step, reason))
+            request = FinishRequested(step, reason, generation)
+            if step < control.finish_step:
+                control.finish_request = request
+            self._loop.call_soon(lambda _: control.request_finish(request))
+
+    def fetch_buffers(self, index: int) -> bytes | None:
+        """Return the buffers of worker `index`, if that has trained the previous step."""
+        if self._control is None:
+            return None
+        return self._run_operation(
+            lambda set_result, _: self._node.fetch_buffers(index, set_result)
+        )
 
     def is_finish_requested(self, step: int) -> bool:
         return self._control is not None and step >= self._control.finish_step

@@ -24,7 +24,6 @@ from ltps.tensors.model import ModelSpec
 from ltps.worker.initial_value_source import InitialValueSource
 from ltps.worker.rotation import PartitionRotation
 from ltps.worker.script_session import ScriptSession
-from ltps.worker.state_offers import StateOffers
 
 _MAX_CONTROL_STATE_SIZE = 4096
 """A larger state is sent as bulk data, so that it does not delay step boundaries."""
@@ -52,7 +51,6 @@ class WorkerControl(ScriptSession):
         """Whether the job has finished, and servers keep running because of `needs_shards`."""
         self.is_script_waiting: Callable[[], bool] = lambda: False
         """Set by the owner: whether the script is blocked in a call to this node."""
-        self.offers = StateOffers()
         self._rotation: PartitionRotation | None = None
         self._data_scope: DataScope = "worker"
         self.reader_orders = PartitionsAssigned(0, 0, {}, False)
@@ -185,6 +183,7 @@ class WorkerControl(ScriptSession):
                 item.step == state.step and item.buffers != state.buffers for item in earlier_states
             )
             self._send_state(state, is_final=True)
+            self.offers.add_offer(self._generation, state.step, lambda: state)
             # A worker that joins after the last step has only its restored, older state.
             step = max(state.step, self.step or 0)
             self._send_persistent(messages.WorkerFinished(self._generation, step, has_changed))
@@ -322,7 +321,7 @@ class WorkerControl(ScriptSession):
             self.restored_states = message.states
             self.assignment, self._next_assignment = self._next_assignment, None
             self.checkpoint_step, self.step = self._announced_step, None
-            self._generation = message.generation
+            self._begin_generation(message.generation, self.assignment.first_step)
             if not self.has_script_started:
                 self.enter_generation()
             self._unconfirmed_states.clear()

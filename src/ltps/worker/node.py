@@ -10,7 +10,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from ltps.config.schema import DataScope
-from ltps.control.script_messages import LoopProgress
+from ltps.control.script_messages import BuffersRequested, LoopProgress
 from ltps.exchange.assignment import Assignment, Outcome, WorkerState
 from ltps.exchange.context import DataContext
 from ltps.exchange.pull.step_rows import Lookup
@@ -354,6 +354,22 @@ class WorkerNode:
 
         self._operation = try_complete
 
+    def fetch_buffers(self, index: int, on_ready: Callable[[bytes | None], None]) -> None:
+        control, plane = self.control, self._get_caller_data_plane()
+        if plane:
+            control.request_buffers(BuffersRequested(plane.context.generation, plane.step, index))
+
+        def try_complete(now: float) -> float | None:
+            if plane is None or plane is not self._data_plane:
+                on_ready(None)
+            elif control.buffer_reply:
+                on_ready(control.buffer_reply.buffers)
+            else:
+                return math.inf
+            return None
+
+        self._operation = try_complete
+
     def submit_state(self, state: WorkerState) -> None:
         if self._get_caller_data_plane():
             self.control.submit_state(state)
@@ -384,6 +400,8 @@ class WorkerNode:
                 plane.read_dense(self.dense)
                 on_finished()
                 return None
+            if not self.control.may_leave(plane.step):
+                return math.inf
             plane.leave()
             if not has_reported and plane.is_drained:
                 has_reported = True

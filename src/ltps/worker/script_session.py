@@ -8,6 +8,7 @@ from ltps.control import script_messages as messages
 from ltps.control.clock import get_hang_timeout
 from ltps.control.session import SessionNode
 from ltps.link.interfaces import Message, NodeContext
+from ltps.worker.state_offers import StateOffers
 
 MAX_ACTIVE_TIMEOUT_COUNT = 12
 """After this many stall timeouts in one step, a validation counts as an endless loop."""
@@ -17,8 +18,13 @@ _ACTIVITY_REPORTS_PER_TIMEOUT = 8
 class ScriptSession(SessionNode):
     def __init__(self, context: NodeContext) -> None:
         super().__init__(context, "worker")
-        self.finish_step: float = math.inf
-        """The first step that a script has asked all workers not to start."""
+        self.finish_request: messages.FinishRequested | None = None
+        """The script's thread sets it too, so that its own call takes effect at once."""
+        self._confirmed_generation = 0
+        self._restored_step = 0
+        self.offers = StateOffers()
+        self.buffer_reply: messages.BuffersProvided | None = None
+        self._buffer_requests: list[messages.BuffersRequested] = []
         self.has_pushed_step: Callable[[int], bool] = lambda step: False
         self.is_idle: Callable[[], bool] = lambda: False
         """Set by the owner: whether the script waits for readers or for the end of the job."""
@@ -48,9 +54,45 @@ class ScriptSession(SessionNode):
     def is_averaging(self) -> bool:
         return bool(self._offer and self._offer.generation >= self._generation and not self._result)
 
-    def request_finish(self, step: int, reason: str) -> None:
-        self.finish_step = min(self.finish_step, step)
-        self._send_persistent(messages.FinishRequested(step, reason))
+    @property
+    def finish_step(self) -> float:
+        """The first step that a script has asked all workers not to start."""
+        if (request := self.finish_request) is None:
+            return math.inf
+        is_undone = 0 < request.generation < self._generation and self._restored_step < request.step
+        return math.inf if is_undone else request.step
+
+    def may_leave(self, step: int) -> bool:
+        """Shards take a departure for the end of the data, so all workers must know of a stop."""
+        return step < self.finish_step or self._confirmed_generation == self._generation
+
+    def request_finish(self, request: messages.FinishRequested) -> None:
+        if request.step < self.finish_step:
+            self.finish_request = request
+        self._send_persistent(request)
+
+    def _begin_generation(self, generation: int, first_step: int) -> None:
+        if self.finish_step == math.inf:  # Or `first_step` could revive an undone request.
+            self.finish_request = None
+        self._restored_step, self._generation = first_step, generation
+        if self.finish_step == math.inf:
+            self._persistent_messages.pop(messages.FinishRequested, None)
+
+    def request_buffers(self, request: messages.BuffersRequested) -> None:
+        """Set `buffer_reply` to the reply, once that arrives."""
+        self.buffer_reply = None
+        self._send_persistent(request)
+
+    def _provide_buffers(self, request: messages.BuffersRequested) -> bool:
+        """Return False if the script has yet to reach the step of `request`."""
+        generation, step = request.generation, request.step
+        state = self.offers.encode_state(generation, step)
+        has_passed = self.has_pushed_step(step) or self.is_idle()
+        if state is None and (generation, True) > (self._generation, has_passed):
+            return False
+        buffers = state.buffers if state and state.get_buffer_version() == step else None
+        self._send_to_leader(messages.BuffersProvided(request, buffers))
+        return True
 
     def offer_metrics(
         self,
@@ -68,6 +110,8 @@ class ScriptSession(SessionNode):
         self._send_persistent(self._offer)
 
     def poll(self, now: float) -> float:
+        if requests := self._buffer_requests:
+            self._buffer_requests = [item for item in requests if not self._provide_buffers(item)]
         if (
             (averaging := self._averaging)
             and averaging.generation == self._generation
@@ -94,7 +138,15 @@ class ScriptSession(SessionNode):
     def _handle_leader_message(self, message: Message) -> None:
         match message:
             case messages.FinishRequested():
-                self.request_finish(message.step, message.reason)
+                self.request_finish(message)
+            case messages.FinishConfirmed():
+                self._confirmed_generation = message.generation
+            case messages.BuffersRequested():
+                self._buffer_requests.append(message)
+            case messages.BuffersProvided():
+                if self._persistent_messages.get(messages.BuffersRequested) == message.request:
+                    del self._persistent_messages[messages.BuffersRequested]
+                    self.buffer_reply = message
             case messages.AveragingStarted():
                 self._averaging = message
             case messages.MetricsAveraged() if self._offer:

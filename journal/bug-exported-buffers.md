@@ -1,0 +1,20 @@
+# The exported buffers did not belong to the exported parameters or to their metric
+
+**Found by** independent model testers of the Trainer, of data loading, of the value history and of the client.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| BatchNorm statistics of an early step, and up to 24 times the loss | Worker 0's were exported, although it was lost or its partition had ended | A state records the steps since its last batch. The lowest index that trained the latest step provides the buffers |
+| A calibration after the last validation was missing | A best or stop checkpoint of the last step passed as the final one | A worker reports that its buffers have changed, and one step without batches gives the final checkpoint its own id. It inherits the threshold's result |
+| The recorded error was 0.097, and the export's 3.92 | Each worker validated with its own statistics | With `best_metric`, a forward pass in evaluation mode between steps first fetches the exported buffers. The worker's own return for its next batch |
+| NaN statistics in every later night | Only the gradient of a non-finite batch was discarded | Buffers that it made non-finite return to their previous values |
+
+A revision in the checkpoint id would have avoided the added step, but changes the format, the events and every lookup by step.
+Broadcasting buffers in every step, as DistributedDataParallel does, would overwrite each worker's own and add a message to the critical path.
+
+**Cost.** Such a job reports one more step. A validation with buffers and `best_metric` needs a live coordinator at its start.
+
+**Limits.** A validation between a batch and its `trainer.step()` uses the worker's own buffers, as does one without `best_metric`.
+No step can follow `job.step_count`, so buffers that change after a best checkpoint of that very step are not exported.
+
+**Tests.** Those on buffers in tests/training/test_checkpoint_consistency.py.

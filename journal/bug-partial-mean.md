@@ -1,0 +1,21 @@
+# One worker's metric passed as the mean
+
+**Found by** independent model testers of data loading, of the value history and of the core.
+
+**Symptom.** With partitions of 41 and 40 batches, worker 0 got 0.9 and the others 0.5, and 0.9 passed the threshold of 0.8.
+
+**Cause.** Calls were matched by step. The longer partition's next step needs the other workers, so the mean could not wait for it.
+
+**Fix.** Offers and declines carry the epoch and the batch count. While another worker has yet to reach the caller's position,
+the caller pushes empty gradients and offers again. Its saved state stays the one before the call, so a restore repeats the validation.
+A mean that lacks a lost worker, or one that has reported the metric before, selects nothing. When a further worker turns out to report
+`best_metric`, the earlier means no longer reach the threshold.
+
+Only refusing partial means was rejected, since no job with uneven partitions could then pass. A barrier at the end of every epoch, as in
+`Join`, would let all workers validate one version, but would idle workers in scripts that never validate.
+
+**Cost.** Workers with shorter partitions idle until the longest has ended its epoch, and their values describe an earlier version.
+Each idle step takes a round trip to the coordinator. A scheduler that such a script steps per batch now differs between workers, which
+stops the job. Workers that take turns to validate alone select no best checkpoint.
+
+**Tests.** Those on means and thresholds in tests/training/test_complete_data.py.
