@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| BatchNorm statistics of an early step, and up to 24 times the loss | Worker 0's were exported, although it was lost or its partition had ended | A state records the steps since its last batch. The lowest index that trained the latest step provides the buffers |
+| BatchNorm statistics of an early step, and up to 24 times the loss | Worker 0's were exported, although it was lost or its partition had ended | A state records the steps since its last batch. Each buffer comes from the worker that trained last among those that ever changed it. Taking all from one worker lost a threshold that only worker 0 set |
 | A calibration after the last validation was missing | A best or stop checkpoint of the last step passed as the final one | A worker reports that its buffers have changed, and one step without batches gives the final checkpoint its own id. It inherits the threshold's result |
 | The recorded error was 0.097, and the export's 3.92 | Each worker validated with its own statistics | With `best_metric`, a forward pass in evaluation mode between steps first fetches the exported buffers. The worker's own return for its next batch |
 | NaN statistics in every later night | Only the gradient of a non-finite batch was discarded | Buffers that it made non-finite return to their previous values |

@@ -9,6 +9,9 @@ coordinator, the other workers trained hundreds of steps without the caller's pa
 
 **Fix.** A restore below the request's step undoes it. A worker leaves only when the coordinator confirms that all have the request.
 
+The same tester found that an outage lost a divergence, and failed a validation after the last step, because the worker gave up
+after 2 T and 3 T. It now waits for the stall timeout in both cases.
+
 **Cost.** One round trip at the end of such a job, or the length of the outage.
 
-**Tests.** The two on `stop_job` in tests/training/test_complete_data.py.
+**Tests.** tests/training/test_lost_script_requests.py.

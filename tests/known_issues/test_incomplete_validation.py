@@ -2,7 +2,6 @@
 
 import json
 
-import numpy as np
 import pytest
 
 from ltps.exchange.assignment import ExitCode
@@ -105,35 +104,3 @@ def test_mean_without_one_of_two_validating_workers_reaches_no_threshold(jobs):
     job.signal_node("worker:1")
     continue_script(jobs)
     job.wait_for_exit(ExitCode.FAILED)
-
-
-@mark_known_issue("each worker validates with its own buffers, but worker 0's are exported")
-def test_validation_uses_the_buffers_that_are_exported(jobs):
-    script = """
-    model = UseCounts(1)
-    model.norm = nn.BatchNorm1d(1, momentum=1.0, affine=False)
-    features = torch.tensor([[-1.0], [1.0]]) + 4 * ltps.torch.get_worker_index()
-    with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
-        for batch in trainer.iterate_batches([features] * 2):
-            trainer.minimize_loss(model(0) + model.norm(batch).sum())
-        model.eval().norm(features)
-        trainer.average_metrics({"score": model.norm.running_mean.item()})
-    """
-    job = jobs.run_job(write_job(jobs, script, BEST_SCORE))
-    metrics = json.loads((job.output_directory / "best/metrics.json").read_text())["metrics"]
-    assert metrics["score"] == job.load_model()["norm.running_mean"].item()
-
-
-@mark_known_issue("a discarded step's changes to the buffers are kept")
-def test_non_finite_batch_leaves_no_nan_in_the_exported_buffers(jobs):
-    script = """
-    model = nn.BatchNorm1d(1)
-    batches = torch.arange(20.0).view(10, 2, 1)
-    batches[2, 0] = math.nan
-    with Trainer(model, SGD(model.parameters(), 0.1)) as trainer:
-        for batch in trainer.iterate_batches(list(batches)):
-            trainer.minimize_loss(model(batch).square().mean())
-    """
-    job = jobs.start_job(write_job(jobs, script, SINGLE_WORKER))
-    if job.wait_for_exit(None) != ExitCode.DIVERGED:
-        assert np.isfinite(job.load_model()["running_mean"]).all()

@@ -17,6 +17,7 @@ BUFFER_SCRIPT = """
 
     model = torch.nn.Linear(1, 1)
     model.register_buffer("last_step", torch.zeros(()))
+    model.register_buffer("threshold", torch.zeros(()))
     with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), lr=0.01)) as trainer:
         for _ in trainer.iterate_batches(range({batch_counts}[trainer.worker_index])):
             model.last_step.fill_(trainer.step_index)
@@ -54,6 +55,13 @@ def test_export_has_the_buffers_of_a_worker_that_trained_the_last_step(jobs, aft
     script = BUFFER_SCRIPT.format(batch_counts=[5, 20], after_loop=after_loop)
     job = jobs.run_job(jobs.write_job(script, DEFAULT_ENCODING))
     assert job.load_model()["last_step"] == 19
+
+
+def test_export_has_a_buffer_that_only_a_worker_with_a_shorter_partition_sets(jobs):
+    after_loop = "if trainer.worker_index == 0: model.threshold.fill_(3)"
+    script = BUFFER_SCRIPT.format(batch_counts=[5, 20], after_loop=after_loop)
+    model = jobs.run_job(jobs.write_job(script, DEFAULT_ENCODING)).load_model()
+    assert (model["threshold"], model["last_step"]) == (3, 19)
 
 
 def test_export_has_buffers_that_change_after_the_best_checkpoint_of_the_last_step(jobs):

@@ -63,6 +63,12 @@ UNEVEN_LOOPS = {
                     trainer.step()
             trainer.step()
             validate()""",
+    "other_calls": """
+            for sample in trainer.iterate_batches(samples):
+                add_gradient(sample)
+                trainer.step()
+                trainer.average_metrics({"loss": 1})
+            validate()""",
     "swapped_weights": """
             train_samples(samples)
             values = model.weight.data.clone()
@@ -84,6 +90,14 @@ SELECTED_LOOPS = {
         for epoch in range(6):
             train_samples(range(5 * epoch, 5 * epoch + 5))
             loss = trainer.average_metrics({"loss": -model.weight.sum()})["loss"]
+            state["bad_count"] = 0 if loss < state["best"] else state["bad_count"] + 1
+            state["best"] = min(state["best"], loss)
+            if state["bad_count"] == 2:
+                break""",
+    "local_validation": """
+        for epoch in range(6):
+            train_samples(range(5 * epoch, 5 * epoch + 5))
+            loss = -model.weight.sum().item()
             state["bad_count"] = 0 if loss < state["best"] else state["bad_count"] + 1
             state["best"] = min(state["best"], loss)
             if state["bad_count"] == 2:
@@ -201,58 +215,3 @@ def test_job_waits_for_the_only_unfinished_worker_if_that_is_killed(jobs):
     weights = job.load_model()["weight"][0]
     assert weights[-1] == weights.max() == 1
     assert 30 - weights.sum() == job.get_report()["skipped_batch_count"]
-
-
-def test_empty_epoch_does_not_end_the_later_ones(jobs):
-    script = f"""{HEADER}
-        class Files:
-            def set_epoch(self, epoch):
-                self.epoch = epoch
-
-            def __iter__(self):
-                return iter(range(0 if (index, self.epoch) == (1, 1) else 30))
-
-        for sample in trainer.iterate_batches(Files(), epoch_count=3):
-            add_gradient(sample)
-            trainer.step()
-    """
-    weights = jobs.run_job(jobs.write_job(script, SETTINGS)).load_model()["weight"]
-    assert weights.tolist() == [[3] * 30, [2] * 30]
-
-
-def test_rollback_undoes_stop_job_so_that_the_last_validation_is_repeated(jobs):
-    script = f"""{HEADER}
-        train_samples(range(30))
-        if not trainer.is_finished:
-            validate()
-            trainer.stop_job()
-            while not pause_path.exists():
-                time.sleep(0.02)
-    """
-    job = jobs.start_job(jobs.write_job(script, SETTINGS))
-    wait_until(lambda: len(read_means(job)) == 2)
-    job.signal_node("server:1")
-    job.wait_for_event("generation_started", generation=2)
-    (jobs.directory / "paused").touch()
-    job.wait_for_exit()
-    assert read_means(job) == [0.5] * 4
-
-
-def test_no_worker_trains_past_stop_job_while_the_coordinator_is_paused(jobs):
-    script = f"""{HEADER}
-        for sample in trainer.iterate_batches(range(30)):
-            add_gradient(sample)
-            trainer.step()
-            if (index, sample) == (0, 9):
-                while not pause_path.exists():
-                    time.sleep(0.02)
-                trainer.stop_job()
-    """
-    job = jobs.start_job(jobs.write_job(script, SETTINGS))
-    job.wait_for_step(9)
-    job.signal_node("coordinator:0", signal.SIGSTOP)
-    (jobs.directory / "paused").touch()
-    time.sleep(2)  # The remaining 20 steps take a tenth of this.
-    job.signal_node("coordinator:0", signal.SIGCONT)
-    job.wait_for_exit()
-    assert job.load_model()["weight"].sum(axis=1).tolist() == [10, 11]

@@ -3,6 +3,7 @@
 import functools
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
+import msgspec
 import numpy as np
 
 from ltps.checkpoint.file_system import Buffer
@@ -83,6 +84,8 @@ def encode_workers_part(states: Mapping[int, WorkerState]) -> bytes:
         contents[f"{index}.trainer_state"] = state.trainer_state
         if state.idle_step_count:
             contents[f"{index}.idle_step_count"] = b"%d" % state.idle_step_count
+        if names := state.changed_buffer_names:
+            contents[f"{index}.changed_buffer_names"] = msgspec.json.encode(names)
     tensors = {name: create_entry("U8", [len(data)]) for name, data in contents.items()}
     steps = {str(index): str(state.step) for index, state in sorted(states.items())}
     return b"".join([encode_header(tensors, steps), *contents.values()])
@@ -100,6 +103,7 @@ def decode_workers_part(data: bytes) -> dict[int, WorkerState]:
                 contents[f"{index}.buffers"],
                 contents[f"{index}.trainer_state"],
                 int(contents.get(f"{index}.idle_step_count", 0)),
+                tuple(msgspec.json.decode(contents.get(f"{index}.changed_buffer_names", b"[]"))),
             )
             for index, step in header.metadata.items()
         }
@@ -108,10 +112,27 @@ def decode_workers_part(data: bytes) -> dict[int, WorkerState]:
 
 
 def select_model_buffers(states: Mapping[int, WorkerState]) -> Buffers:
-    """Return the buffers of the lowest index among the workers that trained the latest step."""
-    ordered = (states[index] for index in sorted(states))
-    newest = max(ordered, key=WorkerState.get_buffer_version, default=None)
-    return decode_buffers(newest.buffers) if newest else {}
+    """Take each from the worker that trained last, among those that ever changed it, or else all.
+
+    The lowest index wins a tie.
+    """
+    ordered = sorted(states.items(), key=lambda item: (-item[1].get_buffer_version(), item[0]))
+    changed: Buffers = {}
+    for _, state in ordered:
+        if names := set(state.changed_buffer_names).difference(changed):
+            buffers = decode_buffers(state.buffers)
+            changed |= {name: buffers[name] for name in names}
+    return decode_buffers(ordered[0][1].buffers) | changed if states else {}
+
+
+def list_changed_buffers(data: bytes, earlier: WorkerState) -> tuple[str, ...]:
+    """Return the `changed_buffer_names` of the buffers `data`, which follow `earlier`."""
+    contents = {name: content for name, (_, content) in decode_buffers(earlier.buffers).items()}
+    return tuple(
+        name
+        for name, (_, content) in decode_buffers(data).items()
+        if name in earlier.changed_buffer_names or content != contents.get(name)
+    )
 
 
 def decode_buffers(data: bytes) -> Buffers:

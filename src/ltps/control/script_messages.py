@@ -3,7 +3,9 @@
 from ltps.link.interfaces import Message
 
 LoopProgress = tuple[int, float]
-"""A worker's epoch, and the batches that it has taken in that; infinite at the epoch's end."""
+"""A worker's epoch, and the batches that it has taken in that; infinite after its loop."""
+LAST_ITERATION = 2.0**62
+"""Stands for the batch count in the last iteration of an epoch, whatever its length."""
 
 
 class FinishRequested(Message, frozen=True):
@@ -48,6 +50,8 @@ class MetricsOffered(Message, frozen=True):
     values: dict[str, float]
     weight: float
     progress: LoopProgress | None
+    is_repeated: bool
+    """Whether the sender has made this offer before an idle step."""
 
 
 class AveragingStarted(Message, frozen=True):

@@ -138,6 +138,8 @@ class ScriptRequests:
             if offer.step > step
         } | averaging.declines
         offers = {key.peer.index: item for key, item in self._offers.items() if key not in declines}
+        waiting = {index for index, item in offers.items() if _is_later_call(item, offers.values())}
+        offers = {index: offer for index, offer in offers.items() if index not in waiting}
         offer_ids = frozenset(offer.offer_id for offer in offers.values())
         behind = {key for key, item in declines.items() if _is_behind(item, offers.values())}
         if any(declines[member].has_pushed for member in behind):
@@ -146,26 +148,36 @@ class ScriptRequests:
             self._cluster.events.emit(MetricsLogged(step, "evaluation", dict(values)))
             others = (item.peer for item in (*(declines.keys() - behind), *exited))
             passive = {peer.index for peer in others if peer.role == "worker"}
-            if self._check_completeness(step, values, set(offers), passive):
+            if self._check_completeness(step, offers, passive, waiting):
                 self._best.offer_version(generation, Score.from_values(step, values))
         return messages.MetricsAveraged(offer_ids, values)
 
     def _check_completeness(
-        self, step: int, names: Collection[str], offering: set[int], passive: set[int]
+        self,
+        step: int,
+        offers: dict[int, messages.MetricsOffered],
+        passive: set[int],
+        waiting: set[int],
     ) -> bool:
-        """Warn unless the means have all values. `passive` workers are running, but offer none."""
-        known = set().union(*(self._validator_indexes[name] for name in names))
-        for name in names:
-            self._validator_indexes[name] |= offering
-        if known and offering - known and self._cluster.config.checkpoint.best_metric in names:
-            self._best.invalidate_scores(step)
-        indexes = set(range(self._cluster.config.cluster.worker_count))
-        if missing := sorted(indexes - (passive - known) - offering):
-            cause = "did not call it" if passive.issuperset(missing) else "was lost or stopped"
+        """Warn unless the means have all values.
+
+        `passive` workers are running, but offer none. `waiting` ones are in a later call.
+        """
+        config, running = self._cluster.config, {*offers, *passive, *waiting}
+        missing = set(range(config.cluster.worker_count)) - running
+        for name in {name for offer in offers.values() for name in offer.values}:
+            offering = {index for index, offer in offers.items() if name in offer.values}
+            known, is_best = self._validator_indexes[name], name == config.checkpoint.best_metric
+            missing |= known - offering if is_best else known - offers.keys() - waiting
+            if is_best and known and offering - known:
+                self._best.invalidate_scores(step)
+            known |= offering
+        if missing:
+            cause = "did not call it" if missing <= running else "was lost or stopped"
             message = (
                 f"average_metrics at step {step} has no values of "
-                f"{format_names(f'worker:{index}' for index in missing)}, which {cause}; these "
-                "means select no best checkpoint and reach no threshold"
+                f"{format_names(f'worker:{index}' for index in sorted(missing))}, which {cause}; "
+                "these means select no best checkpoint and reach no threshold"
             )
             self._cluster.events.emit(ModelNotice(message, is_warning=True))
         return not missing
@@ -182,6 +194,19 @@ class ScriptRequests:
             if member not in recipients:
                 recipients.add(member)
                 self._membership.send_message(member, message)
+
+
+def _is_later_call(
+    offer: messages.MetricsOffered, others: Collection[messages.MetricsOffered]
+) -> bool:
+    """Return whether another offer of the same step is of an earlier call in the script."""
+    return any(
+        offer.progress
+        and other.progress
+        and other.progress < offer.progress
+        and (offer.is_repeated or offer.values.keys().isdisjoint(other.values))
+        for other in others
+    )
 
 
 def _is_behind(

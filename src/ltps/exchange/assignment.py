@@ -72,6 +72,8 @@ class WorkerState(msgspec.Struct, frozen=True):
     """Schedulers, data position and user state; only the Trainer interprets it."""
     idle_step_count: int = 0
     """The steps between this worker's last batch and `step`."""
+    changed_buffer_names: tuple[str, ...] = ()
+    """Those that this worker has changed since the run's start."""
 
     def get_buffer_version(self) -> int:
         """Return the version of the parameters that `buffers` belong to."""

@@ -203,7 +203,8 @@ class WorkerExchange:
         self._rows.send_requests(marker.step)
         # A clipped step's scale depends on every worker's gradient.
         self._needs_complete_steps |= marker.norm_limit is not None
-        self._needs_complete_steps |= not can_omit_workers(context.layout.model, hyperparameters)
+        if hyperparameters and not can_omit_workers(context.layout.model, hyperparameters):
+            self._needs_complete_steps = True
         defers_rows = (
             bool(segments)
             and not (marker.is_flush or marker.norm_limit or self._is_late())

@@ -9,6 +9,7 @@ import torch
 from torch import Tensor, nn
 from torch.optim.lr_scheduler import LRScheduler
 
+from ltps.checkpoint.parts import list_changed_buffers
 from ltps.exchange.assignment import WorkerState
 from ltps.tensors.model import ModelSpec, get_plain_name
 from ltps.torch.schedule import Schedule
@@ -47,6 +48,7 @@ class LocalState:
         self.input_crc: int | None = None
         """Set by the owner; see `compute_input_crc`."""
         self._schedule = schedule
+        self._restored_state: WorkerState | None = None
         self._snapshot_buffers: dict[str, Tensor] = {}
         self._substitutions: list[tuple[Tensor, Tensor, Tensor]] | None = None
         """A buffer, its own values, and those of another worker that it holds instead."""
@@ -83,7 +85,7 @@ class LocalState:
         """
         self.restore_own_buffers()
         buffers = {name: value.detach().clone() for name, value in self._get_buffers().items()}
-        self._snapshot_buffers = buffers
+        self._snapshot_buffers, restored = buffers, self._restored_state
         encode_user_values = snapshot_value(self._get_user_values(), "state")
         edits = self._schedule.save_edits()
 
@@ -93,7 +95,9 @@ class LocalState:
                 "state": encode_user_values(),
                 "hyperparameters": edits,
             }
-            state = WorkerState(step, encode_tensors(buffers), encode_value(values, "checkpoint"))
+            data = encode_tensors(buffers)
+            names = list_changed_buffers(data, restored) if restored else ()
+            state = WorkerState(step, data, encode_value(values, "checkpoint"), 0, names)
             if (byte_count := len(state.buffers) + len(state.trainer_state)) > MAX_STATE_BYTES:
                 raise ValueError(
                     f"buffers and `state` take {byte_count} bytes; the limit is {MAX_STATE_BYTES}. "
@@ -150,6 +154,7 @@ class LocalState:
             if shape != buffer.shape and self._has_same_inputs(state):  # The script resizes it.
                 buffer.data = buffer.new_empty(shape)
         self._load_buffers(buffers, "the checkpoint")
+        self._restored_state = state
 
     def _has_same_inputs(self, state: WorkerState) -> bool:
         values = decode_value(state.trainer_state)["trainer"] if state.trainer_state else {}

@@ -2,8 +2,8 @@
 
 A script normally passes them with the restored `state` and `step_index`. If it then leaves early,
 or changes `state` between them, it runs again. In that *replay* it sees the earlier run's step
-indexes and means, and computes the entries that it changes from their initial values. If it still
-leaves early, a *probe* starts all entries from their initial values, to find those that it changes.
+indexes and means, and the entries that it changes have their earlier values at each loop's end. If
+it still leaves early, a *probe* replays all entries, to find more that it changes.
 """
 
 import enum
@@ -15,8 +15,11 @@ from typing import Any
 from ltps.torch.local_state import LocalState
 
 Means = dict[str, float]
-LoopLog = tuple[tuple[int, tuple[Means, ...]], ...]
-"""For each completed loop: its last `step_index`, and the means that followed it."""
+LoopLog = tuple[tuple[int, dict[Any, bytes], tuple[Means, ...]], ...]
+"""For each completed loop: its last `step_index`, the entries that differ from the previous loop's,
+and the means that followed it."""
+_MAX_LOGGED_ENTRY_BYTES = 256
+"""A replay computes a larger entry from its initial value. The log has b"" for it."""
 MAX_LOGGED_LOOP_COUNT = 1000
 
 
@@ -45,6 +48,8 @@ class LoopReplay:
         self._loop_count = 0
         self._first_entries: dict[Any, bytes] | None = None
         """Those after the first skipped loop, until the script reaches the restored position."""
+        self._logged_entries: dict[Any, bytes] = {}
+        """As of the end of the latest loop."""
         self._replayed_entries: dict[Any, bytes] = {}
         self._due_means: deque[Means] = deque()
 
@@ -56,25 +61,32 @@ class LoopReplay:
         self._loop_count += 1
         self._due_means.clear()
         if may_be_skipped and self.is_enabled:
-            entries = self._local_state.encode_entries().items()
-            self._replayed_entries = {key: data for key, data in entries if self._is_replayed(key)}
+            self._replayed_entries = self._select_replayed(self._local_state.encode_entries())
 
     def record_loop_end(self, step_index: int) -> None:
         if self._loop_count - 1 == len(self.log) < MAX_LOGGED_LOOP_COUNT:
-            self.log = (*self.log, (step_index, ()))
+            entries = {
+                name: data if len(data) <= _MAX_LOGGED_ENTRY_BYTES else b""
+                for name, data in self._local_state.encode_entries().items()
+            }
+            earlier, self._logged_entries = self._logged_entries, entries
+            changes = {name: data for name, data in entries.items() if data != earlier.get(name)}
+            self.log = (*self.log, (step_index, changes, ()))
 
     def record_means(self, means: Means) -> None:
         if self.log and len(self.log) == self._loop_count:
-            step_index, earlier = self.log[-1]
-            self.log = (*self.log[:-1], (step_index, (*earlier, dict(means))))
+            step_index, changes, earlier = self.log[-1]
+            self.log = (*self.log[:-1], (step_index, changes, (*earlier, dict(means))))
 
     def end_skipped_loop(self, step_index: int) -> int:
         """Call this with the restored `state` loaded. Return the `step_index` for the script."""
-        if self.is_enabled:
-            self._local_state.load_entries(self._replayed_entries)
-            if self._loop_count <= len(self.log):
-                step_index, means = self.log[self._loop_count - 1]
-                self._due_means = deque(means)
+        if self._loop_count <= len(self.log):
+            logged_index, changes, means = self.log[self._loop_count - 1]
+            self._logged_entries |= changes
+            if self.is_enabled:
+                step_index, self._due_means = logged_index, deque(means)
+                self._replayed_entries |= self._select_replayed(self._logged_entries)
+        self._local_state.load_entries(self._replayed_entries)
         if self._first_entries is None:
             self._first_entries = self._local_state.encode_entries()
         return step_index
@@ -88,7 +100,8 @@ class LoopReplay:
     def request_replay(self, has_left_early: bool) -> bool:
         """End the skipped loops. Return whether another run of the script would differ in them."""
         first_entries, self._first_entries = self._first_entries, None
-        if first_entries is None and not has_left_early:
+        # Without a log, as in a checkpoint of release 0.3, a replay is only the last resort.
+        if not has_left_early and (first_entries is None or not (self.log or self.is_enabled)):
             return False
         entries = self._local_state.encode_entries()
         names = [
@@ -107,5 +120,9 @@ class LoopReplay:
         replay_flags[0] = max(replay_flags[0], stage, _Stage.REPLAY)
         return True
 
-    def _is_replayed(self, name: object) -> bool:
-        return self._stage == _Stage.PROBE or bool(self._flags[_get_flag_index(name)])
+    def _select_replayed(self, entries: dict[Any, bytes]) -> dict[Any, bytes]:
+        return {
+            name: data
+            for name, data in entries.items()
+            if data and (self._stage == _Stage.PROBE or self._flags[_get_flag_index(name)])
+        }

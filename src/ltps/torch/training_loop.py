@@ -7,7 +7,7 @@ from typing import Any, NoReturn
 
 import torch
 
-from ltps.control.script_messages import LoopProgress
+from ltps.control.script_messages import LAST_ITERATION, LoopProgress
 from ltps.control.sequential_messages import BEFORE_FIRST_STEP
 from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
 from ltps.logs.training_events import StepCountEstimated
@@ -253,7 +253,10 @@ class TrainingLoop:
         """Return None in a last loop, in which the workers are aligned by their steps."""
         if self._is_last_loop or not (self._start and isinstance(self.state.source, LoaderSource)):
             return None
-        return self.state.source.get_loop_progress()
+        epoch, batch_count = self.state.source.get_loop_progress()
+        return epoch, min(
+            batch_count, LAST_ITERATION
+        ) if self.state.source.is_loop_open else math.inf
 
     def average_metrics(self, values: dict[str, float], weight: float) -> dict[str, float]:
         """Take part in the steps that other workers need to reach this call, without a batch."""

@@ -193,7 +193,8 @@ class WorkerControl(ScriptSession):
         should_save = is_state_valid and self.job_outcome is None
         self.request_stop(exit_code, reason, should_save)
         if not should_save:
-            self._defer_outcome(Outcome(ExitCode(exit_code), reason))
+            deadline = self._clock.now + self._context.config.cluster.stall_timeout_s
+            self._deferred_outcome = Outcome(ExitCode(exit_code), reason), deadline
 
     def leave_job(self, reason: str) -> None:
         """Make the launcher restart this process, unless the job has ended."""
@@ -244,6 +245,14 @@ class WorkerControl(ScriptSession):
 
     def _is_script_waiting(self) -> bool:
         return self.is_script_waiting()
+
+    def _check_leader_timeout(self) -> None:
+        """After the last step, a script in the `with` block may still need the coordinator."""
+        is_stalled = (
+            self._clock.now - self._reply_time > self._context.config.cluster.stall_timeout_s
+        )
+        if is_stalled or not self.is_retaining_shards:
+            super()._check_leader_timeout()
 
     def _needs_parameters(self) -> bool:
         is_rounded = self._context.config.transport.encoding == "compact"

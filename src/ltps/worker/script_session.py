@@ -103,9 +103,10 @@ class ScriptSession(SessionNode):
         progress: messages.LoopProgress | None,
     ) -> None:
         """Start an averaging, which lasts while `is_averaging`."""
+        is_repeated = self._result is not None and self._result.values is None
         self._result = None
         self._offer = messages.MetricsOffered(
-            next(self._offer_ids), generation, step, values, weight, progress
+            next(self._offer_ids), generation, step, values, weight, progress, is_repeated
         )
         self._send_persistent(self._offer)
 

@@ -11,7 +11,6 @@ from tests.known_issues.support import (
     BEST_SCORE,
     continue_script,
     create_disk_faults,
-    mark_known_issue,
     wait_for_exit,
     wait_for_script,
     write_job,
@@ -32,7 +31,6 @@ def continue_without_coordinator(jobs, job, timeout_count, signal_number=signal.
         job.signal_node("coordinator:0", signal_number)
 
 
-@mark_known_issue("only the coordinator forwards the request")
 def test_stop_job_ends_all_workers_during_a_coordinator_outage(jobs):
     script = """
     model = UseCounts(2)
@@ -50,7 +48,6 @@ def test_stop_job_ends_all_workers_during_a_coordinator_outage(jobs):
     assert np.ptp(job.load_model()["counts"]) <= 5
 
 
-@mark_known_issue("after the last step, a worker waits for only 3 failure timeouts")
 def test_final_validation_outlasts_a_coordinator_outage(jobs):
     script = """
     model = UseCounts(1)
@@ -66,7 +63,6 @@ def test_final_validation_outlasts_a_coordinator_outage(jobs):
     assert "{'score': 0.5}" in job.read_output()
 
 
-@mark_known_issue("the worker exits before a leader has received its report")
 def test_divergence_during_a_coordinator_outage_ends_the_job(jobs):
     script = """
     model = UseCounts(1)
@@ -83,7 +79,6 @@ def test_divergence_during_a_coordinator_outage_ends_the_job(jobs):
     wait_for_exit(job, 15, ExitCode.DIVERGED)
 
 
-@mark_known_issue("the request survives the rollback, so the last epoch is not validated")
 def test_validation_that_called_stop_job_is_repeated_after_a_rollback(jobs):
     script = """
     model = UseCounts(1)
