@@ -56,8 +56,8 @@ class Workload:
     @property
     def needs_complete_steps(self) -> bool:
         """Whether ltps is expected to wait for every late worker."""
-        has_momentum = self.tables is not None and self.tables[0] in ("momentum", "sparse_adam")
-        return has_momentum or self.task.has_sparse_dense_gradients
+        names = {item[0] for item in (self.dense, self.tables) if item}
+        return bool(names - {"sgd", "adagrad", "rowwise_adagrad"} or self.task.max_gradient_norm)
 
     def build_model(self, seed: int) -> nn.Module:
         torch.manual_seed(seed)

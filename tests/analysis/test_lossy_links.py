@@ -111,10 +111,11 @@ def test_share_of_a_lossy_worker_counts_each_chunk_once(jobs):
     assert shares["worker:3"] == pytest.approx(0.4, abs=0.03)
 
 
-def test_slow_worker_is_named_as_slow(jobs):
+def test_slow_worker_is_named_and_causes_no_bias(jobs):
     settings = {"job.arguments": ["4"], "cluster.sites": ["a"], "sync.loss_limit": 0.25}
-    _, report = run_job(jobs, False, [{"drop": 0.02}], settings | {"sync.step_deadline_ms": 300})
-    assert get_findings(report) == [("worker:4", "slow_worker")]
+    job, report = run_job(jobs, False, [{"drop": 0.02}], settings | {"sync.step_deadline_ms": 300})
+    assert job.read_events("step_delayed", cause="computing_workers", absent_senders=["worker:4"])
+    assert get_findings(report) == [] and report["skipped_batch_count"] == 0
     assert report["degraded_links"] == []
 
 

@@ -42,6 +42,7 @@ DELAYED_WORKER = Scenario(
             "cluster.sites": ["a"],
             "sync.staleness_bound": 1,
             "sync.loss_limit": 0.5,
+            "checkpoint.interval_s": 60,
         }
     ),
     rules=[FaultRule(source="worker:1", delay_ms=600, start_s=0.1, duration_s=0.6)],
@@ -73,6 +74,7 @@ def accept_duplicate_chunks(monkeypatch):
 
 
 def accept_stale_chunks(monkeypatch):
+    monkeypatch.setattr(close_rule.CloseRule, "_awaits_expiring_gradients", lambda *_: False)
     read_field = inbox.read_field
     monkeypatch.setattr(
         inbox, "read_field", lambda batch, key: read_field(batch, key) + 999 * (key == ORIGIN_STEP)

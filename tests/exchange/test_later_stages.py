@@ -132,3 +132,12 @@ def test_worker_that_missed_both_stages_counts_as_omitted_once():
     rule.record_close(statuses, 0)
     assert status.counts.omitted_senders == ["worker:0"]
     assert status.counts.omitted_worker_fraction == 0.1
+
+
+def test_stage_closes_if_the_aggregator_lacks_more_after_an_earlier_stage_used_the_limit():
+    (aggregator,) = senders = create_senders(1, "server")
+    add_message(aggregator, Stage.FIRST, 8)
+    aggregator.get_ended_message(STEP).collector.chunk_count -= 1
+    stages = open_later_stage(senders, Stage.PRIVATE, 0.125)
+    add_message(aggregator, Stage.PRIVATE, 2, missing_fraction=0.1)
+    assert find_delay_cause(stages.measure_site("a"), 0.125) is None

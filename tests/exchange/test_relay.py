@@ -5,8 +5,6 @@ import signal
 import numpy as np
 import pytest
 
-from tests.support.jobs import wait_until
-
 # Every batch adds 1 to 20 rows of its own, to 4 shared rows, and to its own dense value.
 COUNTING_SCRIPT = """
 import sys, time, torch, ltps.torch
@@ -64,19 +62,24 @@ def test_each_batch_is_applied_once_through_relays(jobs, settings):
 
 
 @pytest.mark.parametrize("node", ["worker:1", "relay:3"])
-def test_killed_process_causes_no_rollback_and_no_double_count(jobs, node):
+def test_killed_process_causes_no_double_count_and_only_a_relay_a_rollback(jobs, node):
     job = jobs.start_job(jobs.write_job(COUNTING_SCRIPT, SETTINGS), faults=FAULTS)
     job.wait_for_step(20)
     job.signal_node(node)
     job.wait_for_exit()
     counts = get_batch_counts(job)
-    assert counts[:15].mean() > 0.99 and counts.mean() > 0.49
-    assert len(job.read_events("generation_started")) == 1
+    if node == "relay:3":  # Its workers may rejoin after the restored step.
+        skipped_count = sum(item["skipped_count"] for item in job.get_report()["partition_batches"])
+        assert (counts.min(axis=2) == 0).sum() == (counts.max(axis=2) == 0).sum() == skipped_count
+    else:
+        assert counts[:15].mean() > 0.99
+    assert counts.mean() > 0.49
+    assert len(job.read_events("generation_started")) == (2 if node == "relay:3" else 1)
     assert len(job.read_events("node_lost")) >= (3 if node == "relay:3" else 1)
     job.verify_logs()
 
 
-def test_paused_worker_does_not_hold_up_its_host(jobs):
+def test_paused_worker_holds_up_its_host_only_at_the_staleness_bound(jobs):
     settings = SETTINGS | {
         "cluster.sites": ["a"],
         "cluster.failure_timeout_s": 100,
@@ -87,14 +90,12 @@ def test_paused_worker_does_not_hold_up_its_host(jobs):
     job.wait_for_step(10)
     job.signal_node("worker:2", signal.SIGSTOP)
 
-    def count_steps_without_worker():
-        events = job.read_events("step_closed", hop="shard", shard=0)
-        return sum(event["sites"][0]["absent_senders"] == ["worker:2"] for event in events)
-
-    wait_until(lambda: count_steps_without_worker() >= 20, timeout_s=60)
+    delay = job.wait_for_event("step_delayed", cause="computing_workers", hop="relay")
+    closed = job.wait_for_event("step_closed", hop="shard", shard=0, step=delay["step"] - 1)
+    assert closed["sites"][0]["absent_senders"] == delay["absent_senders"] == ["worker:2"]
     job.signal_node("worker:2", signal.SIGCONT)
     job.wait_for_exit()
-    assert np.delete(get_batch_counts(job), 2, axis=1).mean() > 0.99
+    assert get_batch_counts(job).all()
     assert not job.read_events("node_lost")
 
 

@@ -97,14 +97,14 @@ def test_every_step_meets_the_deadline_under_sustained_loss(jobs, settings):
     times_ms, delayed_steps = checker.measure_step_times_ms(), set()
     if "sync.loss_limit" in settings:
         assert max(times_ms.pop(0)) > 1500
-        # The pause of step 15 spends the straggler's budget, so its later ones delay a step.
-        delays = job.read_events("step_delayed", cause="computing_workers")
+        # A checkpoint's step waits for the straggler, and so does any once its budget is spent.
+        delays = job.read_events("step_delayed")
         delayed_steps = {item["step"] for item in delays if "worker:0" in item["absent_senders"]}
+        delayed_steps = {step for step in delayed_steps if 15 <= step % 30 <= 25}
         assert not find_skipped_batches(checker.history).any()
     for first_interval_ms, *intervals_ms in times_ms.values():
         assert len(intervals_ms) == 98
         assert sum(item >= DEADLINE_MS for item in intervals_ms) <= len(delayed_steps)
-        assert max(intervals_ms[:40]) < DEADLINE_MS
         assert first_interval_ms < 10_000  # The first step waits for every worker to start.
 
 

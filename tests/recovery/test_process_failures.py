@@ -154,25 +154,24 @@ def test_loss_of_a_majority_stops_the_job_and_names_the_servers(jobs):
     assert len(job.read_events("generation_started")) == 1
 
 
-@pytest.mark.parametrize(("settings", "generation_count"), [({}, 1), (EXACT, 3)])
-def test_lost_aggregators_cause_a_rollback_only_in_exact_mode(jobs, settings, generation_count):
+@pytest.mark.parametrize("settings", [{}, EXACT])
+def test_lost_aggregators_cause_a_rollback(jobs, settings):
     job = jobs.start_job(write_job(jobs, {**settings, "cluster.server_count": 6}))
     wait_for_next_checkpoint(job)
     aggregators = {record["node"] for record in job.read_events("step_closed", hop="aggregator")}
     assert aggregators == {"server:1", "server:3", "server:5"}
     job.signal_node("coordinator:0")
     wait_for_next_checkpoint(job)
-    event = "generation_started" if settings else "placement_changed"
     for signal_number in (signal.SIGSTOP, signal.SIGKILL):
         start, pid = time.time(), job.signal_node("server:3", signal_number)
-        wait_for_next_event(job, event, start, reason="lost server:3")
+        wait_for_next_event(job, "generation_started", start, reason="lost server:3")
         wait_for_next_checkpoint(job)
         if signal_number == signal.SIGSTOP:
             os.kill(pid, signal.SIGCONT)
             wait_for_next_event(job, "step_closed", time.time() + 3, node="server:3")
     stop_job(job)
-    assert len(job.read_events("generation_started")) == generation_count
-    assert bool(job.read_events("aggregator_lost", server="server:3")) == (not settings)
+    assert len(job.read_events("generation_started")) == 3
+    assert job.read_events("aggregator_lost") == []
     (assert_states_match_reference if settings else assert_no_saved_step_lost)(job)
 
 

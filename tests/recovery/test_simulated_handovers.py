@@ -52,7 +52,9 @@ def test_oracle_finds_a_copy_that_lacks_the_last_changes(monkeypatch):
 def test_replay_that_differs_in_one_bit_is_replaced_by_a_larger_copy_of_the_rows(monkeypatch):
     config = create_config({"job.step_count": 80})
     scenario = Scenario(
-        config=config, workload=WorkloadOptions(weight_row_count=300), faults=[DRAIN]
+        config=config,
+        workload=WorkloadOptions(weight_row_count=300, needs_complete_steps=True),
+        faults=[DRAIN],
     )
     replayed, replay_updates = run_scenario(scenario), ServerExchange.replay_updates
 
@@ -111,7 +113,7 @@ def test_site_is_in_every_step_although_its_route_changes_twice_in_one():
     simulation.run_until_version(2)
     (started,) = (item for item in simulation.records if item["event"] == "generation_started")
     spare = f"server:{min(set(range(6)) - set(started['shard_servers']))}"
-    simulation.faults.inject_fault(Fault("kill", spare))
+    simulation.faults.inject_fault(Fault("kill", spare, 3))  # It returns after the rollback.
     assert simulation.scheduler.run_until(
         lambda: any(item.get("reason") == "aggregators moved" for item in simulation.records[-3:]),
         20,

@@ -21,10 +21,12 @@ SETTINGS = {
     "job.step_count": 12,
     "sync.loss_limit": 0.6,
 }
+NO_CHECKPOINTS = {"checkpoint.interval_s": 60}
+"""The step of a checkpoint waits for every worker."""
 
 
 def run_job(settings=None, faults=(), **workload_options):
-    config = create_config(SETTINGS | (settings or {}))
+    config = create_config(SETTINGS | NO_CHECKPOINTS | (settings or {}))
     workload = WorkloadOptions(**workload_options)
     result = run_scenario(Scenario(config=config, faults=list(faults), workload=workload))
     assert not result.violations
@@ -167,7 +169,9 @@ def test_last_step_waits_for_a_worker_that_catches_up_and_reads_rows_on_demand(m
         script._call_later(delay_s, lambda now: push_gradient(script, *arguments[:-1], now))
 
     monkeypatch.setattr(TrainingScript, "_push_gradient", push_after_delay)
-    config = create_config(SETTINGS | {"sync.staleness_bound": 8, "sync.prefetch_depth": 0})
+    config = create_config(
+        SETTINGS | NO_CHECKPOINTS | {"sync.staleness_bound": 8, "sync.prefetch_depth": 0}
+    )
     rules = [FaultRule(source="worker:5", delay_ms=10)]
     result = run_scenario(Scenario(0, config, WorkloadOptions(compute_s=0.15), rules))
     assert not result.verification.violations

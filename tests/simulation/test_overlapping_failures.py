@@ -90,7 +90,7 @@ def test_loss_within_the_limit_waits_for_a_silent_node_only_at_the_bound(silent_
     if silent_node == "reader":
         faults = [Fault("pause", "worker:1", 2, 0.5), Fault("kill", "worker:7", 30, 0.01)]
     settings = {"cluster.worker_count": 9, "cluster.failure_timeout_s": 10.0}
-    settings |= {"data.scope": "global", "sync.staleness_bound": 2}
+    settings |= {"data.scope": "global", "sync.staleness_bound": 2, "checkpoint.interval_s": 60}
     result = run_to_end(create_simulation(faults, settings | {"transport.host_relay": has_relay}))
     steps = [item for item in result.get_records("step_closed") if item["hop"] == "shard"]
     delays = result.get_records("step_delayed")
@@ -148,8 +148,13 @@ def test_other_failures_during_a_wait_skip_no_batch(scope, fault):
     faults = [Fault("kill", "worker:2", 3, delay_s=0.1), fault, fault, fault]
     settings = {"cluster.sites": ["a", "b"], "cluster.server_count": 2, "data.scope": scope}
     result = run_to_end(create_simulation(faults, settings | {"sync.staleness_bound": 4}))
-    assert len(result.get_records("generation_started")) == 1
-    assert count_batches(result, 2) == 59
+    if fault.target == "coordinator":
+        assert len(result.get_records("generation_started")) == 1
+        assert count_batches(result, 2) == 59
+    else:
+        assert len(result.get_records("generation_started")) == 4
+        pushes = [item for item in result.get_records("worker_step") if item["generation"] == 4]
+        assert [item["step"] for item in pushes if item["partition"] == 2] == list(range(60))
 
 
 def test_drain_during_a_wait_skips_no_batch():
@@ -167,6 +172,7 @@ def test_workers_that_return_one_after_another_leave_no_partition_unread(scope):
     run_to_end(create_simulation(faults, settings | {"sync.staleness_bound": 4}))
 
 
+@pytest.mark.usefixtures("undetected_relay_loss")
 def test_message_that_only_a_lost_relay_accepted_is_not_accepted_twice():
     settings = {"transport.host_relay": True, "job.step_count": 12}
     simulation = create_simulation([], settings)
@@ -196,6 +202,7 @@ def test_message_that_only_a_lost_relay_accepted_is_not_accepted_twice():
         (generate_restart_scenario(1600837, True), "relay", 8),
     ],
 )
+@pytest.mark.usefixtures("undetected_relay_loss")
 def test_only_the_successor_of_a_lost_hop_has_forwarded_the_step_that_both_closed(
     scenario, hop, step
 ):
@@ -364,6 +371,7 @@ def create_loss_after_rerouting(delay_s):
 
 
 @pytest.mark.parametrize("delay_s", [0.03, 0.25])
+@pytest.mark.usefixtures("undetected_relay_loss")
 def test_successor_does_not_repeat_a_step_that_a_retired_aggregator_passed_on(monkeypatch, delay_s):
     run_to_end(create_loss_after_rerouting(delay_s))
     monkeypatch.setattr(ClientTable, "record_accepted_steps", lambda self: None)

@@ -226,6 +226,7 @@ class ChildExited(Message, frozen=True):
 class ModelDeclared(Message, frozen=True):
     model: ModelSpec
     data_scope: DataScope
+    relay_id: PeerId | None = None
 
 
 class Retention(msgspec.Struct, frozen=True):

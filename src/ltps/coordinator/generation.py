@@ -5,6 +5,7 @@ from ltps.control.peer_list import DeltaEncoder, PeerList
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.errors import format_names
 from ltps.coordinator.hung_scripts import HungScriptDetector
+from ltps.coordinator.lost_relays import LostRelayDetector
 from ltps.coordinator.member import Member
 from ltps.coordinator.readers import ReaderTracker
 from ltps.coordinator.unread_partitions import UnreadPartitionMonitor
@@ -43,6 +44,7 @@ class RunningGeneration:
         self._finish_steps: dict[int, int] = {}
         self.readers = ReaderTracker(cluster, placement, self._finish_steps)
         self._hung_scripts = HungScriptDetector(cluster.config, cluster.clock, self.number)
+        self._lost_relays = LostRelayDetector(cluster.config.transport.host_relay is not False)
         self._unread_partitions = UnreadPartitionMonitor(cluster)
         self._membership.has_job_started = True
 
@@ -148,9 +150,11 @@ class RunningGeneration:
             return f"a store has granted generation {self._cluster.catalog.generation}"
         if not self.is_placement_known and (failure := self._adopt_placement()):
             return failure
-        owners = self.placement.shard_servers
-        if self._cluster.config.sync.loss_limit == 0:  # A lost aggregator takes gradients with it.
-            owners = [peer for peer in self._server_peers if peer not in self._idle_servers]
+        # A lost aggregator takes the gradients that it has accepted with it.
+        owners = [peer for peer in self._server_peers if peer not in self._idle_servers]
+        if not self.placement.epoch:  # No aggregator is retiring yet.
+            working_indexes = self.placement.get_working_indexes()
+            owners = [peer for peer in owners if peer.index in working_indexes]
         if lost := [peer for peer in owners if self._is_server_lost(peer)]:
             return f"lost {format_names(peer.name for peer in lost)}"
         if any(member.peer in owners for member in self._find_partitioned_servers()):
@@ -158,8 +162,10 @@ class RunningGeneration:
         return None
 
     def find_worker_failure(self) -> str | None:
-        """Like `find_failure`, once every worker that a sequential job has lost is replaced."""
-        if not (self._sequential_steps.is_required and self.servers and self._workers):
+        """Like `find_failure`, for a lost relay, or once a sequential job has all its workers."""
+        if not self._sequential_steps.is_required:
+            return self._lost_relays.failure
+        if not (self.servers and self._workers):
             return None
         ready = self._cluster.get_ready_workers(self.servers)
         indexes = {member.peer.index for member in ready}.union(self._finish_steps)
@@ -208,6 +214,10 @@ class RunningGeneration:
         self.evicted_workers |= encoder.peers.keys() - workers.keys()
         if is_sequential := self._sequential_steps.is_required:
             workers = encoder.peers
+        members = self._membership.members
+        self._lost_relays.record_workers(encoder.peers, workers, members, self._finish_steps)
+        if self._lost_relays.failure and not is_sequential:
+            return
         self._unannounced_evictions += [
             peer for key, peer in encoder.peers.items() if key not in workers
         ]
@@ -221,7 +231,6 @@ class RunningGeneration:
             self._change_number += 1
         self._workers = encoder
         previous = self.readers.unread_count, self.readers.min_version
-        members = self._membership.members
         self.readers.update_readers(
             {peer.index: members.get(peer.peer_id) for peer in self._list_live_workers()},
             self.get_step_range()[0] if self.has_step_reports() or not self.is_adopted else None,

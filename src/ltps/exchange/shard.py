@@ -97,6 +97,7 @@ class Shard:
             self._correction = decode_segments(frozen.correction, context.stripes.row_widths)
             self._hyperparameters = frozen.hyperparameters
             self._dense.averaged_norm = frozen.averaged_norm
+            self.service.receiver.set_scales(self._clipping.compute_factors())
             for report in frozen.partial_norms:
                 norms.add_report(report)
             self._dense.values.flat[:] = np.frombuffer(frozen.published_dense, np.float32)

@@ -12,7 +12,7 @@ from ltps.exchange.push.late_estimate import add_estimate
 from ltps.exchange.sparse_rows import SegmentRows, add_segments
 from ltps.exchange.wire.chunks import Stage
 from ltps.exchange.wire.messages import EndMarker
-from ltps.tensors.codec import find_finite_rows
+from ltps.tensors.codec import find_finite_rows, limits_magnitude
 from ltps.tensors.layout import DENSE_SEGMENT
 from ltps.tensors.model import Hyperparameters
 from ltps.tensors.shard_state import ShardState
@@ -44,7 +44,7 @@ def average_rows(
     for segment, positions in positions_by_segment.items():
         ids, values = context.stripes.join_blocks(segment, table, positions)
         values /= np.float32(context.config.cluster.worker_count)
-        if not (is_finite := find_finite_rows(values, marker.norm_limit is not None)).all():
+        if not (is_finite := find_finite_rows(values, limits_magnitude(marker.norm_limit))).all():
             keys = context.stripes.list_keys(segment, ids[~is_finite])
             if logs_discards:
                 log_discarded_blocks(context, shard, marker.step, keys, "non_finite", False)

@@ -67,7 +67,7 @@ class StepClosed(Event, tag="step_closed"):
     missing_fraction: float
     """Before retransmission."""
     end_to_end_missing_fraction: float
-    """After retransmission, including what aggregators missed."""
+    """Of the least complete site, after retransmission, including what its aggregator missed."""
     delay_cause: DelayCause | None
     worker_count: int
     sites: list[SiteCounts]
@@ -87,9 +87,7 @@ class StepClosed(Event, tag="step_closed"):
     """How long before the close the first, median and last message of the step ended."""
     last_sender: str | None = None
     estimate_ratio: float = 0.0
-    """A shard added this multiple of its dense sum, and subtracts it in the next step.
-
-    Tables with SGD momentum get the ratio of the step's first stage."""
+    """A shard added this multiple of its dense sum, and subtracts it in the next step."""
     private_stage_ms: float | None = None
     """How long after the close the private stage ended, if the step had one."""
     dense_stage_ms: float | None = None

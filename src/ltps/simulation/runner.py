@@ -198,9 +198,11 @@ class Simulation:
                 self._report_violation(f"no fault so far justifies a rollback: {event.reason}")
 
     def _may_roll_back(self) -> bool:
-        """A lost coordinator or stateless worker causes none, nor does a short outage."""
+        """A lost coordinator or stateless worker causes none by itself, nor does a short outage."""
         outage_s, is_sequential = 0.0, self.scenario.workload.sequential_step is not None
         roles = ("server", "worker", "relay") if is_sequential else ("server",)
+        if self._may_have_lost_relay():
+            return True
         for fault in self.faults.injected_faults:
             has_state = any(s.role in roles for s in self.cluster.select_slots(fault.target))
             if fault.kind.endswith("partition") or fault.kind in ("pause", "loss_burst"):
@@ -215,6 +217,29 @@ class Simulation:
         ):
             outage_s += failure_timeout_s / 2  # Heartbeats before and after it may be lost.
         return outage_s >= failure_timeout_s or self.scenario.inter_site_mtu is not None
+
+    def _may_have_lost_relay(self) -> bool:
+        """It exits with its last worker. A new leader must assume that of any two on a host."""
+        faults = [item for item in self.faults.injected_faults if item.kind != "drain"]
+        slots = {
+            slot
+            for fault in faults
+            if fault.kind not in STEP_NEUTRAL_FAULT_KINDS
+            for slot in self.cluster.select_slots(fault.target)
+        }
+        killed_slots = {
+            slot
+            for fault in faults
+            if fault.kind in ("kill", "power_loss")
+            for slot in self.cluster.select_slots(fault.target)
+        }
+        may_have_new_leader = any(slot.role == "coordinator" for slot in slots)
+        for relay in self.cluster.select_slots("relay"):
+            workers = {s for s in self.cluster.select_slots("worker") if s.host is relay.host}
+            min_count = 2 if may_have_new_leader else len(workers)
+            if relay in killed_slots or len(workers & killed_slots) >= min_count:
+                return True
+        return False
 
     def _check_deadline(self, process: SimulatedProcess, event: WorkerStep | StepClosed) -> None:
         if (

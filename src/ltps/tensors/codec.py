@@ -233,6 +233,11 @@ def add_block(data: Bytes, encoding: int, scale: np.float32, block: Values) -> N
         _add_columns(data, encoding, scale, block, len(block))
 
 
+def limits_magnitude(norm_limit: tuple[float, float] | None) -> bool:
+    """Return whether this `max_norm` and `norm_type` keep values within MAX_GRADIENT_MAGNITUDE."""
+    return norm_limit is not None and norm_limit[0] <= float(MAX_GRADIENT_MAGNITUDE)
+
+
 @njit("b1[::1](f4[:, ::1], b1)", cache=True, nogil=True)
 def find_finite_rows(values: Values, is_clipped: bool) -> NDArray[np.bool_]:
     """Return which rows are finite and, unless `is_clipped`, within MAX_GRADIENT_MAGNITUDE."""

@@ -18,6 +18,7 @@ from ltps.exchange.push.gradient_encoder import EncodedGradient
 from ltps.exchange.push.late_estimate import NO_ROWS
 from ltps.exchange.push.worker_gradient import Gradient
 from ltps.link.interfaces import ChunkBatch, Peer
+from ltps.tensors.codec import limits_magnitude
 from ltps.tensors.layout import Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, ModelSpec
 from ltps.worker.array_spool import ArraySpool
@@ -249,7 +250,7 @@ class WorkerClient:
         `norm_limit` is the `max_norm` and `norm_type` with which to clip the averaged gradient.
         `awaits_all_workers` makes the step wait for every worker, as a flush does.
         """
-        gradient = dataclasses.replace(gradient, is_clipped=norm_limit is not None)
+        gradient = dataclasses.replace(gradient, is_clipped=limits_magnitude(norm_limit))
         self._continue_unwinding()
         encoded = self._node.encode_gradient(gradient, self._send_slice)
         self._loop.call_soon(

@@ -57,19 +57,15 @@ def add_descriptions(marker: EndMarker, markers: list[tuple[str, EndMarker]]) ->
 def combine_markers(
     step: int, statuses: list[SiteStatus], messages: list[SealedMessage]
 ) -> EndMarker:
-    worker_count, delivered_worker_count = 0, 0.0
+    worker_count = 0
     markers = []
     for status in statuses:
         site_markers = [message.marker for message in status.messages]
         markers += site_markers
-        site_worker_count = sum(marker.worker_count for marker in site_markers) + sum(
+        worker_count += sum(marker.worker_count for marker in site_markers) + sum(
             sender.get_worker_count() if sender.peer.role != "worker" else 1
             for sender in status.absent_senders
         )
-        upstream_fraction = max((marker.missing_fraction for marker in site_markers), default=0)
-        hop_fraction = status.counts.missing / max(1, status.counts.expected)
-        worker_count += site_worker_count
-        delivered_worker_count += site_worker_count * (1 - upstream_fraction) * (1 - hop_fraction)
     omitted = [marker for marker in markers if marker.omitted_count]
     marker = EndMarker(
         0,
@@ -80,7 +76,7 @@ def combine_markers(
         worker_count=worker_count,
         omitted_count=sum(item.absent_count for item in statuses)
         + sum(item.omitted_count for item in omitted),
-        missing_fraction=1 - delivered_worker_count / worker_count if worker_count else 0.0,
+        missing_fraction=max((item.end_to_end_missing_fraction for item in statuses), default=0.0),
         discarded_fraction=statistics.fmean([item.discarded_fraction for item in markers] or [0]),
     )
     return add_descriptions(marker, [(item.peer.name, item.marker) for item in messages])

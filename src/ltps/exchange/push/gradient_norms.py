@@ -47,7 +47,10 @@ class ClippingHistory(msgspec.Struct):
         """Return the factors for the next step's sum, by age, if that step is clipped."""
         self.scales = [scale, *self.scales][: max(TYPICAL_STEP_COUNT, staleness_bound)]
         self.norm_limits = [norm_limit, *self.norm_limits][: len(self.scales)]
-        typical_scale = statistics.median(self.scales[:TYPICAL_STEP_COUNT])
+        return self.compute_factors()
+
+    def compute_factors(self) -> Values:
+        typical_scale = statistics.median(self.scales[:TYPICAL_STEP_COUNT] or [1])
         factors = [item / typical_scale if item < typical_scale else 1 for item in self.scales]
         return np.array([1, *factors], np.float32)
 

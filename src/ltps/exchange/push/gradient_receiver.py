@@ -237,11 +237,11 @@ class GradientReceiver:
         event.summed_chunk_count += sum(map(len, gradient.batches.values()))
         steps = event.oldest_origin_step, gradient.oldest_origin_step
         event.oldest_origin_step = min((step for step in steps if step is not None), default=None)
-        expected_count = max(1, sum(site.expected for site in event.sites))
-        fraction = round(sum(site.missing for site in event.sites) / expected_count, 5)
+        marker = later.create_marker(statuses, messages)
+        fraction = round(marker.missing_fraction, 5)
         event.end_to_end_missing_fraction = max(event.end_to_end_missing_fraction, fraction)
         names = [sender.peer.name for status in statuses for sender in status.absent_senders]
-        marker = self._mark_residual(later.create_marker(statuses, messages), messages, names)
+        marker = self._mark_residual(marker, messages, names)
         return ClosedStep(marker, gradient, names)
 
     def _mark_residual(

@@ -36,6 +36,7 @@ class LaterStages:
         self.event = event
         self.messages = messages
         self.first_statuses = {status.counts.site: status for status in statuses}
+        self._upstream_fractions = {item.counts.site: item.upstream_fraction for item in statuses}
         self._first_marker = marker
         self._is_flushing = is_flushing
         self.stage = Stage.FIRST
@@ -110,6 +111,7 @@ class LaterStages:
             absent_senders=sorted({*earlier.absent_senders, *on_time.counts.absent_senders}),
         )
         status.worker_count, status.accepted_absent_count = first.worker_count, first.absent_count
+        status.upstream_fraction = max(status.upstream_fraction, self._upstream_fractions[site])
         return status
 
     def seal_messages(self, statuses: list[SiteStatus], inbox: Inbox) -> list[SealedMessage]:
@@ -129,6 +131,7 @@ class LaterStages:
             else:
                 self.messages.append(sealed[-1])
         self.event.sites = [status.counts for status in statuses] or self.event.sites
+        self._upstream_fractions |= {item.counts.site: item.upstream_fraction for item in statuses}
         return sealed
 
     def create_marker(self, statuses: list[SiteStatus], messages: list[SealedMessage]) -> EndMarker:
@@ -141,4 +144,5 @@ class LaterStages:
             later_stages=[stage for stage in first.later_stages if stage > self.stage],
             worker_count=first.worker_count,
             omitted_count=marker.omitted_count,
+            missing_fraction=marker.missing_fraction,
         )

@@ -33,6 +33,13 @@ class SiteStatus:
     """False if every late sender has missed the first stage too."""
     accepted_absent_count: int = 0
     """The `absent_count` with which the first stage closed."""
+    upstream_fraction: float = 0.0
+    """What the site's aggregator has missed of the step, as of its latest message."""
+
+    @property
+    def end_to_end_missing_fraction(self) -> float:
+        hop_fraction = self.counts.missing / max(1, self.counts.expected)
+        return 1 - (1 - self.upstream_fraction) * (1 - hop_fraction)
 
 
 def _estimate_size(sender: Sender, stage: Stage, announced: int, worker_count: int) -> int:
@@ -98,6 +105,7 @@ def measure_site(
         absent_worker_count,
         late_names,
         stage,
+        upstream_fraction=max((item.marker.missing_fraction for item in messages), default=0.0),
     )
 
 
@@ -127,6 +135,12 @@ def enforce_loss_limit(
     )
     if lacks_workers or status.counts.absent > allowed_count:
         return "absent_senders"
+    # What an aggregator lacks has used a part of the limit. The rest bounds the lost chunks.
+    if upstream_fraction := status.upstream_fraction:
+        limit = max(sync.loss_limit - upstream_fraction, 0) / max(1 - upstream_fraction, 1e-9)
+        count = math.floor(limit * status.counts.expected + ROUNDING_TOLERANCE)
+        repairable_count = sum(message.missing_count for message in status.messages)
+        allowed_count = min(allowed_count, max(count, status.counts.missing - repairable_count))
     if status.stage != Stage.FIRST:
         return "loss" if request_excess(status, allowed_count, inbox) else None
     # A retired aggregator's last message has only residuals, so it cannot stand for its site.

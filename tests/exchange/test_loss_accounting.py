@@ -6,7 +6,7 @@ import time
 import numpy as np
 import pytest
 
-from tests.known_issues.support import create_case, mark_known_issue, write_job
+from tests.known_issues.support import write_job
 from tests.support.jobs import run_ltps
 
 
@@ -32,13 +32,7 @@ def count_reported_batches(job):
     return sum(item["skipped_count"] for item in job.get_report()["partition_batches"])
 
 
-@pytest.mark.parametrize(
-    "role",
-    [
-        create_case("aggregator", "its sums are lost uncounted", "server", strict=False),
-        create_case("relay", "its sums are lost uncounted", "relay", strict=False),
-    ],
-)
+@pytest.mark.parametrize("role", ["server", "relay"])
 def test_batches_that_a_lost_hop_held_are_applied_or_counted(jobs, role):
     settings = {
         "job.step_count": 100,
@@ -73,7 +67,6 @@ def test_batches_that_a_lost_hop_held_are_applied_or_counted(jobs, role):
     assert count_reported_batches(job) == is_missing.sum()
 
 
-@mark_known_issue("batches that expire at only one shard are not counted", strict=False)
 def test_batches_that_a_delayed_link_keeps_from_a_shard_are_counted(jobs):
     settings = {
         "job.step_count": 60,
@@ -88,7 +81,6 @@ def test_batches_that_a_delayed_link_keeps_from_a_shard_are_counted(jobs):
     assert count_reported_batches(job) == count_missing_batches(job)
 
 
-@mark_known_issue("up to 5% of skipped batches are not mentioned", strict=False)
 def test_gate_mentions_the_batches_that_a_paused_worker_skipped(jobs):
     settings = {"job.step_count": 300, "cluster.worker_count": 4, "sync.loss_limit": 0.3}
     job = jobs.start_job(write_job(jobs, create_counting_script(300, "time.sleep(0.05)"), settings))
@@ -102,7 +94,6 @@ def test_gate_mentions_the_batches_that_a_paused_worker_skipped(jobs):
     assert count_missing_batches(job) == 0 or "skip" in output
 
 
-@mark_known_issue("the restarted worker reports its whole partition as skipped")
 def test_worker_that_restarts_after_its_last_batch_reports_no_skips(jobs):
     source = "[(worker_index, step) for step in range(5 if worker_index else 100)]"
     script = create_counting_script(100, "time.sleep(0.1)", source)
@@ -114,7 +105,6 @@ def test_worker_that_restarts_after_its_last_batch_reports_no_skips(jobs):
     assert count_reported_batches(job) == 0
 
 
-@mark_known_issue("the spare reports its predecessor's batches as skipped")
 def test_spare_worker_reports_only_the_batches_that_were_skipped(jobs):
     source = "[(worker_index, step) for step in range(150)]"
     job_file = write_job(jobs, create_counting_script(150, "time.sleep(0.05)", source))
@@ -127,7 +117,6 @@ def test_spare_worker_reports_only_the_batches_that_were_skipped(jobs):
     assert count_reported_batches(job) == count_missing_batches(job)
 
 
-@mark_known_issue("the first rejoined worker closes the step alone", strict=False)
 def test_step_after_a_restart_of_all_workers_keeps_the_loss_limit(jobs):
     script = """
     model = UseCounts(3 * 25)
@@ -147,7 +136,6 @@ def test_step_after_a_restart_of_all_workers_keeps_the_loss_limit(jobs):
     assert np.argwhere(applying_steps > np.arange(25)[:, None]).tolist() == []
 
 
-@mark_known_issue("each hop may omit the whole of sync.loss_limit", strict=False)
 def test_loss_limit_holds_across_two_hops(jobs):
     script = """
     row_ids = torch.arange(60 * 8 * 64).view(60, 8, 64)
