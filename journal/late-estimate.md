@@ -1,5 +1,7 @@
 # Late gradients with momentum
 
+The detector and the estimate of table rows were later [deleted](bug-omitted-workers.md).
+
 ## Problem
 
 [Quorums](quorum-close.md) leave up to 6% of a site's gradient for the next step, and only dense parameters got an estimate of it. The suite
