@@ -157,3 +157,8 @@ def test_stateless_worker_rejoins_without_a_rollback(jobs):
 def test_worker_that_draws_random_numbers_does_not_repeat_them(jobs):
     loop = Loop("function", [8] * 2, has_dropout=True)
     assert_fault_costs_only_time(jobs, loop, Fault("kill_worker", 10))
+
+
+def test_first_edit_during_an_absence_rolls_back_and_counts_only_the_remaining_skips(jobs):
+    loop = Loop("function", [6] * 2, schedule="edit")
+    assert_fault_costs_only_time(jobs, loop, Fault("evict_worker", 2, "after_step", 0))

@@ -4,7 +4,7 @@ import bisect
 
 import msgspec
 
-from ltps.analysis.series import divide_or_zero
+from ltps.analysis.series import StepSet, divide_or_zero
 from ltps.analysis.text import format_names
 from ltps.logs.training_events import ReadersChanged
 
@@ -23,22 +23,32 @@ class PartitionCounts(msgspec.Struct, array_like=True):
     """Disjoint ranges of steps without its worker: the generation, first step and stop step."""
     displaced_count: int = 0
     """Its worker's batches of other partitions, minus other workers' batches of this one."""
-    substituted_generations: set[int] = set()
-    """Those in which another worker has read this partition."""
     last_pushes: dict[str, tuple[int, int, int]] = {}
     """By incarnation, the latest range of consecutive steps that its worker has pushed."""
+    displaced_steps: StepSet = msgspec.field(default_factory=StepSet)
+    substituted_steps: StepSet = msgspec.field(default_factory=StepSet)
+    """The steps of the two terms of `displaced_count`."""
+    restart_ranges: list[tuple[int, int, int]] = []
+    """Those of `restart_count`, like `absences`."""
 
     def add_push(self, incarnation: str, generation: int, step: int) -> None:
         previous = self.last_pushes.get(incarnation)
         first_step = previous[1] if previous and previous[::2] == (generation, step) else step
         self.last_pushes[incarnation] = generation, first_step, step + 1
 
-    def discard_recomputed_absences(self, restored_steps: dict[int, int]) -> None:
-        """`displaced_count` includes recomputed steps, so the absences that it offsets remain."""
+    def count_recomputed_skips(self, restored_steps: dict[int, int]) -> int:
+        """Return the part of `restart_count` that rollbacks have undone."""
+        return sum(
+            max(0, stop - max(first, restored_steps.get(generation, stop)))
+            for generation, first, stop in self.restart_ranges
+        )
+
+    def discard_recomputed_steps(self, restored_steps: dict[int, int]) -> None:
+        self.restart_count -= self.count_recomputed_skips(restored_steps)
+        self.displaced_count -= self.displaced_steps.count_steps_from(restored_steps)
+        self.displaced_count += self.substituted_steps.count_steps_from(restored_steps)
         self.absences = [
-            (generation, first, stop)
-            if generation in self.substituted_generations
-            else (generation, first, max(first, min(stop, restored_steps.get(generation, stop))))
+            (generation, first, max(first, min(stop, restored_steps.get(generation, stop))))
             for generation, first, stop in self.absences
         ]
 
@@ -117,7 +127,7 @@ class DataAccount(msgspec.Struct):
             account._count_absence(generation, stop_step)
         counts = []
         for index, partition in sorted(account.partitions.items()):
-            partition.discard_recomputed_absences(restored_steps)
+            partition.discard_recomputed_steps(restored_steps)
             absent_count = max(partition.restart_count, lost_counts.get(index, 0))
             absent_count = max(absent_count, partition.count_absent_steps())
             skipped_count = max(0, absent_count + partition.displaced_count) + partition.lag_count

@@ -60,6 +60,14 @@ class StepSet(msgspec.Struct):
             self.words[key] = word | bit
             self.count += 1
 
+    def count_steps_from(self, first_steps: dict[int, int]) -> int:
+        """Count those from `first_steps[generation]` on, and none of other generations."""
+        return sum(
+            (word >> max(0, first_steps[key >> 32] - ((key & 0xFFFFFFFF) << 6))).bit_count()
+            for key, word in self.words.items()
+            if key >> 32 in first_steps
+        )
+
 
 class StepSeries(msgspec.Struct):
     """Sums of vectors by row name and step bucket, in at most `max_bucket_count` buckets.

@@ -122,13 +122,23 @@ def count_batches(summary: JobSummary) -> list[BatchCounts]:
         if node.startswith("worker:") and node in summary.lost_nodes and not summary.data.readers:
             step_count = 0 if process.is_flushed else summary.get_step() - process.step - 1
             lost_counts[parse_node_index(node)] = step_count
+    stop_steps = {key: span.stop_step for key, span in summary.step_history.generations.items()}
+    return summary.data.count_batches(stop_steps, lost_counts, _find_restored_steps(summary))
+
+
+def count_logged_skips(summary: JobSummary) -> int:
+    """Count the batches that workers logged as skipped, except those that were recomputed."""
+    steps, partitions = _find_restored_steps(summary), summary.data.partitions.values()
+    return summary.skipped_batch_count - sum(p.count_recomputed_skips(steps) for p in partitions)
+
+
+def _find_restored_steps(summary: JobSummary) -> dict[int, int]:
+    """Return each generation's first step that a later one has recomputed."""
     spans = summary.step_history.generations
-    stop_steps = {key: span.stop_step for key, span in spans.items()}
-    restored_steps = {
+    return {
         key: min(span.first_step for later, span in spans.items() if later > key)
         for key in sorted(spans)[:-1]
     }
-    return summary.data.count_batches(stop_steps, lost_counts, restored_steps)
 
 
 def count_recomputed_steps(summary: JobSummary) -> int:

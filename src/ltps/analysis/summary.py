@@ -242,6 +242,7 @@ class JobSummary(LaunchSummary, msgspec.Struct):
                 if event.generation is not None:
                     stop_step = event.first_step + event.step_count
                     partition.add_absence(event.generation, event.first_step, stop_step)
+                    partition.restart_ranges.append((event.generation, event.first_step, stop_step))
                 self.skipped_batch_count += event.step_count
             case exchange_events.LinkEvent():
                 self._add_link_event(process, event)
@@ -395,7 +396,8 @@ class JobSummary(LaunchSummary, msgspec.Struct):
         if own_partition is not partition:
             # In a step that never closed, the batch would otherwise offset another step's skip.
             partition.add_absence(event.generation, event.step, event.step + 1)
-            partition.substituted_generations.add(event.generation)
+            partition.substituted_steps.add(event.generation, event.step)
+            own_partition.displaced_steps.add(event.generation, event.step)
             partition.displaced_count -= 1
             own_partition.displaced_count += 1
         self._add_account(process, event.generation, None, event.account)

@@ -20,6 +20,7 @@ from ltps.analysis.series import divide_or_zero
 from ltps.analysis.status import (
     JobState,
     count_batches,
+    count_logged_skips,
     count_recomputed_steps,
     get_active_degraded_links,
 )
@@ -177,7 +178,7 @@ def _list_training_problems(summary: JobSummary) -> list[str]:
     lost_fraction = _compute_lost_fraction(summary)
     if lost_fraction > MAX_HEALTHY_DISCARDED_FRACTION:
         problems.append(f"{lost_fraction:.1%} of the gradient was lost and never compensated")
-    problems += describe_uneven_data(count_batches(summary), summary.skipped_batch_count)
+    problems += describe_uneven_data(count_batches(summary), count_logged_skips(summary))
     if summary.evaluations:
         values = summary.evaluations[max(summary.evaluations)]
         if names := [name for name, value in values.items() if value is None]:
