@@ -123,6 +123,16 @@ def test_delayed_link_to_one_shard_loses_no_batch():
     assert result.counts["counted_cells"] == result.counts["pushed_cells"]
 
 
+@pytest.mark.parametrize("staleness_bound", [0, 1])
+@pytest.mark.parametrize("seed", range(4))
+def test_step_closes_once_a_later_stage_has_its_retransmission(seed, staleness_bound):
+    settings = {"cluster.worker_count": 4, "cluster.sites": ["a"], "sync.step_deadline_ms": None}
+    config = create_config(SETTINGS | settings | {"sync.staleness_bound": staleness_bound})
+    workload = WorkloadOptions(compute_s=0.01, weight_gradient_fraction=0.3)
+    result = run_scenario(Scenario(seed, config, workload, [FaultRule(drop=0.1, delay_ms=5)]))
+    assert result.violations == []
+
+
 EXPENSIVE_SCRIPT = """
 import ctypes, time, torch, ltps.torch
 

@@ -169,3 +169,16 @@ def test_loss_limit_holds_across_two_hops(jobs):
     ]
     jobs.run_job(write_job(jobs, script, settings), faults=faults)
     assert np.loadtxt(jobs.directory / "missing.txt").max().item() <= 0.25
+
+
+def test_verdict_counts_the_batches_that_a_restarted_worker_skipped(jobs):
+    in_step = "kill_once() if (partition, step) == (1, 5) else None"
+    script = """
+    def kill_once():
+        if not (DIRECTORY / "killed").exists():
+            (DIRECTORY / "killed").touch()
+            os.kill(os.getpid(), 9)
+    """ + create_counting_script(60, in_step)
+    job = jobs.run_job(write_job(jobs, script, {"job.step_count": 60}))
+    assert count_missing_batches(job) == 1
+    assert job.get_report()["verdict"]["headline"].endswith("batches skipped: 1")

@@ -417,7 +417,7 @@ def test_weights_of_any_size_are_pushed_once():
 
 
 @ignore_costs()
-def test_no_slice_follows_a_non_finite_weight_gradient():
+def test_no_slice_precedes_or_follows_a_non_finite_weight_gradient():
     def replace_head(model):
         model.head = nn.Sequential(nn.Linear(WIDTH, 16), nn.Linear(16, 1))
         model.extra = nn.Linear(10, 10, bias=False)
@@ -426,7 +426,7 @@ def test_no_slice_follows_a_non_finite_weight_gradient():
         inputs = torch.full((2, 10), torch.inf if script.trainer.step_index == 1 else 1.0)
         script.minimize_loss(script.model(ids) + script.model.extra(inputs).sum())
 
-    assert check_equality(["linear"], run_step, prepare=replace_head).slice_counts == [3, 1, 3, 3]
+    assert check_equality(["linear"], run_step, prepare=replace_head).slice_counts == [3, 0, 3, 3]
 
 
 @pytest.mark.parametrize(

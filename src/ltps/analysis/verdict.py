@@ -102,6 +102,8 @@ def build_verdict(
             problems.append(problem)
         if summary.model_step not in (None, summary.saved_step):
             headline += f"; the model is the best checkpoint, step {summary.model_step}"
+    if skipped_count := sum(item.skipped_count for item in count_batches(summary)):
+        headline += f"; batches skipped: {skipped_count}"
     if state == "running" and (wait_reason := summary.describe_wait()):
         problems.insert(0, wait_reason)
     if verification and verification.exit_code == VerificationExitCode.INSUFFICIENT_LOGS:

@@ -127,7 +127,7 @@ class GradientReceiver:
             self._ended_messages.append(message)
             if later and (message.step, message.stage) == (later.step, later.stage):
                 self.rule.record_message(message, now)
-            self.rule.has_changed |= message.stage == Stage.FIRST  # It may announce no later one.
+            self.rule.has_changed = True
         if self._ended_messages and not later:
             messages, self._ended_messages = self._ended_messages, []
             for message in sorted(messages, key=lambda message: message.stage):

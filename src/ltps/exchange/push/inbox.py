@@ -86,7 +86,7 @@ class Sender:
             message.oldest_step
             for stream in self.streams.values()
             for message in stream.messages.values()
-            if message.step <= open_step
+            if (message.step, message.stage) <= (open_step, Stage.FIRST)
             and message.marker_time is not None
             and not message.is_ended
         ]
