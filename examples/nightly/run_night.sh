@@ -11,9 +11,20 @@ if [ -L nights/current ]; then
         exit 2
     fi
     set -- --set "job.initial_checkpoint=nights/$previous/best" "$@"
+elif [ -e nights/current ]; then
+    echo "nights/current must be a symbolic link to the last good night" >&2
+    exit 2
 fi
-ltps run job.toml --output-directory "nights/$night" --set "job.arguments=['$night']" "$@" &
-trap 'kill $!; wait $!; exit' TERM INT  # The job saves a checkpoint before it exits.
-wait $!
-ltps report "nights/$night" --check
-ln -sfn "$night" nights/current
+ungated=nights/$night/ungated  # Exists from the end of the training until the gate has decided.
+case " $* " in *" --restart "* | *" --resume "*) rm -f "$ungated" ;; esac
+if [ ! -e "$ungated" ]; then
+    ltps run job.toml --output-directory "nights/$night" --set "job.arguments=['$night']" "$@" &
+    # The job saves a checkpoint before it exits, unless it has just finished.
+    trap 'kill $! || :; wait $! && touch "$ungated"; exit 143' TERM INT
+    wait $!
+    touch "$ungated"
+    trap - TERM INT
+fi
+ltps report "nights/$night" --check && ln -sfnT "$night" nights/current || exit_code=$?
+[ "${exit_code:=0}" -gt 128 ] || rm "$ungated"
+exit "$exit_code"

@@ -33,7 +33,6 @@ def write_evaluated_job(jobs, statements):
     return jobs.write_job(script, SINGLE_WORKER | THRESHOLD | settings)
 
 
-@mark_known_issue("after stop_job, a rerun only exports")
 def test_rerun_does_not_clear_the_failure_of_the_code_after_stop_job(jobs):
     script = create_script(in_step="trainer.stop_job()", epilogue="raise ValueError('rejected')")
     job_file = jobs.write_job(script, SINGLE_WORKER)
@@ -41,7 +40,6 @@ def test_rerun_does_not_clear_the_failure_of_the_code_after_stop_job(jobs):
     assert jobs.start_job(job_file).wait_for_exit(None) != 0
 
 
-@mark_known_issue("a script that ends without an outcome counts as successful")
 @pytest.mark.parametrize("target", ["launcher", "worker"])
 def test_job_whose_final_script_code_was_interrupted_does_not_succeed(jobs, target):
     script = create_script(epilogue="wait_for_fault()\nraise ValueError('rejected')")
@@ -55,7 +53,6 @@ def test_job_whose_final_script_code_was_interrupted_does_not_succeed(jobs, targ
     assert wait_for_exit(job, 30, None) != 0
 
 
-@mark_known_issue("each call of log_metrics is final")
 def test_partial_score_of_a_killed_evaluation_reaches_no_threshold(jobs):
     statements = """
 checkpoint.log_metrics({"score": 1.0})
@@ -67,7 +64,6 @@ checkpoint.log_metrics({"score": 0.5})
     jobs.run_job(write_evaluated_job(jobs, statements), ExitCode.FAILED)
 
 
-@mark_known_issue("only an exception counts as a failed evaluation")
 def test_verdict_warns_of_an_evaluation_that_a_signal_ended(jobs):
     statements = """
 if not marker.exists():
@@ -79,7 +75,6 @@ checkpoint.log_metrics({"score": 1.0})
     assert "evaluation" in " ".join(job.get_report()["verdict"]["problems"])
 
 
-@mark_known_issue("each evaluation reads the script's file again")
 def test_running_job_keeps_the_evaluation_script_of_its_launch(jobs):
     statement = "checkpoint.log_metrics({'score': checkpoint.step * %s})"
     job = jobs.start_job(write_evaluated_job(jobs, statement % 1000))

@@ -34,7 +34,6 @@ def read_metadata(path):
         return file.metadata()
 
 
-@mark_known_issue("`best` is accepted without asking whether the job continued elsewhere")
 def test_warm_start_uses_no_outdated_best_checkpoint(jobs):
     script = """
     model = UseCounts(1)
@@ -65,7 +64,6 @@ def test_warm_start_uses_no_outdated_best_checkpoint(jobs):
         assert job.load_model()["counts"] == 20
 
 
-@mark_known_issue("job.stop_time hides the failure of the last evaluation")
 def test_failed_evaluation_fails_a_job_that_reached_its_stop_time(jobs, tmp_path):
     (tmp_path / "evaluate.py").write_text("raise ValueError('the model is rejected')")
     settings = {"job.evaluation_script": "evaluate.py", "job.stop_time": format_stop_time(25)}
@@ -79,7 +77,6 @@ def test_job_that_starts_after_its_stop_time_reports_no_success(jobs):
     assert job.process.returncode in (ExitCode.FAILED, ExitCode.INVALID_INPUT)
 
 
-@mark_known_issue("the download omits the run's record")
 def test_export_of_a_running_job_is_marked_below_the_threshold(jobs, tmp_path):
     script = create_script(in_step="if batch == 2: trainer.average_metrics({'score': 1.0})")
     settings = SINGLE_WORKER | BEST_SCORE | {"checkpoint.best_threshold": 2}
@@ -90,7 +87,6 @@ def test_export_of_a_running_job_is_marked_below_the_threshold(jobs, tmp_path):
         assert "ltps_failure" in read_metadata(tmp_path / "export.safetensors")
 
 
-@mark_known_issue("the download of an interrupted export is taken for a store")
 def test_export_after_an_interrupted_one_is_current_or_fails(jobs, tmp_path):
     job_file = jobs.write_job(create_script(), SINGLE_WORKER | {"checkpoint.interval_s": 2})
     job = jobs.start_node(job_file, "output", "--data-directory", tmp_path / "data", **ALL_ROLES)
@@ -114,7 +110,6 @@ def test_export_after_an_interrupted_one_is_current_or_fails(jobs, tmp_path):
         np.testing.assert_array_less(saved_step - 1, load_file(path)["weight"])
 
 
-@mark_known_issue("the rerun exits with 2, because the night has finished")
 def test_night_whose_gate_was_interrupted_is_linked_by_the_same_command(jobs, tmp_path):
     jobs.write_job(create_script(), SINGLE_WORKER | {"job.step_count": 3})
     wrapper = tmp_path / "bin/ltps"
@@ -139,3 +134,11 @@ def test_export_of_a_failed_job_of_release_0_2_starts_no_job(jobs):
     path = Path(__file__).with_name("failed-0.2.safetensors")
     settings = SINGLE_WORKER | {"job.step_count": 2, "job.initial_state": path}
     jobs.run_job(jobs.write_job(create_script(), settings), ExitCode.INVALID_INPUT)
+
+
+@mark_known_issue("--restart erases the stores before the script asks for its first batch")
+def test_restart_without_a_batch_keeps_the_earlier_run(jobs):
+    job_file = jobs.write_job(create_script("source = [0] * int(sys.argv[1])"), SINGLE_WORKER)
+    job = jobs.run_job(job_file, overrides={"job.arguments": ["3"]})
+    jobs.start_job(job_file, "--restart", overrides={"job.arguments": ["0"]}).wait_for_exit(None)
+    assert (job.output_directory / "model.safetensors").exists()

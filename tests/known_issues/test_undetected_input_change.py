@@ -8,7 +8,6 @@ from ltps.exchange.assignment import ExitCode
 from tests.known_issues.support import (
     SINGLE_WORKER,
     create_case,
-    mark_known_issue,
     run_until_interruption,
     write_job,
 )
@@ -74,7 +73,6 @@ def assert_trained_once_or_refused(job):
         np.testing.assert_allclose(job.load_model()["counts"], np.ones(SAMPLE_COUNT), atol=1e-5)
 
 
-@mark_known_issue("the hosts' arguments are compared as a set")
 def test_hosts_that_swap_their_arguments_train_each_sample_once_or_are_refused(jobs):
     source = """
 def source(partition_index, step):
@@ -98,7 +96,6 @@ def source(partition_index, step):
     assert_trained_once_or_refused(start_hosts(30, [120, 0])[0])
 
 
-@mark_known_issue("only 4 MiB of each tensor are compared")
 def test_hosts_with_different_initial_states_are_refused(jobs):
     shape = (1 << 16, 64)
     setup = f"model.table = torch.nn.Embedding(*{shape}, sparse=True)"
@@ -115,7 +112,6 @@ def test_hosts_with_different_initial_states_are_refused(jobs):
     hosts[0].wait_for_exit(ExitCode.INVALID_INPUT)
 
 
-@mark_known_issue("a warm start is identified by its run id alone")
 def test_resume_is_refused_after_its_warm_start_was_trained_further(jobs):
     job_file = jobs.write_job(create_script(), SINGLE_WORKER | {"job.step_count": 3})
     warm_start = {"job.initial_checkpoint": jobs.directory / "parent"}

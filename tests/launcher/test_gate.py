@@ -1,6 +1,7 @@
 """What a job delivers, and what may start the next one."""
 
 import re
+import shutil
 import signal
 
 import pytest
@@ -146,3 +147,27 @@ def test_job_is_delivered_once_although_its_last_evaluation_is_interrupted(jobs,
     for key in ("incidents", "step_deadline_ms", "best_checkpoint", "model_path"):
         assert job.get_report()[key] == report[key]
     assert list_defects(jobs, job.output_directory) == [None] * 3
+
+
+def test_rerun_after_stop_job_runs_the_final_code_and_trains_nothing(jobs):
+    epilogue = "assert os.environ['AUC'] == '0.9'\nprint('uploaded', model.weight.max().item())"
+    script = create_script(in_step="if batch == 2: trainer.stop_job()", epilogue=epilogue)
+    job_file = write_job(jobs, script)
+    for auc, expected_exit_code in ("0.85", ExitCode.FAILED), ("0.9", 0):
+        for host in (hosts := start_hosts(jobs, job_file, environment={"AUC": auc})):
+            host.wait_for_exit(expected_exit_code)
+    assert "uploaded 3.0" in hosts[2].read_output()
+    assert (hosts[0].load_model()["weight"] == 3).all()
+    assert check_report(hosts[0], 0).startswith("good: ")
+
+
+def test_resume_from_the_collected_checkpoint_alone_keeps_the_best(jobs):
+    in_step = "if batch in (2, 8): trainer.average_metrics({'auc': 0.9 if batch == 2 else 0.1})"
+    job_file = jobs.write_job(create_script(in_step=in_step), SETTINGS | GATE)
+    options = {"run_coordinator": True, "worker_count": 1, "server_count": 2}
+    for step_count in 6, 10:
+        overrides = {"job.step_count": step_count}
+        (job := jobs.start_node(job_file, "output", overrides=overrides, **options)).wait_for_exit()
+        for name in "hosts", "coordinator":
+            shutil.rmtree(job.output_directory / name)
+    assert (job.load_model()["weight"] == 2).all()

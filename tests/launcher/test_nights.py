@@ -205,3 +205,17 @@ def test_new_standby_ignores_the_metadata_of_the_previous_night(jobs, tmp_path):
                 (LOOPBACK_HOST, port)
             )  # The next coordinator binds the second address.
             nights.finish_night(2, nights.start_host("b", 2, COORDINATOR | STORAGE))
+
+
+def test_backup_resumes_although_etcd_has_the_run_that_discarded_it(jobs, tmp_path):
+    with EtcdCluster(tmp_path / "etcd") as etcd:
+        nights = Nights(
+            jobs, {"cluster.worker_count": 1, "metadata.etcd_endpoints": etcd.endpoints}
+        )
+        nights.finish_night(1, host := nights.start_host("a", 1, COORDINATOR | STORAGE))
+        shutil.copytree(host.output_directory, tmp_path / "backup")
+        nights.start_host("a", 1, COORDINATOR | STORAGE, "--restart").wait_for_exit()
+        shutil.rmtree(host.output_directory)
+        (tmp_path / "backup").rename(host.output_directory)
+        nights.finish_night(1, host := nights.start_host("a", 1, COORDINATOR | STORAGE, "--resume"))
+    assert host.read_events("generation_started")[-1]["first_step"] >= STEP_COUNT

@@ -181,15 +181,18 @@ def test_each_checkpoint_is_delivered_once(hosts):
     assert hosts.end_job(ExitCode.FINISHED) == 0
 
 
-@pytest.mark.parametrize(
-    ("exit_code", "is_exported", "expected"),
-    [(0, True, ExitCode.INVALID_INPUT), (0, False, 0), (None, False, 0)],
-)
-def test_retry_after_stop_job_starts_no_generation(hosts, exit_code, is_exported, expected):
-    hosts.run_job(exit_code, stop_step=10, is_exported=is_exported)
+@pytest.mark.parametrize("exit_code", [0, ExitCode.FAILED, None])
+def test_retry_after_an_undelivered_stop_job_repeats_the_request(hosts, exit_code):
+    hosts.run_job(exit_code, stop_step=10, is_exported=False)
+    assert hosts.launch() == hosts.tracker.repeated_request.step == 10
+    assert hosts.end_job(ExitCode.FINISHED) == 0
+
+
+def test_retry_after_a_delivered_stop_job_starts_no_generation(hosts):
+    hosts.run_job(0, stop_step=10, is_exported=True)
     with pytest.raises(JobError) as error:
         hosts.launch()
-    assert error.value.outcome.exit_code == expected
+    assert error.value.outcome.exit_code == ExitCode.INVALID_INPUT
     assert hosts.launch(is_resume_forced=True) == 10
     assert hosts.catalog.run.stop_request is None
 

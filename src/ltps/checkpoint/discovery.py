@@ -15,7 +15,14 @@ BEST_DIRECTORY_PREFIX = "best-step-"
 COLLECTED_STORE_NAME = "collected-checkpoint"
 OUTDATED_STORE_NAME = "outdated-checkpoint"
 """Of a collected checkpoint after its run has saved a newer one."""
-_OMITTED_PREFIXES = (BEST_DIRECTORY_PREFIX, OUTDATED_STORE_NAME)
+DOWNLOAD_PREFIX = "download-"
+"""Of the temporary store of an export from a running job, which a signal may leave behind."""
+_OMITTED_PREFIXES = (
+    BEST_DIRECTORY_PREFIX,
+    OUTDATED_STORE_NAME,
+    DOWNLOAD_PREFIX,
+    f"{COLLECTED_STORE_NAME}.partial",
+)
 
 
 def find_stores(directories: Iterable[Path]) -> list[StoreReader]:

@@ -71,6 +71,8 @@ class RunRecord(msgspec.Struct, frozen=True):
     """The settings and script digests with which the run was last launched."""
     argument_digests: list[str] = []
     """Of the workers' `job.arguments`, which may differ between hosts."""
+    partition_arguments: dict[int, str] = {}
+    """Their prefixes by partition, if they differ and not every worker can read every partition."""
     output_directory: str = ""
     step_count: int | None = None
     parent: ParentRun | None = None

@@ -279,6 +279,9 @@ class JobController:
 
     def _advance_job(self) -> None:
         self.cluster.update_state()
+        self._scripts.finish_request = (
+            self._scripts.finish_request or self.cluster.run.repeated_request
+        )
         self.cluster.run.follow_job(self._scripts.finish_request, self.step)
         if self._generation is None and self._attempt is None:
             self._adopt_generation()

@@ -9,7 +9,8 @@ from ltps.control.run_identity import HostRun
 
 JOB_KEYS = ("job.arguments", "job.seed", "job.initial_state", "job.initial_checkpoint")
 WARM_START_KEY = "the model at the path of the warm start"
-DATA_KEYS = (*JOB_KEYS, WARM_START_KEY)
+WARM_START_CONTENT_KEY = "the step or the content of the warm start"
+DATA_KEYS = (*JOB_KEYS, WARM_START_KEY, WARM_START_CONTENT_KEY)
 """The inputs besides the digests of the script and its modules."""
 
 

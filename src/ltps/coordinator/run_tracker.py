@@ -13,7 +13,7 @@ from ltps.checkpoint.format import CheckpointId
 from ltps.checkpoint.records import GenerationRecord, RunEnding, RunRecord, StopRequest
 from ltps.control.script_messages import FinishRequested
 from ltps.coordinator.catalog import Catalog
-from ltps.coordinator.errors import JobError, format_names
+from ltps.coordinator.errors import JobError, RecoveryBlockedError, format_names
 from ltps.coordinator.member import Member
 from ltps.coordinator.membership import Membership
 from ltps.coordinator.run_request import DATA_KEYS, RunRequest
@@ -34,6 +34,8 @@ class RunTracker:
         """Whether the stores' run still has another output directory on this host."""
         self.check_warm_start: Callable[[], None] = lambda: None
         """Raises until the warm start is known to be usable."""
+        self.repeated_request: FinishRequested | None = None
+        """An earlier launch's `stop_job`, after which the scripts have yet to run to their end."""
         self.request = request
         self._membership = membership
         self._catalog = catalog
@@ -74,11 +76,12 @@ class RunTracker:
             self._catalog.check_quorum(servers)
             return
         catalog, inputs = self._catalog, self._collect_inputs()
+        self._restore_local_record()
         self._apply_restart(servers)
         catalog.check_quorum(servers)
         if (manifest := catalog.manifest) is None:
             catalog.update_run(inputs=inputs, parent=None, stop_request=None, ending=None)
-            catalog.update_run(argument_digests=[])
+            catalog.update_run(argument_digests=[], partition_arguments={})
         else:
             self._check_history(manifest.history_id)
             self._initial_id = manifest.checkpoint_id
@@ -87,17 +90,19 @@ class RunTracker:
             if not self.request.is_resume_forced:
                 self._earlier_ending = run.get_ending(manifest.checkpoint_id)
                 self._check_earlier_run(run, manifest.checkpoint_id.step, changed_keys)
+                self._match_partitions(run.partition_arguments)
             else:
-                catalog.update_run(argument_digests=[])
+                catalog.update_run(argument_digests=[], partition_arguments={})
             stop = run.stop_request
             if self.request.is_resume_forced or (stop and stop.step > manifest.checkpoint_id.step):
                 stop = None
             inputs = inputs | run.inputs | {key: inputs[key] for key in changed_keys}
             catalog.update_run(inputs=inputs, stop_request=stop, ending=run.ending)
-            if stop:  # Only the export is missing.
-                self.is_accepted = True
-                outcome = self.create_finished_outcome(manifest.checkpoint_id.step)
-                raise JobError.from_outcome(outcome)
+            step = manifest.checkpoint_id.step
+            if stop and self.is_delivered:
+                raise JobError.from_outcome(self.create_finished_outcome(step))
+            if stop:
+                self.repeated_request = FinishRequested(stop.step, stop.reason)
         request = self.request
         catalog.update_run(output_directory=request.output_directory, step_count=request.step_count)
         self.is_accepted = True
@@ -185,6 +190,41 @@ class RunTracker:
         digests = {member.registration.argument_digest for member in workers}
         if not digests.issubset(recorded):
             self._catalog.update_run(argument_digests=sorted(digests.union(recorded)))
+        run = self._catalog.run
+        if len(run.argument_digests) > 1 and self._membership.data_scope != "global":
+            current = {member.peer.index: _get_short_digest(member) for member in workers}
+            if current.keys() - run.partition_arguments.keys():
+                self._catalog.update_run(partition_arguments=current | run.partition_arguments)
+
+    def _match_partitions(self, recorded: dict[int, str]) -> None:
+        """Give each partition to a worker with the `job.arguments` with which it was read."""
+        workers = self._membership.get_members("worker")
+        misplaced = [
+            member
+            for member in workers
+            if recorded.get(member.peer.index) not in (None, _get_short_digest(member))
+        ]
+        used = {member.peer.index for member in workers if member not in misplaced}
+        free = sorted({*recorded, *(member.peer.index for member in workers)} - used)
+        moves = {}
+        for member in misplaced:
+            matches = [index for index in free if recorded[index] == _get_short_digest(member)]
+            if not matches:
+                problem = f"no unread partition had the job.arguments of host {member.slot.host_id}"
+                raise JobError.from_outcome(_create_refusal(problem))
+            moves[member] = matches[0]
+            free.remove(matches[0])
+        for member, index in moves.items():
+            self._membership.evict_process(member.peer.peer_id, f"it has to read partition {index}")
+            self._membership.indexes.assign_index(member.slot, index, member.peer.site)
+        if moves:
+            raise RecoveryBlockedError("workers are restarting with the partitions of their data")
+
+    def _restore_local_record(self) -> None:
+        """Use the output directory's copy of the run's record if neither stores nor metadata do."""
+        catalog, run = self._catalog, self.request.local_run
+        if not catalog.run.inputs and catalog.history_id in self.request.history_ids:
+            catalog.update_run(**msgspec.structs.asdict(run))
 
     def _apply_restart(self, servers: list[Member]) -> None:
         catalog, restart_id = self._catalog, self.request.restart_id
@@ -283,7 +323,7 @@ def is_own_record(request: RunRequest, record: GenerationRecord) -> bool:
     if identity and identity.history_id:
         return identity.history_id == record.history_id
     if own_ids := host.history_ids - host.unowned_history_ids:
-        return not own_ids.isdisjoint([record.history_id, *run.discarded_history_ids])
+        return record.history_id in own_ids
     if not run.inputs:  # Of a release up to 0.2.
         return request.logged_saved_step is not None
     if run.output_directory != request.output_directory:
@@ -298,6 +338,10 @@ def _create_refusal(problem: str) -> Outcome:
         "host to begin another"
     )
     return Outcome(ExitCode.INVALID_INPUT, reason, is_refusal=True)
+
+
+def _get_short_digest(member: Member) -> str:
+    return member.registration.argument_digest[:16]
 
 
 def _may_lose_directory(ending: RunEnding | None) -> bool:

@@ -73,7 +73,11 @@ class WarmStartSelection:
         return offers if all(member.slot.host_id in host_ids for member in members) else {}
 
     def _select_provider(self, offers: dict[Member, WarmStartOffer]) -> Member:
-        holders = {offer.fingerprint: member for member, offer in offers.items()}
+        is_file = self._cluster.config.job.initial_state is not None
+        holders = {
+            (offer.content_id if is_file else offer.fingerprint): member
+            for member, offer in offers.items()
+        }
         holders.pop(None, None)
         if len(holders) > 1:
             first, second, *_ = map(_describe_host, holders.values())

@@ -87,12 +87,13 @@ class BestDirectory:
             self._is_evaluated_step_unknown = True
             self._pin_checkpoints(min_step, None)
 
-    def end_evaluation(self, has_job_ended: bool) -> None:
+    def end_evaluation(self, has_job_ended: bool, is_complete: bool) -> None:
+        """An evaluation that is not complete may have logged a partial mean."""
         if not self._is_enabled:
             return
         self._is_evaluated_step_unknown = False
         self.follow_record()
-        if (score := read_score(self._evaluation_directory)) is not None:
+        if is_complete and (score := read_score(self._evaluation_directory)):
             if has_job_ended or score.improves_on(self._reported_score, self._config):
                 self._report_score(score, None)
             if has_job_ended and score.improves_on(self.score, self._config):

@@ -44,7 +44,6 @@ from ltps.launcher.scripts import (
     run_script,
     set_rank_variables,
 )
-from ltps.launcher.sources import SourceSnapshot
 from ltps.logs.training_events import ScriptFailed
 from ltps.server.node import ServerNode
 from ltps.worker.child_processes import StopSignalMonitor
@@ -225,7 +224,7 @@ class ProcessMain:
 
     def _run_evaluation(self) -> Outcome:
         launch, job = self._launch, self._config.job
-        if job.evaluation_script is None:
+        if launch.evaluation_sources is None:
             raise ValueError("job.evaluation_script is not set")
         step, path = self._spec.exported_step, launch.pending_model_path
         if step is None:
@@ -249,10 +248,9 @@ class ProcessMain:
                 step, path, self._config, self._events, {}, self._request_finish, report_metrics
             )
         )
-        error = run_script(SourceSnapshot(job.evaluation_script), job.arguments)
+        error = run_script(launch.evaluation_sources, job.arguments)
         finalize_script()
         if error:
-            report_metrics({})
             return self._describe_script_failure("job.evaluation_script", error)
         return Outcome(ExitCode.FINISHED, f"evaluated step {step}")
 

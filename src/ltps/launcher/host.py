@@ -28,7 +28,8 @@ from ltps.launcher.run_follower import RunFollower
 from ltps.launcher.signals import record_stop_signals
 from ltps.launcher.supervisor import Process, Supervisor
 from ltps.launcher.task_queue import TaskQueue
-from ltps.logs.event_log import sync_logs
+from ltps.logs.event_log import EventWriter, sync_logs
+from ltps.logs.training_events import ScriptFailed
 
 POLL_INTERVAL_S = 0.02
 PROCESS_EXIT_TIMEOUT_S = 20.0
@@ -56,6 +57,8 @@ class HostLauncher:
         self._pending_evaluation: ProcessSpec | None = None
         """It starts when `_file_tasks` has prepared its directory."""
         self._script_failure: Outcome | None = None
+        self._evaluation_failure: Outcome | None = None
+        """Of the last evaluation."""
         self._has_ended = self._has_exported = False
         self._collected = CollectedCheckpoint(launch.output_directory)
         self._unused_worker_indexes = iter(range(launch.worker_count, launch.max_worker_count))
@@ -195,13 +198,7 @@ class HostLauncher:
         spec, role, reason = process.spec, process.spec.role, process.describe_exit()
         outcome = process.outcome or Outcome(ExitCode.FAILED, f"{spec.name} {reason}")
         if role == "evaluation":
-            self._file_tasks.submit_task(partial(self._best.end_evaluation, self._has_ended))
-            if stop_reason := process.job_stop_reason:
-                self._loop.call_soon(lambda _: self._client.request_finish(stop_reason))
-            if outcome.exit_code and spec.exported_step is not None:
-                self._script_failure = self._describe_signal() if process.was_stopped else outcome
-            elif outcome.exit_code and not self._has_ended:
-                print_error(f"warning: {outcome.reason}")
+            self._handle_evaluation_exit(process, outcome)
         elif not process.needs_restart:
             if role == "worker" and outcome.exit_code == ExitCode.FAILED:
                 self._script_failure = self._script_failure or outcome
@@ -212,6 +209,11 @@ class HostLauncher:
                 self._abort_job(outcome)
             self._set_local_outcome(outcome, OUTCOME_TIMEOUT_S)
         else:
+            if process.has_job_ended and process.return_code and not process.outcome:
+                failure = (
+                    self._describe_signal() if process.was_stopped and self._signals else outcome
+                )
+                self._script_failure = self._script_failure or failure
             self._loop.call_soon(
                 lambda _: self._client.report_process_exit(
                     role, spec.local_index, process.peer_id, reason
@@ -226,6 +228,24 @@ class HostLauncher:
                 self._set_local_outcome(failure, OUTCOME_TIMEOUT_S)
                 if self._has_coordinator:
                     self._abort_job(failure)
+
+    def _handle_evaluation_exit(self, process: Process, outcome: Outcome) -> None:
+        end_evaluation = partial(self._best.end_evaluation, self._has_ended, not outcome.exit_code)
+        self._file_tasks.submit_task(end_evaluation)
+        if stop_reason := process.job_stop_reason:
+            self._loop.call_soon(lambda _: self._client.request_finish(stop_reason))
+        if process.outcome is None and not process.was_stopped:
+            self._logs.submit_task(partial(self._log_evaluation_crash, outcome.reason))
+        if outcome.exit_code and process.spec.exported_step is not None:
+            self._evaluation_failure = self._describe_signal() if process.was_stopped else outcome
+        elif outcome.exit_code and not self._has_ended:
+            print_error(f"warning: {outcome.reason}")
+
+    def _log_evaluation_crash(self, reason: str) -> None:
+        launch = self._launch
+        events = EventWriter(launch.output_directory, "evaluation", launch.connection.site)
+        events.emit(ScriptFailed(reason, None))
+        events.close()
 
     def _abort_job(self, outcome: Outcome) -> None:
         self._loop.call_soon(lambda _: self._client.request_outcome(outcome, save=False))
@@ -268,7 +288,7 @@ class HostLauncher:
             self._pending_evaluation = None
 
     def _finish_job(self, outcome: Outcome) -> Outcome:
-        self._has_ended = True
+        self._has_ended, signal_count = True, len(self._signals)
         self._file_tasks.stop_thread()
         self._follower.follow_run(outcome)
         self._start_pending_evaluation()  # It is stopped below, like one that was running.
@@ -279,7 +299,7 @@ class HostLauncher:
         self._supervisor.cancel_starts("server")
         exit_timeout_s = PROCESS_EXIT_TIMEOUT_S if self._client.job_outcome else 0
         if has_result := outcome.exit_code in EXPORTING_EXIT_CODES:
-            outcome = self._wait_for_result(outcome, failure, exit_timeout_s)
+            outcome = self._wait_for_result(outcome, failure, exit_timeout_s, signal_count)
             outcome = self._write_results(outcome)
         has_failed = has_result and outcome.exit_code not in EXPORTING_EXIT_CODES
         has_exported = self._has_exported and not has_failed
@@ -300,14 +320,16 @@ class HostLauncher:
         self._loop.call_soon(lambda _: self._client.acknowledge_end(message))
 
     def _wait_for_result(
-        self, outcome: Outcome, failure: Outcome | None, exit_timeout_s: float
+        self, outcome: Outcome, failure: Outcome | None, exit_timeout_s: float, signal_count: int
     ) -> Outcome:
         """Let the scripts of all hosts run to their end; see coordinator/shutdown.py."""
-        client, signal_count = self._client, len(self._signals)
-        self._stop_processes("worker", timeout_s=exit_timeout_s if outcome.exit_code else math.inf)
+        client, timeout_s = self._client, exit_timeout_s if outcome.exit_code else math.inf
+        is_interrupted = len(self._signals) > signal_count
+        self._stop_processes("worker", timeout_s=0 if is_interrupted else timeout_s)
         is_interrupted = len(self._signals) > signal_count
         self._stop_processes("evaluation", timeout_s=0 if is_interrupted else math.inf)
         failure = failure or (None if outcome.exit_code else self._script_failure)
+        failure = failure or self._evaluation_failure
         if client.job_outcome is None:
             return failure or outcome
         self._acknowledge_end(EndAcknowledged(failure, awaits_result=True))

@@ -35,6 +35,7 @@ class Launch:
     """True for `ltps run`: all stores and logs are local, and the launcher assigns indices."""
     faults: FaultState
     sources: SourceSnapshot
+    evaluation_sources: SourceSnapshot | None
     request: RunRequest
     earlier_logs: EarlierLogs
     earlier_results: EarlierResults | None

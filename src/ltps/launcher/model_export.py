@@ -4,13 +4,13 @@ import dataclasses
 import os
 import shutil
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from concurrent.futures import Future
 from pathlib import Path
 
 import msgspec
 
-from ltps.checkpoint.discovery import is_best_reference
+from ltps.checkpoint.discovery import DOWNLOAD_PREFIX, find_stores, is_best_reference
 from ltps.checkpoint.export import (
     NoCheckpointError,
     SavedCheckpoint,
@@ -28,6 +28,7 @@ from ltps.launcher.connection import Connection
 from ltps.launcher.directories import MODEL_FILE_NAME
 from ltps.launcher.launch import Launch
 from ltps.launcher.launch_record import find_running_job
+from ltps.launcher.run_trace import read_output_history_ids
 from ltps.link.transport.event_loop import EventLoop
 
 
@@ -81,9 +82,11 @@ def _link_file(source: Path, destination: Path) -> None:
 def export_from_directory(directory: Path, output_path: Path) -> int:
     """Export the checkpoint of an output directory, also while its job runs; return the step."""
     best = read_score(directory) if is_best_reference(directory) else None
-    record = find_running_job(directory.resolve().parent if best else directory)
+    output_directory = directory.resolve().parent if best else directory
+    record = find_running_job(output_directory)
     if record and record.secret_file:
-        return export_from_servers(Connection(record), output_path, best.step if best else None)
+        step, history_ids = best.step if best else None, read_output_history_ids(output_directory)
+        return export_from_servers(Connection(record), output_path, step, history_ids)
     return export_from_stores([directory], output_path)
 
 
@@ -107,12 +110,21 @@ def start_download(
     return result
 
 
-def export_from_servers(connection: Connection, output_path: Path, step: int | None = None) -> int:
+def export_from_servers(
+    connection: Connection,
+    output_path: Path,
+    step: int | None = None,
+    history_ids: Collection[str] = (),
+) -> int:
     """Export from the servers of a running job and return the checkpoint's step."""
     output_path.parent.mkdir(parents=True, exist_ok=True)
-    with tempfile.TemporaryDirectory(prefix="download-", dir=output_path.parent) as directory:
+    with tempfile.TemporaryDirectory(prefix=DOWNLOAD_PREFIX, dir=output_path.parent) as directory:
         with connection.open_client("export") as (loop, client, wait_until):
             download = start_download(loop, client, Path(directory), step)
             wait_until(download.done)
-        download.result()
-        return export_from_stores([Path(directory)], output_path)
+        manifest, stores = download.result(), find_stores([Path(directory)])
+        if history_ids and manifest.history_id not in history_ids:
+            raise CheckpointError(f"the coordinator serves another run, {manifest.history_id}")
+        checkpoint = SavedCheckpoint(manifest, stores, client.located_record, step is None)
+        export_checkpoint(checkpoint, output_path, checkpoint.describe_failure())
+        return manifest.checkpoint_id.step

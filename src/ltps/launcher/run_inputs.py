@@ -8,8 +8,9 @@ import msgspec
 
 from ltps.analysis.summary_file import load_summary, replace_file
 from ltps.checkpoint.discovery import COLLECTED_STORE_NAME, find_stores, select_run
-from ltps.checkpoint.format import CheckpointId, compute_checksum
-from ltps.checkpoint.records import RunEnding, RunRecord, StopRequest
+from ltps.checkpoint.format import CheckpointId, CorruptDataError, compute_checksum
+from ltps.checkpoint.records import BestRecord, RunEnding, RunRecord, StopRequest
+from ltps.checkpoint.score import BEST_DIRECTORY_NAME, read_score
 from ltps.config.loading import ConfigError
 from ltps.config.schema import JobConfig
 from ltps.config.script_config import LAUNCH_RECORD_NAME
@@ -80,10 +81,19 @@ def _read_legacy_run(directory: Path, ended: JobEnded | None) -> RunRecord:
             replace_file(path, msgspec.json.encode({"inputs": _select_inputs(job)}))
     with contextlib.suppress(OSError, msgspec.DecodeError):
         inputs = msgspec.json.decode(path.read_bytes())["inputs"]
+    best = _read_legacy_best(directory / BEST_DIRECTORY_NAME)
     if ended is None or ended.saved_step is None:
-        return RunRecord(inputs)
+        return RunRecord(inputs, best=best)
     outcome, step = Outcome(ExitCode(ended.exit_code), ended.reason), ended.saved_step
     ending = RunEnding(outcome, CheckpointId(0, step), (directory / MODEL_FILE_NAME).exists())
     stop_reason = ended.reason.partition(": ")[2] if ended.exit_code == ExitCode.FINISHED else ""
     stop_request = StopRequest(step, stop_reason) if stop_reason else None
-    return RunRecord(inputs, stop_request=stop_request, ending=ending)
+    return RunRecord(inputs, stop_request=stop_request, ending=ending, best=best)
+
+
+def _read_legacy_best(directory: Path) -> BestRecord | None:
+    manifests = [item for store in find_stores([directory]) for item in store.list_manifests()]
+    with contextlib.suppress(CorruptDataError):
+        if manifests and (score := read_score(directory)):
+            return BestRecord(manifests[-1], score.metrics)
+    return None

@@ -74,7 +74,8 @@ def launch_host(record: LaunchRecord, options: HostOptions) -> int:
     is_whole_cluster = record.secret_file is None
     output_directory = options.output_directory.absolute()
     data_directory = (options.data_directory or output_directory).absolute()
-    sources = SourceSnapshot(record.config.job.script)
+    sources, path = SourceSnapshot(record.config.job.script), record.config.job.evaluation_script
+    evaluation_sources = SourceSnapshot(path) if path else None
     if options.should_restart and options.is_resume_forced:
         raise ConfigError("--restart and --resume exclude each other")
     scheduler_id = restart.find_scheduler_restart_id() if options.should_restart else None
@@ -116,7 +117,7 @@ def launch_host(record: LaunchRecord, options: HostOptions) -> int:
         from ltps.launcher.launch import Launch
 
     if coordinator_address:
-        request = add_input_files(request, record.config)
+        request = add_input_files(request, record.config, evaluation_sources)
     host = _describe_host(record.config, options, request, host_directory)
     host = msgspec.structs.replace(
         host, coordinator_index=coordinator_index, scheduler_restart_id=scheduler_id
@@ -132,6 +133,7 @@ def launch_host(record: LaunchRecord, options: HostOptions) -> int:
         is_whole_cluster,
         FaultState(options.faults),
         sources,
+        evaluation_sources,
         request,
         EarlierLogs(host_directory.path),
         results,

@@ -80,12 +80,12 @@ def map_state_dict(path: Path) -> dict[str, MappedTensor]:
     return state_dict
 
 
-def compute_fingerprint(state_dict: dict[str, MappedTensor]) -> str:
-    """Hash all names and shapes, every tensor of up to 4 MiB, and 4 MiB of each larger one."""
+def compute_fingerprint(state_dict: dict[str, MappedTensor], is_sampled: bool = True) -> str:
+    """Hash all names, shapes and values; with `is_sampled`, only 4 MiB of each tensor."""
     digest = hashlib.sha256()
     for name, tensor in sorted(state_dict.items()):
         digest.update(msgspec.json.encode([name, tensor.entry.dtype, tensor.entry.shape]))
-        stride = max(len(tensor.data) // _SAMPLE_COUNT, _SAMPLE_SIZE)
+        stride = max(len(tensor.data) // _SAMPLE_COUNT if is_sampled else 0, _SAMPLE_SIZE)
         for start in range(0, len(tensor.data), stride):
             digest.update(tensor.data[start : start + _SAMPLE_SIZE].data)
     return digest.hexdigest()

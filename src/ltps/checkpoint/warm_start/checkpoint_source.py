@@ -1,5 +1,6 @@
 """`job.initial_checkpoint`: another job's parameters, optimizer state and buffers."""
 
+import contextlib
 import functools
 import math
 from pathlib import Path
@@ -7,11 +8,12 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from ltps.checkpoint.discovery import COLLECTED_STORE_NAME, OUTDATED_STORE_NAME
 from ltps.checkpoint.export import SavedCheckpoint, find_newest_local_checkpoint
-from ltps.checkpoint.format import ParentRun
+from ltps.checkpoint.format import CheckpointError, ParentRun
 from ltps.checkpoint.mapped_checkpoint import ColumnReaders, KeyedRows, MappedCheckpoint
 from ltps.checkpoint.parts import select_model_buffers
-from ltps.checkpoint.score import SCORE_FILE_NAME
+from ltps.checkpoint.score import BEST_DIRECTORY_NAME, SCORE_FILE_NAME
 from ltps.checkpoint.warm_start.plan import WarmStartPlan, check_shape, format_keys
 from ltps.exchange.assignment import ExitCode
 from ltps.tensors.keyed_store import LAST_STEPS, MIN_STEP
@@ -41,15 +43,16 @@ class CheckpointSource:
         self._failure = self._checkpoint.describe_failure()
         self.has_failed = self._failure is not None
         outcome = newest.find_outcome()
-        # A best checkpoint has no inputs, like the stores of releases up to 0.2.
-        has_inputs = newest.is_newest and newest.record and newest.record.run.inputs
         is_stopped = outcome is None or outcome.exit_code == ExitCode.TERMINATED
         is_final = manifest.is_final or (directory / SCORE_FILE_NAME).exists()
-        self._is_complete = not is_stopped or (is_final and not has_inputs)
-        self.defect = self._find_defect(newest, is_unfinished=bool(has_inputs and is_stopped))
+        self._is_complete = not is_stopped or (is_final and not _is_unfinished(newest))
+        self.defect = self._find_defect(newest, _find_run_checkpoint(directory, newest))
         """Why this host cannot serve the checkpoint, although another one may."""
 
-    def _find_defect(self, newest: SavedCheckpoint, is_unfinished: bool) -> str | None:
+    def compute_content_id(self) -> str:
+        return str(self.parent.step)
+
+    def _find_defect(self, newest: SavedCheckpoint, last: SavedCheckpoint) -> str | None:
         if self._failure:
             return f"{self._failure}; correct and rerun that job, or start from an earlier one"
         key = self._manifest.checkpoint_id
@@ -59,11 +62,11 @@ class CheckpointSource:
                 f"the checkpoint at {key} lacks the parts {format_keys(missing)}; use the "
                 "output directory of a host that ran a coordinator"
             )
-        if is_unfinished and not newest.has_quorum():
+        if _is_unfinished(last) and not last.has_quorum():
             return (
-                f"this copy of an unfinished job ends at {self.version}, and other hosts may have "
-                "continued the job; use the output directory of the host that finished it, or "
-                "copy at least half of its stores into one directory"
+                f"this copy of an unfinished job ends at {last.manifest.checkpoint_id}, and other "
+                "hosts may have continued the job; use the output directory of the host that "
+                "finished it, or copy at least half of its stores into one directory"
             )
         return newest.describe_missing_stores()
 
@@ -154,6 +157,24 @@ class CheckpointSource:
             return steps.clip(MIN_STEP).astype(np.int32)
 
         return columns | {LAST_STEPS: read_last_steps}
+
+
+def _find_run_checkpoint(directory: Path, checkpoint: SavedCheckpoint) -> SavedCheckpoint:
+    """Return the run's newest local checkpoint, which for `DIR/best` is in DIR."""
+    directory = directory.resolve()
+    if directory.name == BEST_DIRECTORY_NAME:
+        with contextlib.suppress(CheckpointError):
+            names = ("hosts", COLLECTED_STORE_NAME, OUTDATED_STORE_NAME)
+            newest = find_newest_local_checkpoint([directory.parent / name for name in names])
+            if newest.manifest.history_id == checkpoint.manifest.history_id:
+                return newest
+    return checkpoint
+
+
+def _is_unfinished(checkpoint: SavedCheckpoint) -> bool:
+    outcome, record = checkpoint.find_outcome(), checkpoint.record
+    is_stopped = outcome is None or outcome.exit_code == ExitCode.TERMINATED
+    return bool(is_stopped and checkpoint.is_newest and record and record.run.inputs)
 
 
 def _describe_option_changes(saved: ParameterSpec, table: ParameterSpec) -> list[str]:

@@ -11,6 +11,8 @@ class WarmStartOffer(msgspec.Struct, frozen=True):
     has_path: bool = True
     fingerprint: str | None = None
     """Equal for copies of one file, and for the checkpoints of one job; None if unreadable."""
+    content_id: str | None = None
+    """The digest of a whole file, or the step of a checkpoint."""
     version: CheckpointId = CheckpointId(0, 0)
     error: str | None = None
     """Why this host cannot serve the warm start."""

@@ -39,6 +39,7 @@ class WarmStartProvider:
         defect = source.defect and f"{description}: {source.defect}"
         return WarmStartOffer(
             fingerprint=source.fingerprint,
+            content_id=None if model else source.compute_content_id(),
             version=source.version,
             error=defect,
             is_ready=bool(model),

@@ -46,6 +46,9 @@ class StateSource:
         self.has_failed = failure is not None
         self.defect = failure and f"{failure}; start from the export of an earlier job"
 
+    def compute_content_id(self) -> str:
+        return compute_fingerprint(self._tensors, is_sampled=False)
+
     def create_plan(self, layout: Layout, description: str) -> WarmStartPlan:
         plan = WarmStartPlan(layout, description, is_strict=True)
         remaining = dict(self._tensors)
