@@ -98,3 +98,9 @@ Slurm signals every process of a job, so a separate process group does not prote
 and PyTorch replaces their SIGTERM handler. Blocking the signal alone would make `terminate()` hang.
 A thread therefore receives it with `sigwaitinfo` and obeys only the parent. Raising it again from that
 thread failed at first: PyTorch's handler saw the wrong sender and reported a killed loader at exit.
+
+## Later changes
+
+[bug-host-of-another-run.md](bug-host-of-another-run.md), [bug-stores-of-another-run.md](bug-stores-of-another-run.md),
+[bug-etcd-value-of-another-run.md](bug-etcd-value-of-another-run.md) and [bug-restart-deletes-too-much.md](bug-restart-deletes-too-much.md)
+replace parts of this design.
