@@ -15,4 +15,4 @@ end. A worker that dies after the job's end fails the job.
 unnoticed.
 
 **Test.** `test_rerun_after_stop_job_runs_the_final_code_and_trains_nothing` in tests/launcher/test_gate.py, and
-`test_job_whose_final_script_code_was_interrupted_does_not_succeed` in tests/known_issues/test_incomplete_validation.py.
+`test_job_whose_final_script_code_was_interrupted_does_not_succeed` in tests/launcher/test_incomplete_validation.py.

@@ -10,7 +10,6 @@ from tests.known_issues.support import (
     SINGLE_WORKER,
     STOP_AT_MARKER,
     continue_script,
-    mark_known_issue,
     wait_for_exit,
     wait_for_script,
     wait_while_running,
