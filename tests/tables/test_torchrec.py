@@ -28,7 +28,8 @@ def test_collections_become_tables_and_train_as_in_pytorch(jobs, tmp_path):
     assert_close(load_export(job), dict(expected.state_dict()))
     parameters = find_newest_checkpoint([job.output_directory]).manifest.model.parameters
     assert [parameter.is_table for parameter in parameters] == [True, True, True, False]
-    [notice] = job.read_events("model_notice")
+    replica_notice, notice = sorted(job.read_events("model_notice"), key=lambda item: item["node"])
+    assert "replicas are on one host" in replica_notice["message"]
     assert "'cities.weight' (40,000 x 16) is exchanged whole: 0.6 MB" in notice["message"]
     assert notice["message"] in job.read_output()
 
