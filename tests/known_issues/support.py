@@ -5,7 +5,9 @@ Each test asserts the correct behavior. After a fix, remove its mark and its lin
 """
 
 import runpy
+import sys
 from textwrap import dedent
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -133,7 +135,8 @@ def run_reference(jobs, script):
     """Return the state_dict that `script` trains in single-process PyTorch."""
     path = jobs.directory / "reference.py"
     path.write_text(SCRIPT_HEADER + PLAIN_TRAINER + dedent(script))
-    runpy.run_path(str(path))
+    with mock.patch("sys.path", [str(jobs.directory), *sys.path]):
+        runpy.run_path(str(path))
     return load_file(jobs.directory / "reference.safetensors")
 
 
