@@ -6,8 +6,8 @@ import time
 import numpy as np
 import pytest
 
-from tests.known_issues.support import write_job
 from tests.support.jobs import run_ltps
+from tests.support.scripts import write_job
 
 
 def create_counting_script(step_count, in_step="", source="lambda *indices: indices"):

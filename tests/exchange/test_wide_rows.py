@@ -1,6 +1,6 @@
 """A server's memory is linear in the width of a table."""
 
-from tests.known_issues.support import SINGLE_WORKER, write_job
+from tests.support.scripts import SINGLE_WORKER, write_job
 
 
 def test_server_reads_a_16_mib_table_of_wide_rows_within_1_gib(jobs):

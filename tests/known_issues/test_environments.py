@@ -3,8 +3,9 @@
 import pytest
 
 from ltps.torch.overlap.splitter import MAX_TORCH_VERSION
-from tests.known_issues.support import SINGLE_WORKER, create_case, mark_known_issue, write_job
+from tests.known_issues.support import create_case, mark_known_issue
 from tests.support.requirements import is_version_allowed
+from tests.support.scripts import SINGLE_WORKER, write_job
 
 
 @pytest.mark.parametrize(

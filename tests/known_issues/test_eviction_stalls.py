@@ -5,10 +5,11 @@ import time
 
 from ltps.simulation import Scenario, Simulation, create_config
 from ltps.simulation.scenario import Fault
-from tests.known_issues.support import STOP_AT_MARKER, mark_known_issue, wait_for_exit
+from tests.known_issues.support import mark_known_issue
 from tests.launcher.scripts import create_script
 from tests.recovery.support import set_faults, wait_for_next_event
 from tests.support.jobs import run_ltps
+from tests.support.scripts import STOP_AT_MARKER, wait_for_exit
 
 PAUSE_S = 6
 SCRIPT = create_script(in_step="time.sleep(0.05)" + STOP_AT_MARKER)

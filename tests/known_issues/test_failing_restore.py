@@ -3,13 +3,8 @@
 import numpy as np
 import pytest
 
-from tests.known_issues.support import (
-    assert_resume_equals_pytorch,
-    create_case,
-    mark_known_issue,
-    run_until_interruption,
-    write_job,
-)
+from tests.known_issues.support import create_case, mark_known_issue
+from tests.support.scripts import assert_resume_equals_pytorch, run_until_interruption, write_job
 
 MOVING_AVERAGE = """
 from torch.optim.swa_utils import AveragedModel

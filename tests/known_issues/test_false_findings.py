@@ -5,9 +5,10 @@ import time
 
 import numpy as np
 
-from tests.known_issues.support import SINGLE_WORKER, STOP_AT_MARKER, mark_known_issue, write_job
+from tests.known_issues.support import mark_known_issue
 from tests.launcher.scripts import create_script
 from tests.recovery.support import wait_for_next_event
+from tests.support.scripts import SINGLE_WORKER, STOP_AT_MARKER, write_job
 
 
 @mark_known_issue("a chunk that its parity overtakes counts as lost", strict=False)

@@ -5,13 +5,8 @@ import pytest
 import torch
 
 import ltps.torch
-from tests.known_issues.support import (
-    assert_equals_pytorch,
-    assert_equals_pytorch_or_refused,
-    create_case,
-    mark_known_issue,
-    write_job,
-)
+from tests.known_issues.support import create_case, mark_known_issue
+from tests.support.scripts import assert_equals_pytorch, assert_equals_pytorch_or_refused, write_job
 from tests.training.settings import EXACT_MODE
 
 CONTINUED_STREAM = """

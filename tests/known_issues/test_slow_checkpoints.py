@@ -4,9 +4,10 @@ import time
 
 import numpy as np
 
-from tests.known_issues.support import create_disk_faults, mark_known_issue
+from tests.known_issues.support import mark_known_issue
 from tests.launcher.scripts import create_script
 from tests.recovery.support import wait_for_next_checkpoint
+from tests.support.scripts import create_disk_faults
 
 
 @mark_known_issue("a server registers with a new leader only after its pending writes")

@@ -6,17 +6,16 @@ import numpy as np
 import pytest
 
 from ltps.launcher.addresses import LOOPBACK_HOST, find_free_port
-from tests.known_issues.support import (
-    STOP_AT_MARKER,
-    create_case,
-    create_disk_faults,
-    mark_known_issue,
-    wait_for_exit,
-    wait_while_running,
-)
+from tests.known_issues.support import create_case, mark_known_issue
 from tests.launcher.scripts import EVALUATION_SCRIPT, create_script
 from tests.recovery.support import isolate, set_faults
 from tests.support.etcd import EtcdCluster
+from tests.support.scripts import (
+    STOP_AT_MARKER,
+    create_disk_faults,
+    wait_for_exit,
+    wait_while_running,
+)
 
 TRAINING_ROLES = {"worker_count": 1, "server_count": 2}
 BEST_WEIGHT = {"checkpoint.best_metric": "weight", "checkpoint.best_mode": "max"}

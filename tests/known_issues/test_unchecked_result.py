@@ -11,16 +11,11 @@ from safetensors import safe_open
 from safetensors.numpy import load_file
 
 from ltps.exchange.assignment import ExitCode
-from tests.known_issues.support import (
-    BEST_SCORE,
-    SINGLE_WORKER,
-    mark_known_issue,
-    wait_while_running,
-    write_job,
-)
+from tests.known_issues.support import mark_known_issue
 from tests.launcher.scripts import create_script
 from tests.recovery.support import wait_for_next_checkpoint
 from tests.support.jobs import TIMEOUT_S, run_ltps
+from tests.support.scripts import BEST_SCORE, SINGLE_WORKER, wait_while_running, write_job
 
 ALL_ROLES = {"run_coordinator": True, "worker_count": 1, "server_count": 2}
 

@@ -5,13 +5,9 @@ import pytest
 from safetensors.numpy import save_file
 
 from ltps.exchange.assignment import ExitCode
-from tests.known_issues.support import (
-    SINGLE_WORKER,
-    create_case,
-    run_until_interruption,
-    write_job,
-)
+from tests.known_issues.support import create_case
 from tests.launcher.scripts import create_script
+from tests.support.scripts import SINGLE_WORKER, run_until_interruption, write_job
 from tests.training.settings import EXACT_MODE
 
 SAMPLE_COUNT = 240

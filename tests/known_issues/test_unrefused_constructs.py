@@ -4,15 +4,14 @@ import pytest
 import torch
 
 import ltps.torch
-from tests.known_issues.support import (
+from tests.known_issues.support import create_case, mark_known_issue
+from tests.launcher.scripts import create_script
+from tests.support.scripts import (
     SINGLE_WORKER,
     assert_equals_pytorch_or_refused,
-    create_case,
-    mark_known_issue,
     wait_for_exit,
     write_job,
 )
-from tests.launcher.scripts import create_script
 
 ZIPPED_LOOPS = """
 model = UseCounts(12)

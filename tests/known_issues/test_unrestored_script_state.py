@@ -2,14 +2,13 @@
 
 import pytest
 
-from tests.known_issues.support import (
+from tests.known_issues.support import create_case, mark_known_issue
+from tests.support.scripts import (
     SINGLE_WORKER,
     STOP_SIGNAL,
     assert_equals_pytorch,
     assert_equals_pytorch_or_refused,
     assert_resume_equals_pytorch,
-    create_case,
-    mark_known_issue,
     run_until_interruption,
     write_job,
 )

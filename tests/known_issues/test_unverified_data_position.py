@@ -2,7 +2,8 @@
 
 import pytest
 
-from tests.known_issues.support import STOP_SIGNAL, assert_resume_equals_pytorch, create_case
+from tests.known_issues.support import create_case
+from tests.support.scripts import STOP_SIGNAL, assert_resume_equals_pytorch
 
 TWO_EPOCHS = """
 model = UseCounts(60)

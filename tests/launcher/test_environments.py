@@ -11,10 +11,10 @@ from safetensors.numpy import load_file
 
 import ltps
 from benchmarks import testbed
-from tests.known_issues.support import SINGLE_WORKER
 from tests.launcher.scripts import create_script
 from tests.support.jobs import TIMEOUT_S
 from tests.support.requirements import is_version_allowed
+from tests.support.scripts import SINGLE_WORKER
 
 PACKAGE_DIRECTORY = Path(ltps.__file__).parent
 

@@ -5,7 +5,8 @@ import json
 import pytest
 
 from ltps.exchange.assignment import ExitCode
-from tests.known_issues.support import (
+from tests.launcher.scripts import create_script
+from tests.support.scripts import (
     BEST_SCORE,
     SINGLE_WORKER,
     STOP_AT_MARKER,
@@ -15,7 +16,6 @@ from tests.known_issues.support import (
     wait_while_running,
     write_job,
 )
-from tests.launcher.scripts import create_script
 
 THRESHOLD = BEST_SCORE | {"checkpoint.best_threshold": 0.75}
 

@@ -8,9 +8,9 @@ from urllib.parse import urlsplit
 import numpy as np
 import psutil
 
-from tests.known_issues.support import STOP_AT_MARKER
 from tests.launcher.scripts import create_script
 from tests.support.jobs import TIMEOUT_S
+from tests.support.scripts import STOP_AT_MARKER
 
 
 def test_replayed_discovery_datagram_redirects_no_traffic(jobs):

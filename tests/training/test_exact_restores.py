@@ -4,7 +4,9 @@ import numpy as np
 import pytest
 
 from ltps.exchange.assignment import ExitCode
-from tests.known_issues.support import (
+from tests.known_issues.test_unverified_data_position import TWO_EPOCHS
+from tests.recovery.support import wait_for_next_event
+from tests.support.scripts import (
     SINGLE_WORKER,
     STOP_SIGNAL,
     assert_equals_pytorch,
@@ -13,8 +15,6 @@ from tests.known_issues.support import (
     wait_while_running,
     write_job,
 )
-from tests.known_issues.test_unverified_data_position import TWO_EPOCHS
-from tests.recovery.support import wait_for_next_event
 
 STATE_THAT_HOLDS_THE_MODEL = """
 model = UseCounts(12)

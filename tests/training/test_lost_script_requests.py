@@ -7,7 +7,7 @@ import time
 import numpy as np
 
 from ltps.exchange.assignment import ExitCode
-from tests.known_issues.support import (
+from tests.support.scripts import (
     BEST_SCORE,
     continue_script,
     create_disk_faults,
