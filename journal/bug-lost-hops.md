@@ -1,0 +1,20 @@
+# Lost hops dropped batches uncounted, and two hops exceeded the loss limit
+
+**Found by** independent model testers of the documented limits and of value histories.
+
+**Symptom.** Two killed aggregators lost or half applied 12 batches, and a relay 4, of which the report counted none. A model that lacked 1.5% of its gradient was
+reported as lacking 0.3%. Steps were applied without 23% of a site's gradient, and logged as 11%. The verdict omitted up to 5% of skipped batches.
+
+**Cause.** A receipt leaves one volatile copy of a gradient. Each hop used the whole limit, and the logged fraction was a mean over sites.
+
+**Fix.** The loss of a server with aggregators, or of a relay's last worker, rolls the job back. A shard allows only what the aggregator has left of the limit,
+and logs the least complete site. The verdict's headline has any skipped count.
+
+**Failed attempt.** A later stage could lower the allowance below what an earlier one had used, and then waited forever. It now waits only for chunks that can still arrive.
+Sending lost sums again was not tried: it needs deduplication across hops.
+
+**Cost.** Up to one checkpoint interval for each lost or leaving host, also in a job without state.
+
+**Left.** A killed worker of a job without state can leave its last batch applied by only some shards, without a rollback. Trained batches are still counted from the workers' logs.
+
+**Tests.** tests/exchange/test_loss_accounting.py.
