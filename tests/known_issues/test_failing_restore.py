@@ -1,10 +1,9 @@
 """A job that has saved a checkpoint must be able to resume from it, and to roll back to it."""
 
-import numpy as np
 import pytest
 
-from tests.known_issues.support import create_case, mark_known_issue
-from tests.support.scripts import assert_resume_equals_pytorch, run_until_interruption, write_job
+from tests.known_issues.support import create_case
+from tests.support.scripts import assert_resume_equals_pytorch
 
 MOVING_AVERAGE = """
 from torch.optim.swa_utils import AveragedModel
@@ -49,20 +48,3 @@ with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
 )
 def test_unchanged_script_resumes(jobs, script, interruptions):
     assert_resume_equals_pytorch(jobs, script, interruptions)
-
-
-@mark_known_issue("loading the parameters in `state` counts as changing them")
-def test_script_whose_state_contains_the_model_resumes(jobs):
-    script = """
-    model = UseCounts(200)
-    state = {"models": nn.ModuleList([model, torch.optim.swa_utils.AveragedModel(model)])}
-    with Trainer(model, SGD(model.parameters(), 1.0), state=state) as trainer:
-        for _ in trainer.iterate_batches(range(12)):
-            model.counts.backward(-torch.arange(200).sqrt())
-            trainer.step()
-            state["models"][1].update_parameters(model)
-    """
-    job_file = write_job(jobs, script)
-    run_until_interruption(jobs, job_file, 6)
-    job = run_until_interruption(jobs, job_file, 12)
-    np.testing.assert_allclose(job.load_model()["counts"], 12 * np.sqrt(np.arange(200)), rtol=1e-5)

@@ -133,3 +133,17 @@ def test_standby_replaces_a_leader_that_reaches_only_etcd(jobs, etcd):
     (jobs.directory / "finish").touch()
     wait_for_exit(standby, 25)
     assert standby.load_model()["weight"].min() > 5
+
+
+@mark_known_issue("one etcd value holds the newest manifest and the best one")
+def test_job_whose_manifests_exceed_the_request_limit_of_etcd_resumes(jobs, etcd):
+    # Long names give 400 tensors the manifest size of 5,000.
+    setup = "for index in range(400): setattr(model, f'{index:02400}', torch.nn.PReLU())"
+    script = create_script(setup, "if batch == 1: trainer.average_metrics({'weight': 1.0})")
+    settings = {"cluster.worker_count": 1, "metadata.etcd_endpoints": etcd.endpoints}
+    job_file = jobs.write_job(script, settings | BEST_WEIGHT)
+    for step_count in 1, 3, 5:
+        options = TRAINING_ROLES | {"overrides": {"job.step_count": step_count}}
+        job = jobs.start_node(job_file, "output", run_coordinator=True, **options)
+        wait_for_exit(job, 30)
+    np.testing.assert_array_equal(job.load_model()["weight"], 5)

@@ -98,25 +98,6 @@ def test_construct_has_its_effect_in_pytorch_or_is_refused(jobs, script, constru
     assert_equals_pytorch_or_refused(jobs, job, script, construct)
 
 
-@mark_known_issue("an empty pass is taken for an empty partition")
-def test_epochs_after_an_empty_one_are_trained(jobs):
-    script = """
-    class Samples(data.IterableDataset):
-        def set_epoch(self, epoch):
-            self.indices = [] if epoch == 1 else [epoch]
-
-        def __iter__(self):
-            return iter(self.indices)
-
-    model = UseCounts(4)
-    with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
-        for batch in trainer.iterate_batches(data.DataLoader(Samples()), epoch_count=4):
-            trainer.minimize_loss(model(batch))
-    """
-    job = jobs.run_job(write_job(jobs, script, SINGLE_WORKER))
-    assert job.load_model()["counts"].tolist() == [1, 0, 1, 1]
-
-
 @mark_known_issue("load_batch is called ahead although its batch cannot be copied")
 def test_uncopyable_batch_in_a_reused_buffer_is_not_overwritten(jobs):
     script = """

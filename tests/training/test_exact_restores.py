@@ -206,3 +206,19 @@ def test_order_that_neither_a_state_dict_nor_a_replay_restores_is_refused(jobs):
     job.wait_for_exit(ExitCode.INVALID_INPUT)
     assert "cannot continue epoch 6" in job.read_output()
     assert job.get_status()["saved_step"] == 128
+
+
+def test_script_whose_state_contains_the_model_resumes(jobs):
+    script = """
+    model = UseCounts(200)
+    state = {"models": nn.ModuleList([model, torch.optim.swa_utils.AveragedModel(model)])}
+    with Trainer(model, SGD(model.parameters(), 1.0), state=state) as trainer:
+        for _ in trainer.iterate_batches(range(12)):
+            model.counts.backward(-torch.arange(200).sqrt())
+            trainer.step()
+            state["models"][1].update_parameters(model)
+    """
+    job_file = write_job(jobs, script, {"transport.encoding": None})
+    run_until_interruption(jobs, job_file, 6)
+    job = run_until_interruption(jobs, job_file, 12)
+    np.testing.assert_allclose(job.load_model()["counts"], 12 * np.sqrt(np.arange(200)), rtol=1e-5)
