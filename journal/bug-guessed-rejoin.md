@@ -50,7 +50,14 @@ For a sequential job:
 - A lost host stops training until it returns or another host has started its workers. If it also ran a server, the job rolls back twice.
 - A stop signal or exit code 5 while a worker is missing saves no further checkpoint.
 - A batch that always crashes its worker ends the job. Before, it was skipped.
+- A `load_batch` loop that ends with `break` needs every worker at its end, since an absent one would return beyond the `break`. If one
+  stays away, the job exits with 5, where it used to finish. `stop_job` and `job.step_count` do not need it.
 - The job does not start without all of its workers.
+
+## The report counted recomputed skips
+
+The seeded test found a report of 4 skipped batches for a model that lacked 1: absences and substitutions counted also in
+steps that a rollback had undone. The summary now records their steps, and the report omits those.
 
 ## Tests
 

@@ -26,8 +26,8 @@ class ScriptedClient:
     """`faults` maps a version to what happens when the shards reach it for the first time.
 
     "checkpoint" saves it, and "rollback" restores the newest checkpoint. "step_count" and
-    "preemption" end the job, which is then resumed. After "lag" and "kill", a stateless loop misses
-    ABSENT_STEP_COUNT steps. In a sequential job, "lag" only delays steps, and "kill" rolls back.
+    "preemption" end the job, which is then resumed. After "kill", a stateless loop misses
+    ABSENT_STEP_COUNT steps, and a sequential job rolls back.
     """
 
     def __init__(self, faults, worker_index=0, worker_count=1, saved_state=None):
@@ -78,7 +78,7 @@ class ScriptedClient:
         if self._start is None or self._start.step == self._step:
             return self._start
         fault = self._faults.pop(self._step, None)
-        if fault in ("lag", "kill") and not self.is_sequential:
+        if fault == "kill" and not self.is_sequential:
             self._jump_step = self._step = self._step + ABSENT_STEP_COUNT
         self._create_start(needs_state=fault == "checkpoint")
         if fault == "step_count":

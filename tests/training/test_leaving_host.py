@@ -3,6 +3,7 @@
 import signal
 
 from ltps.exchange.assignment import ExitCode
+from tests.launcher.scripts import create_script
 from tests.training.settings import EXACT_MODE
 
 SCRIPT = """
@@ -61,3 +62,14 @@ def test_other_site_replaces_the_worker_of_a_lost_site_whose_script_has_state(jo
     other.kill_host()
     job.wait_for_exit()
     assert job.load_model()["weight"].ravel().tolist() == 2 * list(range(1, 31))
+
+
+def test_break_needs_every_worker_and_names_one_that_stays_cut_off(jobs):
+    in_step = "if trainer.config.job.script.with_name('finish').exists(): break"
+    settings = {"sync.loss_limit": 0.6, "data.max_partition_absence_s": 8}
+    job_file = jobs.write_job(create_script(in_step=in_step), settings)
+    job = jobs.start_job(job_file, faults=[{"source": "worker:1", "start_s": 0.5, "drop": 1}])
+    job.wait_for_event("node_lost", name="worker:1")
+    job_file.with_name("finish").touch()
+    job.wait_for_exit(ExitCode.STALLED)
+    assert "no worker has read partition 1" in job.read_events("job_ended")[-1]["reason"]

@@ -128,22 +128,22 @@ def test_loader_processes_that_skip_indices_repeat_no_random_number(monkeypatch)
     assert len({sample // 100 for sample in samples}) == len(samples)
 
 
-def test_restore_reloads_only_the_first_batch_and_lag_skips_none():
+def test_restore_reloads_only_the_first_batch():
     loaded = []
 
     def collate(items):
         loaded.extend(items)
         return torch.tensor(items)
 
-    client = ScriptedClient({5: "step_count", 10: "lag"})
+    client = ScriptedClient({5: "step_count"})
     samples = train_samples(client, lambda: DataLoader(ITEMS, collate_fn=collate))
     assert samples == list(ITEMS)
     assert loaded == [*samples[:5], 0, *samples[5:]]
 
 
 @pytest.mark.parametrize("ending", ["break", "islice"])
-def test_lagging_worker_ends_a_counting_loop_with_the_others(ending):
-    client = ScriptedClient({2: "lag", 8: "lag"})
+def test_killed_worker_ends_a_counting_loop_with_the_others(ending):
+    client = ScriptedClient({2: "kill", 6: "checkpoint", 8: "kill"})
 
     def run_script():
         with open_trainer() as trainer:

@@ -55,9 +55,11 @@ def test_counter_of_a_function_survives_a_restore(name, faults):
     assert train_function(faults, name) == expected
 
 
-@pytest.mark.parametrize("faults", [{2: "kill"}, {2: "lag", 5: "lag"}, {8: "lag"}])
+@pytest.mark.parametrize(
+    "faults", [{2: "kill"}, {2: "checkpoint", 3: "kill", 5: "kill"}, {8: "kill"}]
+)
 @pytest.mark.parametrize("name", COUNTERS)
-def test_counting_loop_of_a_killed_or_lagging_worker_misses_no_step(name, faults):
+def test_counting_loop_of_a_killed_worker_misses_no_step(name, faults):
     assert train_function(faults, name) == train_function({}, name)
 
 

@@ -70,9 +70,9 @@ def test_steps_equal_plain_pytorch_with_loader_processes(loader, case, faults):
 @given(
     CASES,
     st.sampled_from(["single", "epochs"]),
-    st.dictionaries(st.integers(1, 18), st.sampled_from(["lag", "kill", "checkpoint"]), max_size=4),
+    st.dictionaries(st.integers(1, 18), st.sampled_from(["kill", "checkpoint"]), max_size=4),
 )
-def test_unseeded_worker_that_misses_steps_repeats_no_sample(loader, case, loop, faults):
+def test_unseeded_worker_that_is_killed_repeats_no_sample(loader, case, loop, faults):
     case = dataclasses.replace(
         case, loader=loader, loop=loop, process_count=0, batches_per_step=1, seed=None
     )

@@ -6,7 +6,7 @@ BEFORE_FIRST_STEP = -1
 
 
 class SequentialStepsRequired(Message, frozen=True):
-    """From a worker: it skips no further step. The leader passes it on to every worker and server.
+    """From a worker whose script has state. The leader passes it on to every worker and server.
 
     Each of those returns it as a persistent message, so that every later leader knows it too.
     """
@@ -14,7 +14,7 @@ class SequentialStepsRequired(Message, frozen=True):
     step: int
     """The first step whose iteration no worker may have missed, or BEFORE_FIRST_STEP."""
     last_jump: tuple[int, int] = (0, 0)
-    """The generation and the step at which a worker last continued after skipping or rejoining."""
+    """The generation and the step at which a worker last joined a running generation."""
 
 
 class GenerationEntered(Message, frozen=True):

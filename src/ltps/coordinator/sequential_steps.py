@@ -5,8 +5,8 @@ A job is *sequential* once a script's iterations depend on earlier ones, as thro
 Invariants:
 - A worker submits no state with such a dependency before its generation is confirmed, so every
   checkpoint precedes whatever another one has missed. If it knows of an absence, it does not train.
-- A generation is confirmed only once all of its workers have stopped skipping steps, and all of its
-  servers would tell a later leader.
+- A generation is confirmed only once all of its workers have reported their first step, and all of
+  its servers would tell a later leader.
 - A sequential job's generation admits no worker and announces no eviction. Steps, checkpoints and
   means therefore wait for a lost worker, even without a leader, until a rollback replaces it.
 - A new process starts no step before the confirmation, which waits until every older one has
