@@ -17,6 +17,7 @@ SETTINGS = {
     "sync.step_deadline_ms": 200,
     "sync.loss_limit": 0.3,
     "transport.error_correction": False,
+    "checkpoint.interval_s": 60,  # The step of a checkpoint waits for every worker.
 }
 WORKLOAD = WorkloadOptions(straggler_probability=1e-9)  # Declares that a step may be late.
 TOPOLOGIES = {
