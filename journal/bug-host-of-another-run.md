@@ -17,10 +17,11 @@ judged by its directories, by the directory of that path on the coordinator's ho
 coordinator without its disk lacks it, and outcomes also travel between launches of one run. Equal arguments on all
 hosts would end per-site data paths. Letting processes join only the leader that their launcher has joined is simpler,
 but adds the launcher's heartbeat interval to every failover. Comparing the warm start's path like the arguments was
-written and removed: hosts legitimately keep their copies at different paths.
+written and removed: hosts legitimately keep their copies at different paths. Comparing only the last component of the
+output directories admitted `nights/1/output` to `nights/2/output`, as a second model tester showed.
 
-**Cost.** A host with its own `job.arguments` needs an output directory with the coordinator's name. A coordinator with
-another output directory no longer adopts a running job. A host with an empty directory and equal arguments still cannot
-be told from one of this run.
+**Cost.** A host with its own `job.arguments` needs the coordinator's `--output-directory`. A coordinator with another
+output directory no longer adopts a running job. A host with an empty directory and equal arguments still cannot be told
+from one of this run.
 
 **Test.** tests/launcher/test_nights.py.

@@ -8,11 +8,15 @@ of a job that it only rejoined, and gave the old best score to the new run. On a
 **Cause.** The launcher cleared its directory by name before it started, the grant erased the stores before the warm
 start was read, and the old record's best checkpoint was announced in between.
 
-**Fix.** The coordinator matches the warm start to the model before the grant. A launcher clears its directory when the
-new run is announced, and starts its monitor only then. It removes only files whose name or header shows that ltps wrote
+**Fix.** The coordinator matches the warm start to the model before the grant. The new run is tentative until its first
+step: servers hold its grant in memory, and its logs are removed if it never trains. A launcher clears its directory
+after that step, and starts its monitor only then. It removes only files whose name or header shows that ltps wrote
 them. A joining host with `--restart` is refused alone.
 
-**Cost.** A restart reads its warm start twice. Still open: the run is discarded before the script asks for its first
-batch. Keeping it longer needs stores that hold two runs, which was not attempted.
+**Rejected and failed attempts.** The first fix discarded the run at the grant. A second model tester then lost it to an
+empty loader, and to a warm start with NaN, which only the servers detect.
+
+**Cost.** A restart reads its warm start twice. A restart that fails leaves the earlier run with empty metadata. A best
+checkpoint of step 0 discards the run too.
 
 **Test.** tests/launcher/test_unaccepted_launches.py.

@@ -14,11 +14,3 @@ def test_export_of_a_failed_job_of_release_0_2_starts_no_job(jobs):
     path = Path(__file__).with_name("failed-0.2.safetensors")
     settings = SINGLE_WORKER | {"job.step_count": 2, "job.initial_state": path}
     jobs.run_job(jobs.write_job(create_script(), settings), ExitCode.INVALID_INPUT)
-
-
-@mark_known_issue("--restart erases the stores before the script asks for its first batch")
-def test_restart_without_a_batch_keeps_the_earlier_run(jobs):
-    job_file = jobs.write_job(create_script("source = [0] * int(sys.argv[1])"), SINGLE_WORKER)
-    job = jobs.run_job(job_file, overrides={"job.arguments": ["3"]})
-    jobs.start_job(job_file, "--restart", overrides={"job.arguments": ["0"]}).wait_for_exit(None)
-    assert (job.output_directory / "model.safetensors").exists()

@@ -83,7 +83,14 @@ def source(partition_index, step):
             overrides = {"job.step_count": step_count, "job.arguments": [str(first_sample)]}
             roles = {"worker_count": 1} if index else {"run_coordinator": True, "server_count": 2}
             hosts.append(
-                jobs.start_node(job_file, f"host-{index}/output", overrides=overrides, **roles)
+                jobs.start_node(
+                    job_file,
+                    "output",
+                    "--data-directory",
+                    jobs.directory / f"host-{index}",
+                    overrides=overrides,
+                    **roles,
+                )
             )
         return hosts
 

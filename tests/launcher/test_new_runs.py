@@ -120,7 +120,7 @@ def test_arguments_of_the_workers_hosts_are_compared(jobs):
         options = {"server_count": 2, "run_coordinator": True, "overrides": overrides}
         job = jobs.start_node(job_file, "output", **options)
         overrides = overrides | {"job.arguments": [argument]}
-        worker = jobs.start_node(job_file, "worker/output", worker_count=1, overrides=overrides)
+        worker = jobs.start_node(job_file, "output", worker_count=1, overrides=overrides)
         job.wait_for_exit(expected_exit_code)
         worker.wait_for_exit(expected_exit_code)
         return job

@@ -50,7 +50,7 @@ class Nights:
     def start_host(self, name, night, options, *arguments):
         return self._jobs.start_node(
             self._job_file,
-            f"{name}/nights/{night}",
+            f"{name}/nights/{night}/output",
             *arguments,
             overrides={"job.arguments": [str(night)] * self._has_arguments},
             environment={"NIGHT": str(night)},

@@ -21,7 +21,7 @@ from tests.support.jobs import JobRunner, wait_until
 
 SCRIPT = create_script("""
 torch.nn.init.constant_(model.weight, int(os.environ.get("INITIAL_WEIGHT", 0)))
-source = [0] * 5
+source = [0] * int(os.environ.get("BATCH_COUNT", 5))
 """)
 SETTINGS = EXACT_SETTINGS | {"cluster.worker_count": 1}
 PAST_TIME = "2020-01-01T00:00"
@@ -31,6 +31,7 @@ USER_PATHS = (
     "tensorboard/events.out.tfevents.1.host.2.0",
     "best/notes.txt",
     "best-step-notes/notes.txt",
+    "best-step-40-backup/store.json",
     "inputs.json",
 )
 
@@ -76,11 +77,14 @@ def night(jobs, finished_night):
         (["--restart"], {"job.initial_checkpoint": "misspelled"}),
         (["--restart"], {"job.initial_checkpoint": "output/best"}),
         (["--restart"], {"job.initial_state": "other-shape.safetensors"}),
+        (["--restart"], {"job.initial_state": "non-finite.safetensors"}),
+        (["--restart"], {"job.initial_checkpoint": "."}),
     ],
 )
 def test_refused_launch_changes_no_result(jobs, night, monkeypatch, arguments, overrides):
     monkeypatch.chdir(jobs.directory)
     save_file({"weight": np.zeros((3, 3), np.float32)}, "other-shape.safetensors")
+    save_file({"weight": np.full((4, 64), np.nan, np.float32)}, "non-finite.safetensors")
     expected = read_results(night)
     job = jobs.start_job(write_gated_job(jobs), *arguments, overrides=overrides)
     job.wait_for_exit(ExitCode.INVALID_INPUT)
@@ -94,6 +98,20 @@ def test_script_that_fails_before_training_changes_no_result(jobs, night, argume
     job.wait_for_exit(ExitCode.FAILED)
     assert "ValueError" in job.read_output()
     assert read_results(job) == expected
+
+
+def test_run_can_be_extended_after_a_restart_that_had_no_batch(jobs, night):
+    expected, job_file = read_results(night), write_gated_job(jobs)
+    job = jobs.start_job(job_file, "--restart", environment={"BATCH_COUNT": "0"})
+    job.wait_for_exit(ExitCode.FAILED)
+    assert "nothing was trained" in job.read_output()
+    assert read_results(job) == expected
+    jobs.write_job(create_script(), name="longer")
+    overrides = {"job.script": jobs.directory / "longer_script.py", "job.step_count": 8}
+    (job := jobs.start_job(job_file, "--resume", overrides=overrides)).wait_for_exit()
+    assert [item["first_step"] for item in job.read_events("generation_started")] == [0, 5]
+    assert job.get_report()["verdict"]["level"] == "good"
+    np.testing.assert_array_equal(job.load_model()["weight"], 8)
 
 
 def test_restart_replaces_the_score_and_keeps_the_users_files(jobs, night):

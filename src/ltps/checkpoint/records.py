@@ -80,6 +80,8 @@ class RunRecord(msgspec.Struct, frozen=True):
     """Of the `--restart` that began the run."""
     discarded_history_ids: list[str] = []
     """The runs that this and earlier restarts discarded. A store erases their checkpoints."""
+    is_tentative: bool = False
+    """Set from a `--restart` until its first step. Meanwhile, nothing of those runs is erased."""
     stop_request: StopRequest | None = None
     ending: RunEnding | None = None
     best: BestRecord | None = None

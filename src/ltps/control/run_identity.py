@@ -1,7 +1,6 @@
 """Which run a host belongs to. coordinator/run_admission.py compares these values."""
 
 import mmap
-from pathlib import PurePath
 
 import msgspec
 
@@ -31,10 +30,12 @@ class HostDescription(msgspec.Struct, frozen=True):
     logged_restart_id: str | None = None
     """Of the `--restart` that began the run of `logged_saved_step`."""
 
-    def has_same_directory_name(self, other: "HostDescription") -> bool:
-        return (
-            self.output_directory == other.output_directory
-            or PurePath(self.resolved_directory).name == PurePath(other.resolved_directory).name
+    def has_same_directory_option(self, other: "HostDescription") -> bool:
+        """Return whether either `--output-directory` is the other's path, or the end of it."""
+        return self.output_directory == other.output_directory or any(
+            f"/{first.resolved_directory}".endswith(f"/{path}")
+            for first, second in ((self, other), (other, self))
+            for path in (second.output_directory, second.resolved_directory)
         )
 
     def list_different_inputs(self, other: "HostDescription") -> list[str]:
@@ -54,6 +55,8 @@ class RunIdentity(msgspec.Struct, frozen=True):
     """None until the launch is accepted."""
     restart_id: str | None = None
     discarded_history_ids: frozenset[str] = frozenset()
+    is_tentative: bool = False
+    """Whether the launch may yet end without having discarded them."""
 
 
 class HostRun:

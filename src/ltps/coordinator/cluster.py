@@ -27,7 +27,8 @@ class Cluster:
         self.clock = clock
         has_own_metadata = not context.config.metadata.etcd_endpoints
         record = leadership.metadata.record
-        if record and not (has_own_metadata or is_own_record(request, record)):
+        is_tentative = record and record.run.is_tentative and not leadership.metadata.manifest
+        if is_tentative or (record and not (has_own_metadata or is_own_record(request, record))):
             leadership.metadata = JobMetadata()
         self.membership = Membership(context, clock, leadership.metadata.indexes)
         retention_count = context.config.checkpoint.retention_count

@@ -357,6 +357,8 @@ class JobController:
             self.step = step
         if self._catalog.generation != generation.number:
             return
+        if self._catalog.run.is_tentative and (self._stop or generation.get_final_step() == 0):
+            return  # A part of step 0 would erase the run that `--restart` is to replace.
         inefficiency = generation.find_inefficiency()
         servers = self.cluster.servers
         self._catalog.update_voters(servers, [item for item in servers if item.keeps_replicas])

@@ -57,8 +57,13 @@ class RunAdmission:
     def announce_run(self) -> None:
         catalog, identity = self._catalog, self._identity
         if self._cluster.run.is_accepted and catalog.has_committed and catalog.record:
+            # The hosts discard a run after the stores, or it could resume without its logs.
+            is_tentative = catalog.run.is_tentative or (
+                identity.is_tentative and not catalog.is_run_committed
+            )
             identity = msgspec.structs.replace(
                 identity,
+                is_tentative=is_tentative and catalog.saved is None,
                 history_id=catalog.record.history_id,
                 restart_id=catalog.record.run.restart_id,
                 discarded_history_ids=frozenset(catalog.record.run.discarded_history_ids),
@@ -174,10 +179,10 @@ class RunAdmission:
             return None
         for other in run.coordinators.values():
             has_own_arguments = "job.arguments" in other.list_different_inputs(host)
-            if is_known or not has_own_arguments or other.has_same_directory_name(host):
+            if is_known or not has_own_arguments or other.has_same_directory_option(host):
                 return None
         return (
-            "both job.arguments and the name of --output-directory differ between "
+            "both job.arguments and --output-directory differ between "
             f"{host.resolved_directory} and the coordinator's {other.resolved_directory}"
         )
 
@@ -221,7 +226,7 @@ class RunAdmission:
             if not (host.history_ids and self._is_undecided and self._request.is_resume_forced):
                 return f"{host.output_directory} is another run's on the coordinator's host"
         # Without a coordinator or stores, a directory holds only logs, which the host moves aside.
-        is_reused = host.coordinator_index is None and host.has_same_directory_name(self._host)
+        is_reused = host.coordinator_index is None and host.has_same_directory_option(self._host)
         is_replaced = host.has_restart or is_reused
         if host.history_ids and not (self._is_undecided or is_replaced):
             return f"{host.resolved_directory} holds run {format_names(sorted(host.history_ids))}"
@@ -251,6 +256,6 @@ class RunAdmission:
 def _create_refusal(registration: messages.Register, problem: str) -> Outcome:
     reason = (
         f"host {registration.slot.host_id} belongs to another run than the coordinator: {problem}; "
-        "give each run its own --output-directory, with one name on all hosts"
+        "give each run its own --output-directory, and pass it on all hosts"
     )
     return Outcome(ExitCode.INVALID_INPUT, reason, is_refusal=True)

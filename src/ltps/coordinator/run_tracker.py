@@ -16,7 +16,12 @@ from ltps.coordinator.catalog import Catalog
 from ltps.coordinator.errors import JobError, RecoveryBlockedError, format_names
 from ltps.coordinator.member import Member
 from ltps.coordinator.membership import Membership
-from ltps.coordinator.run_request import DATA_KEYS, RunRequest
+from ltps.coordinator.run_request import (
+    DATA_KEYS,
+    WARM_START_CONTENT_KEY,
+    WARM_START_KEY,
+    RunRequest,
+)
 from ltps.exchange.assignment import EXPORTING_EXIT_CODES, ExitCode, Outcome
 from ltps.logs.control_events import JobEnded
 
@@ -123,6 +128,8 @@ class RunTracker:
             catalog.update_run(stop_request=stop)
         if self.is_accepted:
             self._record_arguments()
+        if self.is_accepted and catalog.run.is_tentative and (step or catalog.manifest):
+            catalog.update_run(is_tentative=False)
 
     def resolve_outcome(self, outcome: Outcome) -> Outcome:
         """`job.stop_time` delivers a model, which requires one that is trained and undelivered."""
@@ -233,6 +240,7 @@ class RunTracker:
         elif self.request.would_discard_run(catalog.run.restart_id):
             self.check_warm_start()
             catalog.discard_runs(servers, restart_id)
+            catalog.update_run(is_tentative=bool(catalog.run.discarded_history_ids))
         catalog.is_restart_pending = False
         catalog.merge_reports(servers)
 
@@ -357,4 +365,5 @@ def _is_delivered(ending: RunEnding) -> bool:
 
 def _list_changed_keys(recorded: dict[str, Any], inputs: dict[str, Any]) -> list[str]:
     """A resume may omit the warm start, which it does not read."""
-    return [key for key, value in inputs.items() if value not in (None, recorded.get(key, value))]
+    keys = [key for key, value in inputs.items() if value not in (None, recorded.get(key, value))]
+    return [key for key in keys if key != WARM_START_CONTENT_KEY or WARM_START_KEY not in keys]

@@ -35,7 +35,7 @@ from ltps.launcher.directories import MODEL_FILE_NAME
 from ltps.launcher.launch import Launch
 from ltps.launcher.model_export import link_checkpoint, start_download
 from ltps.launcher.output import print_error
-from ltps.launcher.result_files import remove_checkpoint_copy
+from ltps.launcher.result_files import list_best_copies, remove_checkpoint_copy
 from ltps.link.transport.event_loop import EventLoop
 
 
@@ -180,7 +180,7 @@ class BestDirectory:
             self._path.unlink()
         if self._path.is_dir():
             (self._path / MODEL_FILE_NAME).unlink(missing_ok=True)
-        for path in self._path, *self._path.parent.glob(f"{BEST_DIRECTORY_PREFIX}*"):
+        for path in self._path, *list_best_copies(self._path.parent):
             if path != self._download_path and not path.is_symlink():
                 remove_checkpoint_copy(path)
 

@@ -37,6 +37,12 @@ def _is_discarded(directory: Path, history_ids: Collection[str], identity: RunId
     return is_other_restart and identity.history_id not in history_ids
 
 
+def _remove_tentative_logs(directory: Path, trace_directory: Path, names: Collection[str]) -> None:
+    if (trace := read_trace(trace_directory)).tentative_history_id:
+        remove_logs(directory, set(names).difference(trace.earlier_logs))
+        update_trace(trace_directory, tentative_history_id=None, earlier_logs=[])
+
+
 class EarlierLogs:
     """The logs in a host directory. Create it before any process starts."""
 
@@ -46,13 +52,25 @@ class EarlierLogs:
         self._directory = directory
 
     def follow_run(self, identity: RunIdentity, history_ids: Collection[str]) -> None:
-        directory, history_id = self._directory, read_trace(self._directory).history_id
+        directory, trace = self._directory, read_trace(self._directory)
+        history_id, names = trace.history_id, sorted(self.withheld_names)
+        if trace.tentative_history_id != identity.history_id:
+            _remove_tentative_logs(directory, directory, names)
+            if identity.is_tentative:
+                update_trace(
+                    directory, tentative_history_id=identity.history_id, earlier_logs=names
+                )
+        if identity.is_tentative:
+            return
+        if trace.tentative_history_id == identity.history_id:
+            names = trace.earlier_logs
         if _is_discarded(directory, [history_id] if history_id else history_ids, identity):
-            remove_logs(directory, self.withheld_names)
+            remove_logs(directory, names)
         elif history_id not in (None, identity.history_id):
             (destination := directory / f"logs-of-run-{history_id}").mkdir(exist_ok=True)
-            for name in self.withheld_names:
+            for name in set(names).intersection(list_logs(directory)):
                 (get_log_root(directory) / name).rename(destination / name)
+        update_trace(directory, tentative_history_id=None, earlier_logs=[])
         write_restart_id(directory, identity.restart_id)
         self.withheld_names = frozenset()
 
@@ -67,6 +85,7 @@ class EarlierResults:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         self.trace_directory = directory / COORDINATOR_DIRECTORY_NAME
+        _remove_tentative_logs(directory, self.trace_directory, list_all_logs(directory))
         self._accepted_logs, self._all_logs = list_logs(directory), list_all_logs(directory)
         paths = [directory / name for name in _REPLACED_FILE_NAMES]
         self._contents = {path: path.read_bytes() if path.is_file() else None for path in paths}
@@ -103,6 +122,11 @@ class EarlierResults:
 
     def follow_run(self, identity: RunIdentity, history_ids: Collection[str]) -> bool:
         """Remove the results if the run of `identity` has discarded theirs; return whether so."""
+        if identity.is_tentative:
+            history_id, names = identity.history_id, self._all_logs
+            update_trace(self.trace_directory, tentative_history_id=history_id, earlier_logs=names)
+            return False
+        update_trace(self.trace_directory, tentative_history_id=None, earlier_logs=[])
         is_discarded = self.has_run and _is_discarded(self._directory, history_ids, identity)
         if not is_discarded:
             write_restart_id(self._directory, identity.restart_id)

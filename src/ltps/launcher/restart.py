@@ -76,7 +76,9 @@ def check_restart(directory: Path, config: JobConfig, stop_time: float) -> None:
     if source := config.job.initial_checkpoint or config.job.initial_state:
         paths = [directory / "hosts", *list_result_paths(directory)]
         source = source.resolve()
-        if source == directory.resolve() or any(source.is_relative_to(p.resolve()) for p in paths):
+        if directory.resolve().is_relative_to(source) or any(
+            source.is_relative_to(p.resolve()) for p in paths
+        ):
             raise ConfigError(
                 f"{config.job.describe_warm_start()} is part of the run that --restart would "
                 "discard: use a new --output-directory instead"

@@ -30,10 +30,10 @@ _CONTENT_PATTERNS = {
 _HEADER_BYTES = 1024
 _LOG_NAME_PATTERN = re.compile(r"(coordinator|server|worker|relay|evaluation)-[0-9a-f]{16}")
 _SCALAR_FILE_PATTERN = re.compile(r"events\.out\.tfevents\.\d+\.\d+")
-_DIRECTORY_PATTERNS = (
+_BEST_COPY_PATTERN = re.compile(BEST_DIRECTORY_PREFIX + r"(download|\d+|(\d+-)?[0-9a-f]{8})")
+_DIRECTORY_NAMES = (
     PENDING_DIRECTORY_NAME,
     BEST_DIRECTORY_NAME,
-    f"{BEST_DIRECTORY_PREFIX}*",
     COLLECTED_STORE_NAME,
     f"{COLLECTED_STORE_NAME}.partial",
     OUTDATED_STORE_NAME,
@@ -77,8 +77,12 @@ def remove_logs(directory: Path, names: Iterable[str]) -> None:
 
 def list_result_paths(output_directory: Path) -> list[Path]:
     """Return the paths whose checkpoints or model `remove_results` removes."""
-    patterns = (MODEL_FILE_NAME, *_DIRECTORY_PATTERNS)
-    return [path for pattern in patterns for path in output_directory.glob(pattern)]
+    paths = [output_directory / name for name in (MODEL_FILE_NAME, *_DIRECTORY_NAMES)]
+    return paths + list_best_copies(output_directory)
+
+
+def list_best_copies(output_directory: Path) -> list[Path]:
+    return [path for path in output_directory.iterdir() if _BEST_COPY_PATTERN.fullmatch(path.name)]
 
 
 def remove_results(output_directory: Path) -> None:

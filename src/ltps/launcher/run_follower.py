@@ -31,11 +31,16 @@ class RunFollower:
         self._results = launch.earlier_results
         self._is_accepted = False
         self._traced_history_id: str | None = None
+        self._tentative_history_id: str | None = None
 
     def follow_run(self, outcome: Outcome | None = None) -> None:
         """Call it periodically, and with the job's `outcome` before any result is written."""
         identity, saved_step = self._client.run_identity, self._client.saved_step
-        if identity and identity.history_id:
+        if identity and identity.is_tentative:
+            if identity.history_id != self._tentative_history_id:
+                self._tentative_history_id = identity.history_id
+                self._update_earlier_files(identity)
+        elif identity and identity.history_id:
             if not self._is_accepted:
                 self._accept_run(identity)
             history_id = None if saved_step is None else identity.history_id
@@ -68,6 +73,7 @@ class RunFollower:
             results.record_end(client.run_identity.launch_id)
         has_checkpoint = self._launch.request.logged_saved_step is not None
         is_refused = has_checkpoint and outcome.exit_code == ExitCode.INVALID_INPUT
+        is_refused |= has_checkpoint and self._tentative_history_id is not None
         if results.is_preserved or (is_refused and not self._has_changed_run()):
             results.restore_results()
 
@@ -82,6 +88,12 @@ class RunFollower:
     def _accept_run(self, identity: RunIdentity) -> None:
         launch = self._launch
         launch.host_directory.write_owners(launch.output_directory)
+        self._update_earlier_files(identity)
+        if self._results and launch.request.would_discard_run(identity.restart_id):
+            print_error("--restart: joined the run that an earlier --restart has begun")
+
+    def _update_earlier_files(self, identity: RunIdentity) -> None:
+        launch = self._launch
         host_run = launch.request.host_run
         launch.earlier_logs.follow_run(
             identity, host_run.description.history_ids if host_run else ()
@@ -89,8 +101,6 @@ class RunFollower:
         if self._results and self._results.follow_run(identity, launch.request.history_ids):
             self._best.forget_score()
             self._collected.step = None
-        if self._results and launch.request.would_discard_run(identity.restart_id):
-            print_error("--restart: joined the run that an earlier --restart has begun")
 
     def _write_traces(self, identity: RunIdentity, history_id: str | None) -> None:
         """A trace names only a run that has a checkpoint, since another one's id may change."""

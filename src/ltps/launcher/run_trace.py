@@ -22,6 +22,9 @@ class RunTrace(msgspec.Struct, frozen=True):
     history_id: str | None = None
     """Set once the run has saved a checkpoint."""
     ended_launch_ids: list[str] = []
+    tentative_history_id: str | None = None
+    """Of a `--restart` that has not trained. All logs except `earlier_logs` are that run's."""
+    earlier_logs: list[str] = []
     locations: list[str] = []
     """Of a host directory. A copy of it has none of them."""
     host_id: str | None = None

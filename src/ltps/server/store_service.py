@@ -10,7 +10,7 @@ import msgspec
 from ltps.checkpoint.file_system import Buffer
 from ltps.checkpoint.format import CheckpointError, CheckpointId, PartInfo, compute_checksum
 from ltps.checkpoint.parts import NonFiniteStateError
-from ltps.checkpoint.records import decode_grant_data
+from ltps.checkpoint.records import GenerationRecord, decode_grant_data
 from ltps.checkpoint.replication import (
     RANGE_SIZE,
     STORAGE_ERRORS,
@@ -73,6 +73,8 @@ class StoreService:
         self._send_to_leader = send_to_leader
         self._unwritten_parts: dict[str, tuple[CheckpointId, bytearray]] = {}
         """Parts that the local disk refused. Other servers copy them from memory."""
+        self._deferred_updates: dict[str, messages.UpdateStores] = {}
+        """By store id: the grant of a tentative run, which is held only in memory."""
         self._copies: dict[tuple[CheckpointId, str, str], Download] = {}
         if self._primary.lacks_directory_sync():
             message = (
@@ -92,7 +94,7 @@ class StoreService:
 
     def read_reports(self, on_done: Callable[[list[messages.StoreReport]], None]) -> None:
         self._executor.submit(
-            lambda: [*map(read_store_report, self._stores.values()), *self._read_collected()],
+            lambda: [*map(self._read_report, self._stores.values()), *self._read_collected()],
             lambda future, now: on_done(future.result()),
         )
 
@@ -129,6 +131,7 @@ class StoreService:
         def write_part() -> messages.PartCreated:
             store_id = self._primary.store_id
             self._unwritten_parts.pop(part, None)
+            self._apply_deferred_updates()
             try:
                 info = self._primary.write_part(checkpoint_id, part, encode())
             except OSError as error:
@@ -168,6 +171,7 @@ class StoreService:
             report_result(error)
 
         def confirm_part() -> bool:
+            self._apply_deferred_updates()
             if is_stored := store.confirm_part(checkpoint_id, part, info):
                 self._log_part(*key, info)  # Its writer may have been killed before it did.
             return is_stored
@@ -206,10 +210,37 @@ class StoreService:
     ) -> messages.StoreReport:
         known_id = update.manifest.checkpoint_id if update.manifest else None
         try:
-            apply_store_update(store, update)
+            if not self._defer_update(store, update):
+                apply_store_update(store, update)
         except STORAGE_ERRORS as error:
             self._events.emit(StoreFailed(store.store_id, str(error)))
-            return msgspec.structs.replace(read_store_report(store, known_id), error=str(error))
+            return msgspec.structs.replace(self._read_report(store, known_id), error=str(error))
+        return self._read_report(store, known_id)
+
+    def _defer_update(self, store: CheckpointStore, update: messages.UpdateStores) -> bool:
+        if deferred := self._deferred_updates.get(store.store_id):
+            _check_order(update, deferred.record.generation, deferred.record)
+            del self._deferred_updates[store.store_id]
+        if update.manifest or not update.record.run.is_tentative:
+            return False
+        stored = decode_grant_data(store.grant_data)
+        if stored and stored.history_id == update.record.history_id:
+            return False
+        self._deferred_updates[store.store_id] = update
+        return True
+
+    def _apply_deferred_updates(self) -> None:
+        """Erase the discarded run before a part of the new one is written."""
+        while self._deferred_updates:
+            store_id, update = self._deferred_updates.popitem()
+            with contextlib.suppress(*STORAGE_ERRORS):  # The next update reports the error.
+                apply_store_update(self._stores[store_id], update)
+
+    def _read_report(
+        self, store: CheckpointStore, known_id: CheckpointId | None = None
+    ) -> messages.StoreReport:
+        if update := self._deferred_updates.get(store.store_id):
+            return messages.StoreReport(store.store_id, update.record, [], [], [], [])
         return read_store_report(store, known_id)
 
     def _read_range(self, request: PartRangeRequest) -> tuple[int, bytes]:
@@ -228,6 +259,18 @@ class StoreService:
         )
 
 
+def _check_order(
+    update: messages.UpdateStores, granted_generation: int, record: GenerationRecord | None
+) -> None:
+    generation = update.record.generation
+    if generation < granted_generation + update.is_grant:
+        raise StaleGenerationError(
+            f"generation {generation} is refused: {granted_generation} is already granted"
+        )
+    if record and record.get_order() > update.record.get_order():
+        raise StaleGenerationError(f"a newer record of generation {generation} is already stored")
+
+
 def apply_store_update(store: CheckpointStore, update: messages.UpdateStores) -> None:
     generation, discarded_ids = update.record.generation, update.record.run.discarded_history_ids
     if discarded_ids and read_store_report(store).get_history_ids().intersection(discarded_ids):
@@ -237,13 +280,7 @@ def apply_store_update(store: CheckpointStore, update: messages.UpdateStores) ->
             raise CheckpointError(
                 f"the store holds run {stored.history_id}, not {update.record.history_id}"
             )
-    if generation < store.granted_generation + update.is_grant:
-        raise StaleGenerationError(
-            f"generation {generation} is refused: {store.granted_generation} is already granted"
-        )
-    record = decode_grant_data(store.grant_data)
-    if record and record.get_order() > update.record.get_order():
-        raise StaleGenerationError(f"a newer record of generation {generation} is already stored")
+    _check_order(update, store.granted_generation, decode_grant_data(store.grant_data))
     # Pruning comes first, so that a full disk regains the space for the writes below.
     if retention := update.retention:
         with contextlib.suppress(OSError):
