@@ -19,7 +19,9 @@ The detector, the reports of computing workers, the estimate of table rows and t
 step's own message, so a relay's lost chunk could still expire. The second waited for later stages too, without evaluating the rule when they ended, and hung at a staleness bound of 0.
 
 **Cost.** With Adam, momentum, RMSprop or clipping, the slowest worker sets the pace, also beyond the deadline. In any model, a paused or dead worker stops training from the
-bound until its eviction, which needs a leader, and a rejoining worker's first step delays all others.
+bound until its eviction, which needs a leader, and a rejoining worker's first step delays all others. In the simulator, with 24 workers that are each 60 ms late in 2% of
+139 ms steps, the mean step is 161 ms instead of 147. At 10% independent loss it is 145 instead of 144. On real processes, a model reviewer saw 7 of 250 Adam steps
+miss a 300 ms deadline when one uplink failed for 0.3 s in every 3 s, and 10 SGD steps when one worker was late in every tenth. Neither had a miss before.
 
 **Left.** With a deadline, a chunk whose retransmission misses the timer still joins the next step. A late gradient gets that step's learning rate.
 

@@ -4,17 +4,19 @@ import dataclasses
 import functools
 import random
 import statistics
+import typing
 
 import numpy as np
 import pytest
 
 from ltps.exchange import shard
-from ltps.exchange.push.lateness import BUDGET_FRACTION
+from ltps.exchange.push.lateness import BUDGET_FRACTION, can_omit_workers
 from ltps.exchange.shard_update import complete_rows
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
 from ltps.simulation.training_script import TrainingScript
 from ltps.simulation.workload import EMBEDDING_SEGMENT
+from ltps.tensors.model import GroupSpec, ModelSpec, OptimizerKind
 from ltps.tensors.shard_state import ShardState
 
 WORKER_COUNT, STEP_COUNT = 24, 60
@@ -248,3 +250,11 @@ def test_oracle_finds_an_estimate_that_is_not_subtracted(monkeypatch):
     monkeypatch.setattr(shard, "complete_rows", lambda *arguments: complete_rows(*arguments) and {})
     result = run_job(monkeypatch, lambda index, step: index < 2 and step % 5 == 0)
     assert any("no worker has an unapplied increment" in item for item in result.oracle_violations)
+
+
+@pytest.mark.parametrize("optimizer", typing.get_args(OptimizerKind))
+def test_only_optimizers_without_a_moving_average_have_a_quorum(optimizer):
+    model = ModelSpec((), (GroupSpec("sgd", {}), GroupSpec(optimizer, {})))
+    expected = optimizer in ("sgd", "adagrad", "rowwise_adagrad")
+    assert can_omit_workers(model, [{"momentum": 0.0}, {}]) == expected
+    assert not can_omit_workers(model, [{"momentum": 0.9}, {}])

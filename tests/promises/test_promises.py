@@ -104,7 +104,8 @@ def test_every_step_meets_the_deadline_under_sustained_loss(jobs, settings):
         assert not find_skipped_batches(checker.history).any()
     for first_interval_ms, *intervals_ms in times_ms.values():
         assert len(intervals_ms) == 98
-        assert sum(item >= DEADLINE_MS for item in intervals_ms) <= len(delayed_steps)
+        for step, interval_ms in enumerate(intervals_ms, 1):
+            assert interval_ms < DEADLINE_MS + 1500 * (step in delayed_steps), (step, delayed_steps)
         assert first_interval_ms < 10_000  # The first step waits for every worker to start.
 
 
