@@ -11,11 +11,15 @@ the caller pushes empty gradients and offers again. Its saved state stays the on
 A mean that lacks a lost worker, or one that has reported the metric before, selects nothing. When a further worker turns out to report
 `best_metric`, the earlier means no longer reach the threshold.
 
+A tester of this fix found four more cases. An epoch's call merged with another worker's call within the epoch; a later call now waits.
+A scheduler that the script steps per batch differed after an idle step; the worker with the fewest now decides. The epochs of one loop were not
+aligned. A stop checkpoint had one worker before a call and another after it; a state now carries the means that followed it.
+
 Only refusing partial means was rejected, since no job with uneven partitions could then pass. A barrier at the end of every epoch, as in
 `Join`, would let all workers validate one version, but would idle workers in scripts that never validate.
 
 **Cost.** Workers with shorter partitions idle until the longest has ended its epoch, and their values describe an earlier version.
-Each idle step takes a round trip to the coordinator. A scheduler that such a script steps per batch now differs between workers, which
-stops the job. Workers that take turns to validate alone select no best checkpoint.
+Each idle step takes a round trip to the coordinator. Steps after it omit no worker, and only workers with equally many idle steps
+compare their hyperparameters. Workers that take turns to validate alone select no best checkpoint.
 
 **Tests.** Those on means and thresholds in tests/training/test_complete_data.py.

@@ -124,3 +124,20 @@ def test_mean_without_a_lost_worker_selects_no_checkpoint(monkeypatch):
     simulation.on_offer = kill_worker
     result = check_best(simulation, 5)
     assert [item["values"]["score"] for item in result.get_records("metrics")] == [1, 8.5]
+
+
+def test_best_version_on_a_hung_disk_is_computed_again(monkeypatch):
+    settings = SETTINGS | {"checkpoint.interval_s": 100, "job.step_count": 400}
+    simulation = ValidatedSimulation(monkeypatch, {5: 1}, settings)
+    simulation.run_until_version(3)
+    process = simulation.cluster.select_slots("server:1")[0].process
+    delays, draw_delay = [20], process._draw_task_delay
+    monkeypatch.setattr(
+        process, "_draw_task_delay", lambda: delays.pop() if delays else draw_delay()
+    )
+    result = simulation.run()
+    (violation,) = result.violations  # The oracle does not know of the disk's delay.
+    assert violation.startswith("no fault so far justifies a rollback: a server that holds")
+    assert [item["cause"] for item in result.get_records("slow_server_detected")] == ["disk"]
+    saved = result.get_records("checkpoint_saved")[0]
+    assert (saved["generation"], saved["step"]) == (2, 5)

@@ -114,7 +114,7 @@ class ScriptedClient:
     def restart_script(self):
         raise ScriptRestart
 
-    def set_loop_progress(self, progress):
+    def set_loop_progress(self, *_):
         pass
 
     def is_finish_requested(self, step):

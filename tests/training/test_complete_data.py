@@ -145,6 +145,34 @@ def test_workers_with_uneven_partitions_get_the_mean_of_all(jobs, loop):
     job.verify_logs()
 
 
+def test_epochs_of_one_loop_get_the_mean_of_all_and_the_longest_schedule(jobs):
+    script = f"""{HEADER}
+        samples = range(5 if index else 9)
+        for count, sample in enumerate(trainer.iterate_batches(samples, epoch_count=2)):
+            optimizer.param_groups[0]["lr"] = 2 * count
+            add_gradient(sample)
+            trainer.step()
+            if sample == samples[-1]:
+                validate()
+    """
+    job = jobs.run_job(jobs.write_job(script, SETTINGS))
+    assert read_means(job) == [0.5] * 4
+    assert job.load_model()["weight"][:, :5].tolist() == [[9, 11, 13, 15, 17]] * 2
+
+
+def test_resume_returns_the_mean_that_another_worker_has_passed(jobs):
+    script = f"""{HEADER}
+        for epoch in range(2):
+            train_samples(range(5))
+            validate()
+            if index == 0 and "PAUSE_STEP" in os.environ:
+                pause_path.touch()
+                time.sleep(600)
+    """
+    stop_at_step(jobs, job_file := jobs.write_job(script, SETTINGS), 5)
+    assert read_means(jobs.run_job(job_file)) == [0.5] * 3
+
+
 def test_value_of_one_worker_reaches_no_threshold(jobs):
     job = jobs.run_job(write_uneven_job(jobs, "after_loop", threshold=0.8), ExitCode.FAILED)
     score = json.loads((job.output_directory / "best/metrics.json").read_text())

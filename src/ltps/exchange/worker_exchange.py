@@ -50,6 +50,8 @@ class WorkerExchange:
         self._unsent_private: tuple[int, list[EncodedGradient]] | None = None
         """The last step and the parts of its gradient, until the private message is sent."""
         self._push_time: float | None = None
+        self.idle_step_count = 0
+        """As in `EndMarker`. All shards must then hear the same workers, so none is omitted."""
         self.wait_s = 0.0
         self.script_s: float | None = None
         """The time in the user's script since the previous push, if the caller measures it."""
@@ -205,6 +207,7 @@ class WorkerExchange:
         self._needs_complete_steps |= marker.norm_limit is not None
         if hyperparameters and not can_omit_workers(context.layout.model, hyperparameters):
             self._needs_complete_steps = True
+        self._needs_complete_steps |= self.idle_step_count > 0
         defers_rows = (
             bool(segments)
             and not (marker.is_flush or marker.norm_limit or self._is_late())
@@ -218,6 +221,7 @@ class WorkerExchange:
             if hyperparameters
             else b"",
             segments=sorted(item for part in parts for item in part.segments),
+            idle_step_count=self.idle_step_count,
             later_stages=marker.later_stages + [Stage.PRIVATE] * defers_rows,
             needs_complete_steps=self._needs_complete_steps,
         )

@@ -72,9 +72,12 @@ class LoaderSource:
         return bool(self.pending_position and self.pending_position.follows_loop(self._stop_epoch))
 
     def get_loop_progress(self) -> tuple[int, float]:
-        """Return the latest loop's epoch, and its batch count, which is infinite at its end."""
-        has_batches = self._is_loop_open and self._get_data_end() is DataEnd.NO
-        return self._first_epoch, self.loop_batch_count if has_batches else math.inf
+        """Return the latest epoch, and its batch count, which is infinite at its end."""
+        if (reader := self._reader) is None:
+            return self._next_epoch - 1, math.inf
+        count = reader.batch_index + reader.batch_offset
+        has_ended = count == self._adapter.batch_count or reader.has_ended()
+        return reader.epoch, math.inf if has_ended else count
 
     def open_loop(self, loader: Iterable[Any], epoch_count: float, may_read_ahead: bool) -> None:
         """Read the next `epoch_count` epochs from `loader`."""
@@ -144,9 +147,6 @@ class LoaderSource:
         # A batch before a `break` belongs to no step.
         if taken_count <= self.loop_batch_count:
             self._batches_per_step = max(taken_count, 1)
-        return self._get_data_end()
-
-    def _get_data_end(self) -> DataEnd:
         if self._next_epoch < self._stop_epoch:
             return DataEnd.NO
         if self._reader is None or self._reader.has_ended():

@@ -16,7 +16,7 @@ from ltps.torch.loader_position import Position, parse_position
 from ltps.torch.loader_source import LoaderSource
 from ltps.torch.local_state import LocalState
 from ltps.torch.loop_counters import END_OF_COUNT, LoopCounters
-from ltps.torch.loop_replay import LoopLog, LoopReplay
+from ltps.torch.loop_replay import LoopLog, LoopReplay, Means
 from ltps.torch.random_state import GeneratorSet, States
 from ltps.torch.script_variables import VariableMonitor, VariableRecord
 from ltps.torch.serialization import decode_value
@@ -39,6 +39,9 @@ class _TrainerValues:
     batch_record: BatchRecord | None
     variable_record: VariableRecord
     loop_log: LoopLog
+    idle_step_count: int
+    later_means: list[Means]
+    """It grows until the snapshot is encoded. Other workers' states may follow these calls."""
 
 
 class LoopState:
@@ -57,6 +60,12 @@ class LoopState:
         """The step that the data position belongs to."""
         self.trained_version = 0
         """Follows the step of this worker's last batch."""
+        self.idle_step_count = 0
+        """The steps before `trained_version` in which this worker had no batch."""
+        self.later_means: list[Means] = []
+        """The results of `average_metrics` since the latest offered state."""
+        self.restored_means: list[Means] = []
+        """The restored `later_means` whose calls the script has yet to repeat."""
         self.replay = LoopReplay(local_state)
         self.was_final = False
         """Whether the restored state is that of a worker that had finished."""
@@ -93,6 +102,8 @@ class LoopState:
             self.source.record if isinstance(self.source, FunctionSource) else None,
             self.variables.record,
             self.replay.log,
+            self.idle_step_count,
+            self.later_means,
         )
         return self.advance_snapshot(self._local_state.take_snapshot(self.next_step, values))
 
@@ -147,7 +158,7 @@ class LoopState:
         is_own, state = self._worker_index in states, self._select_state(states)
         self._state_before_skipping, self.is_skipping, self.next_step = None, False, 0
         self._was_mid_iteration, self._repeated_random_states = False, None
-        self.trained_version = 0
+        self.trained_version, self.idle_step_count, self.restored_means = 0, 0, []
         self._reset_step()
         if state is None or not (state.step or (is_own and _has_position(state))):
             if not (self.generation and self._initial_state):
@@ -161,6 +172,8 @@ class LoopState:
             state.get_buffer_version(),
             bool(values.get("is_final")),
         )
+        self.restored_means = list(values.get("later_means", ()))
+        self.idle_step_count = values.get("idle_step_count", 0)
         self.replay.log = tuple(values.get("loop_log", ()))
         self._was_single_loop = values.get("is_single_loop", True)
         self._was_mid_iteration = values.get("is_mid_iteration", False)

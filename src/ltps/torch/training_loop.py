@@ -214,6 +214,9 @@ class TrainingLoop:
     def _end_step(self, source: BatchSource) -> DataEnd:
         if self._data_end is None:
             self._data_end = source.end_step(self.step_index)
+            if progress := self._get_loop_progress():
+                self.state.idle_step_count += self.step_index - self.state.trained_version
+            self._client.set_loop_progress(progress, self.state.idle_step_count)
         return self._data_end
 
     def _is_final(self, end: DataEnd) -> bool:
@@ -228,7 +231,7 @@ class TrainingLoop:
             raise RuntimeError("call trainer.step() at most once per batch of iterate_batches")
         self._check_carried_state()
         end = self._end_step(state.source)
-        self._client.set_loop_progress(self._get_loop_progress())
+        state.restored_means = []
         with self._client.script_clock.exclude_time():
             self._push_gradient(loss, end)
         self._is_step_open = self._awaits_all_workers = False
@@ -250,20 +253,25 @@ class TrainingLoop:
             self._client.submit_state(self._pending_states.pop(0))
 
     def _get_loop_progress(self) -> LoopProgress | None:
-        """Return None in a last loop, in which the workers are aligned by their steps."""
-        if self._is_last_loop or not (self._start and isinstance(self.state.source, LoaderSource)):
+        source = self.state.source
+        if not (self._start and isinstance(source, LoaderSource)):
             return None
-        epoch, batch_count = self.state.source.get_loop_progress()
-        return epoch, min(
-            batch_count, LAST_ITERATION
-        ) if self.state.source.is_loop_open else math.inf
+        epoch, batch_count = source.get_loop_progress()
+        return epoch, min(batch_count, LAST_ITERATION) if source.is_loop_open else math.inf
 
     def average_metrics(self, values: dict[str, float], weight: float) -> dict[str, float]:
         """Take part in the steps that other workers need to reach this call, without a batch."""
-        progress = self._get_loop_progress()
+        state, progress = self.state, self._get_loop_progress()
+        if state.restored_means:
+            state.replay.record_means(restored := state.restored_means.pop(0))
+            return dict(restored)
+        if self._is_last_loop and progress and progress[1] < LAST_ITERATION:
+            progress = None  # Such a script usually validates by step.
         if self._is_step_open and not self._loop_end_state:
             progress = None  # The script has a batch for this step.
-        while (means := self._client.average_metrics(values, weight, progress)) is None:
+        while (
+            means := self._client.average_metrics(values, weight, progress, state.later_means)
+        ) is None:
             if self._is_step_open and self._replica.has_gradients():  # An accumulated remainder.
                 self.norm_limit = self.norm_limit or self._last_norm_limit
                 self.push_step(None)
@@ -379,6 +387,8 @@ class TrainingLoop:
         while not self.is_finished:
             if (start := self._start) is None:
                 self.state.variables.observe_values()
+                if self._is_last_loop and self._data_end is DataEnd.CERTAIN:
+                    self._client.set_loop_progress(None)
                 self._finish_steps()
             elif not self._is_step_open:
                 if start.generation != self.state.generation:
@@ -397,6 +407,7 @@ class TrainingLoop:
                     self._open_step(start, batches)
                 elif self._is_last_loop:
                     self._check_position_reached()
+                    self._client.set_loop_progress(None)
                     self._leave_steps()
                 else:
                     self.state.variables.observe_values(is_loop_end=True)
@@ -411,6 +422,7 @@ class TrainingLoop:
                 yield batch.value
                 del batch
             elif self._is_last_loop:
+                self._client.set_loop_progress(None)
                 self._leave_steps()
             else:
                 return
@@ -478,6 +490,8 @@ class TrainingLoop:
         self._check_carried_state()
         if not state.is_skipping:
             self._offered_state = None
+            if not self._loop_end_state:
+                state.later_means = list(state.restored_means)
             if not state.divergence.problem:
                 # A step after the loop precedes the rest of the epoch, which a restore repeats.
                 self._offered_state = self._loop_end_state or state.take_snapshot(

@@ -302,22 +302,36 @@ class WorkerClient:
     def is_finish_requested(self, step: int) -> bool:
         return self._control is not None and step >= self._control.finish_step
 
-    def set_loop_progress(self, progress: LoopProgress | None) -> None:
+    def set_loop_progress(self, progress: LoopProgress | None, idle_step_count: int = 0) -> None:
         if self._control:
-            self._control.loop_progress = progress
+            self._control.loop_progress, self._control.idle_step_count = progress, idle_step_count
 
     def push_idle_step(self) -> None:
         """Let the current step close without a batch of this worker."""
         self._loop.call_soon(self._node.push_idle_step)
 
     def average_metrics(
-        self, values: dict[str, float], weight: float, progress: LoopProgress | None = None
+        self,
+        values: dict[str, float],
+        weight: float,
+        progress: LoopProgress | None,
+        results: list[dict[str, float]],
     ) -> dict[str, float] | None:
-        """Return None if another worker needs the current step to reach `progress`."""
+        """Return None if another worker needs the current step to reach `progress`.
+
+        `results` gets the means before the node can answer a later announcement of a checkpoint.
+        """
         if self._control is None:
             return values
+
+        def finish_call(set_result: Callable[[Any], None], means: dict[str, float] | None) -> None:
+            results.extend([] if means is None else [dict(means)])
+            set_result(means)
+
         return self._run_operation(
-            lambda set_result, _: self._node.average_metrics(values, weight, set_result, progress)
+            lambda set_result, _: self._node.average_metrics(
+                values, weight, functools.partial(finish_call, set_result), progress
+            )
         )
 
     def finish(self, state: WorkerState, retain_shards: bool = False) -> bool:

@@ -294,6 +294,7 @@ class WorkerNode:
         self, rows: EncodedGradient, hyperparameters: Hyperparameters, is_flush: bool
     ) -> None:
         if plane := self._get_caller_data_plane():
+            plane.idle_step_count = self.control.idle_step_count
             plane.push_rows(rows, hyperparameters, is_flush or self._is_flushed(plane))
 
     def _is_flushed(self, plane: WorkerExchange) -> bool:
@@ -312,7 +313,7 @@ class WorkerNode:
     ) -> None:
         if plane := self._get_caller_data_plane():
             self.control.enter_generation()
-            plane.script_s = script_s
+            plane.script_s, plane.idle_step_count = script_s, self.control.idle_step_count
             partition = self.get_partition(plane.step)
             plane.push_gradient(
                 gradient,

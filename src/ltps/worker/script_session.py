@@ -29,7 +29,8 @@ class ScriptSession(SessionNode):
         self.is_idle: Callable[[], bool] = lambda: False
         """Set by the owner: whether the script waits for readers or for the end of the job."""
         self.loop_progress: messages.LoopProgress | None = None
-        """Set by the script's thread, before it pushes a batch."""
+        self.idle_step_count = 0
+        """Both are set by the script's thread, before it pushes a batch."""
         self.poll_activity: Callable[[], bool] = lambda: False
         self._activity_interval_s = get_hang_timeout(context.config) / _ACTIVITY_REPORTS_PER_TIMEOUT
         self._activity_time = self._step_time = 0.0

@@ -43,11 +43,17 @@ def add_descriptions(marker: EndMarker, markers: list[tuple[str, EndMarker]]) ->
     """Return `marker` with all that `markers`, by sender name, say about applying their sum.
 
     A message of an earlier step adds its segments, but has no say in the step that it joins.
+    A script's own schedule stands still in idle steps, so the workers with the fewest decide.
     """
     current = [(name, item) for name, item in markers if item.step == marker.step]
+    idle_count = min(
+        (item.idle_step_count for _, item in current if item.hyperparameters), default=0
+    )
+    deciding = [(name, item) for name, item in current if item.idle_step_count == idle_count]
     return msgspec.structs.replace(
         marker,
-        hyperparameters=select_hyperparameters(current, marker.step),
+        hyperparameters=select_hyperparameters(deciding, marker.step),
+        idle_step_count=idle_count,
         segments=sorted({segment for _, item in markers for segment in item.segments}),
         norm_limit=min((item.norm_limit for _, item in current if item.norm_limit), default=None),
         needs_complete_steps=any(item.needs_complete_steps for _, item in markers),

@@ -93,6 +93,8 @@ class EndMarker(ShardMessage, frozen=True, tag=7):
     """The most steps by which a chunk's origin precedes `step`."""
     needs_complete_steps: bool = False
     """No step may omit a worker; see `can_omit_workers`. It holds for all later steps."""
+    idle_step_count: int = 0
+    """The steps that the worker of `hyperparameters` has spent without a batch in this run."""
     has_residual: bool = False
     """Whether the sender may yet receive gradient of this stage or of an earlier one."""
 
