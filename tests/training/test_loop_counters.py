@@ -129,3 +129,18 @@ def test_enumerate_around_a_generator_of_epochs_is_accepted():
     epochs = []
     ScriptedClient({6: "preemption"}).run_script(run_script)
     assert epochs == [[(0, True), (1, False), (2, False)]]
+
+
+@pytest.mark.parametrize("source", [range(20), lambda _, step: step], ids=["iterable", "function"])
+def test_skipped_batch_does_not_trigger_the_break_of_the_next_step(source):
+    def run_script():
+        with open_trainer() as trainer:
+            for _, batch in enumerate(trainer.iterate_batches(source)):
+                client.next_record = batch
+                trainer.step()
+                if trainer.step_index == 9:
+                    break
+
+    client = ScriptedClient({9: "step_count"})
+    client.get_partition = lambda step: 0
+    assert list(client.run_script(run_script).values()) == list(range(10))

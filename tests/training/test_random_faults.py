@@ -162,3 +162,8 @@ def test_worker_that_draws_random_numbers_does_not_repeat_them(jobs):
 def test_first_edit_during_an_absence_rolls_back_and_counts_only_the_remaining_skips(jobs):
     loop = Loop("function", [6] * 2, schedule="edit")
     assert_fault_costs_only_time(jobs, loop, Fault("evict_worker", 2, "after_step", 0))
+
+
+def test_validation_after_an_undone_step_takes_no_part_in_the_new_generation(jobs):
+    loop = Loop("list", [7] * 3, "break_by_index", True, validation="after_loop", has_state=True)
+    assert_fault_costs_only_time(jobs, loop, Fault("kill_worker", 5))

@@ -326,6 +326,9 @@ class TrainingLoop:
         """A mean needs the call of every worker, so none may miss this part of the script."""
         if self.state.source is None:
             self.has_averaged_before_loop = True
+        elif self.is_interrupted() and not self.is_finished:
+            self.restart_if_rolled_back()
+            self._client.restart_script()  # Its `trainer.step()` has returned in a new generation.
         self.require_sequential_steps(self.step_index if self.state.source else BEFORE_FIRST_STEP)
 
     def request_finish(self, reason: str) -> None:
@@ -402,6 +405,8 @@ class TrainingLoop:
                     self._schedule.seek_step(self.step_index)
                     yield from self.state.repeat_iteration()
                     continue
+                if self._is_at_restored_position(start):  # A skipped batch stands for that step's.
+                    self.step_index = max(self.state.trained_version - 1, 0)
                 has_batch = yield from self.state.seek_step(start.step, self._is_last_loop)
                 if has_batch:
                     self._open_step(start, batches)
@@ -426,6 +431,11 @@ class TrainingLoop:
                 self._leave_steps()
             else:
                 return
+
+    def _is_at_restored_position(self, start: StepStart) -> bool:
+        if isinstance(source := self.state.source, LoaderSource):
+            return source.pending_position is not None and not source.is_loop_skipped
+        return self.step_index == start.step
 
     def _leave_steps(self) -> None:
         self.state.end_skipping()
