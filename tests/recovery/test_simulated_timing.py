@@ -90,9 +90,11 @@ def test_one_lost_worker_of_48_causes_no_deadline_miss(kind):
     result = simulate_job(settings, 0.1, drop=0.02, faults=[fault], receive_capacity=4096)
     steps = result.get_records("worker_step") + result.get_records("step_closed")
     assert [record["name"] for record in result.get_records("node_lost")] == ["worker:20"]
-    # The step before a checkpoint waits for every worker; the others' next push shows that.
-    delayed_steps = {record["step"] for record in result.get_records("step_delayed")}
-    for record in result.get_records("checkpoint_started"):
-        if record["step"] - 1 in delayed_steps:
-            steps = [item for item in steps if record["step"] - item["step"] not in (0, 1)]
-    assert max(item["interval_ms"] or 0 for item in steps if item["node"] != "worker:20") <= 200
+    steps = [item for item in steps if item["node"] != "worker:20" and item["interval_ms"]]
+    if kind == "pause":  # One step waits for the eviction; the workers' next push shows that.
+        step = min(item["step"] for item in steps if item["interval_ms"] > 200)
+        delays = [item for item in result.get_records("step_delayed") if item["step"] == step]
+        assert any("worker:20" in item["absent_senders"] for item in delays)
+        assert max(item["interval_ms"] for item in steps) <= 3000 + 1000  # T, and its detection.
+        steps = [item for item in steps if item["step"] not in (step, step + 1)]
+    assert max(item["interval_ms"] for item in steps) <= 200

@@ -174,6 +174,24 @@ def test_validation_uses_the_buffers_of_the_export(jobs, epoch_count):
     assert metrics["values"]["score"] == -job.load_model()["running_mean"] == 2
 
 
+def test_workers_with_uneven_partitions_validate_the_exported_version(jobs):
+    after_loop = """output = model.eval()(torch.zeros(1))
+        trainer.average_metrics({"score": model.last_step, "bias": output})"""
+    script = BUFFER_SCRIPT.format(batch_counts=[5, 20], after_loop=after_loop)
+    job = jobs.run_job(jobs.write_job(script, BEST_SETTINGS))
+    (metrics,) = job.read_events("metrics", source="evaluation")
+    assert metrics["values"] == {"score": 19, "bias": job.load_model()["bias"].item()}
+
+
+def test_export_has_buffers_that_change_after_the_best_checkpoint_at_the_step_count(jobs):
+    in_loop = """    trainer.average_metrics({"score": 1 + trainer.step_index})
+            time.sleep(0.5)
+            model.threshold.fill_(trainer.step_index)"""
+    script = BUFFER_SCRIPT.format(batch_counts=[9, 9], after_loop=in_loop)
+    job = jobs.run_job(jobs.write_job(script, BEST_SETTINGS | {"job.step_count": 3}))
+    assert job.load_model()["threshold"] == 2
+
+
 def test_discarded_batch_leaves_the_buffers_finite(jobs):
     script = """
         import torch, ltps

@@ -102,6 +102,14 @@ SELECTED_LOOPS = {
             state["best"] = min(state["best"], loss)
             if state["bad_count"] == 2:
                 break""",
+    "noisy_validation": """
+        for epoch in range(6):
+            train_samples(range(5 * epoch, 5 * epoch + 5))
+            loss = [5, 6, 4, 3, 7, 1][int(model.weight.sum()) // 10 - 1]
+            state["bad_count"] = 0 if loss < state["best"] else state["bad_count"] + 1
+            state["best"] = min(state["best"], loss)
+            if state["bad_count"] == 2:
+                break""",
     "phases_by_step": """
         starts = iter(range(0, 30, 5))
         while trainer.step_index < 14:

@@ -57,6 +57,8 @@ class MetricsOffered(Message, frozen=True):
 class AveragingStarted(Message, frozen=True):
     generation: int
     step: int
+    barrier: LoopProgress | None = None
+    """Of offers without values, which wait only until the other workers have reached it."""
 
 
 class AveragingDeclined(Message, frozen=True):

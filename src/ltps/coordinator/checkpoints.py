@@ -69,6 +69,7 @@ class CheckpointScheduler:
         self._part_names = get_part_names(cluster.config.cluster.shard_count)
         self._pending: dict[CheckpointId, _PendingCheckpoint] = {}
         """Several only if `save_version` was called while an earlier one was being written."""
+        self._is_stopping = False
         self._missed_steps: set[int] = set()
         self._saved_replicas: dict[CheckpointId, ReplicaSet] = {}
         """Of the newest and the best checkpoint."""
@@ -183,6 +184,7 @@ class CheckpointScheduler:
 
     def advance_checkpoint(self, is_urgent: bool, is_stopping: bool, requested_step: int) -> bool:
         """Advance the pending checkpoints, and return whether the last has just been saved."""
+        self._is_stopping = is_stopping
         self._sample_step()
         self.is_due, self.is_version_due = self.is_version_due, False
         for pending in list(self._pending.values()):
@@ -400,7 +402,10 @@ class CheckpointScheduler:
 
     def _send_announcement(self, pending: _PendingCheckpoint) -> None:
         generation = self._generation
-        workers = [] if pending.announcement.is_final else generation.get_worker_members()
+        # No later checkpoint can follow `job.step_count`, so that one takes the final states.
+        is_last = pending.checkpoint_id.step == self._cluster.config.job.step_count
+        is_final = pending.announcement.is_final or (is_last and not self._is_stopping)
+        workers = [] if is_final else generation.get_worker_members()
         for member in workers + generation.get_server_members():
             if member.generation == generation.number and member not in pending.recipients:
                 pending.recipients.add(member)

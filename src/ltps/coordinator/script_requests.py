@@ -65,7 +65,8 @@ class ScriptRequests:
                     if other.peer.index != member.peer.index
                 } | {member: message}
             case messages.AveragingDeclined(generation, step) if averaging:
-                if averaging.announcement == messages.AveragingStarted(generation, step):
+                started = averaging.announcement
+                if (started.generation, started.step) == (generation, step):
                     averaging.declines[member] = message
             case messages.MetricsAveraged():
                 known_ids = (result.offer_ids for result in self._inherited_results)
@@ -101,8 +102,11 @@ class ScriptRequests:
         if not (self._offers and are_workers_known):
             return
         if self._averaging is None:
-            first = min(self._offers.values(), key=lambda offer: offer.step)
-            self._averaging = _Averaging(messages.AveragingStarted(first.generation, first.step))
+            first = min(self._offers.values(), key=lambda offer: (offer.step, bool(offer.values)))
+            barrier = None if first.values else first.progress
+            self._averaging = _Averaging(
+                messages.AveragingStarted(first.generation, first.step, barrier)
+            )
         averaging = self._averaging
         if averaging.result is None:
             others = [member for member in workers if member not in self._offers]
@@ -110,6 +114,9 @@ class ScriptRequests:
             if not all(member in averaging.declines for member in others):
                 return
             averaging.result = self._compute_result(averaging, exited)
+        if averaging.result is None:
+            self._averaging = None
+            return
         if not self._best.is_awaiting_snapshot:
             self._send_result(averaging.result)
             self._averaging = None
@@ -130,7 +137,8 @@ class ScriptRequests:
 
     def _compute_result(
         self, averaging: _Averaging, exited: Collection[Member]
-    ) -> messages.MetricsAveraged:
+    ) -> messages.MetricsAveraged | None:
+        """Return None if the averaging must start again."""
         generation, step = averaging.announcement.generation, averaging.announcement.step
         declines = {
             member: messages.AveragingDeclined(generation, step, offer.progress, True)
@@ -138,7 +146,14 @@ class ScriptRequests:
             if offer.step > step
         } | averaging.declines
         offers = {key.peer.index: item for key, item in self._offers.items() if key not in declines}
-        waiting = {index for index, item in offers.items() if _is_later_call(item, offers.values())}
+        is_barrier = averaging.announcement.barrier is not None
+        if not is_barrier and any(item.progress and not item.values for item in offers.values()):
+            return None  # A barrier precedes the means.
+        waiting = {
+            index
+            for index, offer in offers.items()
+            if (offer.values if is_barrier else _is_later_call(offer, offers.values()))
+        }
         offers = {index: offer for index, offer in offers.items() if index not in waiting}
         offer_ids = frozenset(offer.offer_id for offer in offers.values())
         behind = {key for key, item in declines.items() if _is_behind(item, offers.values())}

@@ -27,7 +27,11 @@ class _Stage(enum.IntEnum):
     RESTORED = 0
     REPLAY = 1
     PROBE = 2
-    LAST_REPLAY = 3
+    PROBED_REPLAY = 3
+    INITIAL_ENTRIES = 4
+    """All skipped loops but the last end with the initial entries, so no early stop triggers."""
+    RESTORED_ENTRIES = 5
+    """Also, the last ends with the restored value of each entry that it did not reproduce."""
 
 
 replay_flags = mmap.mmap(-1, 1 << 16)
@@ -50,6 +54,8 @@ class LoopReplay:
         """Those after the first skipped loop, until the script reaches the restored position."""
         self._logged_entries: dict[Any, bytes] = {}
         """As of the end of the latest loop."""
+        self._initial_entries: dict[Any, bytes] = {}
+        self._restored_entries: dict[Any, bytes] = {}
         self._replayed_entries: dict[Any, bytes] = {}
         self._due_means: deque[Means] = deque()
 
@@ -61,7 +67,9 @@ class LoopReplay:
         self._loop_count += 1
         self._due_means.clear()
         if may_be_skipped and self.is_enabled:
-            self._replayed_entries = self._select_replayed(self._local_state.encode_entries())
+            entries = self._local_state.encode_entries()
+            self._initial_entries = self._initial_entries or entries
+            self._replayed_entries = self._select_replayed(entries)
 
     def record_loop_end(self, step_index: int) -> None:
         if self._loop_count - 1 == len(self.log) < MAX_LOGGED_LOOP_COUNT:
@@ -86,6 +94,12 @@ class LoopReplay:
             if self.is_enabled:
                 step_index, self._due_means = logged_index, deque(means)
                 self._replayed_entries |= self._select_replayed(self._logged_entries)
+        if self._stage >= _Stage.INITIAL_ENTRIES and self._loop_count < len(self.log):
+            logged_names = {name for name, data in self._logged_entries.items() if data}
+            for name in logged_names.intersection(self._initial_entries):
+                self._replayed_entries[name] = self._initial_entries[name]
+        elif self._stage == _Stage.INITIAL_ENTRIES:
+            self._restored_entries = self._local_state.encode_entries()
         self._local_state.load_entries(self._replayed_entries)
         if self._first_entries is None:
             self._first_entries = self._local_state.encode_entries()
@@ -104,6 +118,13 @@ class LoopReplay:
         if not has_left_early and (first_entries is None or not (self.log or self.is_enabled)):
             return False
         entries = self._local_state.encode_entries()
+        if self._stage >= _Stage.INITIAL_ENTRIES:
+            if not (has_left_early and self._restored_entries):
+                return False
+            for name, _ in entries.items() - self._restored_entries.items():
+                replay_flags[_get_flag_index(name)] = 0
+            replay_flags[0] = _Stage.RESTORED_ENTRIES
+            return True
         names = [
             key for key, data in entries.items() if data != (first_entries or entries).get(key)
         ]
@@ -112,8 +133,6 @@ class LoopReplay:
         if stage == _Stage.PROBE or (has_left_early and not indexes):
             stage += 1
         elif not indexes:
-            return False
-        if stage > _Stage.LAST_REPLAY:
             return False
         for index in indexes:
             replay_flags[index] = 1

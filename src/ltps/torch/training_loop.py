@@ -19,6 +19,7 @@ from ltps.torch.loader_adapter import estimate_length
 from ltps.torch.loader_source import LoaderSource
 from ltps.torch.local_state import LocalState, Stateful
 from ltps.torch.loop_counters import LoopCounters
+from ltps.torch.loop_replay import Means
 from ltps.torch.loop_state import LoopState
 from ltps.torch.random_state import GeneratorSet, States
 from ltps.torch.replica import ModelReplica, estimate_norm
@@ -269,9 +270,14 @@ class TrainingLoop:
             progress = None  # Such a script usually validates by step.
         if self._is_step_open and not self._loop_end_state:
             progress = None  # The script has a batch for this step.
-        while (
-            means := self._client.average_metrics(values, weight, progress, state.later_means)
-        ) is None:
+        means = self._await_means(values, weight, progress, state.later_means)
+        state.replay.record_means(means)
+        return means
+
+    def _await_means(
+        self, values: Means, weight: float, progress: LoopProgress | None, results: list[Means]
+    ) -> Means:
+        while (means := self._client.average_metrics(values, weight, progress, results)) is None:
             if self._is_step_open and self._replica.has_gradients():  # An accumulated remainder.
                 self.norm_limit = self.norm_limit or self._last_norm_limit
                 self.push_step(None)
@@ -280,7 +286,6 @@ class TrainingLoop:
             if self.is_interrupted():
                 self._client.restart_script()
             progress = progress if self._start else None
-        self.state.replay.record_means(means)
         return means
 
     def _push_idle_step(self) -> None:
@@ -310,16 +315,22 @@ class TrainingLoop:
             self._offer_state(is_mid_iteration=True)
 
     def load_exported_buffers(self) -> None:
-        """Give a validation the buffers that an export of the current version would have."""
+        """Give a validation the exported buffers, and after a loop the epoch's last version."""
         state, local_state = self.state, self._local_state
         is_in_step = self._is_step_open and not self._loop_end_state
         if is_in_step or state.is_skipping or not (self.is_entered and state.trained_version):
             return
         if self._client.config.checkpoint.best_metric and not local_state.has_substitute_buffers:
+            if (progress := self._get_loop_progress()) and progress[1] == math.inf:
+                with torch.inference_mode(False):
+                    self._await_means({}, 0, progress, [])
+                self.restart_if_rolled_back()
             local_state.substitute_buffers(self._fetch_exported_buffers)
 
     def _fetch_exported_buffers(self) -> bytes | None:
-        replies = map(self._client.fetch_buffers, range(self._worker_index))
+        has_trained = self._start and self._start.step == self.state.trained_version
+        count = self._worker_index if has_trained else self._client.config.cluster.worker_count
+        replies = map(self._client.fetch_buffers, range(count))
         return next(filter(None, replies), None)
 
     def begin_averaging(self) -> None:
@@ -454,6 +465,7 @@ class TrainingLoop:
                 self.step_index = state.end_skipped_loop(self.step_index)
             else:
                 state.replay.record_loop_end(self.step_index)
+                self._client.set_loop_progress(self._get_loop_progress(), state.idle_step_count)
 
     def _begin_step(self) -> StepStart | None:
         with self._client.script_clock.exclude_time():

@@ -75,7 +75,7 @@ class ScriptSession(SessionNode):
     def _begin_generation(self, generation: int, first_step: int) -> None:
         if self.finish_step == math.inf:  # Or `first_step` could revive an undone request.
             self.finish_request = None
-        self._restored_step, self._generation = first_step, generation
+        self._restored_step, self._generation, self.loop_progress = first_step, generation, None
         if self.finish_step == math.inf:
             self._persistent_messages.pop(messages.FinishRequested, None)
 
@@ -118,7 +118,11 @@ class ScriptSession(SessionNode):
             (averaging := self._averaging)
             and averaging.generation == self._generation
             and not (self.is_averaging or self.job_outcome)
-            and ((has_pushed := self.has_pushed_step(step := averaging.step)) or self.is_idle())
+            and (
+                (has_pushed := self.has_pushed_step(step := averaging.step))
+                or self.is_idle()
+                or self._has_reached(averaging.barrier)
+            )
         ):
             self._averaging = None
             self._send_to_leader(
@@ -127,6 +131,10 @@ class ScriptSession(SessionNode):
         if self._clock.now - self._activity_time >= self._activity_interval_s:
             self._report_activity(self._clock.now)
         return super().poll(now)
+
+    def _has_reached(self, barrier: messages.LoopProgress | None) -> bool:
+        progress = self.loop_progress
+        return bool(barrier and progress and progress >= barrier)
 
     def _report_activity(self, now: float) -> None:
         version, is_active = (self._generation, self._get_steps()), self.poll_activity()
