@@ -15,6 +15,7 @@ Broadcasting buffers in every step, as DistributedDataParallel does, would overw
 **Cost.** Such a job reports one more step. A validation with buffers and `best_metric` needs a live coordinator at its start.
 
 **Limits.** A validation between a batch and its `trainer.step()` uses the worker's own buffers, as does one without `best_metric`.
-No step can follow `job.step_count`, so buffers that change after a best checkpoint of that very step are not exported.
+No step can follow `job.step_count`, so a best checkpoint of that step waits for the final states and has their buffers. Statistics that only a
+worker with a shorter partition recomputes are not exported, since it does so with older parameters.
 
 **Tests.** Those on buffers in tests/training/test_checkpoint_consistency.py.

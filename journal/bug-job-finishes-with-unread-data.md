@@ -14,6 +14,7 @@ was seen to change. It also returns the earlier run's means and step indexes, fo
 That failed for early stopping: the restored best loss never changed, so every recorded mean counted as worse. A probe with all
 entries replayed now finds such entries. Computing them from their initial values also failed, as a second tester showed: a validation
 of the restored parameters never improves, so it triggered early stopping. The log now has the small entries' values at each loop's end.
+A noisy loss could still reach the limit from a logged count, so two last attempts use the initial values for all but the last skipped loop.
 
 **Cost.** Such a script starts up to a few more times on a restore. A job whose departed host has an unfinished partition
 waits at its end for another host to start that worker, which now takes 5 T if nobody can train.

@@ -14,11 +14,13 @@ A mean that lacks a lost worker, or one that has reported the metric before, sel
 A tester of this fix found four more cases. An epoch's call merged with another worker's call within the epoch; a later call now waits.
 A scheduler that the script steps per batch differed after an idle step; the worker with the fewest now decides. The epochs of one loop were not
 aligned. A stop checkpoint had one worker before a call and another after it; a state now carries the means that followed it.
+The same tester had an idle worker's value of an older version pass a worse model. With `best_metric`, the wait now starts at the first forward pass
+in evaluation mode after a loop.
 
 Only refusing partial means was rejected, since no job with uneven partitions could then pass. A barrier at the end of every epoch, as in
 `Join`, would let all workers validate one version, but would idle workers in scripts that never validate.
 
-**Cost.** Workers with shorter partitions idle until the longest has ended its epoch, and their values describe an earlier version.
+**Cost.** Workers with shorter partitions idle until the longest has ended its epoch. Without that earlier wait, their values describe an older version.
 Each idle step takes a round trip to the coordinator. Steps after it omit no worker, and only workers with equally many idle steps
 compare their hyperparameters. Workers that take turns to validate alone select no best checkpoint.
 
