@@ -15,7 +15,9 @@ saved while the shards held other values. A server offers the collected checkpoi
 No restore goes below a saved step that the logs or a running process know of.
 The search for stores follows links at and in `hosts`, but no others, which may lead to another run.
 
-A shorter wait for disks that are not copies was rejected: a reverted snapshot of a volume is no copy.
+A shorter wait for disks that are not copies was rejected: a reverted snapshot of a volume is no copy. Starting at once when fewer
+servers serve all recorded stores was tried and undone: with an old backup of all stores on one host, a job resumed at step 65 instead of 304.
+Servers beyond `cluster.server_count` cannot be awaited once every record of them is lost.
 
 **Cost.** A launch with a missing server starts after 294 s instead of 12 s, with default timeouts.
 

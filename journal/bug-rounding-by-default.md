@@ -19,7 +19,9 @@ harmed a new model.
 | After `break` or `stop_job`, a script kept rounded parameters | Only a step that was known to be the last was published exactly | A finished job's shards repeat their last version as fp32 |
 
 **Cost.** On `reference` at 10% loss, at commit abeddbf, the mean step was 422 ms with fp32, 152 ms with these encodings and
-628 ms with tuned TCP (medians of three). With `"compact"`, frozen tables and rows whose updates are below int16's resolution take twice
+628 ms with tuned TCP (medians of three). In three alternating runs of 120 steps, abeddbf took 136 ms (133-142) with its default, and
+54d4f26 took 413 ms (378-422) with the new one and 145 ms (138-145) with `"compact"`; that commit also has other fixes.
+With `"compact"`, frozen tables and rows whose updates are below int16's resolution take twice
 the bytes, and one bf16 value's largest error doubles.
 
 **Tests.** tests/exchange/test_exact_values.py, `test_rounding_to_bf16_is_unbiased` in tests/exchange/test_error_feedback.py, and the

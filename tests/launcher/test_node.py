@@ -115,7 +115,7 @@ def test_job_resumes_from_stores_that_moved_to_other_hosts(jobs, tmp_path):
         worker_count=2,
         server_count=1,
         run_coordinator=True,
-        overrides={"job.step_count": 30},
+        overrides={"job.step_count": 30, "cluster.server_count": 1},
     )
     only_host.wait_for_exit()
     generations = only_host.read_events("generation_started")

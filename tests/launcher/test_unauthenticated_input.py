@@ -30,7 +30,7 @@ def test_replayed_discovery_datagram_redirects_no_traffic(jobs):
         for source, destination in itertools.permutations(datagrams, 2):
             sender.sendto(datagrams[source], destination)
         job = jobs.start_node(job_file, "coordinator", run_coordinator=True)
-        job.wait_for_exit()
+        job.wait_for_exit(timeout_s=45)
     np.testing.assert_allclose(job.load_model()["weight"], 5, rtol=0.01)
 
 
@@ -53,5 +53,5 @@ def test_idle_metrics_connections_leave_descriptors_for_the_job(jobs):
             for _ in range(descriptor_limit):
                 connections.enter_context(socket.create_connection((url.hostname, url.port), 5))
         (jobs.directory / "finish").touch()
-        job.wait_for_exit()
+        job.wait_for_exit(timeout_s=30)
     assert job.load_model()["weight"].min() > 99

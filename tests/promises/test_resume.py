@@ -61,6 +61,6 @@ def test_logs_prevent_a_restart_without_stores_and_metadata(jobs):
 
     for _ in range(2):  # The first refusal creates empty stores and metadata.
         job = jobs.run_job(job_file, CHECKPOINT_LOST_EXIT_CODE, overrides={"job.step_count": 20})
-        assert "show that step 10 was saved, but no store has a checkpoint" in job.read_output()
+        assert "of step 10 was saved, but no running store has one" in job.read_output()
     assert len(job.read_events("generation_started")) == 1
     np.testing.assert_equal(job.load_model(), expected)

@@ -128,3 +128,32 @@ def test_stores_that_are_all_older_than_a_known_saved_step_are_not_resumed(jobs,
     job = start_servers()
     job.wait_for_exit(ExitCode.CHECKPOINT_LOST, timeout_s=90)
     assert "was saved, but no running store has one after step" in job.read_output()
+
+
+def test_launch_waits_although_one_host_has_a_backup_of_all_stores(jobs):
+    hosts = StorageHosts(jobs, dict.fromkeys("abc", 1))
+    hosts.start_training()
+    crash_job(hosts)
+    for name in "abc":
+        source = hosts.get_directory(name) / "hosts"
+        shutil.copytree(source, hosts.get_directory("backup") / "hosts", dirs_exist_ok=True)
+    hosts.start_training()
+    saved_step = crash_job(hosts)
+    hosts.erase_host("a")
+    hosts.get_directory("backup").rename(hosts.get_directory("a"))
+    assert resume_with_late_hosts(hosts, "a", "bc") >= saved_step
+
+
+@pytest.mark.parametrize("remedy", ["copy", "lower_server_count"])
+def test_job_resumes_from_the_stores_of_one_of_two_hosts(jobs, remedy):
+    hosts = StorageHosts(jobs, {"a": 2, "b": 2})
+    hosts.start_training()
+    saved_step, start = crash_job(hosts), time.time()
+    hosts.erase_host("b")
+    if remedy == "copy":
+        shutil.copytree(hosts.get_directory("a") / "hosts", hosts.get_directory("b") / "hosts")
+        job = hosts.start_hosts()
+    else:
+        job = hosts.start_hosts("a", overrides=SHORT_WAIT | {"cluster.server_count": 2})
+    restored = wait_for_next_event(job, "generation_started", start, timeout_s=90)
+    assert saved_step <= restored["first_step"] < wait_for_next_checkpoint(job)["step"]

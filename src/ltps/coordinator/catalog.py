@@ -181,7 +181,7 @@ class Catalog:
         absent = self.count_voters(servers).absent
         names = format_names(map(self._get_slot_name, absent.values()))
         manifest = self.manifest
-        if not self.has_majority(servers):
+        if not (self.has_majority(servers) or self._has_shrunk(servers)):
             reason = (
                 f"no majority of the checkpoint stores is reachable (missing: {names or 'all'})"
             )
@@ -221,7 +221,7 @@ class Catalog:
         """Ask the stores, which have passed `check_quorum`, to grant the next generation."""
         generation, previous = self._reserve_generation(), self.record
         voter_count = self.count_voters(servers)
-        if self._has_imported_copy(servers):
+        if self._has_imported_copy(servers) or self._has_shrunk(servers):
             voter_count = quorum.VoterCount([], {})
         elif len(servers) >= self._server_count and not self._membership.has_job_started:
             voter_count = quorum.VoterCount(voter_count.voter_sets, {})  # The launch has fewer.
@@ -413,6 +413,14 @@ class Catalog:
         older = [key for key in known if manifest and key < manifest.checkpoint_id]
         keep = [*older, *newest][-self._retention_count :]
         self._retention = messages.Retention(keep, limit, pinned)
+
+    def _has_shrunk(self, servers: list[Member]) -> bool:
+        """Return whether a new launch expects only these servers, which are a minority of the
+        voters but cannot have missed a saved manifest."""
+        if self._membership.has_job_started or len(servers) < self._server_count or not self.record:
+            return False
+        store_ids = {report.store_id for member in servers for report in member.stores}
+        return not self.has_majority(servers) and self.record.shows_saved_manifest(store_ids)
 
     def _has_imported_copy(self, servers: list[Member]) -> bool:
         """Return whether a new launch without its voters has a copy of the saved checkpoint."""

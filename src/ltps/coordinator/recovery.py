@@ -135,11 +135,7 @@ class RecoveryAttempt:
         absent_slots = set(self._catalog.count_voters(self._servers).absent.values())
         if cluster.run.request.would_discard_run(self._catalog.run.restart_id):
             absent_slots = set()
-        record = self._catalog.record
-        # Fewer servers may serve the stores of all.
-        voters = record.voter_sets[-1] if record and record.voter_sets else {}
-        known_count = max(len(self._servers), len(set(voters.values())))
-        if (missing_count := max(expected_count - known_count, len(absent_slots))) <= 0:
+        if (missing_count := max(expected_count - len(self._servers), len(absent_slots))) <= 0:
             return
         timeout_s = get_pre_stall_timeout(cluster.config)
         state = f"{len(self._servers)} of {len(self._servers) + missing_count} servers are running"

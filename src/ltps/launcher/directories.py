@@ -173,7 +173,9 @@ class HostDirectory:
 
     def assign_stores(self, server_count: int) -> list[list[Path]]:
         """Return each server's own store directory, followed by those that it serves as well."""
-        own_stores = [self.path / f"server-{index}" for index in range(server_count)]
+        # Another host may use the originals of copied stores, so a copy's servers get new ones.
+        suffix = "" if self.host_id == self.path.name else f"-{self.host_id.rpartition('-')[2]}"
+        own_stores = [self.path / f"server-{index}{suffix}" for index in range(server_count)]
         stores = [
             store for path in (self.path, *self.adopted_paths) for store in _list_stores(path)
         ]
