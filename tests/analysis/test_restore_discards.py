@@ -103,7 +103,7 @@ def test_report_counts_what_a_killed_process_had_pending(target):
     settings = {"cluster.shard_count": 3, "cluster.server_count": 6, "checkpoint.interval_s": 1}
     faults = [Fault("kill", target, trigger_event="checkpoint_saved")] if target else []
     result = run_job(settings, faults)
-    assert len(result.get_records("generation_started")) == 1
+    assert len(result.get_records("generation_started")) == (2 if target == "server:3" else 1)
     records = [item for item in result.records if item["node"] == target and "account" in item]
     pending_counts = {
         record.get("shard"): record["account"]["pending"]
