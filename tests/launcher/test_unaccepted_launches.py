@@ -1,7 +1,5 @@
 """A launch changes no result until it is accepted, and `--restart` deletes only the run's files."""
 
-import copy
-import shutil
 import time
 
 import numpy as np
@@ -17,7 +15,7 @@ from tests.launcher.scripts import (
     EXACT_SETTINGS,
     create_script,
 )
-from tests.support.jobs import JobRunner, wait_until
+from tests.support.jobs import wait_until
 
 SCRIPT = create_script("""
 torch.nn.init.constant_(model.weight, int(os.environ.get("INITIAL_WEIGHT", 0)))
@@ -54,18 +52,10 @@ def read_results(job):
     return verdict, defects, {path: path.read_bytes() for path in paths}
 
 
-@pytest.fixture(scope="module")
-def finished_night(tmp_path_factory):
-    with JobRunner(tmp_path_factory.mktemp("finished")) as jobs:
-        return jobs.run_job(write_gated_job(jobs))
-
-
 @pytest.fixture
-def night(jobs, finished_night):
-    """A copy of a night with the score 5 and the verdict `good`."""
-    night = copy.copy(finished_night)
-    night.output_directory = shutil.copytree(night.output_directory, jobs.directory / "output")
-    return night
+def night(jobs):
+    """A night with the score 5 and the verdict `good`."""
+    return jobs.run_job(write_gated_job(jobs))
 
 
 @pytest.mark.parametrize(

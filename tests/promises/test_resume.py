@@ -47,7 +47,7 @@ def test_empty_data_directory_does_not_restart_a_saved_job(jobs):
     shutil.rmtree(data_directory)
     job = jobs.start_node(*arguments, **options, overrides={"job.step_count": 5})
     job.wait_for_exit(INVALID_INPUT_EXIT_CODE)
-    assert "resumed from step 10" in job.read_output()
+    assert [item["first_step"] for item in job.read_events("generation_started")] == [0, 10]
     assert "an earlier launch has delivered this model" in job.read_output()
     np.testing.assert_equal(job.load_model(), expected)
 
