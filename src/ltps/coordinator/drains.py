@@ -17,6 +17,8 @@ class DrainTracker:
         self._membership = cluster.membership
         self._requests: dict[Member, str] = {}
         """The node that each client asked to drain."""
+        self._match_times: dict[Member, float] = {}
+        """By client: when its node was last running."""
         self._drained: set[Member] = set()
 
     def handle_request(self, client: Member, request: DrainRequested) -> None:
@@ -47,8 +49,9 @@ class DrainTracker:
                 self._drained.add(member)
                 self._cluster.events.emit(ServerDrained(member.peer.name))
         for client, node in list(self._requests.items()):
-            if result := self._advance_request(node, generation):
+            if result := self._advance_request(client, node, generation):
                 del self._requests[client]
+                self._match_times.pop(client, None)
                 self._membership.send_message(client, result)
 
     def _is_store_released(self, member: Member) -> bool:
@@ -57,11 +60,18 @@ class DrainTracker:
             return member in list_staying_hosts_servers(self._cluster.servers)
         return not self._cluster.catalog.is_voter(member)
 
-    def _advance_request(self, node: str, generation: RunningGeneration) -> DrainEnded | None:
+    def _advance_request(
+        self, client: Member, node: str, generation: RunningGeneration
+    ) -> DrainEnded | None:
         matches = [item for item in self._membership.members.values() if _matches_node(item, node)]
         servers = [member for member in self._cluster.servers if member in matches]
         names = [member.peer.name for member in servers]
-        if not matches:
+        now, timeout_s = self._cluster.clock.now, self._cluster.config.cluster.stall_timeout_s
+        if matches:
+            self._match_times[client] = now
+        elif client in self._match_times and now - self._match_times[client] < timeout_s:
+            return None  # Its launcher restarts it, and it would then take its work back.
+        else:
             running = format_names(member.peer.name for member in self._cluster.servers)
             return DrainEnded([], f"{node!r} is no server or host of this job, which has {running}")
         if all(member in self._drained for member in servers):
