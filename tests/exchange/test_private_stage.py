@@ -31,7 +31,7 @@ def test_shard_waits_for_the_private_rows_of_workers_that_get_an_aggregator(monk
     monkeypatch.setattr(CounterOracle, "_check_increment", record_age)
     # With this delay, shards spend most of a step in its private stage.
     rules = [FaultRule(source="worker", delay_ms=50)]
-    faults = [Fault("kill", "server:2", duration_s=0.5, delay_s=0.3)]
+    faults = [Fault("kill", "server:2", duration_s=1.5, delay_s=0.3)]  # It outlasts the rollback.
     workload = WorkloadOptions(compute_s=0.01)
     result = run_scenario(Scenario(0, create_config(SETTINGS), workload, rules, faults))
     assert not result.violations
