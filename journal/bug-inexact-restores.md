@@ -25,3 +25,10 @@ number of passes then passed the check by coincidence, and continued in another 
 A worker's state grows by about 5 kB for each loop after which the script draws random numbers.
 
 **Not fixed.** A draw that only an unskipped validation precedes, or one beyond the saved states, still differs on a resume. Within a loop, the digest refuses that.
+
+## Found by the seeded test
+
+| How it showed | Cause | Fix and test |
+|---|---|---|
+| A job finished after 20 of 30 steps | The skipped batch of a counting loop had the next step's `step_index`, and triggered that step's `break` | It has the last trained step's; `test_loop_counters.py` |
+| Workers had different hyperparameters after a rollback | The interrupted step was the last of its loop. The script then called `average_metrics` in the new generation without a restore, and took part in its first step | That call restarts the script; `test_random_faults.py` |
