@@ -12,6 +12,7 @@ from ltps.simulation import create_config
 def create_tracker():
     cluster = Mock(config=create_config({"job.step_count": 40}))
     cluster.membership.data_scope = "worker"
+    cluster.sequential_steps.is_required = False
     placement = SimpleNamespace(generation=1, first_step=0, partition_sites=["a"] * 3)
     tracker = ReaderTracker(cluster, placement, finished=())
     tracker.start_generation([0, 1])

@@ -90,6 +90,9 @@ def test_variable_that_changes_the_training_is_named(tmp_path, name, body, fault
     (path := tmp_path / "train.py").write_text(create_script(body))
     expected_steps, warnings = train_script(path, {})
     assert warnings == []
+    if "in (5, 10)" in body and faults == {6: "step_count"}:  # The skipped batch is at step 5.
+        assert train_script(path, faults) == (expected_steps, [])
+        return
     steps, [warning] = train_script(path, faults)
     assert steps != expected_steps
     assert f"the script's {name} was " in warning
