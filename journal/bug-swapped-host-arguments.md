@@ -12,7 +12,7 @@ of its arguments, or refuses the launch if there is none.
 **Rejected and failed attempts.** Refusing every mismatch: after the loss of the metadata, indexes follow the order of
 arrival, so an unchanged command would be refused.
 
-**Cost.** One restart of those workers. A worker that joins after the launch is accepted is not yet checked.
+**Cost.** One restart of those workers. A later worker waits until a partition of its arguments is unread.
 
 **Test.** `test_hosts_that_swap_their_arguments_train_each_sample_once_or_are_refused` in
 tests/known_issues/test_undetected_input_change.py.

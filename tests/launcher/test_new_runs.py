@@ -299,3 +299,32 @@ def test_damaged_files_beside_the_stores_do_not_block_a_resume(jobs, tmp_path):
     assert_weight(job, 107)
     assert job.get_report()["best_checkpoint"]["step"] == 2
     assert [item["first_step"] for item in job.read_events("generation_started")] == [0, 5]
+
+
+def test_copies_of_all_host_directories_of_an_earlier_release_get_different_host_ids(tmp_path):
+    host_ids = set()
+    for directory in tmp_path / "first", tmp_path / "second":
+        for name in "main-1", "main-2":
+            (directory / "hosts" / name / "server-0").mkdir(parents=True)
+        host_ids.add(
+            claim_host_directory(directory, directory, "main", True, 0, True, False).host_id
+        )
+    assert len(host_ids) == 2
+
+
+def test_worker_that_joins_late_reads_the_partition_of_its_arguments(jobs, tmp_path):
+    script = create_script("print('partition', ltps.torch.get_worker_index(), flush=True)")
+    settings = {"cluster.worker_count": 2, "data.scope": "worker", "checkpoint.interval_s": 0.5}
+    job_file = jobs.write_job(script, SETTINGS | settings | {"job.step_count": ENDLESS_STEP_COUNT})
+
+    def start_worker(name, argument):
+        arguments = job_file, "output", "--data-directory", tmp_path / name
+        host = jobs.start_node(*arguments, worker_count=1, overrides={"job.arguments": [argument]})
+        return host, wait_until(lambda: re.search(r"partition (\d)", host.read_output()))[1]
+
+    job = jobs.start_node(job_file, "output", server_count=2, run_coordinator=True)
+    (first, _), (second, expected) = start_worker("a", "first"), start_worker("b", "second")
+    job.wait_for_event("checkpoint_saved")
+    first.kill_host()
+    second.kill_host()
+    assert start_worker("a", "second")[1] == expected

@@ -35,6 +35,8 @@ class Membership:
         self.data_scope = context.config.data.scope
         self.argument_digests: list[str] = []
         """Unless it is empty, a worker's `job.arguments` must have one of them."""
+        self.partition_arguments: dict[int, str] = {}
+        """See RunRecord."""
         self._context = context
         self._network = context.network
         self._clock = clock
@@ -80,6 +82,15 @@ class Membership:
 
     def accepts_arguments(self, registration: messages.Register) -> bool:
         return not self.argument_digests or registration.argument_digest in self.argument_digests
+
+    def can_read_partition(self, registration: messages.Register, index: int) -> bool:
+        """Return False if the worker's `job.arguments` are those of other partitions' data."""
+        recorded, digest = self.partition_arguments, registration.argument_digest
+        matches = [key for key, prefix in recorded.items() if digest.startswith(prefix)]
+        if not matches or index in matches or index not in recorded:
+            return True
+        sites = dict(enumerate(self.indexes.get_partition_sites()))
+        return self.data_scope == "site" and sites.get(index) in map(sites.get, matches)
 
     def _describe_mismatch(self, registration: messages.Register) -> str | None:
         host = f"host {registration.slot.host_id}"
@@ -205,6 +216,9 @@ class Membership:
         index = next((index for index in candidates if index is not None), None)
         if index is None:
             index = self._choose_index(registration)
+        is_new_worker = slot.role == "worker" and registration.index is None
+        if is_new_worker and index is not None and not self.can_read_partition(registration, index):
+            index = self._find_unread_partition(registration)
         if index is None:
             return False
         holder = self._by_role[slot.role].get(index)
@@ -235,6 +249,16 @@ class Membership:
             self._exited[fenced_id] = self._clock.now
         if holder and holder.slot != slot:
             self.evict_process(holder.peer.peer_id, f"replaced by a process on host {slot.host_id}")
+
+    def _find_unread_partition(self, registration: messages.Register) -> int | None:
+        for index in range(
+            0 if self.is_incomplete() else self._context.config.cluster.worker_count
+        ):
+            holder = self._by_role["worker"].get(index)
+            is_unread = holder is None or self.is_lost(holder.peer.peer_id)
+            if is_unread and self.can_read_partition(registration, index):
+                return index
+        return None
 
     def _choose_index(self, registration: messages.Register) -> int | None:
         role = registration.slot.role

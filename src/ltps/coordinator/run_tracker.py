@@ -202,14 +202,16 @@ class RunTracker:
             current = {member.peer.index: _get_short_digest(member) for member in workers}
             if current.keys() - run.partition_arguments.keys():
                 self._catalog.update_run(partition_arguments=current | run.partition_arguments)
+        self._membership.partition_arguments = self._catalog.run.partition_arguments
 
     def _match_partitions(self, recorded: dict[int, str]) -> None:
         """Give each partition to a worker with the `job.arguments` with which it was read."""
         workers = self._membership.get_members("worker")
+        self._membership.partition_arguments = recorded
         misplaced = [
             member
             for member in workers
-            if recorded.get(member.peer.index) not in (None, _get_short_digest(member))
+            if not self._membership.can_read_partition(member.registration, member.peer.index)
         ]
         used = {member.peer.index for member in workers if member not in misplaced}
         free = sorted({*recorded, *(member.peer.index for member in workers)} - used)

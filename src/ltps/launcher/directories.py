@@ -217,7 +217,7 @@ def claim_host_directory(
     unowned_paths = [path for path in unowned_paths if path in (own_path, *adopted_paths)]
     return HostDirectory(
         own_path,
-        _assign_host_id(own_path),
+        _assign_host_id(own_path, bool(adopted_paths)),
         adopted_paths,
         foreign_paths if has_servers else [],
         unowned_paths,
@@ -238,10 +238,12 @@ def _is_copy(host_directory: Path) -> bool:
     return bool(locations)
 
 
-def _assign_host_id(host_directory: Path) -> str:
+def _assign_host_id(host_directory: Path, has_other_directories: bool) -> str:
     """A copy gets an id of its own, since another host may be using the original."""
-    host_id = read_trace(host_directory).host_id or host_directory.name
-    if _is_copy(host_directory):
+    trace = read_trace(host_directory)
+    host_id = trace.host_id or host_directory.name
+    # Releases up to 0.3 recorded no location, so any one of several directories may be a copy.
+    if _is_copy(host_directory) or (has_other_directories and not trace.locations):
         host_id = f"{host_directory.name}-{os.urandom(4).hex()}"
     update_trace(host_directory, host_id=host_id, locations=_list_locations(host_directory))
     return host_id
