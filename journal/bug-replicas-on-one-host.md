@@ -25,6 +25,9 @@ Requiring two hosts for grants too was rejected: a two-host job could then never
 refused every drain of one of two servers, but on one host the store stays on its disk, so that case succeeds.
 A second refused the other cases before moving any shard, which took away a way to relieve a server; they now move the shards, and then fail.
 
+Waiting for the vote exposed an older defect: a change of the voters that a failover had interrupted was never completed, so
+that drain hung. The next leader now proposes it again.
+
 **Cost.** A job with servers on exactly two hosts saves nothing while one is down or its disk fails, and ends with 5 if that lasts. Each server gets one more update every 3 T.
 
 **Tests.** tests/recovery/test_replica_hosts.py, `test_host_with_half_of_the_stores_or_more_returns_empty` in

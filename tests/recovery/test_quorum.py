@@ -1,5 +1,7 @@
 """Voter sets: majorities, erased stores and replacements."""
 
+import functools
+
 import msgspec
 import pytest
 from hypothesis import given
@@ -113,3 +115,16 @@ def test_every_read_set_meets_every_majority_on_two_hosts(host_ids, readers, wri
     for lost_host in host_ids.values():
         remaining = {store_id for store_id in voters if host_ids[store_id] != lost_host}
         assert record.shows_saved_manifest(remaining) == bool(remaining)
+
+
+def test_new_leader_completes_an_interrupted_change_of_the_voters():
+    model, servers = Model(VOTER_CHANGE), (0, 1, 2)
+
+    def run_action(state, action):
+        state = model._step_leader(state, action, servers, can_write=True) or state
+        return functools.reduce(model._deliver_update, servers, state)
+
+    state = run_action(model._create_initial_state(), "change_voters")
+    state = model._elect_leader(state, "successor", has_job_started=True)
+    state = functools.reduce(run_action, ["replicate", "change_voters", "replicate"], state)
+    assert list(map(list, model.objects[state.leader].catalog.record.voter_sets)) == [list("012")]

@@ -262,7 +262,8 @@ class Catalog:
                 self._grant = None
         elif len(get_active_stores(candidates)) >= REPLICA_COUNT:
             voter_sets = _plan_voter_sets(self.count_voters(servers), candidates)
-            if voter_sets == record.voter_sets or not self.has_majority(servers):
+            # A record with several sets is a change that was interrupted, and is proposed again.
+            if voter_sets[-1:] == record.voter_sets or not self.has_majority(servers):
                 return
             with contextlib.suppress(RecoveryBlockedError, JobError):
                 self.check_quorum(servers)
