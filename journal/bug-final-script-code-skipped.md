@@ -11,7 +11,8 @@ restartable, and signals were counted only after the export.
 **Fix.** The retry starts a generation and repeats the recorded request, so the scripts train nothing and run to their
 end. A worker that dies after the job's end fails the job.
 
-**Cost.** A retry restores the shards and the data position. The loss of a whole host during the final code still goes
+**Cost.** A retry restores the shards and the data position. A worker that is absent at the end still skips that code, as a second model tester showed.
+The loss of a whole host during the final code still goes
 unnoticed.
 
 **Test.** `test_rerun_after_stop_job_runs_the_final_code_and_trains_nothing` in tests/launcher/test_gate.py, and

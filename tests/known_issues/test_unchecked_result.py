@@ -34,3 +34,10 @@ def test_host_of_another_night_with_equal_arguments_does_not_join(jobs):
     job_file = jobs.write_job(create_script(), SINGLE_WORKER | {"job.step_count": 2})
     jobs.start_node(job_file, "nights/2", run_coordinator=True, server_count=2)
     jobs.start_node(job_file, "nights/1", worker_count=1).wait_for_exit(ExitCode.INVALID_INPUT)
+
+
+@mark_known_issue("a worker is not restarted after the job's end", strict=False)
+def test_final_script_code_runs_although_its_worker_is_killed_in_the_last_steps(jobs):
+    in_step = "if batch == 18 and trainer.worker_index == 0: os.kill(os.getpid(), 9)"
+    script = create_script(in_step=in_step, epilogue="assert trainer.worker_index != 0")
+    jobs.run_job(jobs.write_job(script, {"job.step_count": 20}), ExitCode.FAILED)
