@@ -11,4 +11,4 @@ although 2258 was saved.
 
 **Cost.** None.
 
-**Test.** The tests of exports in tests/known_issues/test_unchecked_result.py.
+**Test.** The tests of exports in tests/launcher/test_result_checks.py.

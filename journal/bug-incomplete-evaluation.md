@@ -15,4 +15,4 @@ snapshot. Both cases of `job.stop_time` exit with 1.
 **Cost.** A periodic evaluation that the job's end interrupts selects nothing.
 
 **Test.** The tests of evaluations in tests/launcher/test_incomplete_validation.py, and of the stop time in
-tests/known_issues/test_unchecked_result.py.
+tests/launcher/test_result_checks.py.

@@ -16,4 +16,4 @@ again.
 **Cost.** None.
 
 **Test.** `test_night_whose_gate_was_interrupted_is_linked_by_the_same_command` in
-tests/known_issues/test_unchecked_result.py.
+tests/launcher/test_result_checks.py.

@@ -14,5 +14,5 @@ new input; the sampled digest remains, since release 0.3 recorded it.
 
 **Cost.** Each host reads its whole file at the start. A copy of `best` without its directory is still accepted.
 
-**Test.** `test_warm_start_uses_no_outdated_best_checkpoint` in tests/known_issues/test_unchecked_result.py, and the
+**Test.** `test_warm_start_uses_no_outdated_best_checkpoint` in tests/launcher/test_result_checks.py, and the
 last two tests of tests/known_issues/test_undetected_input_change.py.
