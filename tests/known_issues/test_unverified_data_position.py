@@ -25,6 +25,20 @@ class Samples(data.Dataset):
 
 loader = data.DataLoader(Samples())
 """
+FILES_SHUFFLED_AFTER_VALIDATION = """
+torch.manual_seed(1)
+files = torch.arange(80).view(10, 8)
+model = UseCounts(80)
+with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+    for epoch in range(2):
+        for index, file in enumerate(files[torch.randperm(10)]):
+            if (epoch, index) == (1, 5):
+                wait_for_stop_signal()
+            for batch in trainer.iterate_batches(data.DataLoader(file, 2)):
+                trainer.minimize_loss(model(batch))
+        if not trainer.is_skipping:
+            torch.rand(3)  # Advances the global generator, as a validation's DataLoader does.
+"""
 SHARED_ITERATOR = """
 model = UseCounts(100)
 with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
@@ -79,6 +93,12 @@ with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
             "skipping indices does not advance the stream",
             MAP_STYLE_STREAM + TWO_EPOCHS,
             28,
+        ),
+        create_case(
+            "file_order",
+            "a skipped validation draws nothing",
+            FILES_SHUFFLED_AFTER_VALIDATION,
+            STOP_SIGNAL,
         ),
         create_case("shared_iterator", "islice counts from 0 again", SHARED_ITERATOR, 24),
         create_case(

@@ -6,6 +6,7 @@ import torch
 import ltps.torch
 from ltps.logs.training_events import BatchesSkipped
 from tests.training.scripted_client import ScriptedClient
+from tests.training.test_loader_positions import train_samples
 
 
 def load_batch(partition, step):
@@ -41,3 +42,16 @@ def test_every_batch_is_trained_or_counted_as_skipped(
     events = [call.args[0] for call in client.events.emit.call_args_list]
     assert batches == expected_batches
     assert [event for event in events if isinstance(event, BatchesSkipped)] == expected_events
+
+
+def test_outdated_state_of_an_earlier_release_resumes_with_a_warning():
+    first = ScriptedClient({2: "checkpoint"})
+    first.finish = lambda state, retain_shards: True  # Keeps the state of step 2.
+    train_samples(first, lambda: torch.arange(8)[:, None])
+    client = ScriptedClient({}, saved_state=first.saved_state)
+    client._first_step = client._step = 5
+    client._create_start(first.saved_state)
+    assert train_samples(client, lambda: torch.arange(8)[:, None]) == [5, 6, 7]
+    events = [call.args[0] for call in client.events.emit.call_args_list]
+    (notice,) = (event for event in events if getattr(event, "may_harm_model", False))
+    assert "worker:0 as of step 2" in notice.message
