@@ -12,6 +12,9 @@ its run alone.
 **Fix.** `best` is judged by the newest checkpoint beside it. Whole files are hashed, and that digest or the step is a
 new input; the sampled digest remains, since release 0.3 recorded it.
 
+**Failed attempt.** The first fix recorded the step of the leader's copy even if that was outdated, so a resume under
+another leader was refused. A second model tester found that.
+
 **Cost.** Each host reads its whole file at the start. A copy of `best` without its directory is still accepted.
 
 **Test.** `test_warm_start_uses_no_outdated_best_checkpoint` in tests/launcher/test_result_checks.py, and the

@@ -10,7 +10,10 @@ import numpy as np
 from safetensors import safe_open
 from safetensors.numpy import load_file
 
+from ltps.config.loading import load_config
+from ltps.coordinator.run_request import RunRequest
 from ltps.exchange.assignment import ExitCode
+from ltps.launcher.input_files import add_input_files
 from tests.launcher.scripts import create_script
 from tests.recovery.support import wait_for_next_checkpoint
 from tests.support.jobs import TIMEOUT_S, run_ltps
@@ -56,6 +59,17 @@ def test_warm_start_uses_no_outdated_best_checkpoint(jobs):
     job = jobs.run_job(job_file, None, overrides=overrides)
     if job.process.returncode != ExitCode.INVALID_INPUT:
         assert job.load_model()["counts"] == 20
+
+    # Either host may lead a launch of the next job, so their inputs must not conflict.
+    outdated, current = (
+        add_input_files(
+            RunRequest(),
+            load_config(job_file, [f"job.initial_checkpoint={host.output_directory}/best"]),
+            None,
+        ).inputs
+        for host in (first, second)
+    )
+    assert outdated.items() < current.items()
 
 
 def test_failed_evaluation_fails_a_job_that_reached_its_stop_time(jobs, tmp_path):

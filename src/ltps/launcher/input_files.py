@@ -15,7 +15,9 @@ def add_input_files(
     inputs = dict(request.inputs)
     offer = WarmStartProvider(config).inspect_source(None)
     if offer.fingerprint:
-        inputs |= {WARM_START_KEY: offer.fingerprint, WARM_START_CONTENT_KEY: offer.content_id}
+        inputs[WARM_START_KEY] = offer.fingerprint
+    if offer.content_id and not offer.error:  # The job cannot have started from an outdated copy.
+        inputs[WARM_START_CONTENT_KEY] = offer.content_id
     if config.checkpoint.best_metric and evaluation_sources:
         # The best checkpoint's score is comparable only with those of the same script.
         digests = evaluation_sources.compute_digests()
