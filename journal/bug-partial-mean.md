@@ -15,7 +15,8 @@ A tester of this fix found four more cases. An epoch's call merged with another 
 A scheduler that the script steps per batch differed after an idle step; the worker with the fewest now decides. The epochs of one loop were not
 aligned. A stop checkpoint had one worker before a call and another after it; a state now carries the means that followed it.
 The same tester had an idle worker's value of an older version pass a worse model. With `best_metric`, the wait now starts at the first forward pass
-in evaluation mode after a loop.
+in evaluation mode after a loop. A third tester found that a copy of the weights from before the wait could not be restored, and that a
+worker which got the best checkpoint's announcement and the means in one poll saved them, unlike the others. Both are fixed.
 
 Only refusing partial means was rejected, since no job with uneven partitions could then pass. A barrier at the end of every epoch, as in
 `Join`, would let all workers validate one version, but would idle workers in scripts that never validate.

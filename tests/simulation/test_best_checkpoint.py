@@ -5,9 +5,11 @@ from pathlib import Path
 import pytest
 
 from ltps.checkpoint.store import StoreReader
+from ltps.control.messages import CheckpointAnnounced
 from ltps.coordinator.checkpoints import CheckpointScheduler
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Fault
+from ltps.worker.control import WorkerControl
 from tests.simulation.validation import ValidatedSimulation
 
 SETTINGS = {
@@ -141,3 +143,17 @@ def test_best_version_on_a_hung_disk_is_computed_again(monkeypatch):
     assert [item["cause"] for item in result.get_records("slow_server_detected")] == ["disk"]
     saved = result.get_records("checkpoint_saved")[0]
     assert (saved["generation"], saved["step"]) == (2, 5)
+
+
+def test_worker_submits_its_state_before_it_handles_the_means(monkeypatch):
+    """Otherwise its state has them if both messages arrive in one poll, unlike the others'."""
+    handle_message, unanswered_steps = WorkerControl._handle_leader_message, []
+
+    def record_answer(control, message):
+        handle_message(control, message)
+        if isinstance(message, CheckpointAnnounced) and message.score:
+            unanswered_steps.append(control.checkpoint_step)
+
+    monkeypatch.setattr(WorkerControl, "_handle_leader_message", record_answer)
+    check_best(ValidatedSimulation(monkeypatch, {5: 1}, SETTINGS), 5)
+    assert unanswered_steps == [None] * 3

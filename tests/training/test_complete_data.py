@@ -69,6 +69,11 @@ UNEVEN_LOOPS = {
                 trainer.step()
                 trainer.average_metrics({"loss": 1})
             validate()""",
+    "restored_copy": """
+            train_samples(samples)
+            values = model.weight.data.clone()
+            validate()
+            model.weight.data.copy_(values)""",
     "swapped_weights": """
             train_samples(samples)
             values = model.weight.data.clone()

@@ -57,6 +57,8 @@ class DenseParameters:
     def record_published_values(self) -> None:
         """Call this whenever the worker's node may have written the snapshot."""
         self._deferred_values: Values | None = None
+        self._earlier_checksums: list[np.ndarray] = []
+        """Of the versions before idle steps, of which the script may restore a copy."""
         self._checksums = compute_checksums(self._snapshot, self._bounds)
         for name, values in self._copied_values.items():
             self._parameters[name].data.copy_(values)
@@ -64,16 +66,19 @@ class DenseParameters:
     @contextlib.contextmanager
     def keep_swapped_values(self) -> Iterator[None]:
         """If the script has swapped in other weights, defer the version that this block gets."""
-        checksums = self._checksums
+        checksums, earlier_checksums = self._checksums, self._earlier_checksums
         is_equal = (compute_checksums(self._snapshot, self._bounds) == checksums).all()
         if is_equal and all(map(self._is_copy_equal, self._copied_values)):
             yield
+            earlier_checksums.append(checksums)
+            self._deferred_values = self._snapshot.copy()
+            self._earlier_checksums = earlier_checksums
             return
         values = self._snapshot.copy()
         copies = {name: self._parameters[name].data.clone() for name in self._copied_values}
         yield
         self._deferred_values, self._checksums = self._snapshot.copy(), checksums
-        self._snapshot[:] = values
+        self._snapshot[:], self._earlier_checksums = values, earlier_checksums
         for name, tensor in copies.items():
             self._parameters[name].data.copy_(tensor)
 
@@ -89,7 +94,11 @@ class DenseParameters:
         Unless `is_final`, also refuse an in-place operation without an effect so far, such as a
         clamp, which would otherwise stop the job many steps later.
         """
-        is_equal = (compute_checksums(self._snapshot, self._bounds) == self._checksums).tolist()
+        checksums = compute_checksums(self._snapshot, self._bounds)
+        matches = checksums == self._checksums
+        for earlier in self._earlier_checksums:
+            matches |= checksums == earlier
+        is_equal = matches.tolist()
         for index, (name, parameter) in enumerate(self._parameters.items()):
             if not (
                 is_equal[index]

@@ -295,6 +295,8 @@ class WorkerControl(ScriptSession):
             case messages.CheckpointAnnounced():
                 self.checkpoint_step = message.checkpoint_id.step
                 self._announcement_time, self._is_immediate = self._clock.now, message.is_immediate
+                # All workers must answer before the means that follow the announcement.
+                self._submit_offered_state(self.checkpoint_step)
             case PartitionsAssigned():
                 self._handle_reader_orders(message)
             case SequentialStepsRequired():
