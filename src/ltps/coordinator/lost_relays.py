@@ -19,6 +19,8 @@ class LostRelayDetector:
         self._has_relays = has_relays
         self._relay_ids: dict[PeerId, PeerId | None] = {}
         """By worker."""
+        self._lost_indexes: dict[Hashable, set[int]] = defaultdict(set)
+        """By host: the lost workers whose relay is unknown. They may be evicted one at a time."""
 
     def record_workers(
         self,
@@ -40,6 +42,7 @@ class LostRelayDetector:
             if isinstance(key, bytes):
                 is_lost = key not in map(self._relay_ids.get, retained)
             else:
-                is_lost = key is not None and len(peers) > 1
+                self._lost_indexes[key].update(peer.index for peer in peers)
+                is_lost = key is not None and len(self._lost_indexes[key]) > 1
             if is_lost:
                 self.failure = f"lost the relay of {format_names(peer.name for peer in peers)}"
