@@ -29,6 +29,9 @@ with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), lr=1.0)) as t
         time.sleep(0.02)
         if trainer.step_index >= 30 and not hold_path.exists():
             trainer.stop_job("released")
+print("left the loop", flush=True)
+while hold_path.with_name("hold-final-code").exists():
+    time.sleep(0.02)
 """
 SETTINGS = {
     "sync.staleness_bound": 0,
@@ -161,14 +164,13 @@ def test_host_that_never_joined_its_night_does_not_join_the_next(jobs, has_argum
 
 
 def test_outcome_of_an_earlier_night_does_not_end_the_next(jobs, tmp_path):
-    script, path = tmp_path / "evaluate.py", str(tmp_path / "evaluate")
-    script.write_text(f"import os, time\nwhile not os.path.exists({path!r}): time.sleep(0.05)")
-    nights = Nights(jobs, {"job.evaluation_script": script}, has_arguments=False)
+    nights = Nights(jobs, has_arguments=False)
+    (hold_path := tmp_path / "hold-final-code").touch()  # The host then awaits the job's result.
     coordinator = nights.start_host("a", 1, COORDINATOR | STORAGE)
     paused = nights.start_host("b", 1, WORKER)
-    wait_until(lambda: len(coordinator.read_events("log_closed")) >= 2)
+    wait_until(lambda: "left the loop" in paused.read_output())
     paused.signal_host(signal.SIGSTOP)
-    (tmp_path / "evaluate").touch()
+    hold_path.unlink()
     coordinator.wait_for_exit()
 
     nights.hold_night(2)
@@ -176,6 +178,8 @@ def test_outcome_of_an_earlier_night_does_not_end_the_next(jobs, tmp_path):
     coordinator.wait_for_event("checkpoint_saved")
     paused.signal_host(signal.SIGCONT)
     paused.wait_for_exit()
+    exit_time = time.time()
+    coordinator.wait_for_event("checkpoint_saved", lambda item: item["time"] > exit_time)
     assert not coordinator.read_events("job_ended")
     nights.finish_night(2, coordinator)
 
