@@ -11,6 +11,8 @@
 
 A new process for every restart would cover installed packages too, but would cost a sequential job a second rollback each time.
 
+**Regression, still open.** A module that wraps a PyTorch function at import now wraps it twice. Only a new process is exact for both cases.
+
 **Cost.** A restart imports the script's modules again. A new process restores its data position only after the others have restored theirs.
 
 **Tests.** `tests/training/test_script_restart.py`, and `test_scripts_that_cannot_run_twice_do_not_restart_in_turns` in `test_epoch_loop.py`.
