@@ -2,6 +2,7 @@
 
 from tests.known_issues.support import mark_known_issue
 from tests.recovery.test_slow_servers import start_simulation, throttle_server
+from tests.support.scripts import write_job
 
 
 @mark_known_issue("about 3% of the steps take over 200 ms on an idle machine", strict=False)
@@ -13,6 +14,29 @@ def test_reference_job_meets_its_deadline_at_10_percent_loss(jobs):
     overrides = {"job.step_count": 40, "transport.site_rate_mbit": 200}
     job = jobs.run_job("reference", overrides=overrides, faults=[{"drop": 0.1}])
     assert job.get_report()["deadline_miss_count"] == 0
+
+
+@mark_known_issue("with momentum, a step omits no worker")
+def test_job_with_adam_meets_its_deadline_if_one_link_fails_for_a_tenth_of_the_time(jobs):
+    script = """
+    model = UseCounts(128)
+    with Trainer(model, torch.optim.Adam(model.parameters())) as trainer:
+        for batch in trainer.iterate_batches(lambda partition, step: torch.arange(128)):
+            time.sleep(0.1)
+            trainer.minimize_loss(model(batch))
+    """
+    settings = {
+        "job.step_count": 150,
+        "cluster.worker_count": 4,
+        "sync.loss_limit": 0.25,
+        "sync.staleness_bound": 16,
+        "sync.step_deadline_ms": 1000,
+    }
+    outage = {"drop": 1.0, "start_s": 3, "duration_s": 1.5, "period_s": 15}
+    faults = [{"source": "worker:3", "destination": "server", **outage}]
+    job = jobs.run_job(write_job(jobs, script, settings), faults=faults)
+    intervals_ms = [event["interval_ms"] for event in job.read_events("step_closed", hop="shard")]
+    assert max(filter(None, intervals_ms)) < settings["sync.step_deadline_ms"]
 
 
 @mark_known_issue("a saturated server pauses its shard to copy it")
