@@ -79,7 +79,9 @@ if batch == 56: os.mkdir("{jobs.directory}/disk-hangs")"""
     # Slow disks make the final downloads outlast the change of the leader.
     slow_disk = {"environment": create_disk_faults(jobs)}
     coordinators = start_coordinators(jobs, job_file, slow_disk, **slow_disk)
-    host = jobs.start_node(job_file, "training", **TRAINING_ROLES)
+    # The next leader learns of the outcome before the stores have reported.
+    faults = [{"source": "server", "destination": "coordinator", "delay_ms": 200}]
+    host = jobs.start_node(job_file, "training", faults=faults, **TRAINING_ROLES)
     wait_while_running(host, (jobs.directory / "disk-hangs").exists)
     interrupt_etcd(etcd)
     time.sleep(8)
