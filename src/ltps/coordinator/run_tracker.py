@@ -333,7 +333,8 @@ def is_own_record(request: RunRequest, record: GenerationRecord) -> bool:
     if identity and identity.history_id:
         return identity.history_id == record.history_id
     if own_ids := host.history_ids - host.unowned_history_ids:
-        return record.history_id in own_ids
+        is_discarded = not own_ids.isdisjoint(run.discarded_history_ids)
+        return record.history_id in own_ids or (is_discarded and not request.is_resume_forced)
     if not run.inputs:  # Of a release up to 0.2.
         return request.logged_saved_step is not None
     if run.output_directory != request.output_directory:
