@@ -1,12 +1,14 @@
 # Simulator seeds that fail
 
 The target is 10,000 new seeds without a failure. Six sweeps of 10,200, with fixes between them, had 5, 7, 8, 2, 3 and 5.
-The seeds below still fail. "Oracle" marks those that the oracle reports; only `ltps verify` reports the others.
+The seeds below failed on abeddbf. Since the fixes of 0.4.0 changed the timing, only 1103520, 1302698, 1601190 and 1505246 do.
+That does not show that the other causes are gone, so their seeds remain in `tests/known_issues/test_failing_seeds.py`.
+"Oracle" marks those that the oracle reports; only `ltps verify` reports the others.
 
 ## One step without enough readers
 
 Only a stateless job can have these, since a [sequential one](bug-guessed-rejoin.md) admits no worker. Since hops wait for a rejoining worker,
-1105004 and 1700737 pass, possibly only because their timing has changed. The other three still fail, each after at least three overlapping faults.
+1105004 and 1700737 pass, possibly only because their timing has changed. The other three failed, each after at least three overlapping faults.
 
 | Seed | Cause |
 |---|---|

@@ -1,10 +1,12 @@
 """A job must finish despite a short outage of etcd, or the failure of one coordinator's host."""
 
+import shutil
 import time
 
 import numpy as np
 import pytest
 
+from ltps.exchange.assignment import ExitCode
 from ltps.launcher.addresses import LOOPBACK_HOST, find_free_port
 from tests.known_issues.support import create_case, mark_known_issue
 from tests.launcher.scripts import EVALUATION_SCRIPT, create_script
@@ -149,3 +151,26 @@ def test_job_whose_manifests_exceed_the_request_limit_of_etcd_resumes(jobs, etcd
         job = jobs.start_node(job_file, "output", run_coordinator=True, **options)
         wait_for_exit(job, 30)
     np.testing.assert_array_equal(job.load_model()["weight"], 5)
+
+
+@mark_known_issue("a --restart that trains nothing erases the record in etcd")
+def test_outdated_collected_checkpoint_is_not_resumed_after_a_failed_restart(jobs, etcd, tmp_path):
+    settings = {"cluster.worker_count": 1, "metadata.etcd_endpoints": etcd.endpoints}
+    job_file = jobs.write_job(create_script("if os.environ['IS_EMPTY']: source = []"), settings)
+
+    def start_on_empty_stores(step_count, *flags):
+        shutil.rmtree(tmp_path / "data", ignore_errors=True)
+        return jobs.start_node(
+            *(job_file, "output", "--run-coordinator", f"--data-directory={tmp_path}/data", *flags),
+            overrides={"job.step_count": step_count, "cluster.stall_timeout_s": 30},
+            environment={"IS_EMPTY": "1" if flags else ""},
+            **TRAINING_ROLES,
+        )
+
+    start_on_empty_stores(2).wait_for_exit()
+    shutil.copytree(tmp_path / "output", tmp_path / "outdated", symlinks=True)
+    start_on_empty_stores(4).wait_for_exit()
+    shutil.rmtree(tmp_path / "output")
+    (tmp_path / "outdated").rename(tmp_path / "output")
+    start_on_empty_stores(6, "--restart").wait_for_exit(ExitCode.FAILED)
+    start_on_empty_stores(6).wait_for_exit(ExitCode.CHECKPOINT_LOST)
