@@ -328,3 +328,20 @@ def test_worker_that_joins_late_reads_the_partition_of_its_arguments(jobs, tmp_p
     first.kill_host()
     second.kill_host()
     assert start_worker("a", "second")[1] == expected
+
+
+def test_host_that_missed_a_restart_does_not_continue_the_discarded_run(jobs, tmp_path):
+    def run_host(step_count, expected_exit_code, *arguments):
+        options = {"worker_count": 1, "server_count": 2, "run_coordinator": True}
+        options["overrides"] = {"job.step_count": step_count}
+        jobs.start_node(job_file, "output", *arguments, **options).wait_for_exit(expected_exit_code)
+
+    with EtcdCluster(tmp_path / "etcd") as etcd:
+        settings = {"metadata.etcd_endpoints": etcd.endpoints, "cluster.stall_timeout_s": 60}
+        job_file = jobs.write_job(SCRIPT, SETTINGS | settings)
+        run_host(5, 0)
+        shutil.copytree(tmp_path / "output", tmp_path / "outdated")
+        run_host(3, 0, "--restart")
+        shutil.rmtree(tmp_path / "output")
+        (tmp_path / "outdated").rename(tmp_path / "output")
+        run_host(7, ExitCode.CHECKPOINT_LOST)
