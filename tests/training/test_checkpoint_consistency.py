@@ -175,7 +175,8 @@ def test_validation_uses_the_buffers_of_the_export(jobs, epoch_count):
 
 
 def test_workers_with_uneven_partitions_validate_the_exported_version(jobs):
-    after_loop = """output = model.eval()(torch.zeros(1))
+    after_loop = """from concurrent.futures import ThreadPoolExecutor
+        *_, output = ThreadPoolExecutor(4).map(model.eval(), torch.zeros(4, 1))
         trainer.average_metrics({"score": model.last_step, "bias": output})"""
     script = BUFFER_SCRIPT.format(batch_counts=[5, 20], after_loop=after_loop)
     job = jobs.run_job(jobs.write_job(script, BEST_SETTINGS))

@@ -1,6 +1,7 @@
 """Tells a script that validates from one that hangs, and validation time from step time."""
 
 import os
+import threading
 import time
 import warnings
 from collections.abc import Callable
@@ -37,6 +38,7 @@ class ValidationMonitor:
         self._module_ids = set(map(id, model.modules()))
         self._is_step_open = is_step_open
         self._on_evaluation = on_evaluation
+        self._evaluation_lock = threading.RLock()
         self._process_id = os.getpid()
         """A loader process inherits the hook."""
         self._pause_start: float | None = None
@@ -80,4 +82,5 @@ class ValidationMonitor:
             self.begin_pause()
         is_evaluation = id(module) in self._module_ids and not self._model.training
         if is_evaluation and os.getpid() == self._process_id:
-            self._on_evaluation()
+            with self._evaluation_lock:  # The worker's node serves one call at a time.
+                self._on_evaluation()
