@@ -25,14 +25,16 @@ from ltps.torch.initial_values import collect_initial_values, update_dense_value
 from ltps.torch.job_client import open_client
 from ltps.torch.local_state import LocalState, Stateful, UserState
 from ltps.torch.loop_counters import BatchIterator
+from ltps.torch.metric_averaging import MetricAverager
 from ltps.torch.model_spec import describe_model
 from ltps.torch.overlap.splitter import BackwardSplitter
 from ltps.torch.parameter_audit import ParameterAudit, get_parameter_names
 from ltps.torch.replica import ModelReplica
 from ltps.torch.schedule import Schedule
 from ltps.torch.script_optimizers import adopt_backward_optimizers
-from ltps.torch.training_loop import TrainingLoop, fail_job
+from ltps.torch.training_loop import TrainingLoop
 from ltps.torch.validation import ValidationMonitor
+from ltps.torch.worker_steps import WorkerSteps, fail_job
 from ltps.worker.child_processes import read_inherited_job
 from ltps.worker.client import JobEndedError
 
@@ -128,16 +130,17 @@ class Trainer:
             if parameter.is_table
         }
         prefetcher = RowPrefetcher(get_ids, tables, self._client)
-        self._loop = TrainingLoop(
-            self._client, self._replica, local_state, self._schedule, prefetcher
-        )
+        parts = self._replica, local_state, self._schedule, prefetcher
+        self._steps = WorkerSteps(self._client, *parts)
+        self._loop = TrainingLoop(self._client, self._steps, *parts)
+        self._averager = MetricAverager(self._client, self._steps, self._replica, local_state)
         self._model = model
         self._checked_locations: set[object] = set()
         self._validation = ValidationMonitor(
             self._client,
             model,
-            lambda: self._loop.step_index >= self._loop.state.next_step,
-            self._loop.load_exported_buffers,
+            lambda: self._steps.step_index >= self._steps.state.next_step,
+            self._averager.load_exported_buffers,
         )
         self._data_scope: DataScope | None = None
         # A closure, unlike a bound method, keeps copy.deepcopy(model) from copying the Trainer.
@@ -150,7 +153,7 @@ class Trainer:
     def step_index(self) -> int:
         """The latest batch's step. It rewinds on a rollback, and jumps only in a stateless loop."""
         self._schedule.fix_initial_options()
-        return self._loop.step_index
+        return self._steps.step_index
 
     @property
     def partition_index(self) -> int:
@@ -160,26 +163,26 @@ class Trainer:
     @property
     def generation(self) -> int:
         """Increases with every rollback and resume."""
-        return self._loop.state.generation
+        return self._steps.state.generation
 
     @property
     def is_finished(self) -> bool:
         """Whether the job has finished and is saved."""
-        return self._loop.is_finished
+        return self._steps.is_finished
 
     @property
     def is_skipping(self) -> bool:
         """Whether the latest batch only stands for batches that an earlier run completed."""
-        return self._loop.state.is_skipping
+        return self._steps.state.is_skipping
 
     def __enter__(self) -> Self:
-        self._loop.is_entered = True
-        self._loop.state.variables.outermost_code = sys._getframe(1).f_code
+        self._steps.is_entered = True
+        self._steps.state.variables.outermost_code = sys._getframe(1).f_code
         self._join_job()
         return self
 
     def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
-        self._loop.is_entered = False
+        self._steps.is_entered = False
         self._validation.remove_hook()
         self._gradient_monitor.close()
         if self.is_finished:
@@ -192,8 +195,8 @@ class Trainer:
         elif error_type is None:
             self._audit.check_registration()
             self._loop.finish_after_loops()
-        elif issubclass(error_type, Exception) and self._loop.has_placeholder_rows:
-            self._loop.restart_if_rolled_back()
+        elif issubclass(error_type, Exception) and self._steps.has_placeholder_rows:
+            self._steps.restart_if_rolled_back()
         elif issubclass(error_type, Exception) and error_type is not JobEndedError:
             self._loop.restart_for_replay()
         self._schedule.warn_of_unused_schedulers()
@@ -228,8 +231,8 @@ class Trainer:
         """
         self._check_rows_unsent()
         if self._replica.tables and not self.is_skipping:
-            is_clipped = max_norm is not None or self._loop.norm_limit is not None
-            self._splitter.run_backward(loss, self._push_rows, self._loop.push_weights, is_clipped)
+            is_clipped = max_norm is not None or self._steps.norm_limit is not None
+            self._splitter.run_backward(loss, self._push_rows, self._steps.push_weights, is_clipped)
         else:
             loss.backward()
         if max_norm is not None:
@@ -247,7 +250,7 @@ class Trainer:
 
     def _push_rows(self) -> None:
         self._audit.check_registration()
-        self._loop.push_rows()
+        self._steps.push_rows()
 
     def _reset_checks(self) -> None:
         self._audit.reset_step()
@@ -263,7 +266,7 @@ class Trainer:
     def _finish_step(self, loss: SupportsFloat | None) -> None:
         if self.is_skipping:
             self._reset_checks()
-            self._loop.end_repetition()
+            self._steps.end_repetition()
             return
         if not self._replica.pushed_tables:  # No code of the script has run since `_push_rows`.
             self._audit.check_registration()
@@ -274,7 +277,7 @@ class Trainer:
         self._validation.end_pause()
         if self._replica.tables:
             self._splitter.record_step()
-        self._loop.push_step(loss)
+        self._steps.push_step(loss)
         self._validation.record_step_end()
 
     @torch.compiler.disable
@@ -288,7 +291,7 @@ class Trainer:
         own_norm = self._replica.compute_gradient_norm(float(norm_type))
         if self.is_skipping:
             return torch.tensor(own_norm)
-        return self._loop.norm_results.create_result(self.step_index, own_norm, earlier_limit)
+        return self._steps.norm_results.create_result(self.step_index, own_norm, earlier_limit)
 
     def _set_norm_limit(self, max_norm: float, norm_type: float) -> float:
         """Return the step's earlier limit."""
@@ -297,10 +300,10 @@ class Trainer:
         self._audit.check_clipping()
         if self.is_skipping:
             return math.inf
-        earlier_limit, earlier_type = self._loop.norm_limit or (math.inf, float(norm_type))
+        earlier_limit, earlier_type = self._steps.norm_limit or (math.inf, float(norm_type))
         if earlier_type != float(norm_type):
             raise ValueError(f"a step has one norm_type, got {earlier_type} and then {norm_type}")
-        self._loop.norm_limit = (min(earlier_limit, float(max_norm)), earlier_type)
+        self._steps.norm_limit = (min(earlier_limit, float(max_norm)), earlier_type)
         return earlier_limit
 
     def log_metrics(self, values: Mapping[str, SupportsFloat]) -> None:
@@ -308,8 +311,8 @@ class Trainer:
         scalars: dict[str, float | None] = {
             str(name): _convert_scalar(value) for name, value in values.items()
         }
-        if not (self.is_skipping or self._loop.is_interrupted()):
-            self._client.events.emit(MetricsLogged(self._loop.step_index, "training", scalars))
+        if not (self.is_skipping or self._steps.is_interrupted()):
+            self._client.events.emit(MetricsLogged(self._steps.step_index, "training", scalars))
 
     def average_metrics(
         self, values: Mapping[str, SupportsFloat], weight: SupportsFloat = 1.0
@@ -321,25 +324,25 @@ class Trainer:
         """
         if not 0 <= (weight := _convert_scalar(weight)) < math.inf:
             raise ValueError(f"weight must be finite and not negative, got {weight}")
-        if not self._loop.is_entered:
+        if not self._steps.is_entered:
             raise RuntimeError("call trainer.average_metrics() inside the `with` block")
         scalars = {str(name): _convert_scalar(value) for name, value in values.items()}
         if self.is_skipping:
-            return self._loop.state.replay.take_means(scalars)
+            return self._steps.state.replay.take_means(scalars)
         self._validation.begin_pause()
-        self._loop.begin_averaging()
+        self._averager.begin_averaging()
         try:
-            averages = self._loop.average_metrics(scalars, weight)
+            averages = self._averager.average_metrics(scalars, weight)
         except JobEndedError:
             if self.is_finished:
                 raise RuntimeError("the job has finished and its coordinator is lost") from None
             raise
-        self._loop.restart_if_rolled_back()
+        self._steps.restart_if_rolled_back()
         return averages
 
     def stop_job(self, reason: str = "early stopping") -> None:
         """End every worker's loops after the current step. The job is saved and exits with 0."""
-        self._loop.request_finish(describe_stop(f"worker:{self.worker_index}", reason))
+        self._steps.request_finish(describe_stop(f"worker:{self.worker_index}", reason))
 
     @torch.inference_mode(False)  # Without a `with` block, the first use may be a validation pass.
     def _join_job(self) -> None:
@@ -350,7 +353,7 @@ class Trainer:
         self._audit.check_registration()
         update_dense_values(self._model, self._spec, self._initial_values)
         layout = self._client.declare_model(
-            self._spec, self._initial_values, self._data_scope, self._loop.state.take_snapshot()()
+            self._spec, self._initial_values, self._data_scope, self._steps.state.take_snapshot()()
         )
         self._initial_values = {}
         self._replica.bind_snapshot(layout, self._client.get_dense())
@@ -363,12 +366,12 @@ class Trainer:
         if not self.is_finished:
             self._join_job()
             values = self._client.pull_rows(table, ids)
-            self._loop.check_lookup(self._model.training)
+            self._steps.check_lookup(self._model.training)
             return values
         try:
             return self._client.pull_final_rows(table, ids)
         except JobEndedError:
-            is_expected = self._loop.is_entered or self._replica.has_readable_tables
+            is_expected = self._steps.is_entered or self._replica.has_readable_tables
             cause = "do not answer" if is_expected else "stop at the end of the `with` block"
             raise RuntimeError(
                 f"cannot look up {table!r}: the job has finished and the shards {cause}; "

@@ -1,0 +1,91 @@
+"""Lets the workers validate one model, and averages their metrics."""
+
+import math
+
+import torch
+
+from ltps.control.script_messages import LAST_ITERATION, LoopProgress
+from ltps.control.sequential_messages import BEFORE_FIRST_STEP
+from ltps.torch.local_state import LocalState
+from ltps.torch.loop_replay import Means
+from ltps.torch.replica import ModelReplica
+from ltps.torch.worker_steps import WorkerSteps
+from ltps.worker.client import WorkerClient
+
+
+class MetricAverager:
+    def __init__(
+        self,
+        client: WorkerClient,
+        steps: WorkerSteps,
+        replica: ModelReplica,
+        local_state: LocalState,
+    ) -> None:
+        self._client = client
+        self._steps = steps
+        self._state = steps.state
+        self._replica = replica
+        self._local_state = local_state
+
+    def begin_averaging(self) -> None:
+        """A mean needs the call of every worker, so none may miss this part of the script."""
+        steps = self._steps
+        if self._state.source is None:
+            steps.has_averaged_before_loop = True
+        elif steps.is_interrupted() and not steps.is_finished:
+            steps.restart_if_rolled_back()
+            self._client.restart_script()  # Its `trainer.step()` has returned in a new generation.
+        steps.require_sequential_steps(
+            steps.step_index if self._state.source else BEFORE_FIRST_STEP
+        )
+
+    def average_metrics(self, values: dict[str, float], weight: float) -> dict[str, float]:
+        """Take part in the steps that other workers need to reach this call, without a batch."""
+        steps = self._steps
+        state, progress = self._state, steps.get_loop_progress()
+        if state.restored_means:
+            state.replay.record_means(restored := state.restored_means.pop(0))
+            return dict(restored)
+        if steps.is_last_loop and progress and progress[1] < LAST_ITERATION:
+            progress = None  # Such a script usually validates by step.
+        if steps.is_step_open and not steps.loop_end_state:
+            progress = None  # The script has a batch for this step.
+        means = self._await_means(values, weight, progress, state.later_means)
+        state.replay.record_means(means)
+        return means
+
+    def _await_means(
+        self, values: Means, weight: float, progress: LoopProgress | None, results: list[Means]
+    ) -> Means:
+        steps = self._steps
+        while (means := self._client.average_metrics(values, weight, progress, results)) is None:
+            if steps.is_step_open and self._replica.has_gradients():  # An accumulated remainder.
+                steps.norm_limit = steps.norm_limit or steps.last_norm_limit
+                steps.push_step(None)
+            else:
+                steps.push_idle_step()
+            if steps.is_interrupted():
+                self._client.restart_script()
+            progress = progress if steps.start else None
+        return means
+
+    def load_exported_buffers(self) -> None:
+        """Give a validation the exported buffers, and after a loop the epoch's last version."""
+        steps = self._steps
+        state, local_state = self._state, self._local_state
+        is_in_step = steps.is_step_open and not steps.loop_end_state
+        if is_in_step or state.is_skipping or not (steps.is_entered and state.trained_version):
+            return
+        if self._client.config.checkpoint.best_metric and not local_state.has_substitute_buffers:
+            if (progress := steps.get_loop_progress()) and progress[1] == math.inf:
+                with torch.inference_mode(False):
+                    self._await_means({}, 0, progress, [])
+                steps.restart_if_rolled_back()
+            local_state.substitute_buffers(self._fetch_exported_buffers)
+
+    def _fetch_exported_buffers(self) -> bytes | None:
+        steps = self._steps
+        has_trained = steps.start and steps.start.step == self._state.trained_version
+        count = steps.worker_index if has_trained else self._client.config.cluster.worker_count
+        replies = map(self._client.fetch_buffers, range(count))
+        return next(filter(None, replies), None)
