@@ -5,7 +5,7 @@ from pathlib import Path
 from ltps.exchange.assignment import ExitCode
 from tests.known_issues.support import mark_known_issue
 from tests.launcher.scripts import create_script
-from tests.support.scripts import SINGLE_WORKER, wait_while_running
+from tests.support.scripts import SINGLE_WORKER
 
 
 @mark_known_issue("an export of release 0.2.0 does not say that its job failed")
@@ -16,28 +16,8 @@ def test_export_of_a_failed_job_of_release_0_2_starts_no_job(jobs):
     jobs.run_job(jobs.write_job(create_script(), settings), ExitCode.INVALID_INPUT)
 
 
-@mark_known_issue("the coordinator does not wait for a silent host without a coordinator")
-def test_job_whose_host_is_lost_in_the_final_script_code_does_not_succeed(jobs):
-    script = create_script(epilogue="print('checking', flush=True)\ntime.sleep(300)")
-    job_file = jobs.write_job(
-        script, SINGLE_WORKER | {"job.step_count": 2, "cluster.failure_timeout_s": 3}
-    )
-    job = jobs.start_node(job_file, "output", run_coordinator=True, server_count=2)
-    host = jobs.start_node(job_file, "worker", worker_count=1)
-    wait_while_running(host, lambda: "checking" in host.read_output())
-    host.kill_host()
-    assert job.wait_for_exit(None) != 0
-
-
 @mark_known_issue("an empty output directory of another name is also valid for this run")
 def test_host_of_another_night_with_equal_arguments_does_not_join(jobs):
     job_file = jobs.write_job(create_script(), SINGLE_WORKER | {"job.step_count": 2})
     jobs.start_node(job_file, "nights/2", run_coordinator=True, server_count=2)
     jobs.start_node(job_file, "nights/1", worker_count=1).wait_for_exit(ExitCode.INVALID_INPUT)
-
-
-@mark_known_issue("a worker is not restarted after the job's end", strict=False)
-def test_final_script_code_runs_although_its_worker_is_killed_in_the_last_steps(jobs):
-    in_step = "if batch == 18 and trainer.worker_index == 0: os.kill(os.getpid(), 9)"
-    script = create_script(in_step=in_step, epilogue="assert trainer.worker_index != 0")
-    jobs.run_job(jobs.write_job(script, {"job.step_count": 20}), ExitCode.FAILED)

@@ -438,6 +438,8 @@ class EndAcknowledged(Message, frozen=True):
     """Whether the sender, a launcher, acknowledges again after a ResultDecided."""
     has_exported: bool = False
     """Whether the sender has written the final model."""
+    completed_indexes: frozenset[int] = frozenset()
+    """Of the workers whose scripts a launcher knows to have run to their end."""
 
 
 class ResultDecided(Message, frozen=True):

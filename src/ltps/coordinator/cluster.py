@@ -25,6 +25,8 @@ class Cluster:
         self.events = context.events
         self.peer_id = context.network.peer_id
         self.clock = clock
+        self.has_scripts = request.host_run is not None
+        """False without real launchers, as in the simulator."""
         has_own_metadata = not context.config.metadata.etcd_endpoints
         record = leadership.metadata.record
         is_tentative = record and record.run.is_tentative and not leadership.metadata.manifest

@@ -46,6 +46,7 @@ class RunningGeneration:
         self._hung_scripts = HungScriptDetector(cluster.config, cluster.clock, self.number)
         self._lost_relays = LostRelayDetector(cluster.config.transport.host_relay is not False)
         self._unread_partitions = UnreadPartitionMonitor(cluster)
+        self._missing_scripts = UnreadPartitionMonitor(cluster, has_training_ended=True)
         self._membership.has_job_started = True
 
     @property
@@ -189,6 +190,19 @@ class RunningGeneration:
         present = {peer.index for peer in self._list_live_workers()}.union(self._finish_steps)
         return sorted(set(range(self._cluster.config.cluster.worker_count)) - present)
 
+    def list_missing_scripts(self) -> list[int]:
+        """Return the worker indexes whose code after the last step no process would run."""
+        count = self._cluster.config.cluster.worker_count if self._cluster.has_scripts else 0
+        return sorted(set(range(count)) - {peer.index for peer in self._list_live_workers()})
+
+    def find_returned_scripts(self) -> str | None:
+        """Like `find_failure`, once all of `list_missing_scripts` have a process again."""
+        if not (missing := self.list_missing_scripts()):
+            return None
+        ready = {member.peer.index for member in self._cluster.get_ready_workers(self.servers)}
+        names = format_names(f"worker:{index}" for index in missing)
+        return f"{names} has yet to run the script's end" if ready.issuperset(missing) else None
+
     def find_inefficiency(self) -> str | None:
         """Return a reason to replace this generation although it makes progress."""
         for member in self.servers + self.get_worker_members():
@@ -285,6 +299,9 @@ class RunningGeneration:
             return f"no heartbeat from {format_names(names)}{suffix}"
         if paths := self._cluster.connectivity.describe_failed_paths():
             return paths
+        if self.get_final_step() is not None and (missing := self.list_missing_scripts()):
+            workers = format_names(f"worker:{index}" for index in missing)
+            return f"no process runs the final script code of {workers}"
         if not self._list_live_workers():
             return "no worker is running"
         if wait := self.readers.describe_wait():
@@ -448,7 +465,9 @@ class RunningGeneration:
 
     def _check_partitions(self) -> None:
         indexes = {peer.index for peer in self._list_live_workers()} - self._finish_steps.keys()
-        unread = self.readers.find_unread_partitions(indexes)
-        has_finished = bool(unread) and self.get_final_step() is not None
+        has_finished = self.get_final_step() is not None
+        unread = [] if has_finished else self.readers.find_unread_partitions(indexes)
         is_blocked = not indexes or self._cluster.sequential_steps.is_required
-        self._unread_partitions.check_partitions(unread, has_finished, is_blocked)
+        self._unread_partitions.check_partitions(unread, is_blocked)
+        missing = self.list_missing_scripts() if has_finished else []
+        self._missing_scripts.check_partitions(missing, is_blocked=True)

@@ -288,6 +288,8 @@ class JobController:
         failure = self._generation.find_failure() if self._generation else None
         if self._generation and not (failure or self._stop):
             failure = self._generation.find_worker_failure()
+            if self._checkpoints and self._checkpoints.has_saved_final_step():
+                failure = failure or self._generation.find_returned_scripts()
         failure = failure or (self._checkpoints.find_failure() if self._checkpoints else None)
         if self._generation is None or failure:
             self._replace_generation(failure)
@@ -421,13 +423,23 @@ class JobController:
                 self._stop[0] if self._stop else self.cluster.run.create_finished_outcome(0)
             )
         elif self._checkpoints and self._checkpoints.has_saved_final_step():
-            if self._stop and self._stop[0].exit_code == ExitCode.FAILED:
-                self._end_job(self._stop[0])
-            self._end_job(self.cluster.run.create_finished_outcome(saved_step))
+            self._check_finish(saved_step)
         elif self._stop:
             self._check_stop(*self._stop, saved_step)
         else:
             self._check_stall()
+
+    def _check_finish(self, saved_step: int) -> None:
+        """The final checkpoint is saved, but a success needs the end of every worker's script."""
+        outcome = self.cluster.run.create_finished_outcome(saved_step)
+        lacks_scripts = self._generation and self._generation.list_missing_scripts()
+        is_incomplete = lacks_scripts and outcome.exit_code == ExitCode.FINISHED
+        if self._stop and (is_incomplete or self._stop[0].exit_code == ExitCode.FAILED):
+            self._end_job(self._stop[0])
+        elif is_incomplete:
+            self._check_stall()
+        else:
+            self._end_job(outcome)
 
     def _check_stall(self) -> None:
         timeout_s = self.cluster.config.cluster.stall_timeout_s
@@ -483,7 +495,11 @@ class JobController:
             reason = self._attempt.describe_wait()
         elif self._blocker:
             return self._blocker
-        elif self._checkpoints and self._checkpoints.get_final_step() is not None:
+        elif (
+            self._checkpoints
+            and self._checkpoints.get_final_step() is not None
+            and not self._checkpoints.has_saved_final_step()
+        ):
             reason = f"the final checkpoint is not saved: {self._checkpoints.describe_wait()}"
         else:
             reason = (

@@ -1,8 +1,9 @@
 """Ends a job: workers and launchers first, and servers once nobody reads from them.
 
 An outcome with a model is provisional, since the scripts and the last evaluation still run:
-1. Each launcher acknowledges it when they have exited, with their failure if any.
-2. The coordinator applies `checkpoint.best_threshold`, and sends the result to all launchers.
+1. Each launcher acknowledges it when they have exited, with their failure or their indexes.
+2. The coordinator requires the completed script of every worker index, applies
+   `checkpoint.best_threshold`, and sends the result to all launchers.
 3. They write the model and acknowledge again. The outcome is then logged and recorded.
 """
 
@@ -13,7 +14,7 @@ import msgspec
 from ltps.checkpoint.records import RunEnding
 from ltps.control import messages
 from ltps.coordinator.cluster import Cluster
-from ltps.coordinator.errors import JobError
+from ltps.coordinator.errors import JobError, format_names
 from ltps.coordinator.member import Member
 from ltps.exchange.assignment import EXPORTING_EXIT_CODES, ExitCode, Outcome
 from ltps.logs.control_events import OutcomeConfirmed
@@ -31,6 +32,8 @@ class Shutdown:
         self._uncommitted_time: float | None = None
         self._result_recipients: set[Member] = set()
         self._is_decided = False
+        self._incomplete_indexes: set[int] = set()
+        """As of the decision, so that a later report cannot give the hosts different results."""
         self._confirmed: Outcome | None = None
 
     def announce_outcome(self, outcome: Outcome) -> bool:
@@ -39,12 +42,14 @@ class Shutdown:
         is_run_recorded = self._replicate_run(outcome)
         saved_step = catalog.saved.checkpoint_id.step if catalog.saved else None
         membership.refuse_waiting(outcome)
-        awaited_collectors = self._find_awaited_collectors(outcome)
+        if not self._is_decided:
+            self._incomplete_indexes = self._find_incomplete_indexes(outcome)
+        awaited = {*self._find_awaited_collectors(outcome), *self._find_awaited_hosts()}
         remaining = [
             member
             for member in membership.members.values()
             if (member not in self.acknowledgments or self.acknowledgments[member].awaits_result)
-            and (member.is_responsive or member in awaited_collectors)
+            and (member.is_responsive or member in awaited)
         ]
         clients = [member for member in remaining if member.peer.role != "server"]
         # After a failover, the collector and the workers may still be looking for this leader.
@@ -68,10 +73,32 @@ class Shutdown:
                 membership.send_message(member, messages.EndJob(outcome, saved_step, may_exit))
         return may_servers_exit and not remaining
 
+    def _find_failure(self) -> Outcome | None:
+        return next(filter(None, (item.failure for item in self.acknowledgments.values())), None)
+
+    def _find_incomplete_indexes(self, outcome: Outcome) -> set[int]:
+        """Return those of the workers whose scripts are not known to have run to their end."""
+        if outcome.exit_code != ExitCode.FINISHED or not self._cluster.has_scripts:
+            return set()
+        completed = (item.completed_indexes for item in self.acknowledgments.values())
+        # `python SCRIPT` has no launcher, and the exit code of its own process is the result.
+        unsupervised = (
+            member.peer.index
+            for member in self._cluster.membership.members.values()
+            if member.peer.role == "worker" and member.registration.host is None
+        )
+        indexes = set(range(self._cluster.config.cluster.worker_count))
+        return indexes.difference(unsupervised, *completed)
+
     def _decide_result(self, outcome: Outcome) -> Outcome:
-        failures = (item.failure for item in self.acknowledgments.values())
-        if failure := next(filter(None, failures), None):
+        if failure := self._find_failure():
             return failure
+        if indexes := self._incomplete_indexes:
+            return Outcome(
+                ExitCode.FAILED,
+                f"{outcome.reason}, but {format_names(f'worker:{i}' for i in sorted(indexes))} "
+                "was lost before the end of its script; the same command runs that code again",
+            )
         run, manifest = self._cluster.catalog.run, self._cluster.catalog.manifest
         if manifest and run.select_result(key := manifest.checkpoint_id) is None:
             return Outcome(ExitCode.FAILED, run.describe_missed_threshold(key) or "")
@@ -136,3 +163,23 @@ class Shutdown:
             return []
         min_time = cluster.clock.now - cluster.config.cluster.stall_timeout_s
         return [member for member in collectors if member.last_echo > min_time]
+
+    def _find_awaited_hosts(self) -> list[Member]:
+        """A silent launcher gets `cluster.stall_timeout_s` to report the end of its scripts."""
+        if self._is_decided or self._find_failure():
+            return []
+        cluster, indexes = self._cluster, self._incomplete_indexes
+        host_ids = {
+            record.slot.host_id
+            for record in cluster.membership.indexes.get_persistent_records()
+            if record.slot.role == "worker" and record.index in indexes
+        }
+        min_time = cluster.clock.now - cluster.config.cluster.stall_timeout_s
+        return [
+            member
+            for member in cluster.membership.members.values()
+            if member.peer.role == "launcher"
+            and member.slot.host_id in host_ids
+            and member.last_echo > min_time
+            and member not in self.acknowledgments
+        ]

@@ -14,23 +14,24 @@ _BLOCKED_REQUEST_TIMEOUT_COUNT = 5
 
 
 class UnreadPartitionMonitor:
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, has_training_ended: bool = False) -> None:
+        """After the training, a partition is unread if no process can run its script's end."""
         self._cluster = cluster
+        self._has_training_ended = has_training_ended
         self._start_times: dict[int, float] = {}
         self._request_times: dict[int, float] = {}
 
-    def check_partitions(self, unread: list[int], has_job_finished: bool, is_blocked: bool) -> None:
+    def check_partitions(self, unread: list[int], is_blocked: bool) -> None:
         config, now = self._cluster.config, self._cluster.clock.now
         self._start_times = {index: self._start_times.get(index, now) for index in unread}
         self._request_times = {index: self._request_times.get(index, now) for index in unread}
-        if has_job_finished:
-            return
         limit_s = config.data.max_partition_absence_s
         if expired := [index for index, time in self._start_times.items() if now - time > limit_s]:
             names = format_names(f"partition {index} (worker:{index})" for index in expired)
+            action = "run the final script code of" if self._has_training_ended else "read"
             raise JobError(
                 ExitCode.STALLED,
-                f"no worker has read {names} for data.max_partition_absence_s={limit_s:g}",
+                f"no worker has {action} {names} for data.max_partition_absence_s={limit_s:g}",
                 should_save=True,
             )
         delay_s = _REQUEST_TIME_FRACTION * min(limit_s, config.cluster.stall_timeout_s)
@@ -53,13 +54,20 @@ class UnreadPartitionMonitor:
         ]
         counts = Counter(member.slot.host_id for member in workers)
         partitions = partitions.difference(member.peer.index for member in workers)
-        for record in membership.indexes.get_persistent_records():
-            if record.slot.role == "worker" and record.index in partitions:
-                others = [item for item in workers if item.slot.host_id != record.slot.host_id]
-                candidates = [item for item in others if item.peer.site == record.site]
-                if membership.data_scope == "global":
-                    candidates = candidates or others
-                if hosts := [item.slot.host_id for item in candidates]:
-                    host_id = min(hosts, key=counts.__getitem__)
-                    counts[host_id] += 1
-                    membership.send_message(launchers[host_id], WorkerRequested(record.index))
+        previous_hosts = {
+            record.index: record.slot.host_id
+            for record in membership.indexes.get_persistent_records()
+            if record.slot.role == "worker"
+        }
+        if not self._has_training_ended:  # The host of an unused index may still be starting.
+            partitions &= previous_hosts.keys()
+        sites = membership.indexes.get_partition_sites()
+        for index in sorted(partitions):
+            others = [item for item in workers if item.slot.host_id != previous_hosts.get(index)]
+            candidates = [item for item in others if item.peer.site == sites[index]]
+            if membership.data_scope == "global":
+                candidates = candidates or others
+            if hosts := [item.slot.host_id for item in candidates]:
+                host_id = min(hosts, key=counts.__getitem__)
+                counts[host_id] += 1
+                membership.send_message(launchers[host_id], WorkerRequested(index))

@@ -37,6 +37,7 @@ from ltps.launcher.process_messages import (
     OutcomeReached,
     ProcessSpec,
     RestartRequested,
+    ScriptCompleted,
 )
 from ltps.launcher.scripts import (
     describe_exception,
@@ -169,6 +170,7 @@ class ProcessMain:
         threading.Thread(target=run_loop, name="event-loop", daemon=True).start()
         signals = StopSignalMonitor()
         error = self._run_training_script(client)
+        is_completed = error is None and client.has_finished
         if node.control.is_retaining_shards:
             client.release_shards()
         # A scheduler's signal also ends the script's subprocesses; the launcher stops the job.
@@ -199,6 +201,9 @@ class ProcessMain:
             client.fail(outcome.exit_code, outcome.reason)
             wait([node_outcome], self._config.cluster.stall_timeout_s)
         finalize_script()
+        if is_completed:
+            report = ScriptCompleted(self._spec.name, client.wait_for_identity().index)
+            self._launch.reports.send_report(report)
         return outcome
 
     def _run_training_script(self, client: WorkerClient) -> BaseException | None:

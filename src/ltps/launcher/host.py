@@ -303,7 +303,7 @@ class HostLauncher:
             outcome = self._write_results(outcome)
         has_failed = has_result and outcome.exit_code not in EXPORTING_EXIT_CODES
         has_exported = self._has_exported and not has_failed
-        self._acknowledge_end(EndAcknowledged(outcome if has_failed else None, False, has_exported))
+        self._acknowledge_end(outcome if has_failed else None, has_exported=has_exported)
         self._supervisor.cancel_starts("coordinator")
         self._stop_processes("coordinator", "server", timeout_s=exit_timeout_s)
         self._stop_processes("worker", timeout_s=exit_timeout_s)
@@ -316,7 +316,14 @@ class HostLauncher:
             record_result(self._launch.store_root, outcome, None)
         return outcome
 
-    def _acknowledge_end(self, message: EndAcknowledged) -> None:
+    def _acknowledge_end(
+        self, failure: Outcome | None, awaits_result: bool = False, has_exported: bool = False
+    ) -> None:
+        indexes, result = self._supervisor.completed_indexes, self._client.result
+        if result and result.outcome.exit_code == ExitCode.FINISHED:
+            # A later leader does not hear from the hosts that have exited after this result.
+            indexes = frozenset(range(self._config.cluster.worker_count))
+        message = EndAcknowledged(failure, awaits_result, has_exported, indexes)
         self._loop.call_soon(lambda _: self._client.acknowledge_end(message))
 
     def _wait_for_result(
@@ -332,7 +339,7 @@ class HostLauncher:
         failure = failure or self._evaluation_failure
         if client.job_outcome is None:
             return failure or outcome
-        self._acknowledge_end(EndAcknowledged(failure, awaits_result=True))
+        self._acknowledge_end(failure, awaits_result=True)
 
         def is_done() -> bool:
             has_processes = self._supervisor.has_processes("coordinator", "server")

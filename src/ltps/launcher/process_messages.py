@@ -78,6 +78,13 @@ class JobStopRequested(msgspec.Struct, tag=True):
     reason: str
 
 
+class ScriptCompleted(msgspec.Struct, tag=True):
+    """The job has finished, and this worker's script has run to its end without an error."""
+
+    name: str
+    worker_index: int
+
+
 class OutcomeReached(msgspec.Struct, tag=True):
     """Precedes every deliberate exit."""
 
@@ -100,6 +107,7 @@ Report = (
     | ExceptionRaised
     | RestartRequested
     | JobStopRequested
+    | ScriptCompleted
     | OutcomeReached
     | ProcessExited
 )

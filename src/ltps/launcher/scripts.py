@@ -20,7 +20,7 @@ import numpy as np
 
 from ltps.launcher.sources import SourceSnapshot
 from ltps.worker.child_processes import SOURCE_CRC_VARIABLE
-from ltps.worker.client import ScriptRestart
+from ltps.worker.client import JobEndedError, ScriptRestart
 
 _MAX_DESCRIPTION_LENGTH = 300
 _TRACEBACK_END = re.compile(r"Traceback \(most recent call last\):\n(?: .*\n)+(.+)")
@@ -56,7 +56,7 @@ def run_script(sources: SourceSnapshot, arguments: Sequence[str]) -> BaseExcepti
         os.chdir(working_directory)
         return restart
     except BaseException as error:
-        if isinstance(error, SystemExit) and not error.code:
+        if isinstance(error, SystemExit) and not (error.code or isinstance(error, JobEndedError)):
             return None
         frames = error.__traceback__
         while frames and frames.tb_frame.f_code.co_filename != str(path):

@@ -26,6 +26,7 @@ from ltps.launcher.process_messages import (
     ProcessRole,
     ProcessSpec,
     RestartRequested,
+    ScriptCompleted,
 )
 from ltps.link.interfaces import PeerId
 from ltps.link.transport.process_state import is_process_stopped
@@ -109,6 +110,8 @@ class Supervisor:
         self._clock = ActiveClock(launch.connection.config.cluster)
         self._end_time: float | None = None
         self.running: dict[str, Process] = {}
+        self.completed_indexes: frozenset[int] = frozenset()
+        """Of the workers whose scripts have run to their end."""
 
     def start_process(self, spec: ProcessSpec) -> None:
         self._fork_process(Process(spec, time.monotonic()))
@@ -185,6 +188,8 @@ class Supervisor:
                 self.running[report.name].spec = replace(spec, restart_count=spec.restart_count + 1)
             elif isinstance(report, IdentityAssigned):
                 self.running[report.name].has_identity = True
+            elif isinstance(report, ScriptCompleted):
+                self.completed_indexes |= {report.worker_index}
             elif isinstance(report, OutcomeReached):
                 self.running[report.name].outcome = report.outcome
             else:

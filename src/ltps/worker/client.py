@@ -50,6 +50,8 @@ class ScriptRestart(BaseException):
 class WorkerClient:
     is_restarting = False
     """True from `restart_script` until the next run of the script has completed a step."""
+    has_finished = False
+    """Whether `finish` has returned True."""
     _is_unwinding = False
     """True from `restart_script` until the next run of the script has declared its model."""
     averaged_norm: tuple[int, float] | None = None
@@ -338,7 +340,7 @@ class WorkerClient:
         """Return True once the job has finished and is saved, or False after a rollback."""
         self.is_restarting = False
         try:
-            return self._run_operation(
+            self.has_finished = self._run_operation(
                 lambda set_result, _: self._node.finish(
                     state,
                     functools.partial(set_result, False),
@@ -348,7 +350,8 @@ class WorkerClient:
         except JobEndedError as error:
             if error.outcome.exit_code != ExitCode.FINISHED:
                 raise
-            return True
+            self.has_finished = True
+        return self.has_finished
 
     def release_shards(self) -> None:
         """After `finish` has returned True, let the servers exit and wait for the node to close."""

@@ -1,0 +1,93 @@
+"""A job succeeds only if the script of every worker index has run to its end."""
+
+import signal
+
+import pytest
+
+from ltps.exchange.assignment import ExitCode
+from tests.launcher.scripts import create_script
+from tests.support.scripts import (
+    STOP_AT_MARKER,
+    continue_script,
+    wait_for_script,
+    write_job,
+)
+
+RECORD_END = "(DIRECTORY / f'end-{trainer.worker_index}').touch()"
+WAIT_ON_SECOND_HOST = "if 'IS_SECOND_HOST' in os.environ: wait_for_fault()\n"
+MANY_WORKERS = {"cluster.worker_count": 3, "sync.loss_limit": 0.5, "transport.host_relay": False}
+"""Training continues without one of them."""
+
+
+def list_ended_indexes(jobs):
+    return sorted(int(path.name[4:]) for path in jobs.directory.glob("end-*"))
+
+
+def start_first_host(jobs, job_file, worker_count):
+    return jobs.start_node(
+        job_file, "output", run_coordinator=True, server_count=2, worker_count=worker_count
+    )
+
+
+def start_second_host(jobs, job_file):
+    return jobs.start_node(job_file, "second", worker_count=1, environment={"IS_SECOND_HOST": "1"})
+
+
+def test_job_whose_host_is_lost_in_the_final_script_code_succeeds_only_in_a_rerun(jobs):
+    script = create_script(epilogue=WAIT_ON_SECOND_HOST + RECORD_END)
+    job_file = write_job(jobs, script, {"job.step_count": 2, "cluster.stall_timeout_s": 40})
+    job, second = start_first_host(jobs, job_file, 1), start_second_host(jobs, job_file)
+    wait_for_script(jobs, second)
+    second.kill_host()
+    job.wait_for_exit(ExitCode.FAILED)
+    assert "was lost before the end of its script" in job.read_output()
+    assert len(list_ended_indexes(jobs)) == 1
+
+    rerun = start_first_host(jobs, job_file, 1)  # It starts a second worker at its end.
+    rerun.wait_for_exit()
+    assert list_ended_indexes(jobs) == [0, 1]
+    assert (rerun.load_model()["weight"] == 2).all()
+
+
+def test_job_waits_for_a_host_that_pauses_in_the_final_script_code(jobs):
+    script = create_script(
+        epilogue=WAIT_ON_SECOND_HOST + "assert 'IS_SECOND_HOST' not in os.environ"
+    )
+    job_file = write_job(jobs, script, {"job.step_count": 2})
+    job, second = start_first_host(jobs, job_file, 1), start_second_host(jobs, job_file)
+    wait_for_script(jobs, second)
+    second.signal_host(signal.SIGSTOP)
+    with pytest.raises(TimeoutError):
+        job.wait_for_exit(None, timeout_s=10)
+    second.signal_host(signal.SIGCONT)
+    continue_script(jobs)
+    job.wait_for_exit(ExitCode.FAILED)
+    assert "AssertionError" in job.read_output()
+
+
+def test_final_script_code_runs_although_its_worker_is_killed_in_the_last_steps(jobs):
+    in_step = "if batch == 18 and trainer.worker_index == 0: os.kill(os.getpid(), 9)"
+    script = create_script(in_step=in_step, epilogue="assert trainer.worker_index != 0")
+    settings = MANY_WORKERS | {"job.step_count": 20}
+    job = jobs.run_job(jobs.write_job(script, settings), ExitCode.FAILED)
+    assert "worker:0" in job.read_output().splitlines()[-1]
+    assert "AssertionError" in job.read_output().splitlines()[-1]
+
+
+@pytest.mark.parametrize("scope", ["global", "worker"])
+def test_worker_that_is_absent_at_the_end_is_replaced_or_fails_the_job(jobs, scope):
+    script = create_script(in_step=STOP_AT_MARKER, epilogue=RECORD_END)
+    settings = MANY_WORKERS | {"data.scope": scope, "data.max_partition_absence_s": 30}
+    job_file = write_job(jobs, script, settings)
+    job, second = start_first_host(jobs, job_file, 2), start_second_host(jobs, job_file)
+    job.wait_for_step(5)
+    second.kill_host()
+    job.wait_for_event("node_lost")
+    (jobs.directory / "finish").touch()
+    if scope == "global":
+        job.wait_for_exit()
+        assert list_ended_indexes(jobs) == [0, 1, 2]
+    else:
+        job.wait_for_exit(ExitCode.STALLED)
+        assert "final script code" in job.read_output().splitlines()[-1]
+        assert not (job.output_directory / "model.safetensors").exists()
