@@ -164,14 +164,14 @@ def test_host_that_never_joined_its_night_does_not_join_the_next(jobs, has_argum
 
 
 def test_outcome_of_an_earlier_night_does_not_end_the_next(jobs, tmp_path):
-    nights = Nights(jobs, has_arguments=False)
+    nights = Nights(jobs, {"cluster.stall_timeout_s": 40}, has_arguments=False)
     (hold_path := tmp_path / "hold-final-code").touch()  # The host then awaits the job's result.
     coordinator = nights.start_host("a", 1, COORDINATOR | STORAGE)
     paused = nights.start_host("b", 1, WORKER)
     wait_until(lambda: "left the loop" in paused.read_output())
     paused.signal_host(signal.SIGSTOP)
     hold_path.unlink()
-    coordinator.wait_for_exit()
+    coordinator.wait_for_exit(ExitCode.FAILED)  # It lacks the end of the paused script.
 
     nights.hold_night(2)
     coordinator = nights.start_host("a", 2, COORDINATOR | STORAGE | {"worker_count": 2})

@@ -171,11 +171,13 @@ def test_standby_coordinator_collects_the_results(jobs, tmp_path):
 def test_launcher_kills_a_worker_that_cannot_learn_of_the_end_of_the_job(jobs, tmp_path):
     finish_path = tmp_path / "finish"
     script = create_script(in_step=f"if os.path.exists({str(finish_path)!r}): trainer.stop_job()")
-    job_file = jobs.write_job(script, SETTINGS | {"sync.loss_limit": 0.6})
+    settings = {"sync.loss_limit": 0.6, "data.max_partition_absence_s": 8}
+    job_file = jobs.write_job(script, SETTINGS | settings)
     job = jobs.start_job(job_file, faults=[{"source": "worker:1", "start_s": 0.5, "drop": 1}])
     job.wait_for_event("node_lost", name="worker:1")
     finish_path.touch()
-    job.wait_for_exit()
+    job.wait_for_exit(ExitCode.STALLED)
+    assert "final script code of partition 1" in job.read_events("job_ended")[-1]["reason"]
     assert "killed because it did not learn of the job's end" in job.read_output()
 
 
@@ -207,13 +209,14 @@ main()
 FAILURE_TIMEOUT_S = 3
 
 
-def start_job_with_interrupted_download(jobs, statement):
-    """Return the job file, the coordinator's host, and a host with all workers and servers."""
+def start_job_with_interrupted_download(jobs, statement, worker_count=2):
+    """Return the job file, the coordinator's host, and a host with the servers."""
     settings = {**SETTINGS, "job.step_count": 10, "cluster.failure_timeout_s": FAILURE_TIMEOUT_S}
     job_file = jobs.write_job(create_script(), settings)
     prefix = (sys.executable, "-c", SIGNAL_BEFORE_DOWNLOAD.format(statement=statement))
     collector = jobs.start_node(job_file, "collector", run_coordinator=True, command_prefix=prefix)
-    return job_file, collector, jobs.start_node(job_file, "cluster", worker_count=2, server_count=2)
+    cluster = jobs.start_node(job_file, "cluster", worker_count=worker_count, server_count=2)
+    return job_file, collector, cluster
 
 
 def test_servers_wait_for_a_collector_that_restarts_after_the_final_checkpoint(jobs):
@@ -239,6 +242,17 @@ def test_servers_wait_for_a_collector_that_is_paused_after_the_final_checkpoint(
     process.resume()
     wait_for_exits([collector, cluster])
     np.testing.assert_array_equal(collector.load_model()["weight"], 10)
+
+
+def test_host_without_servers_reports_its_scripts_to_a_collector_that_restarts(jobs):
+    job_file, collector, cluster = start_job_with_interrupted_download(
+        jobs, "os.killpg(os.getpid(), signal.SIGKILL)", worker_count=1
+    )
+    workers = jobs.start_node(job_file, "workers", worker_count=1)
+    collector.wait_for_exit(-signal.SIGKILL)
+    time.sleep(4 * FAILURE_TIMEOUT_S)
+    collector = jobs.start_node(job_file, "collector", run_coordinator=True)
+    wait_for_exits([collector, cluster, workers])
 
 
 def test_coordinator_is_restarted_for_the_final_download(jobs):

@@ -340,10 +340,13 @@ class HostLauncher:
         if client.job_outcome is None:
             return failure or outcome
         self._acknowledge_end(failure, awaits_result=True)
+        has_scripts_to_report = (
+            bool(self._supervisor.completed_indexes) and not self._has_coordinator
+        )
 
         def is_done() -> bool:
             has_processes = self._supervisor.has_processes("coordinator", "server")
-            is_lost = client.is_leader_silent(3) and not has_processes
+            is_lost = client.is_leader_lost(has_scripts_to_report) and not has_processes
             return bool(client.result) or is_lost or len(self._signals) > signal_count
 
         self._wait_until(lambda: is_done() or client.is_leader_silent())

@@ -45,6 +45,13 @@ class LauncherNode(CoordinatorClient):
     def is_leader_silent(self, timeout_count: float = 1) -> bool:
         return self._clock.has_elapsed(self._reply_time, timeout_count)
 
+    def is_leader_lost(self, has_scripts_to_report: bool) -> bool:
+        """A job cannot succeed without that report, so a later leader gets time to receive it."""
+        cluster = self._context.config.cluster
+        if has_scripts_to_report and not self._is_refused:
+            return self.is_leader_silent(cluster.stall_timeout_s / cluster.failure_timeout_s)
+        return self.is_leader_silent(3)
+
     def handle_message(self, source: PeerId, message: Message, now: float) -> None:
         if isinstance(message, LogBatch | LogAcknowledgment):
             self._logs.handle_message(source, message)
