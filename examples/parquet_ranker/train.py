@@ -21,6 +21,7 @@ with Trainer(
     get_ids=lambda queries: {"segments.weight": queries.segments},
 ) as trainer:
     dataset = QueryDataset(paths[trainer.worker_index :: trainer.worker_count], batch_size=128)
-    for queries in trainer.iterate_batches(DataLoader(dataset, batch_size=None), epoch_count=2):
+    loader = DataLoader(dataset, batch_size=None, num_workers=1)  # A process allows prefetching.
+    for queries in trainer.iterate_batches(loader, epoch_count=2):
         loss = torch.nn.functional.cross_entropy(model(queries), queries.choices)
         trainer.minimize_loss(loss, max_norm=1.0)

@@ -13,6 +13,7 @@ from ltps.torch.loader_history import needs_full_replay
 from ltps.torch.loop_replay import replay_flags
 from ltps.worker import client as client_module
 from ltps.worker.client import ScriptRestart
+from ltps.worker.epoch_calls import watch_classes
 from ltps.worker.node import StepStart
 
 ABSENT_STEP_COUNT = 2
@@ -49,6 +50,7 @@ class ScriptedClient:
 
     def run_script(self, script):
         """Run `script` again after each fault that ends it, until it has finished."""
+        watch_classes()
         gc.collect()  # The finalizer of an earlier test's open loop would set the random states.
         with mock.patch.object(client_module, "_current_client", self):
             while True:

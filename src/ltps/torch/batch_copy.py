@@ -1,4 +1,4 @@
-"""Copies batches, so that reading ahead cannot overwrite a buffer that a source reuses."""
+"""Copies batches that are read ahead, out of reused buffers and shared memory."""
 
 import copy
 import enum

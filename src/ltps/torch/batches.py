@@ -88,6 +88,8 @@ class FunctionSource:
         self._step_count = client.config.job.step_count
         self._batches: dict[tuple[int, int], Batch | None] = {}
         self._is_batch_taken = False
+        self._uncopied_key: tuple[int, int] | None = None
+        """Of a batch that the next call may overwrite. After one, no batch is loaded ahead."""
         self._signals = StopSignalMonitor()
 
     def has_batch(self, step: int) -> bool:
@@ -108,11 +110,19 @@ class FunctionSource:
     def end_step(self, step: int) -> DataEnd:
         self._is_batch_taken = False
         self._batches = {key: batch for key, batch in self._batches.items() if key[1] > step}
-        has_ended = self._step_count is None and not self.has_batch(step + 1)
+        may_load = self._step_count is None and not self._uncopied_key
+        has_ended = may_load and not self.has_batch(step + 1)
         return DataEnd.CERTAIN if has_ended else DataEnd.NO
 
     def peek_batches(self, step: int, offset: int) -> list[Batch]:
-        batch = self._get_batch(step + offset)
+        if self._uncopied_key:
+            batch = (
+                self._batches.get((self._client.get_partition(step + offset), step + offset))
+                if not offset
+                else None
+            )
+        else:
+            batch = self._get_batch(step + offset)
         return [] if batch is None else [batch]
 
     def get_position(self) -> None:
@@ -171,12 +181,16 @@ class FunctionSource:
                     raise RuntimeError("load_batch ended the data after a stop signal") from None
                 self._batches[partition, step] = None
             else:
-                with contextlib.suppress(UncopyableBatchError):
+                try:
                     value = copy_batch(value)
+                except UncopyableBatchError:
+                    self._uncopied_key = partition, step
                 self._batches[partition, step] = Batch(value, partition)
         return self._batches[partition, step]
 
     def _call_function(self, partition: int, step: int) -> Any:
+        if self._uncopied_key:
+            self._batches.pop(self._uncopied_key, None)
         while True:
             signals = StopSignalMonitor()
             value = self._load_batch(partition, step)

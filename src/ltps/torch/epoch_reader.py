@@ -18,7 +18,6 @@ class _Read(NamedTuple):
     """StopIteration at the end of the pass."""
     previous_states: States
     """Of the generators that the read drew from."""
-    previous_source_state: Any
     previous_digest: Digest
     source_read: SourceRead | None
 
@@ -40,7 +39,8 @@ class EpochReader:
         self._may_read_ahead = may_read_ahead
         self._iterator: Iterator[Any] | None = None
         self._reads: deque[_Read] = deque()
-        self._source_state = cursor.source_state
+        self._source_state = self._previous_source_state = cursor.source_state
+        """After and before the latest read. A stateful source is never read ahead."""
         self._last_read = cursor.last_read
         self._digest = Digest()
         self._first_batch_crcs: tuple[int, ...] = ()
@@ -67,9 +67,8 @@ class EpochReader:
             batch_index=self.batch_index,
             drawn_generators=tuple(sorted(self._loader_generators)),
             random_log={} if self._iterator is None else self._adapter.log.entries,
-            source_state=self._reads[0].previous_source_state
-            if self._reads
-            else self._source_state,
+            random_offsets=() if self._iterator is None else self._adapter.log.offsets,
+            source_state=self._previous_source_state if self._reads else self._source_state,
             digest=self._reads[0].previous_digest if self._reads else self._digest,
             first_batch_crcs=self._first_batch_crcs or self._cursor.first_batch_crcs,
             last_read=self._last_read,
@@ -85,6 +84,8 @@ class EpochReader:
 
     def has_batch(self) -> bool:
         """Read the next batch, because the script asks for it."""
+        if self._reads and type(self._adapter.loader) is list:
+            self._discard_outdated_reads(self._adapter.loader)
         while not (self._reads or self._is_exhausted):
             if self._is_interrupted:
                 self._reopen_pass()
@@ -117,6 +118,9 @@ class EpochReader:
         """Return up to `batch_count` of the next batches."""
         while len(self._reads) < batch_count and self._can_read_ahead():
             self._read_batch()
+            result = self._reads[-1].result if self._reads else None
+            if self._adapter.process_count and isinstance(result, Batch):
+                self._release_descriptors(result)
         reads = itertools.islice(self._reads, batch_count)
         return [read.result for read in reads if isinstance(read.result, Batch)]
 
@@ -131,9 +135,19 @@ class EpochReader:
         """Undo the draws of the batches that were read ahead, and release the iterator."""
         if self._reads:
             self._adapter.generators.set_states(self.get_random_states())
-            _, _, self._source_state, self._digest, _ = self._reads[0]
+            self._source_state = self._previous_source_state
+            self._digest = self._reads[0].previous_digest
         self._reads.clear()
         self._iterator, self._is_exhausted = iter(()), True
+
+    def _discard_outdated_reads(self, batches: list[Any]) -> None:
+        """The script may have changed the list since it was read ahead."""
+        result, _, digest, _ = self._reads[0]
+        actual = batches[self.batch_index : self.batch_index + 1]
+        if list(map(id, actual)) != ([id(result.value)] if isinstance(result, Batch) else []):
+            self._reads.clear()
+            self._iterator = self._adapter.reopen_list(self.batch_index, digest)
+            self._digest, self._is_exhausted, self.read_count = digest, False, self.batch_index
 
     def _reopen_pass(self) -> None:
         generators = self._adapter.generators
@@ -176,9 +190,8 @@ class EpochReader:
         self._loader_generators.update(select_changed(opened, self._last_states))
         previous_states = select_changed(before, self._last_states)
         source_read = self._describe_read(result, select_changed(opened, self._last_states))
-        self._reads.append(
-            _Read(result, previous_states, self._source_state, self._digest, source_read)
-        )
+        self._reads.append(_Read(result, previous_states, self._digest, source_read))
+        self._previous_source_state = self._source_state
         self._source_state, self._digest = adapter.get_source_state(), adapter.digest
         self._first_batch_crcs = self._first_batch_crcs or adapter.first_batch_crcs
         self.read_count += 1
@@ -195,7 +208,7 @@ class EpochReader:
         """Return None if a stop signal may have affected the result."""
         adapter = self._adapter
         try:
-            batch = Batch(self._protect_value(adapter.read_batch(iterator)), self._partition)
+            batch = Batch(adapter.read_batch(iterator), self._partition)
         except StopIteration:
             has_known_end = adapter.is_map_style or adapter.is_sequence
             return StopIteration() if has_known_end or not self._signals.is_end_suspect() else None
@@ -203,10 +216,9 @@ class EpochReader:
             return None if self._signals.is_end_suspect() else error
         return None if self._signals.is_data_suspect() else batch
 
-    def _protect_value(self, value: Any) -> Any:
-        if self._may_read_ahead and self._adapter.may_reuse_buffers:
-            try:
-                return copy_batch(value)
-            except UncopyableBatchError:
-                self._may_read_ahead = False
-        return value
+    def _release_descriptors(self, batch: Batch) -> None:
+        """Each tensor from a loader process keeps a file descriptor, unlike its copy."""
+        try:
+            batch.value = copy_batch(batch.value)
+        except UncopyableBatchError:
+            self._may_read_ahead = False

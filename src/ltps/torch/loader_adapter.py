@@ -18,7 +18,6 @@ from torch.utils.data import (
     DataLoader,
     DistributedSampler,
     IterableDataset,
-    default_collate,
     get_worker_info,
 )
 
@@ -27,7 +26,8 @@ from ltps.torch.batch_digest import REPLAY_ADVICE, Digest, compute_field_crcs, h
 from ltps.torch.loader_components import LoaderComponents, find_generators, list_components
 from ltps.torch.loader_epochs import prepare_components, prepare_nested_loaders
 from ltps.torch.local_state import Stateful
-from ltps.torch.random_state import GeneratorSet, RandomLog, States
+from ltps.torch.random_log import Offsets, RandomLog
+from ltps.torch.random_state import GeneratorSet, States
 from ltps.worker.child_processes import StopSignalMonitor
 from ltps.worker.client import WorkerClient
 
@@ -72,6 +72,8 @@ class Cursor:
     """Of the fields of batch 0; empty if it was not read."""
     last_read: SourceRead | None = None
     """That of the batch before `batch_index`."""
+    random_offsets: Offsets = ()
+    """With `random_log`, the contents of the pass's RandomLog."""
 
     def count_samples(self, batch_size: int) -> int:
         resized_count = sum(count for _, count in self.batch_sizes)
@@ -145,7 +147,7 @@ class _LoggedSampler:
 
 
 class LoaderAdapter:
-    def __init__(self, loader: Any, max_log_entry_count: int) -> None:
+    def __init__(self, loader: Any) -> None:
         if isinstance(loader, Iterator) and not isinstance(loader, Stateful):
             raise TypeError(
                 f"a {type(loader).__name__} cannot be read again after a rollback; pass a "
@@ -154,15 +156,18 @@ class LoaderAdapter:
         self.loader: Any = loader
         self.components = LoaderComponents(loader)
         self.generators = self.components.generators
-        self.log = RandomLog(self.generators, {}, max_log_entry_count)
+        self.log = RandomLog(self.generators)
         self.is_stateful = isinstance(loader, Stateful)
         self.is_sequence = type(loader) in (list, tuple, range, torch.Tensor)
         self._is_data_loader = type(loader).__iter__ is DataLoader.__iter__ and not self.is_stateful
         options = vars(loader) if self._is_data_loader else {}
         self.is_map_style = bool(options) and not isinstance(options["dataset"], IterableDataset)
-        samplers = options.get("sampler"), getattr(options.get("batch_sampler"), "sampler", None)
+        batch_sampler = options.get("batch_sampler")
+        samplers = options.get("sampler"), batch_sampler, getattr(batch_sampler, "sampler", None)
         self.draws_order_at_start = self.is_map_style and all(
-            type(sampler).__module__.startswith("torch.") for sampler in samplers
+            type(sampler).__module__.startswith("torch.")
+            for sampler in samplers
+            if sampler is not None
         )
         self.process_count: int = options.get("num_workers", 0)
         self.may_hide_state = not (
@@ -178,13 +183,9 @@ class LoaderAdapter:
         self.batch_count = 0
         """Of the latest pass; 0 if it is unknown."""
         self.batch_size = (_measure_batches if self.is_sequence else _get_batch_size)(loader)
-        self.may_reuse_buffers = not (
-            self.is_sequence or self.process_count or options.get("collate_fn") is default_collate
-        )
         self.earlier_passes: tuple[Cursor, ...] | None = ()
         """Those that shaped the state of persistent processes; None if too long to reload."""
         self._is_persistent = options.get("persistent_workers", False)
-        self._max_log_entry_count = max_log_entry_count
         self._epoch = 0
         self._clone: Any = None
         if self._is_data_loader:
@@ -192,6 +193,16 @@ class LoaderAdapter:
             vars(self._clone).update(_iterator=None, _logged_sampler=_LoggedSampler())
             if self._is_persistent:
                 self._clone = _persistent_clones.setdefault(loader, self._clone)
+
+    def can_read_ahead(self, is_last_loop: bool) -> bool:
+        """Return whether an early or unused read is invisible to the script and to later passes.
+
+        Code of the script that runs in this process may read its variables, or advance a stream.
+        """
+        if not self.process_count:
+            return self.is_sequence
+        has_own_sampler = self.is_map_style and not self.draws_order_at_start
+        return not has_own_sampler and (is_last_loop or not self._is_persistent)
 
     def can_resize_batches(self) -> bool:
         """Return whether `Cursor.batch_sizes` is supported."""
@@ -268,9 +279,15 @@ class LoaderAdapter:
 
     def open_pass(self, cursor: Cursor) -> Iterator[Any]:
         """Start a pass at batch 0 from the current state, as `iter(loader)` would."""
-        self.log = RandomLog(self.generators, {}, self._max_log_entry_count)
+        self.log = RandomLog(self.generators)
         self.log.logs_first_read = self._is_persistent  # New processes would draw a seed first.
         return self._create_iterator(cursor)
+
+    def reopen_list(self, batch_index: int, digest: Digest) -> Iterator[Any]:
+        """Continue a list at `batch_index`, whose earlier batches have `digest`."""
+        self.digest, iterator = digest, iter(self.loader)
+        iterator.__setstate__(batch_index)
+        return iterator
 
     def read_batch(self, iterator: Iterator[Any]) -> Any:
         with prepare_nested_loaders(self.components.objects, self._epoch):
@@ -419,7 +436,7 @@ class LoaderAdapter:
         """Read a pass up to `cursor`. Return its iterator, and the last batch that was loaded."""
         self.load_cursor(cursor)
         self._set_epoch(cursor.epoch)
-        self.log = RandomLog(self.generators, cursor.random_log, self._max_log_entry_count)
+        self.log = RandomLog(self.generators, cursor.random_log, cursor.random_offsets)
         self.log.is_replaying = True
         iterator, batches = self._create_iterator(cursor, skips_indices), []
         is_positioned = self.is_stateful and cursor.source_state is not None

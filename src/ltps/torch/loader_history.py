@@ -31,7 +31,10 @@ def append_pass(
         digest=None,
     )
     history = (*history, cursor)
-    entry_count = sum(bool(item.start_states) + len(item.random_log) for item in history)
+    entry_count = sum(
+        bool(item.start_states) + len(item.random_log) + 4 * len(item.random_offsets)
+        for item in history
+    )
     return history if len(history) <= _MAX_PASS_COUNT and entry_count <= max_entry_count else None
 
 

@@ -79,16 +79,19 @@ class LoaderSource:
         has_ended = count == self._adapter.batch_count or reader.has_ended()
         return reader.epoch, math.inf if has_ended else count
 
-    def open_loop(self, loader: Iterable[Any], epoch_count: float, may_read_ahead: bool) -> None:
+    def open_loop(
+        self, loader: Iterable[Any], epoch_count: float, needs_next_batch: bool, is_last_loop: bool
+    ) -> None:
         """Read the next `epoch_count` epochs from `loader`."""
         self.close_loop()
         self._rebuild_lost_state()
         if not self._stop_epoch or loader is not self._adapter.loader:
-            self._adapter = LoaderAdapter(loader, self._max_log_entry_count)
+            self._adapter = LoaderAdapter(loader)
         self._first_epoch = self._next_epoch = int(self._stop_epoch)
         self._stop_epoch += epoch_count
         record_script_epochs(self._adapter.components.objects, self._first_epoch)
-        self._is_loop_open, self._may_read_ahead, self.loop_batch_count = True, may_read_ahead, 0
+        self._is_loop_open, self.loop_batch_count = True, 0
+        self._may_read_ahead = needs_next_batch and self._adapter.can_read_ahead(is_last_loop)
         self._first_cursor = self._start_pass().get_cursor()
         for end in self._loop_ends[-1:] if not self.pending_position else ():
             states = self._first_cursor.start_states

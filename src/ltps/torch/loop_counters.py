@@ -38,6 +38,8 @@ class LoopCounters:
         self.is_single_loop = True
         """False once a second loop has continued the iterator, with a count of its own."""
         self.is_advancing = False
+        self.is_replaced = False
+        """Whether a later call of `iterate_batches` has started its loop."""
         self._iterator = weakref.ref(iterator)
         self._has_wrappers: bool | None = None
         self._chain: list[Any] = []
@@ -116,6 +118,7 @@ class BatchIterator(Iterator[T]):
     ) -> None:
         self._counters = LoopCounters(self, checked_locations)
         self._batches = generate(self._counters)
+        self._error_name: str | None = None
 
     def __iter__(self) -> Iterator[T]:
         self._counters.record_iteration()
@@ -124,11 +127,30 @@ class BatchIterator(Iterator[T]):
     def __next__(self) -> Any:
         if self._counters.is_advancing:
             return None
+        self._check_continuation()
         self._counters.check_wrappers()
-        if (batch := next(self._batches)) is END_OF_COUNT:
+        try:
+            batch = next(self._batches, END_OF_COUNT)
+        except Exception as error:
+            self._error_name = type(error).__name__
+            raise
+        if batch is END_OF_COUNT:
             raise StopIteration
         self._counters.record_batch()
         return batch
+
+    def _check_continuation(self) -> None:
+        if self._error_name:
+            raise RuntimeError(
+                f"iterate_batches cannot continue after its source has raised {self._error_name}; "
+                "catch that error in the dataset or in collate_fn"
+            )
+        is_open = inspect.getgeneratorstate(self._batches) == inspect.GEN_SUSPENDED
+        if self._counters.is_replaced and is_open:
+            raise RuntimeError(
+                "a loop over iterate_batches cannot continue after another has started; combine "
+                "the loaders in one source, and iterate over held-out data directly"
+            )
 
     def close(self) -> None:
         self._batches.close()

@@ -9,7 +9,7 @@ from ltps.exchange.assignment import ExitCode
 from ltps.torch.batches import BatchSource, DataEnd, FunctionSource, RowPrefetcher
 from ltps.torch.loader_adapter import estimate_length
 from ltps.torch.loader_source import LoaderSource
-from ltps.torch.local_state import LocalState, Stateful
+from ltps.torch.local_state import LocalState
 from ltps.torch.loop_counters import LoopCounters
 from ltps.torch.replica import ModelReplica
 from ltps.torch.schedule import Schedule
@@ -73,10 +73,8 @@ class TrainingLoop:
         if not steps.is_finished:
             # Under loss, a step is delivered completely only if it is known to be the last.
             needs_end = config.sync.loss_limit > 0 and not estimate_length(source)
-            # A later loop may continue a stateful source at the batch where this one left it.
-            is_restartable = steps.is_last_loop or not isinstance(source, Stateful)
-            may_read_ahead = (self._prefetcher.is_enabled or needs_end) and is_restartable
-            state.source.open_loop(source, epoch_count or 1, may_read_ahead)
+            needs_next_batch = self._prefetcher.is_enabled or needs_end
+            state.source.open_loop(source, epoch_count or 1, needs_next_batch, steps.is_last_loop)
         elif (count := next(self._empty_loop_counter)) > MAX_EMPTY_LOOP_COUNT:
             raise RuntimeError(
                 f"iterate_batches was called {count} times after the job had finished; "
@@ -89,6 +87,8 @@ class TrainingLoop:
     ) -> Generator[Any, None, None]:
         steps = self._steps
         state, batches = self._state, self._open_source(source, epoch_count)
+        if state.counters:
+            state.counters.is_replaced = True
         state.counters = counters
         state.variables.begin_loop()
         state.replay.begin_loop(may_be_skipped=state.is_skipping or not state.generation)
