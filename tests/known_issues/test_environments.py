@@ -5,7 +5,6 @@ import pytest
 from ltps.torch.overlap.splitter import MAX_TORCH_VERSION
 from tests.known_issues.support import create_case, mark_known_issue
 from tests.support.requirements import is_version_allowed
-from tests.support.scripts import SINGLE_WORKER, write_job
 
 
 @pytest.mark.parametrize(
@@ -23,29 +22,3 @@ def test_requirements_exclude_a_version_that_is_known_to_fail(name, version):
 @mark_known_issue("the backward split is off after PyTorch 2.13, so its tests fail there")
 def test_backward_split_covers_the_newest_allowed_pytorch():
     assert MAX_TORCH_VERSION >= (2, 14) or not is_version_allowed("torch", "2.14.1")
-
-
-@mark_known_issue("any mention of set_epoch in the script's module counts as a call")
-def test_dataset_gets_its_epoch_although_the_script_mentions_set_epoch(jobs):
-    """From Python 3.12 on, a mention within a comprehension has this effect too."""
-    script = """
-    class Samples(data.IterableDataset):
-        index = -1
-
-        def set_epoch(self, epoch):
-            self.index = epoch
-
-        def __iter__(self):
-            yield self.index
-
-    def prepare_validation(sampler):
-        sampler.set_epoch(0)
-
-    model, loader = UseCounts(3), data.DataLoader(Samples())
-    with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
-        for epoch in range(3):
-            for batch in trainer.iterate_batches(loader):
-                trainer.minimize_loss(model(batch))
-    """
-    job = jobs.run_job(write_job(jobs, script, SINGLE_WORKER))
-    assert job.load_model()["counts"].tolist() == [1, 1, 1]

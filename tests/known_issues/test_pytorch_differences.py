@@ -1,6 +1,5 @@
 """Without any fault, a script must train PyTorch's model, or get an error that names the cause."""
 
-import numpy as np
 import pytest
 import torch
 
@@ -9,61 +8,6 @@ from tests.known_issues.support import create_case, mark_known_issue
 from tests.support.scripts import assert_equals_pytorch, assert_equals_pytorch_or_refused, write_job
 from tests.training.settings import EXACT_MODE
 
-CONTINUED_STREAM = """
-lines = iter(range(20))
-
-class Samples:
-    def __iter__(self):
-        return (line for line in lines)
-
-model, source = UseCounts(20), Samples()
-with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
-    for epoch in range(4):
-        for index in itertools.islice(trainer.iterate_batches(source), 3):
-            trainer.minimize_loss(model(index))
-"""
-CURRICULUM = """
-class Samples:
-    def __iter__(self):
-        return (state["level"] for _ in range(10))
-
-model, state = UseCounts(10), {"level": 0}
-with Trainer(model, SGD(model.parameters(), 1.0), state=state) as trainer:
-    for index in trainer.iterate_batches(Samples()):
-        trainer.minimize_loss(model(index))
-        state["level"] += 1
-"""
-SHARED_GENERATOR = """
-class Samples:
-    def __iter__(self):
-        return (torch.randint(20, ()) for _ in range(280))
-
-torch.manual_seed(1)
-model = UseCounts(20)
-with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
-    for index in trainer.iterate_batches(Samples()):
-        torch.rand(3)  # Advances the global generator, as dropout does.
-        trainer.minimize_loss(model(index))
-"""
-TWO_DATASETS = """
-class Samples(data.IterableDataset):
-    epoch = 0
-
-    def set_epoch(self, epoch):
-        self.epoch = epoch
-
-    def __iter__(self):
-        return iter([self.epoch] * 2)
-
-model, loaders = UseCounts(6), [data.DataLoader(Samples()) for _ in "ab"]
-with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
-    for epoch in range(3):
-        loaders[0].dataset.set_epoch(epoch)
-        loaders[1].dataset.set_epoch(epoch)
-        for loader in loaders:
-            for batch in trainer.iterate_batches(loader):
-                trainer.minimize_loss(model(batch))
-"""
 SEQUENTIAL_CYCLES = """
 model = UseCounts(20)
 optimizer = SGD(model.parameters(), 1.0)
@@ -102,10 +46,6 @@ with Trainer(model, SGD(model.parameters(), 0.1)) as trainer:
 @pytest.mark.parametrize(
     "script",
     [
-        create_case("continued_stream", "the batch that was read ahead is lost", CONTINUED_STREAM),
-        create_case("curriculum", "the stream is read one batch early", CURRICULUM),
-        create_case("shared_generator", "the stream gets a private generator", SHARED_GENERATOR),
-        create_case("two_datasets", "the Trainer overrides the script's set_epoch", TWO_DATASETS),
         create_case("sequential_lr", "the first OneCycleLR ends the schedule", SEQUENTIAL_CYCLES),
         create_case("buffer_versions", "buffers load as an old format", VERSIONED_BUFFERS),
         create_case(
@@ -225,23 +165,6 @@ def test_workers_start_from_the_non_persistent_buffers_of_worker_0(jobs):
     """
     job = jobs.run_job(write_job(jobs, script, EXACT_MODE))
     assert job.load_model()["counts"].tolist() == [6, 0]
-
-
-@mark_known_issue("each tensor that was read ahead keeps a file descriptor")
-def test_read_ahead_stays_within_the_usual_descriptor_limit(jobs):
-    script = """
-    loader = data.DataLoader([[index % 4] * 50 for index in range(60)], num_workers=1)
-    model = nn.Embedding.from_pretrained(torch.zeros(4, 1), freeze=False, sparse=True)
-    optimizer = SGD(model.parameters(), 1.0)
-    with Trainer(model, optimizer, get_ids=lambda columns: {"weight": columns[0]}) as trainer:
-        for batch_count, columns in enumerate(trainer.iterate_batches(loader), 1):
-            (-model(columns[0]).sum()).backward()
-            if batch_count % 12 == 0:
-                trainer.step()
-    """
-    job_file = write_job(jobs, script, {"cluster.worker_count": 1})
-    job = jobs.run_job(job_file, command_prefix=["prlimit", "--nofile=1024:"])
-    np.testing.assert_array_equal(job.load_model()["weight"], 15)
 
 
 @pytest.mark.xfail(strict=True, raises=RuntimeError, reason="only the Trainer handles jagged ids")

@@ -13,36 +13,6 @@ from tests.support.scripts import (
     write_job,
 )
 
-ZIPPED_LOOPS = """
-model = UseCounts(12)
-with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
-    for pair in zip(trainer.iterate_batches(range(6)), trainer.iterate_batches(range(6, 12))):
-        trainer.minimize_loss(model(pair))
-"""
-NESTED_LOOPS = """
-model = UseCounts(6)
-with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
-    for index in trainer.iterate_batches(range(6)):
-        trainer.minimize_loss(model(index))
-        if index == 2:
-            print([model(held_out).item() for held_out in trainer.iterate_batches(range(2))])
-"""
-CAUGHT_LOADER_ERROR = """
-def collate_samples(indices):
-    if indices == [2]:
-        raise OSError("sample 2 is unreadable")
-    return indices
-
-model = UseCounts(6)
-with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
-    batches = trainer.iterate_batches(data.DataLoader(range(6), collate_fn=collate_samples))
-    for attempt in range(2):
-        try:
-            for batch in batches:
-                trainer.minimize_loss(model(batch))
-        except OSError as error:
-            print(error)
-"""
 SECOND_TRAINER = """
 model = UseCounts(3)
 for rate in 1.0, 0.1:
@@ -84,9 +54,6 @@ with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
 @pytest.mark.parametrize(
     ("script", "construct"),
     [
-        create_case("zip", "open loops share one source", ZIPPED_LOOPS, "iterate_batches"),
-        create_case("nested", "open loops share one source", NESTED_LOOPS, "iterate_batches"),
-        create_case("loader_error", "it ends the epoch", CAUGHT_LOADER_ERROR, "iterate_batches"),
         create_case("second_trainer", "it trains nothing", SECOND_TRAINER, "Trainer"),
         create_case("second_optimizer", "the first one continues", SECOND_OPTIMIZER, "optimizer"),
         create_case("unfrozen_float64", "it stays frozen", UNFROZEN_FLOAT64, "float64"),
@@ -96,22 +63,6 @@ with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
 def test_construct_has_its_effect_in_pytorch_or_is_refused(jobs, script, construct):
     job = jobs.start_job(write_job(jobs, script, SINGLE_WORKER))
     assert_equals_pytorch_or_refused(jobs, job, script, construct)
-
-
-@mark_known_issue("load_batch is called ahead although its batch cannot be copied")
-def test_uncopyable_batch_in_a_reused_buffer_is_not_overwritten(jobs):
-    script = """
-    id_buffer = torch.tensor([0])
-    source = lambda partition, step: (id_buffer.fill_(step % 6), float(step), {"a set"})
-    model = nn.Embedding.from_pretrained(torch.zeros(6, 1), freeze=False, sparse=True)
-    optimizer = SGD(model.parameters(), 1.0)
-    with Trainer(model, optimizer, get_ids=lambda batch: {"weight": batch[0]}) as trainer:
-        for ids, label, _ in trainer.iterate_batches(source):
-            (-label * model(ids).sum()).backward()
-            trainer.step(1.0)
-    """
-    job = jobs.run_job(write_job(jobs, script, SINGLE_WORKER | {"job.step_count": 6}))
-    assert job.load_model()["weight"][:, 0].tolist() == list(range(6))
 
 
 @mark_known_issue("the second lookup replaces the pending one")

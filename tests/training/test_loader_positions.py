@@ -159,7 +159,7 @@ def test_killed_worker_ends_a_counting_loop_with_the_others(ending):
     assert (max(steps), steps[19]) == (19, 9)
 
 
-def test_break_releases_the_iterator_and_the_batches_read_ahead():
+def test_break_releases_the_iterator_and_its_batches():
     events, references = [], []
 
     class Stream:
@@ -182,7 +182,7 @@ def test_break_releases_the_iterator_and_the_batches_read_ahead():
                 events.append(sum(reference() is not None for reference in references))
 
     ScriptedClient({}).run_script(run_script)
-    assert (events, len(references)) == (["closed", 1] * 2, 6)
+    assert (events, len(references)) == (["closed", 1] * 2, 4)
 
 
 def test_batch_that_holds_a_resource_is_not_read_ahead(tmp_path):

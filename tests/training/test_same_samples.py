@@ -10,7 +10,6 @@ from hypothesis import strategies as st
 from tests.training.scripted_client import ScriptedClient
 from tests.training.scripts.data_cases import (
     DRAWS,
-    HIDDEN_STATE_LOADERS,
     LOADER_OPTIONS,
     LOOPS,
     OTHER_LOADERS,
@@ -51,9 +50,7 @@ def train_case(case, faults):
 @settings(max_examples=EXAMPLE_COUNT, deadline=None, derandomize=True)
 @given(CASES, EXACT_FAULTS)
 def test_steps_equal_plain_pytorch(loader, case, faults):
-    # What reading ahead changes in a loader's hidden state cannot be undone after a `break`.
-    has_get_ids = case.has_get_ids and loader not in HIDDEN_STATE_LOADERS
-    case = dataclasses.replace(case, loader=loader, process_count=0, has_get_ids=has_get_ids)
+    case = dataclasses.replace(case, loader=loader, process_count=0)
     assert train_case(case, faults) == dict(enumerate(case.run_plain_pytorch()))
 
 

@@ -12,7 +12,7 @@ from torch.utils.data import DataLoader
 from ltps.torch import random_log
 from tests.support.scripts import SINGLE_WORKER, assert_equals_pytorch, write_job
 from tests.training.scripted_client import ScriptedClient
-from tests.training.scripts.data_cases import DRAWS
+from tests.training.scripts.data_cases import DRAWS, Case
 from tests.training.test_loader_positions import open_trainer
 from tests.training.test_replay_digest import Samples, Stream
 
@@ -34,9 +34,6 @@ class EpochSamples:
 
     def __iter__(self):
         yield self.index
-
-def prepare_validation(sampler):
-    sampler.set_epoch(0)
 
 def train_batches(name, batches):
     for index in batches:
@@ -185,8 +182,10 @@ def test_stream_that_shares_a_generator_draws_pytorchs_numbers(name, is_reseeded
     set_seed = {"torch": torch.manual_seed, "numpy": np.random.seed, "random": random.seed}[name]
 
     def run_loops(iterate_batches, train_batch):
-        set_seed(1)
-        for index, number in iterate_batches(Stream(lambda: ((i, DRAWS[name]()) for i in range(400)))):
+        Case().seed_generators(0)
+        for index, number in iterate_batches(
+            Stream(lambda: ((i, DRAWS[name]()) for i in range(400)))
+        ):
             if is_reseeded and index % 50 == 0:
                 set_seed(index)
             torch.randn(1 + index**2 % 3000), np.random.randn(index), random.gauss()

@@ -174,7 +174,6 @@ OTHER_LOADERS = {
     ),
     "rebuilt": lambda: torch.randperm(len(ITEMS)).split(BATCH_SIZE),
 }
-HIDDEN_STATE_LOADERS = ["hidden_dataset", "hidden_sampler", "wrapped"]
 LOOPS = ["single", "epochs", "break_after", "break_before", "islice", "zip"]
 BATCH_WRAPPERS = {
     "none": iter,
