@@ -36,7 +36,7 @@ PROCESS_EXIT_TIMEOUT_S = 20.0
 OUTCOME_TIMEOUT_S = 3.0
 """After a local process has ended the job, how long to wait for the coordinator's outcome."""
 LOG_DRAIN_TIMEOUT_S = 120.0
-_TORCH_MODULES = ("torch", "torch._dynamo", "ltps.torch")
+_TORCH_MODULES = ("torch", "torch._dynamo", "ltps.torch", "ltps.worker.preload")
 """Every torch.optim constructor imports torch._dynamo, which takes as long as torch itself."""
 
 

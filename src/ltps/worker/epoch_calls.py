@@ -42,9 +42,8 @@ def watch_classes() -> None:
     visited_ids: set[int] = set()
     pending: list[type] = [object]
     while pending:
-        subclasses = [
-            item for item in type.__subclasses__(pending.pop()) if id(item) not in visited_ids
-        ]
+        subclasses: list[type] = type.__subclasses__(pending.pop())
+        subclasses = [item for item in subclasses if id(item) not in visited_ids]
         visited_ids.update(map(id, subclasses))
         pending += subclasses
         for item in subclasses:
