@@ -31,6 +31,7 @@ HEADER = """
 
     def validate():
         if not trainer.is_skipping:
+            model.eval().train()
             score = trainer.average_metrics({"score": 1 - index})["score"]
             os.write(1, f"mean={score}\\n".encode())
 

@@ -86,6 +86,8 @@ def encode_workers_part(states: Mapping[int, WorkerState]) -> bytes:
             contents[f"{index}.idle_step_count"] = b"%d" % state.idle_step_count
         if names := state.changed_buffer_names:
             contents[f"{index}.changed_buffer_names"] = msgspec.json.encode(names)
+        if names := state.recomputed_buffer_names:
+            contents[f"{index}.recomputed_buffer_names"] = msgspec.json.encode(names)
     tensors = {name: create_entry("U8", [len(data)]) for name, data in contents.items()}
     steps = {str(index): str(state.step) for index, state in sorted(states.items())}
     return b"".join([encode_header(tensors, steps), *contents.values()])
@@ -96,6 +98,10 @@ def decode_workers_part(data: bytes) -> dict[int, WorkerState]:
     header = reader.read_header()
     contents = {name: reader.read_bytes(entry.size) for name, entry in header.tensors.items()}
     reader.check_end()
+
+    def decode_names(key: str) -> tuple[str, ...]:
+        return tuple(msgspec.json.decode(contents.get(key, b"[]")))
+
     try:
         return {
             int(index): WorkerState(
@@ -103,7 +109,8 @@ def decode_workers_part(data: bytes) -> dict[int, WorkerState]:
                 contents[f"{index}.buffers"],
                 contents[f"{index}.trainer_state"],
                 int(contents.get(f"{index}.idle_step_count", 0)),
-                tuple(msgspec.json.decode(contents.get(f"{index}.changed_buffer_names", b"[]"))),
+                decode_names(f"{index}.changed_buffer_names"),
+                decode_names(f"{index}.recomputed_buffer_names"),
             )
             for index, step in header.metadata.items()
         }
@@ -114,15 +121,25 @@ def decode_workers_part(data: bytes) -> dict[int, WorkerState]:
 def select_model_buffers(states: Mapping[int, WorkerState]) -> Buffers:
     """Take each from the worker that trained last, among those that ever changed it, or else all.
 
-    The lowest index wins a tie.
+    The lowest index wins a tie. A recomputed buffer counts as trained in its state's step.
     """
-    ordered = sorted(states.items(), key=lambda item: (-item[1].get_buffer_version(), item[0]))
+    changes = sorted(
+        (-version, index, names)
+        for index, state in states.items()
+        for version, names in (
+            (state.get_buffer_version(), state.changed_buffer_names),
+            (state.step, state.recomputed_buffer_names),
+        )
+    )
     changed: Buffers = {}
-    for _, state in ordered:
-        if names := set(state.changed_buffer_names).difference(changed):
-            buffers = decode_buffers(state.buffers)
+    for _, index, changed_names in changes:
+        if names := set(changed_names).difference(changed):
+            buffers = decode_buffers(states[index].buffers)
             changed |= {name: buffers[name] for name in names}
-    return decode_buffers(ordered[0][1].buffers) | changed if states else {}
+    if not states:
+        return {}
+    last_index = min(states, key=lambda index: (-states[index].get_buffer_version(), index))
+    return decode_buffers(states[last_index].buffers) | changed
 
 
 def list_changed_buffers(data: bytes, earlier: WorkerState) -> tuple[str, ...]:

@@ -52,6 +52,8 @@ class MetricsOffered(Message, frozen=True):
     progress: LoopProgress | None
     is_repeated: bool
     """Whether the sender has made this offer before an idle step."""
+    position: LoopProgress | None = None
+    """`progress`, or else that as of the sender's latest batch."""
 
 
 class AveragingStarted(Message, frozen=True):
@@ -78,6 +80,10 @@ class MetricsAveraged(Message, frozen=True):
     offer_ids: frozenset[int]
     values: dict[str, float] | None
     """None if the offers are to be repeated after an idle step, which other workers need."""
+    validator_indexes: frozenset[int] = frozenset()
+    """The workers that have reported `checkpoint.best_metric` so far."""
+    first_valid_step: int = 0
+    """The means before it have turned out to lack one of them."""
 
 
 ScriptRequest = (

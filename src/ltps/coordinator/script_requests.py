@@ -42,6 +42,7 @@ class ScriptRequests:
         self._averaging: _Averaging | None = None
         self._validator_indexes: defaultdict[str, set[int]] = defaultdict(set)
         """By metric: the workers that have contributed to any mean of it."""
+        self._first_valid_step = 0
         self._inherited_results: list[messages.MetricsAveraged] = []
         """Those of earlier leaders, which may have reached only some of the workers."""
 
@@ -72,6 +73,8 @@ class ScriptRequests:
                 known_ids = (result.offer_ids for result in self._inherited_results)
                 if message.offer_ids not in known_ids:
                     self._inherited_results.append(message)
+                    self._get_best_validators().update(message.validator_indexes)
+                    self._invalidate_scores(message.first_valid_step)
 
     def has_requests(self) -> bool:
         return bool(self.finish_request or self._offers or self._buffers.pending)
@@ -102,11 +105,7 @@ class ScriptRequests:
         if not (self._offers and are_workers_known):
             return
         if self._averaging is None:
-            first = min(self._offers.values(), key=lambda offer: (offer.step, bool(offer.values)))
-            barrier = None if first.values else first.progress
-            self._averaging = _Averaging(
-                messages.AveragingStarted(first.generation, first.step, barrier)
-            )
+            self._averaging = _Averaging(_create_announcement(self._offers.values()))
         averaging = self._averaging
         if averaging.result is None:
             others = [member for member in workers if member not in self._offers]
@@ -146,26 +145,63 @@ class ScriptRequests:
             if offer.step > step
         } | averaging.declines
         offers = {key.peer.index: item for key, item in self._offers.items() if key not in declines}
-        is_barrier = averaging.announcement.barrier is not None
-        if not is_barrier and any(item.progress and not item.values for item in offers.values()):
-            return None  # A barrier precedes the means.
+        barrier = averaging.announcement.barrier
+        if offers and _create_announcement(offers.values()).barrier != barrier:
+            return None  # An offer of an earlier call has arrived.
         waiting = {
             index
             for index, offer in offers.items()
-            if (offer.values if is_barrier else _is_later_call(offer, offers.values()))
+            if _get_barrier(offer) != barrier
+            or (barrier is None and _is_later_call(offer, offers.values()))
         }
         offers = {index: offer for index, offer in offers.items() if index not in waiting}
         offer_ids = frozenset(offer.offer_id for offer in offers.values())
         behind = {key for key, item in declines.items() if _is_behind(item, offers.values())}
         if any(declines[member].has_pushed for member in behind):
-            return messages.MetricsAveraged(offer_ids, None)
+            return self._create_result(offer_ids, None)
         if values := _average_offers([offers[index] for index in sorted(offers)]):
             self._cluster.events.emit(MetricsLogged(step, "evaluation", dict(values)))
             others = (item.peer for item in (*(declines.keys() - behind), *exited))
             passive = {peer.index for peer in others if peer.role == "worker"}
-            if self._check_completeness(step, offers, passive, waiting):
+            is_complete = self._check_completeness(step, offers, passive, waiting)
+            if self._check_versions(step, offers) and is_complete:
                 self._best.offer_version(generation, Score.from_values(step, values))
-        return messages.MetricsAveraged(offer_ids, values)
+        return self._create_result(offer_ids, values)
+
+    def _create_result(
+        self, offer_ids: frozenset[int], values: dict[str, float] | None
+    ) -> messages.MetricsAveraged:
+        validators = frozenset(self._get_best_validators())
+        return messages.MetricsAveraged(offer_ids, values, validators, self._first_valid_step)
+
+    def _get_best_validators(self) -> set[int]:
+        name = self._cluster.config.checkpoint.best_metric
+        return self._validator_indexes[name] if name else set()
+
+    def _invalidate_scores(self, stop_step: int) -> None:
+        self._first_valid_step = max(self._first_valid_step, stop_step)
+        self._best.invalidate_scores(self._first_valid_step)
+
+    def _check_versions(self, step: int, offers: dict[int, messages.MetricsOffered]) -> bool:
+        """Warn unless every worker had version `step` when it computed `checkpoint.best_metric`."""
+        name = self._cluster.config.checkpoint.best_metric
+        if outdated := format_names(
+            f"worker:{index}"
+            for index, offer in sorted(offers.items())
+            if offer.is_repeated and name in offer.values
+        ):
+            self._warn_of_mean(
+                f"at step {step} has the {name} of an earlier version from {outdated}, whose "
+                "partition is shorter; call model.eval() before the validation"
+            )
+        return not outdated
+
+    def _warn_of_mean(self, problem: str) -> None:
+        message = (
+            f"average_metrics {problem}; these means select no best checkpoint and reach no "
+            "threshold"
+        )
+        self._cluster.events.emit(ModelNotice(message, is_warning=True))
 
     def _check_completeness(
         self,
@@ -185,16 +221,12 @@ class ScriptRequests:
             known, is_best = self._validator_indexes[name], name == config.checkpoint.best_metric
             missing |= known - offering if is_best else known - offers.keys() - waiting
             if is_best and known and offering - known:
-                self._best.invalidate_scores(step)
+                self._invalidate_scores(step)
             known |= offering
         if missing:
             cause = "did not call it" if missing <= running else "was lost or stopped"
-            message = (
-                f"average_metrics at step {step} has no values of "
-                f"{format_names(f'worker:{index}' for index in sorted(missing))}, which {cause}; "
-                "these means select no best checkpoint and reach no threshold"
-            )
-            self._cluster.events.emit(ModelNotice(message, is_warning=True))
+            names = format_names(f"worker:{index}" for index in sorted(missing))
+            self._warn_of_mean(f"at step {step} has no values of {names}, which {cause}")
         return not missing
 
     def _send_result(self, result: messages.MetricsAveraged) -> None:
@@ -209,6 +241,16 @@ class ScriptRequests:
             if member not in recipients:
                 recipients.add(member)
                 self._membership.send_message(member, message)
+
+
+def _get_barrier(offer: messages.MetricsOffered) -> messages.LoopProgress | None:
+    return None if offer.values else offer.progress
+
+
+def _create_announcement(offers: Collection[messages.MetricsOffered]) -> messages.AveragingStarted:
+    """Select the earliest call. At one position in the script, a barrier precedes the means."""
+    first = min(offers, key=lambda item: (item.step, item.position or (-1, 0), bool(item.values)))
+    return messages.AveragingStarted(first.generation, first.step, _get_barrier(first))
 
 
 def _is_later_call(

@@ -74,6 +74,8 @@ class WorkerState(msgspec.Struct, frozen=True):
     """The steps between this worker's last batch and `step`."""
     changed_buffer_names: tuple[str, ...] = ()
     """Those that this worker has changed since the run's start."""
+    recomputed_buffer_names: tuple[str, ...] = ()
+    """Those that the script has changed after its last loop, which thus belong to `step`."""
 
     def get_buffer_version(self) -> int:
         """Return the version of the parameters that `buffers` belong to."""

@@ -26,6 +26,9 @@ class MetricAverager:
         self._state = steps.state
         self._replica = replica
         self._local_state = local_state
+        self._has_buffers = next(local_state.model.buffers(), None) is not None
+        self._passed_barrier: tuple[int, int, LoopProgress | None] | None = None
+        """The generation, `trained_version` and position of the latest `_await_epoch_end`."""
 
     def begin_averaging(self) -> None:
         """A mean needs the call of every worker, so none may miss this part of the script."""
@@ -61,7 +64,8 @@ class MetricAverager:
         while (means := self._client.average_metrics(values, weight, progress, results)) is None:
             if steps.is_step_open and self._replica.has_gradients():  # An accumulated remainder.
                 steps.norm_limit = steps.norm_limit or steps.last_norm_limit
-                steps.push_step(None)
+                with self._replica.keep_swapped_values():
+                    steps.push_step(None)
             else:
                 steps.push_idle_step()
             if steps.is_interrupted():
@@ -69,19 +73,41 @@ class MetricAverager:
             progress = progress if steps.start else None
         return means
 
-    def load_exported_buffers(self) -> None:
-        """Give a validation the exported buffers, and after a loop the epoch's last version."""
+    def prepare_validation(self) -> None:
+        """Let this worker read the model that a `checkpoint.best_metric` would be recorded for.
+
+        That is the epoch's last version, with the buffers of the export. A mean whose worker has
+        validated without this call, and then has to wait for a step, selects no checkpoint.
+        """
+        if self._client.config.checkpoint.best_metric and self._is_between_steps():
+            self._await_epoch_end(LAST_ITERATION)
+            if self._state.next_step and not self._local_state.has_substitute_buffers:
+                self._local_state.substitute_buffers(self._fetch_exported_buffers)
+
+    def prepare_buffer_update(self) -> None:
+        """Let `update_bn` and the like compute buffers from the epoch's last version."""
+        is_training = self._steps.is_step_open and torch.is_grad_enabled()
+        if self._has_buffers and not is_training and self._is_between_steps():
+            self._await_epoch_end(math.inf)
+
+    def _is_between_steps(self) -> bool:
         steps = self._steps
-        state, local_state = self._state, self._local_state
         is_in_step = steps.is_step_open and not steps.loop_end_state
-        if is_in_step or state.is_skipping or not (steps.is_entered and state.trained_version):
+        has_others = self._client.config.cluster.worker_count > 1
+        return has_others and steps.is_entered and not (is_in_step or self._state.is_skipping)
+
+    def _await_epoch_end(self, min_batch_count: float) -> None:
+        """Take part in the steps that the other workers need to reach this worker's position."""
+        steps, state = self._steps, self._state
+        progress = steps.get_loop_progress()
+        barrier = state.generation, state.trained_version, progress
+        if not progress or progress[1] < min_batch_count or barrier == self._passed_barrier:
             return
-        if self._client.config.checkpoint.best_metric and not local_state.has_substitute_buffers:
-            if (progress := steps.get_loop_progress()) and progress[1] == math.inf:
-                with torch.inference_mode(False):
-                    self._await_means({}, 0, progress, [])
-                steps.restart_if_rolled_back()
-            local_state.substitute_buffers(self._fetch_exported_buffers)
+        if not steps.is_interrupted():  # Otherwise `average_metrics` restarts the script.
+            with torch.inference_mode(False):
+                self._await_means({}, 0, progress, [])
+            steps.restart_if_rolled_back()
+            self._passed_barrier = state.generation, state.trained_version, progress
 
     def _fetch_exported_buffers(self) -> bytes | None:
         steps = self._steps

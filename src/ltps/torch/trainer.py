@@ -3,8 +3,8 @@
 import functools
 import math
 import sys
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from typing import Self, SupportsFloat, TypeVar
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
+from typing import Any, Self, SupportsFloat, TypeVar
 
 import torch
 from torch import Tensor, nn
@@ -24,7 +24,7 @@ from ltps.torch.gradient_edits import GradientMonitor
 from ltps.torch.initial_values import collect_initial_values, update_dense_values
 from ltps.torch.job_client import open_client
 from ltps.torch.local_state import LocalState, Stateful, UserState
-from ltps.torch.loop_counters import BatchIterator
+from ltps.torch.loop_counters import BatchIterator, LoopCounters
 from ltps.torch.metric_averaging import MetricAverager
 from ltps.torch.model_spec import describe_model
 from ltps.torch.overlap.splitter import BackwardSplitter
@@ -140,7 +140,8 @@ class Trainer:
             self._client,
             model,
             lambda: self._steps.step_index >= self._steps.state.next_step,
-            self._averager.load_exported_buffers,
+            self._averager.prepare_validation,
+            self._averager.prepare_buffer_update,
         )
         self._data_scope: DataScope | None = None
         # A closure, unlike a bound method, keeps copy.deepcopy(model) from copying the Trainer.
@@ -219,8 +220,25 @@ class Trainer:
         if isinstance(source, Iterable) and self._data_scope != "worker":
             self._data_scope = "worker"
             self._client.restrict_data_scope("worker")
-        generate = functools.partial(self._loop.generate_batches, source, epoch_count)
+        generate = functools.partial(self._generate_batches, source, epoch_count)
         return BatchIterator(generate, self._checked_locations)
+
+    def _generate_batches(
+        self, source: Any, epoch_count: float | None, counters: LoopCounters
+    ) -> Generator[Any, None, None]:
+        yield from self._loop.generate_batches(source, epoch_count, counters)
+        if not self._steps.is_step_open:  # Otherwise a `step` may follow the loop.
+            self._end_epoch()
+
+    def _end_epoch(self) -> None:
+        """The script may read the model in any way from here on, so wait for the other workers."""
+        steps, next_step = self._steps, self._steps.state.next_step
+        self._averager.prepare_validation()
+        if steps.state.next_step > next_step and (
+            steps.start is None or self._client.is_finish_requested(steps.start.step)
+        ):
+            self._loop.finish_after_loops()  # As the loops of the other workers do.
+            self._averager.prepare_validation()
 
     @torch.compiler.disable
     def minimize_loss(self, loss: Tensor, max_norm: float | None = None) -> None:
@@ -279,6 +297,8 @@ class Trainer:
             self._splitter.record_step()
         self._steps.push_step(loss)
         self._validation.record_step_end()
+        if self._steps.loop_end_state:
+            self._averager.prepare_validation()
 
     @torch.compiler.disable
     def clip_gradient_norm(self, max_norm: float, norm_type: float = 2.0) -> Tensor:

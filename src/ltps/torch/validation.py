@@ -1,10 +1,12 @@
 """Tells a script that validates from one that hangs, and validation time from step time."""
 
+import functools
 import os
 import threading
 import time
 import warnings
 from collections.abc import Callable
+from typing import Any
 
 import torch
 from torch import nn
@@ -25,6 +27,7 @@ class ValidationMonitor:
 
     _hook: RemovableHandle | None = None
     """Shared, since a restarted script has a new Trainer."""
+    _instance: "ValidationMonitor | None" = None
 
     def __init__(
         self,
@@ -32,12 +35,15 @@ class ValidationMonitor:
         model: nn.Module,
         is_step_open: Callable[[], bool],
         on_evaluation: Callable[[], None],
+        on_training_pass: Callable[[], None],
     ) -> None:
+        """The callbacks precede `model.eval()` and each forward pass in the respective mode."""
         self._client = client
         self._model = model
         self._module_ids = set(map(id, model.modules()))
         self._is_step_open = is_step_open
         self._on_evaluation = on_evaluation
+        self._on_training_pass = on_training_pass
         self._evaluation_lock = threading.RLock()
         self._process_id = os.getpid()
         """A loader process inherits the hook."""
@@ -46,6 +52,8 @@ class ValidationMonitor:
         """When the previous step returned, until the next one's first forward pass."""
         client.script_clock.watch_thread(lambda: not (is_step_open() and model.training))
         self.remove_hook()
+        _install_mode_wrapper()
+        ValidationMonitor._instance = self
         warnings.filterwarnings("ignore", r"Using `torch.compile\(module\)` when there are global")
         ValidationMonitor._hook = register_module_forward_pre_hook(
             lambda module, inputs: (
@@ -55,6 +63,7 @@ class ValidationMonitor:
 
     @classmethod
     def remove_hook(cls) -> None:
+        cls._instance = None
         if cls._hook:
             cls._hook.remove()
 
@@ -80,7 +89,27 @@ class ValidationMonitor:
             self.end_pause()
         else:
             self.begin_pause()
-        is_evaluation = id(module) in self._module_ids and not self._model.training
-        if is_evaluation and os.getpid() == self._process_id:
+        if id(module) in self._module_ids:
+            is_training = self._model.training and module.training
+            self._run_callback(self._on_training_pass if is_training else self._on_evaluation)
+
+    def _run_callback(self, callback: Callable[[], None]) -> None:
+        if os.getpid() == self._process_id:
             with self._evaluation_lock:  # The worker's node serves one call at a time.
-                self._on_evaluation()
+                callback()
+
+
+@functools.cache
+def _install_mode_wrapper() -> None:
+    """A compiled model runs no hook, but a script still calls its `eval`."""
+    set_mode = nn.Module.train
+
+    @functools.wraps(set_mode)
+    def train(module: nn.Module, mode: bool = True) -> Any:
+        if not (mode or torch.compiler.is_compiling()):
+            monitor = ValidationMonitor._instance
+            if monitor and module is monitor._model:
+                monitor._run_callback(monitor._on_evaluation)
+        return set_mode(module, mode)
+
+    nn.Module.train = train  # type: ignore[assignment]

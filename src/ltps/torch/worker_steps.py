@@ -4,8 +4,10 @@ import math
 from collections.abc import Callable
 from typing import NoReturn
 
+import msgspec
 import torch
 
+from ltps.checkpoint.parts import list_changed_buffers
 from ltps.control.script_messages import LAST_ITERATION, LoopProgress
 from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
 from ltps.logs.training_events import StepCountEstimated
@@ -168,7 +170,8 @@ class WorkerSteps:
 
     def push_idle_step(self) -> None:
         """The state stays the one from before the script's call, which a restore thus repeats."""
-        state, encode = self.state, self._offered_state
+        state = self.state
+        encode = None if state.divergence.problem else self._offered_state
         assert self.start
         if encode and self.start.needs_state and not self._pending_states:
             self._pending_states.append(state.advance_snapshot(encode)())
@@ -264,19 +267,20 @@ class WorkerSteps:
         state.variables.observe_values()
         self._check_carried_state()
         if not state.is_skipping:
-            self._offered_state = None
             if not self.loop_end_state:
                 state.later_means = list(state.restored_means)
-            if not state.divergence.problem:
-                # A step after the loop precedes the rest of the epoch, which a restore repeats.
-                self._offered_state = self.loop_end_state or state.take_snapshot(
-                    is_mid_iteration=is_mid_iteration
-                )
+            # A step after the loop precedes the rest of the epoch, which a restore repeats.
+            self._offered_state = self.loop_end_state or state.take_snapshot(
+                is_mid_iteration=is_mid_iteration
+            )
             self._publish_offer()
 
     def _publish_offer(self) -> None:
         state = self.state
         encode = state.advance_snapshot(self._offered_state) if self._offered_state else None
+        if encode and state.divergence.problem:
+            self._client.offer_buffers(state.generation, state.next_step, encode)
+            encode = None
         self._client.offer_state(state.generation, state.next_step, encode)
 
     def _push_gradient(self, loss: float | None, end: DataEnd) -> None:
@@ -322,6 +326,10 @@ class WorkerSteps:
             self._fail_diverged_job()
         self._replica.check_unmodified(is_final=True)
         state = self.state.take_snapshot(is_final=True)()
+        if state.idle_step_count and self._offered_state:
+            earlier = msgspec.structs.replace(self._offered_state(), changed_buffer_names=())
+            names = list_changed_buffers(state.buffers, earlier)
+            state = msgspec.structs.replace(state, recomputed_buffer_names=names)
         retains_shards = self.is_entered or self._replica.has_readable_tables
         self.is_finished = self._client.finish(state, retain_shards=retains_shards)
         if self.is_finished:

@@ -285,6 +285,11 @@ class WorkerClient:
         if self._control:
             self._control.offers.add_offer(generation, step, encode)
 
+    def offer_buffers(self, generation: int, step: int, encode: Callable[[], WorkerState]) -> None:
+        """Like `offer_state`, for a state that serves `fetch_buffers` but no checkpoint."""
+        if self._control:
+            self._control.offers.add_validation_offer(generation, step, encode)
+
     def request_finish(self, generation: int, step: int, reason: str) -> None:
         """Ask all workers, this one included, not to start `step`."""
         if control := self._control:

@@ -87,7 +87,7 @@ class ScriptSession(SessionNode):
     def _provide_buffers(self, request: messages.BuffersRequested) -> bool:
         """Return False if the script has yet to reach the step of `request`."""
         generation, step = request.generation, request.step
-        state = self.offers.encode_state(generation, step)
+        state = self.offers.encode_state(generation, step, is_for_validation=True)
         has_passed = self.has_pushed_step(step) or self.is_idle()
         if state is None and (generation, True) > (self._generation, has_passed):
             return False
@@ -105,9 +105,9 @@ class ScriptSession(SessionNode):
     ) -> None:
         """Start an averaging, which lasts while `is_averaging`."""
         is_repeated = self._result is not None and self._result.values is None
-        self._result = None
+        self._result, position = None, progress or self.loop_progress
         self._offer = messages.MetricsOffered(
-            next(self._offer_ids), generation, step, values, weight, progress, is_repeated
+            next(self._offer_ids), generation, step, values, weight, progress, is_repeated, position
         )
         self._send_persistent(self._offer)
 
@@ -121,7 +121,7 @@ class ScriptSession(SessionNode):
             and (
                 (has_pushed := self.has_pushed_step(step := averaging.step))
                 or self.is_idle()
-                or self._has_reached(averaging.barrier)
+                or self._has_passed(averaging.barrier)
             )
         ):
             self._averaging = None
@@ -132,9 +132,9 @@ class ScriptSession(SessionNode):
             self._report_activity(self._clock.now)
         return super().poll(now)
 
-    def _has_reached(self, barrier: messages.LoopProgress | None) -> bool:
+    def _has_passed(self, barrier: messages.LoopProgress | None) -> bool:
         progress = self.loop_progress
-        return bool(barrier and progress and progress >= barrier)
+        return bool(barrier and progress and progress > barrier)
 
     def _report_activity(self, now: float) -> None:
         version, is_active = (self._generation, self._get_steps()), self.poll_activity()

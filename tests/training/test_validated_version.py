@@ -1,0 +1,172 @@
+"""All workers validate the version that their mean is recorded for, or it selects nothing."""
+
+import pytest
+
+from ltps.exchange.assignment import ExitCode
+from tests.support.scripts import BEST_SCORE, continue_script, wait_for_script, write_job
+from tests.training.settings import EXACT_MODE
+
+# Each epoch has another way to end its loop and to read the weight. No read runs a hook.
+UNEVEN_EPOCHS = """
+model = nn.Linear(1, 1, bias=False)
+nn.init.zeros_(model.weight)
+model.compile(backend="eager")
+
+def add_gradient():
+    (-model.weight.sum()).backward()
+
+def validate(name):
+    score = model.weight.item()
+    means = trainer.average_metrics({"score": score, name: score**2})
+    assert means == {"score": score, name: score**2}, (score, means)
+
+with Trainer(model, SGD(model.parameters(), 2.0)) as trainer:
+    samples = range(3 + 4 * trainer.worker_index)
+    for _ in trainer.iterate_batches(samples[: 5 * trainer.worker_index]):
+        add_gradient()
+        trainer.step(1.0)
+    validate("empty_partition")
+
+    for index in trainer.iterate_batches(samples):
+        add_gradient()
+        trainer.step(1.0)
+        trainer.average_metrics({"index": index})
+    validate("mean_per_step")
+
+    for _ in trainer.iterate_batches(samples):
+        add_gradient()
+        trainer.step(1.0)
+    values = model.weight.data.clone()
+    model.weight.data.mul_(2)
+    assert trainer.average_metrics({"doubled": model.weight})["doubled"] == 2 * values
+    model.weight.data.copy_(values)
+    validate("swapped_weights")
+
+    for index in trainer.iterate_batches(samples):
+        add_gradient()
+        if index % 2:
+            trainer.step(1.0)
+    trainer.step(1.0)
+    validate("step_after_loop")
+
+    for index in trainer.iterate_batches(samples):
+        add_gradient()
+        if index % 2:
+            trainer.step(1.0)
+    values = model.weight.data.clone()
+    model.eval()
+    validate("accumulated_remainder")
+    model.weight.data.copy_(values)
+    if model.weight.grad is not None:
+        model.zero_grad()
+
+    for index in trainer.iterate_batches(range(9)):
+        add_gradient()
+        trainer.step(1.0)
+        if index == samples[-1]:
+            break
+    model.eval()
+    validate("break")
+
+    for index in trainer.iterate_batches(samples):
+        add_gradient()
+        trainer.step(1.0)
+        if index == samples[-1]:
+            model.eval()
+            validate("last_iteration")
+"""
+
+
+def test_workers_with_uneven_partitions_validate_the_exported_model(jobs):
+    job = jobs.run_job(write_job(jobs, UNEVEN_EPOCHS, EXACT_MODE | BEST_SCORE))
+    means = [event["values"] for event in job.read_events("metrics", source="evaluation")]
+    assert len([values for values in means if "score" in values]) == 7
+    assert means[-1]["score"] == job.load_model()["weight"].item()
+    assert not [item for item in job.read_events("model_notice") if "score" in item["message"]]
+
+
+def test_worker_that_waits_for_a_longer_partition_finishes_with_it(jobs):
+    script = """
+    model = UseCounts(1)
+    with Trainer(model, SGD(model.parameters(), 2.0)) as trainer:
+        for _ in trainer.iterate_batches(range(2 + 9 * trainer.worker_index)):
+            trainer.minimize_loss(model(0))
+        assert trainer.is_finished
+        means = trainer.average_metrics({"score": model.counts + trainer.worker_index})
+        assert means["score"] == 7.5
+    """
+    settings = EXACT_MODE | BEST_SCORE | {"job.step_count": 5, "checkpoint.best_threshold": 7.5}
+    jobs.run_job(write_job(jobs, script, settings))
+
+
+def test_score_of_an_earlier_version_reaches_no_threshold(jobs):
+    script = """
+    model = UseCounts(1)
+    with Trainer(model, SGD(model.parameters(), 2.0)) as trainer:
+        for index in trainer.iterate_batches(range(9)):
+            trainer.minimize_loss(model(0))
+            if index == 2 + 4 * trainer.worker_index:
+                break
+        trainer.average_metrics({"score": -model.counts})
+    """
+    settings = EXACT_MODE | BEST_SCORE | {"checkpoint.best_threshold": -9}
+    job = jobs.run_job(write_job(jobs, script, settings), ExitCode.FAILED)
+    assert "of an earlier version from worker:0" in job.read_output()
+
+
+def test_new_coordinator_knows_which_workers_validate(jobs):
+    script = """
+    model = UseCounts(1)
+    with Trainer(model, SGD(model.parameters(), 2.0)) as trainer:
+        for index in trainer.iterate_batches(range(9)):
+            trainer.minimize_loss(model(0))
+            if index == 2:
+                trainer.average_metrics({"score": 0})
+                wait_for_fault()
+            if (index, trainer.worker_index) == (5, 0):
+                trainer.average_metrics({"score": 1})
+    """
+    settings = EXACT_MODE | BEST_SCORE | {"checkpoint.best_threshold": 0.5}
+    job = jobs.start_job(write_job(jobs, script, settings))
+    wait_for_script(jobs, job)
+    job.signal_node("coordinator:0")
+    continue_script(jobs)
+    job.wait_for_exit(ExitCode.FAILED)
+    assert "step 6 has no values of worker:1" in job.read_output()
+
+
+@pytest.mark.parametrize("settings", [{}, BEST_SCORE])
+def test_export_has_the_statistics_that_a_worker_with_a_shorter_partition_recomputed(
+    jobs, settings
+):
+    script = """
+    model, batch = nn.Sequential(nn.Linear(1, 1), nn.BatchNorm1d(1)), torch.tensor([[0.0], [2.0]])
+    model.register_buffer("last_step", torch.zeros(()))
+    with Trainer(model, SGD(model.parameters(), 0.1)) as trainer:
+        for features in trainer.iterate_batches([batch] * (4 + 3 * trainer.worker_index)):
+            model.last_step.fill_(trainer.step_index)
+            trainer.minimize_loss(model(features).square().mean() + model[0].bias.sum())
+        if trainer.worker_index == 0:
+            torch.optim.swa_utils.update_bn([batch + 2], model)
+    """
+    model = jobs.run_job(write_job(jobs, script, EXACT_MODE | settings)).load_model()
+    expected = 3 * model["0.weight"].item() + model["0.bias"].item()
+    assert model["1.running_mean"].item() == pytest.approx(expected, abs=1e-5)
+    assert model["last_step"] == 6
+
+
+def test_validation_gets_the_buffers_of_a_worker_whose_last_batch_was_discarded(jobs):
+    script = """
+    model = UseCounts(1)
+    model.register_buffer("owner", torch.zeros(()))
+    with Trainer(model, SGD(model.parameters(), 2.0)) as trainer:
+        for index in trainer.iterate_batches(range(3)):
+            model.owner.fill_(1 + trainer.worker_index)
+            factor = math.nan if (index, trainer.worker_index) == (2, 0) else 1
+            trainer.minimize_loss(factor * model(0))
+        model.eval()
+        assert trainer.average_metrics({"score": model.owner})["score"] == 1
+    """
+    job = jobs.start_job(write_job(jobs, script, EXACT_MODE | BEST_SCORE))
+    job.wait_for_exit()
+    assert job.load_model()["owner"] == 1
