@@ -4,6 +4,7 @@ import signal
 
 from ltps.exchange.assignment import ExitCode
 from tests.launcher.scripts import create_script
+from tests.support.scripts import STOP_AT_MARKER
 from tests.training.settings import EXACT_MODE
 
 SCRIPT = """
@@ -73,3 +74,15 @@ def test_break_needs_every_worker_and_names_one_that_stays_cut_off(jobs):
     job_file.with_name("finish").touch()
     job.wait_for_exit(ExitCode.STALLED)
     assert "no worker has read partition 1" in job.read_events("job_ended")[-1]["reason"]
+
+
+def test_host_that_cannot_start_more_workers_is_not_the_only_one_asked(jobs):
+    script = create_script(setup="source = range(10**9)", in_step=STOP_AT_MARKER)
+    job_file = jobs.write_job(script, {"cluster.worker_count": 7})
+    job = jobs.start_node(job_file, "output", run_coordinator=True, server_count=2, worker_count=1)
+    lost, _ = (jobs.start_node(job_file, name, worker_count=3) for name in ("lost", "remaining"))
+    job.wait_for_step(3)
+    lost.kill_host()
+    job.wait_for_event("generation_started", lambda event: event["generation"] > 1)
+    (jobs.directory / "finish").touch()
+    job.wait_for_exit()

@@ -170,3 +170,27 @@ def test_validation_gets_the_buffers_of_a_worker_whose_last_batch_was_discarded(
     job = jobs.start_job(write_job(jobs, script, EXACT_MODE | BEST_SCORE))
     job.wait_for_exit()
     assert job.load_model()["owner"] == 1
+
+
+def test_validation_within_the_loop_is_repeated_with_a_restarted_worker_0(jobs):
+    script = """
+    model = UseCounts(1)
+    model.register_buffer("owner", torch.zeros(()))
+    with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+        for index in trainer.iterate_batches(range(8)):
+            model.owner.fill_(1 + trainer.worker_index)
+            trainer.minimize_loss(model(0))
+            if index == 2:
+                model.eval()
+                assert trainer.average_metrics({"score": model.owner})["score"] == 1
+                model.train()
+            if index == 4:
+                wait_for_fault()
+    """
+    job = jobs.start_job(write_job(jobs, script, EXACT_MODE | BEST_SCORE))
+    wait_for_script(jobs, job)
+    job.wait_for_event("checkpoint_saved")
+    job.signal_node("worker:0")
+    continue_script(jobs)
+    job.wait_for_exit()
+    assert job.load_model()["counts"] == 8

@@ -20,6 +20,8 @@ class UnreadPartitionMonitor:
         self._has_training_ended = has_training_ended
         self._start_times: dict[int, float] = {}
         self._request_times: dict[int, float] = {}
+        self._request_counts: Counter[str] = Counter()
+        """By host. One that cannot start more workers ignores requests, so it must lose turns."""
 
     def check_partitions(self, unread: list[int], is_blocked: bool) -> None:
         config, now = self._cluster.config, self._cluster.clock.now
@@ -68,6 +70,6 @@ class UnreadPartitionMonitor:
             if membership.data_scope == "global":
                 candidates = candidates or others
             if hosts := [item.slot.host_id for item in candidates]:
-                host_id = min(hosts, key=counts.__getitem__)
-                counts[host_id] += 1
+                host_id = min(hosts, key=lambda key: counts[key] + self._request_counts[key])
+                self._request_counts[host_id] += 1
                 membership.send_message(launchers[host_id], WorkerRequested(index))

@@ -12,6 +12,7 @@ from ltps.checkpoint.replication import PartExchange, PartRangeRequest
 from ltps.config.schema import DataScope
 from ltps.control import messages
 from ltps.control.reader_messages import PartitionsAssigned, ReaderStatus
+from ltps.control.script_messages import BuffersRequested
 from ltps.control.sequential_messages import (
     GenerationEntered,
     SequentialStepsConfirmed,
@@ -119,6 +120,10 @@ class WorkerControl(ScriptSession):
             self._entered_generation = self._generation
             if self.is_sequential:
                 self._send_persistent(GenerationEntered(self._generation))
+
+    def request_buffers(self, request: BuffersRequested) -> None:
+        self.enter_generation()  # A restarted worker cannot reply before the confirmation.
+        super().request_buffers(request)
 
     def _is_unconfirmed(self) -> bool:
         return self.is_sequential and self._confirmed_generation != self._generation
