@@ -8,6 +8,7 @@
 | A calibration after the last validation was missing | A best or stop checkpoint of the last step passed as the final one | A worker reports that its buffers have changed, and one step without batches gives the final checkpoint its own id. It inherits the threshold's result |
 | The recorded error was 0.097, and the export's 3.92 | Each worker validated with its own statistics | With `best_metric`, a forward pass in evaluation mode between steps first fetches the exported buffers. The worker's own return for its next batch |
 | NaN statistics in every later night | Only the gradient of a non-finite batch was discarded | Buffers that it made non-finite return to their previous values |
+| `update_bn` of a worker with a shorter partition was not exported | Its buffers counted as those of its last batch, and it used older parameters | A forward pass in training mode between loops waits for the epoch's end. The final state names the buffers that changed after the loop. Giving the whole state the last step would export that worker's other, outdated buffers |
 
 A revision in the checkpoint id would have avoided the added step, but changes the format, the events and every lookup by step.
 Broadcasting buffers in every step, as DistributedDataParallel does, would overwrite each worker's own and add a message to the critical path.
@@ -15,7 +16,6 @@ Broadcasting buffers in every step, as DistributedDataParallel does, would overw
 **Cost.** Such a job reports one more step. A validation with buffers and `best_metric` needs a live coordinator at its start.
 
 **Limits.** A validation between a batch and its `trainer.step()` uses the worker's own buffers, as does one without `best_metric`.
-No step can follow `job.step_count`, so a best checkpoint of that step waits for the final states and has their buffers. Statistics that only a
-worker with a shorter partition recomputes are not exported, since it does so with older parameters.
+No step can follow `job.step_count`, so a best checkpoint of that step waits for the final states and has their buffers.
 
-**Tests.** Those on buffers in tests/training/test_checkpoint_consistency.py.
+**Tests.** Those on buffers in tests/training/test_checkpoint_consistency.py and test_validated_version.py.

@@ -1,0 +1,13 @@
+# A lost host's workers were requested only from a host that could start no more
+
+**Found by** an independent model tester of the core.
+
+**Symptom.** With hosts of 1, 3 and 3 workers, the loss of one with 3 stalled the job until it exited with 5.
+
+**Cause.** The coordinator asked the host with the fewest workers. A host starts at most twice its own number, and ignores further requests.
+
+**Fix.** Earlier requests count as workers, so such a host loses its turn.
+
+**Cost.** Each ignored round delays the takeover by 5 T.
+
+**Test.** `test_host_that_cannot_start_more_workers_is_not_the_only_one_asked` in tests/training/test_leaving_host.py.

@@ -1,0 +1,25 @@
+# A mean described another model than the exported one, or a validation hung
+
+**Found by** independent model testers of the client.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| With uneven partitions, a worker validated an earlier version, and the mean passed the threshold | The wait for longer partitions began at the first forward pass in evaluation mode. A compiled model runs no hook, weights were swapped before it, and a worker without a batch skipped it | With `best_metric`, the loop's end waits, and so does a `step` after the loop |
+| The same with a mean in every step | A barrier passed as soon as the other workers were in any call | Offers are served in the order of their positions in the epoch |
+| The same with a `step` after the loop | A worker at the barrier's position counted as arrived, although it had a gradient left | Only a later position or its own offer does |
+| A new coordinator accepted the mean of a subset | Only the leader knew who had validated | Each result has that set, and workers repeat their last result to a new leader |
+| A copy of the weights could not be restored (exit code 1) | The push of an accumulated remainder forgot the earlier version's checksums | It keeps them, as an idle step does |
+| A hang after a NaN in worker 0's last batch | A bad step withdraws the offered state, from which the buffers were served | Buffers have offers of their own |
+| A hang after worker 0 restarted | The survivor asked for its buffers before it had entered the generation, whose confirmation the new process awaited | The request enters it |
+
+A `break` cannot wait: it reaches the loop as a finalizer's `GeneratorExit`, exactly as an exception does, and a failed script must not
+let the others train on. Neither can the last `step`, since a mean of that step would then miss the other workers' values. In both places
+`model.eval()` or a forward pass waits. If a script has neither, the coordinator sees that the offer was repeated after an idle step, and
+the mean selects nothing. So a missed wait can no longer pass a model.
+
+**Cost.** With `best_metric` and several workers, each epoch takes a round trip to the coordinator, and shorter partitions idle, also if only the
+evaluation script reports that metric.
+
+**Limit.** A resume of the whole job forgets which workers have validated, until its first mean.
+
+**Tests.** tests/training/test_validated_version.py.
