@@ -42,7 +42,6 @@ class FrozenState(msgspec.Struct, frozen=True, array_like=True):
     """What belongs to a shard besides its parameters and optimizer state."""
 
     step: int
-    exchange_state: bytes
     worker_states: bytes | None
     """Of shard 0: a table of indexes into the earlier `HandoverData.worker_states`."""
 
@@ -58,6 +57,8 @@ class HandoverData(Message, frozen=True):
     replay_checksum: int | None = None
     """Ends a round that is an update log instead of rows: the checksum of the rows it changes."""
     worker_states: list[WorkerState] = msgspec.field(default_factory=list)
+    exchange_state: bytes = b""
+    """A range of the `FrozenShard`, which grows with the dense parameters. In the last round."""
 
 
 class HandoverDataAcknowledged(Message, frozen=True):

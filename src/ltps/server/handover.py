@@ -68,6 +68,7 @@ class OutgoingHandover:
         self._has_requested_freeze = self._has_failed = self._is_paused = False
         self._priority = self._sent_priority = Priority.BULK
         self._period_start = host.clock.now, host.context.network.get_busy_time()
+        self._exchange_state = b""
         self._state_indexes: dict[WorkerState, int] = {}
         """Of the workers' states that were sent, which move with shard 0."""
         state = host.exchange.states[handover.shard]
@@ -149,7 +150,8 @@ class OutgoingHandover:
         step, log = host.exchange.get_steps()[shard], self._select_log()
         size = (log.size if log else self._changes.get_size()) + len(exchange_state)
         host.context.events.emit(ShardFrozen(self._handover.generation, shard, step, size))
-        self._send_changes(messages.FrozenState(step, exchange_state, None))
+        self._exchange_state = exchange_state
+        self._send_changes(messages.FrozenState(step, None))
 
     def _start_log(self) -> None:
         host, shard = self._host, self._handover.shard
@@ -189,6 +191,7 @@ class OutgoingHandover:
                 frozen = msgspec.structs.replace(frozen, worker_states=table.encode_table(indexes))
         self._pieces = itertools.chain(
             _split_worker_states(self._handover, states),
+            _split_exchange_state(self._handover, self._exchange_state),
             _split_round(self._handover, data, frozen, checksum),
         )
         self._send_pieces()
@@ -224,6 +227,7 @@ class IncomingHandover:
         self._host = host
         self._handover = handover
         self._sink = MemorySink()
+        self._exchange_state = bytearray()
         self._state: ShardState | None = None
         host.send_to_leader(messages.HandoverReport(handover, "accepted"))
 
@@ -231,12 +235,13 @@ class IncomingHandover:
         host, handover = self._host, self._handover
         self._sink.append(piece.data)
         self.worker_states += piece.worker_states
+        self._exchange_state += piece.exchange_state
         if piece.frozen_state:
             if state := self._load_round(piece.replay_checksum):
                 self.frozen_state = piece.frozen_state
                 for table in state.dynamic_tables.values():
                     table.start_logging(host.context.events)
-                host.exchange.stage_shard(handover.shard, state, piece.frozen_state.exchange_state)
+                host.exchange.stage_shard(handover.shard, state, bytes(self._exchange_state))
                 host.context.events.emit(ShardStaged(handover.generation, handover.shard))
                 host.send_to_leader(messages.HandoverReport(handover, "staged"))
             self._acknowledge_piece(has_diverged=state is None)
@@ -344,6 +349,13 @@ def _split_worker_states(
         if size >= RANGE_SIZE or stop == len(states):
             yield messages.HandoverData(handover, b"", worker_states=states[start:stop])
             start, size = stop, 0
+
+
+def _split_exchange_state(
+    handover: messages.Handover, data: bytes
+) -> Iterator[messages.HandoverData]:
+    for start in range(0, len(data), RANGE_SIZE):
+        yield messages.HandoverData(handover, b"", exchange_state=data[start : start + RANGE_SIZE])
 
 
 def _split_round(

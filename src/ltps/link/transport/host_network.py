@@ -11,7 +11,6 @@ from typing import Any, Protocol
 from ltps.link.interfaces import ChunkBatch, Message, Network, Node, Peer, PeerId, Priority
 from ltps.link.message_codec import decode_message, encode_message
 from ltps.link.transport.shared_memory import (
-    MAX_RECORD_SIZE,
     SentCallback,
     SharedMemoryChannel,
     read_credentials,
@@ -145,7 +144,7 @@ class HostNetwork:
         self, peer_id: PeerId, message: Message, priority: Priority = Priority.CONTROL
     ) -> None:
         if channel := self._channels.get(peer_id):
-            channel.queue_message(encode_message(message, MAX_RECORD_SIZE))
+            channel.queue_message(encode_message(message))
         elif peer_id not in self._exited_peers:
             self._endpoint.send_message(peer_id, message, priority)
 

@@ -27,13 +27,17 @@ _MEMORY_SIZE = SLOT_COUNT * SLOT_SIZE
 _MAP_FLAGS = mmap.MAP_SHARED | mmap.MAP_POPULATE
 _ALIGNMENT = 64
 _DESCRIPTOR = struct.Struct("<iii")
-"""An offset, and the chunk count and row size; `_MESSAGE` and its size; or `_RELEASE` and 0."""
-_MESSAGE, _RELEASE = 0, -1
+"""An offset, and the chunk count and row size; `_MESSAGE` and its size; or `_RELEASE` and 0.
+
+Records of the kind `_FRAGMENT` precede the last part of a message that is larger than a slot.
+"""
+_MESSAGE, _RELEASE, _FRAGMENT = 0, -1, -2
 _MAX_PACKET_SIZE = 256 * _DESCRIPTOR.size
 _MEMFD_CREATE_NUMBERS = {"x86_64": 319, "aarch64": 279, "ppc64le": 360}
 _MFD_CLOEXEC = 1
 
 SentCallback = Callable[[], None] | None
+_Record = tuple[int, bytes] | ChunkBatch
 
 
 def _create_memory_file() -> int:
@@ -70,11 +74,12 @@ class SharedMemoryChannel:
             raise ConnectionError("the process at the socket's other end has exited")
         with open(file_descriptors[0], "rb") as file:
             self._input = mmap.mmap(file.fileno(), _MEMORY_SIZE, _MAP_FLAGS)
-        self._queue: deque[tuple[bytes | ChunkBatch, SentCallback]] = deque()
+        self._queue: deque[tuple[_Record, SentCallback]] = deque()
         self._free_offsets = list(range(0, _MEMORY_SIZE, SLOT_SIZE))
         self._write_offset = self._write_stop = 0
         self._unsent_descriptors = bytearray()
         self._received_descriptors: deque[tuple[int, ...]] = deque()
+        self._fragments: list[bytes] = []
         self._input_slot: np.ndarray | None = None
         """Every view of the slot that is being read has this array as its base."""
         self._unreleased_slot_count = 0
@@ -101,7 +106,9 @@ class SharedMemoryChannel:
         return bool(self._queue or self._received_descriptors)
 
     def queue_message(self, data: bytes) -> None:
-        self._queue.append((data, None))
+        for stop in range(MAX_RECORD_SIZE, len(data) + MAX_RECORD_SIZE, MAX_RECORD_SIZE):
+            kind = _FRAGMENT if stop < len(data) else _MESSAGE
+            self._queue.append(((kind, data[stop - MAX_RECORD_SIZE : stop]), None))
 
     def queue_chunks(self, chunks: ChunkBatch, on_sent: SentCallback) -> None:
         count = MAX_RECORD_SIZE // (4 + chunks.payloads.shape[1])
@@ -117,9 +124,9 @@ class SharedMemoryChannel:
                 callbacks.append(on_sent)
         return callbacks
 
-    def _write_record(self, item: bytes | ChunkBatch) -> bool:
-        if isinstance(item, bytes):
-            shape, size = (_MESSAGE, len(item)), len(item)
+    def _write_record(self, item: _Record) -> bool:
+        if isinstance(item, tuple):
+            shape, size = (item[0], len(item[1])), len(item[1])
         else:
             shape, size = item.payloads.shape, item.payloads.nbytes + item.lengths.nbytes
         if self._write_offset + size > self._write_stop:
@@ -128,8 +135,8 @@ class SharedMemoryChannel:
             self._write_offset = self._free_offsets.pop()
             self._write_stop = self._write_offset + SLOT_SIZE
         data = self._output[self._write_offset :][:size]
-        if isinstance(item, bytes):
-            data.data[:] = item
+        if isinstance(item, tuple):
+            data.data[:] = item[1]
         else:
             target = _map_chunks(data, *shape)
             target.payloads[:], target.lengths[:] = item.payloads, item.lengths
@@ -143,8 +150,11 @@ class SharedMemoryChannel:
             offset, chunk_count, size = self._received_descriptors.popleft()
             if chunk_count == _RELEASE:
                 self._free_offsets.append(offset)
+            elif chunk_count == _FRAGMENT:
+                self._fragments.append(self._map_record(offset, size).tobytes())
             elif chunk_count == _MESSAGE:
-                yield self._map_record(offset, size).tobytes()
+                fragments, self._fragments = self._fragments, []
+                yield b"".join([*fragments, self._map_record(offset, size).tobytes()])
             else:
                 record_size = chunk_count * (4 + size)
                 yield _map_chunks(self._map_record(offset, record_size), chunk_count, size)

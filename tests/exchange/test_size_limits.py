@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from tests.known_issues.support import mark_known_issue
 from tests.launcher.scripts import create_script
 from tests.support.jobs import wait_until
 
@@ -16,7 +15,6 @@ def assert_no_process_crashes(job, command):
     command.wait_for_exit()
 
 
-@mark_known_issue("the handover's dense values exceed the size limit of a message")
 def test_drain_moves_a_shard_with_70_mib_of_dense_parameters(jobs):
     script = create_script("model.tower = torch.nn.Linear(4096, 4480)", "time.sleep(0.3)")
     settings = {"cluster.server_count": 3, "cluster.failure_timeout_s": 30}
@@ -26,7 +24,6 @@ def test_drain_moves_a_shard_with_70_mib_of_dense_parameters(jobs):
     assert len(job.read_events("generation_started")) == 1
 
 
-@mark_known_issue("the model's description exceeds a slot of the relay's shared memory")
 def test_relayed_workers_train_a_model_with_8000_tensors(jobs):
     setup = """
     for index in range(8000):
