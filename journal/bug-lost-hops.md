@@ -16,6 +16,4 @@ Sending lost sums again was not tried: it needs deduplication across hops.
 
 **Cost.** Up to one checkpoint interval for each lost or leaving host, also in a job without state.
 
-**Left.** A killed worker of a job without state can leave its last batch applied by only some shards, without a rollback. Trained batches are still counted from the workers' logs.
-
 **Tests.** tests/exchange/test_loss_accounting.py.

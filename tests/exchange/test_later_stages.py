@@ -7,11 +7,11 @@ import pytest
 
 from ltps.config.schema import SyncSection
 from ltps.exchange.push.close_rule import CloseRule
-from ltps.exchange.push.inbox import IncomingMessage, Sender
+from ltps.exchange.push.inbox import Inbox, IncomingMessage, Sender
 from ltps.exchange.push.later_stages import LaterStages
 from ltps.exchange.push.loss_limit import enforce_loss_limit, measure_site
 from ltps.exchange.wire.chunks import Stage
-from ltps.exchange.wire.messages import EndMarker
+from ltps.exchange.wire.messages import EndMarker, Receipt
 from ltps.link.interfaces import Peer
 from ltps.logs.exchange_events import StepClosed
 from tests.exchange.support import create_context
@@ -141,3 +141,30 @@ def test_stage_closes_if_the_aggregator_lacks_more_after_an_earlier_stage_used_t
     stages = open_later_stage(senders, Stage.PRIVATE, 0.125)
     add_message(aggregator, Stage.PRIVATE, 2, missing_fraction=0.1)
     assert find_delay_cause(stages.measure_site("a"), 0.125) is None
+
+
+@pytest.mark.parametrize(("missing_count", "expected"), [(3, None), (4, "loss")])
+def test_carried_chunks_do_not_raise_the_limit(missing_count, expected):
+    (aggregator,) = senders = create_senders(1, "server")
+    add_message(aggregator, Stage.FIRST, 17, carried_chunk_count=4)
+    aggregator.get_ended_message(STEP).collector.chunk_count -= missing_count
+    status, context = measure_site("a", senders, STEP), create_context()
+    sync, inbox = SyncSection(loss_limit=0.25), Inbox(context, 0)
+    assert enforce_loss_limit(status, sync, context.assignment, inbox) == expected
+
+
+@pytest.mark.parametrize(
+    ("missing_indices", "can_close"), [(None, False), ([0], False), ([], True)]
+)
+def test_aggregator_omits_only_what_its_shard_has_left_of_the_limit(missing_indices, can_close):
+    """Two of 8 workers lack the second half of the step, and the shard a part of the first."""
+    senders, rule = create_senders(8), CloseRule(create_context(), 0, "aggregator", STEP)
+    for sender in senders:
+        add_message(sender, Stage.FIRST, 1)
+    for sender in senders[2:]:
+        add_message(sender, Stage.PRIVATE, 1)
+    rule.later_stages = open_later_stage(senders, Stage.PRIVATE, 0.125)
+    if missing_indices is not None:
+        rule.later_stages.record_receipt(Receipt(0, STEP, 8, missing_indices, 0, STEP))
+    (status,) = rule.measure_sites()
+    assert (find_delay_cause(status, 0.125) is None) == can_close

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from tests.support.jobs import run_ltps
-from tests.support.scripts import write_job
+from tests.support.scripts import run_with_rollback, write_job
 
 
 def create_counting_script(step_count, in_step="", source="lambda *indices: indices"):
@@ -182,3 +182,19 @@ def test_verdict_counts_the_batches_that_a_restarted_worker_skipped(jobs):
     job = jobs.run_job(write_job(jobs, script, {"job.step_count": 60}))
     expected = f"batches skipped: {count_missing_batches(job)}"
     assert job.get_report()["verdict"]["headline"].endswith(expected)
+
+
+def test_last_batch_of_a_killed_worker_is_applied_whole_or_counted(jobs):
+    settings = {"job.step_count": 10, "transport.host_relay": False}
+    faults = [{"source": "worker:1", "destination": "server:1", "delay_ms": 700}]
+    job = jobs.start_job(write_job(jobs, create_counting_script(10), settings), faults=faults)
+    job.wait_for_step(2, shard=0)
+    job.signal_node("worker:1")
+    job.wait_for_exit()
+    assert count_reported_batches(job) == count_missing_batches(job)
+
+
+def test_batches_that_a_rollback_undid_do_not_count_as_trained(jobs):
+    script = create_counting_script(10, "step == 8 and wait_for_fault()")
+    job = run_with_rollback(jobs, script, {"job.step_count": 10})
+    assert job.get_report()["partition_batches"][0]["trained_count"] == 10

@@ -6,10 +6,19 @@ import msgspec
 
 from ltps.analysis.series import StepSet, divide_or_zero
 from ltps.analysis.text import format_names
+from ltps.logs.exchange_events import WorkerDropped
 from ltps.logs.training_events import ReadersChanged
 
 MAX_HEALTHY_SKIPPED_FRACTION = 0.05
 """Of all batches, and of a site's or a partition's beyond those of the most complete one."""
+
+
+def _count_steps_from(ranges: list[tuple[int, int, int]], first_steps: dict[int, int]) -> int:
+    """Like `StepSet.count_steps_from`, for ranges of a generation, first step and stop step."""
+    return sum(
+        max(0, stop - max(first, first_steps.get(generation, stop)))
+        for generation, first, stop in ranges
+    )
 
 
 class PartitionCounts(msgspec.Struct, array_like=True):
@@ -30,37 +39,71 @@ class PartitionCounts(msgspec.Struct, array_like=True):
     """The steps of the two terms of `displaced_count`."""
     restart_ranges: list[tuple[int, int, int]] = []
     """Those of `restart_count`, like `absences`."""
+    earlier_pushes: list[tuple[int, int, int]] = []
+    """The ranges that have left `last_pushes`."""
+    idle_steps: StepSet = msgspec.field(default_factory=StepSet)
+    incarnations: dict[str, str] = {}
+    """Of its worker, by peer id."""
+    incomplete_steps: dict[str, tuple[int, int]] = {}
+    """By peer id of an evicted process: the generation and the first step that any hop lacks."""
 
     def add_push(self, incarnation: str, generation: int, step: int) -> None:
-        previous = self.last_pushes.get(incarnation)
-        first_step = previous[1] if previous and previous[::2] == (generation, step) else step
+        previous, first_step = self.last_pushes.get(incarnation), step
+        if previous and previous[::2] == (generation, step):
+            first_step = previous[1]
+        elif previous:
+            self.earlier_pushes.append(previous)
         self.last_pushes[incarnation] = generation, first_step, step + 1
+
+    def add_dropped_worker(self, event: WorkerDropped) -> None:
+        self.add_absence(event.generation, event.first_step, event.stop_step)
+        step = event.generation, event.first_step
+        self.incomplete_steps[event.peer_id] = min(
+            self.incomplete_steps.get(event.peer_id, step), step
+        )
+
+    def discard_incomplete_steps(self) -> None:
+        """Keep those pushes of an evicted process that every hop has accepted whole."""
+        for peer_id, (generation, step) in self.incomplete_steps.items():
+            pushes = self.last_pushes.get(incarnation := self.incarnations.get(peer_id, ""))
+            if pushes and pushes[0] == generation and step < pushes[2]:
+                stop_step = max(step, pushes[1])
+                self.last_pushes[incarnation] = generation, pushes[1], stop_step
+                self.trained_count -= pushes[2] - stop_step
+                self.add_absence(generation, stop_step, pushes[2])
 
     def count_recomputed_skips(self, restored_steps: dict[int, int]) -> int:
         """Return the part of `restart_count` that rollbacks have undone."""
-        return sum(
-            max(0, stop - max(first, restored_steps.get(generation, stop)))
-            for generation, first, stop in self.restart_ranges
-        )
+        return _count_steps_from(self.restart_ranges, restored_steps)
 
     def discard_recomputed_steps(self, restored_steps: dict[int, int]) -> None:
         self.restart_count -= self.count_recomputed_skips(restored_steps)
-        self.displaced_count -= self.displaced_steps.count_steps_from(restored_steps)
-        self.displaced_count += self.substituted_steps.count_steps_from(restored_steps)
+        displaced_count = self.displaced_steps.count_steps_from(restored_steps)
+        displaced_count -= self.substituted_steps.count_steps_from(restored_steps)
+        self.displaced_count -= displaced_count
+        self.trained_count -= _count_steps_from(self._list_pushes(), restored_steps)
+        self.trained_count += displaced_count + self.idle_steps.count_steps_from(restored_steps)
         self.absences = [
             (generation, first, max(first, min(stop, restored_steps.get(generation, stop))))
             for generation, first, stop in self.absences
         ]
 
-    def count_absent_steps(self) -> int:
+    def _list_pushes(self) -> list[tuple[int, int, int]]:
+        return [*self.earlier_pushes, *self.last_pushes.values()]
+
+    def count_absent_steps(self, stop_steps: dict[int, int]) -> int:
         """The coordinator dates an absence by the last heartbeat, so it includes pushed steps."""
+        absences = [
+            (generation, first, max(first, min(stop, stop_steps.get(generation, stop))))
+            for generation, first, stop in self.absences
+        ]
         pushed_count = sum(
             max(0, min(stop, pushes[2]) - max(first, pushes[1]))
-            for generation, first, stop in self.absences
-            for pushes in self.last_pushes.values()
+            for generation, first, stop in absences
+            for pushes in self._list_pushes()
             if pushes[0] == generation
         )
-        return sum(stop - first for _, first, stop in self.absences) - pushed_count
+        return sum(stop - first for _, first, stop in absences) - pushed_count
 
     def count_expired_batch(self) -> None:
         self.trained_count = max(self.trained_count - 1, 0)
@@ -127,13 +170,13 @@ class DataAccount(msgspec.Struct):
             account._count_absence(generation, stop_step)
         counts = []
         for index, partition in sorted(account.partitions.items()):
+            partition.discard_incomplete_steps()
             partition.discard_recomputed_steps(restored_steps)
             absent_count = max(partition.restart_count, lost_counts.get(index, 0))
-            absent_count = max(absent_count, partition.count_absent_steps())
+            absent_count = max(absent_count, partition.count_absent_steps(stop_steps))
             skipped_count = max(0, absent_count + partition.displaced_count) + partition.lag_count
-            counts.append(
-                BatchCounts(partition.site, index, partition.trained_count, skipped_count)
-            )
+            trained_count = max(0, partition.trained_count)
+            counts.append(BatchCounts(partition.site, index, trained_count, skipped_count))
         return counts
 
 

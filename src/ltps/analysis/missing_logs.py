@@ -11,7 +11,7 @@ def describe_missing_steps(summary: JobSummary, max_fraction: float) -> str | No
     last_processes = {process.header.node: process for process in processes}
     # Complete logs also lack steps, such as those before a resume with more workers.
     damaged_nodes = {process.header.node for process in processes if not process.is_complete}
-    offset = count_recomputed_steps(summary) - (summary.initial_step or 0)
+    offset = -(summary.initial_step or 0)
     logged_counts = {
         f"worker:{item.partition}": item.trained_count + item.skipped_count
         for item in count_batches(summary)
@@ -25,7 +25,7 @@ def describe_missing_steps(summary: JobSummary, max_fraction: float) -> str | No
             )
             fractions[name] = 1 - logged_counts.get(name, 0) / step_count if step_count > 0 else 0
     has_damaged_server = any(name.startswith("server") for name in damaged_nodes)
-    step_count = offset + summary.get_step()
+    step_count = offset + summary.get_step() + count_recomputed_steps(summary)
     for index in range(summary.get_setting("cluster", "shard_count") or 0):
         shard = summary.shards.get(index)
         if step_count > 0 and (shard is None or has_damaged_server):

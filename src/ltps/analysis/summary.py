@@ -233,6 +233,11 @@ class JobSummary(LaunchSummary, msgspec.Struct):
                 self._get_partition(process).lag_count += event.step_count
             case IdleStep():
                 self._get_partition(process).trained_count -= 1
+                self._get_partition(process).idle_steps.add(event.generation, event.step)
+            case exchange_events.WorkerConnected():
+                self._get_partition(process).incarnations[event.peer_id] = header.incarnation
+            case exchange_events.WorkerDropped():
+                self.data.get_partition(event.worker_index).add_dropped_worker(event)
             case BatchExpired():
                 self._get_partition(process).count_expired_batch()
                 self.skipped_batch_count += 1

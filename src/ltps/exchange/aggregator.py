@@ -19,6 +19,7 @@ from ltps.exchange.upstream import Upstream
 from ltps.exchange.wire.chunks import ALL_SHARDS, ChunkKind, MessageKey, Stage, concatenate_chunks
 from ltps.exchange.wire.messages import (
     EndMarker,
+    Receipt,
     Reply,
     Request,
     RowRequest,
@@ -45,10 +46,10 @@ class Aggregator:
         self.upstream = upstream
         self._rows = RowForwarder(context, shard, upstream.rows)
         self.service: Service | None = None
-        """None until the first step is known, and after `retire_service`."""
+        """None until the first step is known, and after its retirement."""
         self.is_retired = False
-        self._retirement_time = math.inf
-        """Finite while a retirement waits for later stages."""
+        self._is_retiring = False
+        """Whether a retirement waits for later stages."""
         self._clients: tuple[list[Peer], Container[PeerId]] = ([], ())
         self._early_subscriptions: list[Subscribe] = []
         self._unforwarded_dense: list[tuple[int, ChunkBatch]] = []
@@ -103,6 +104,8 @@ class Aggregator:
         else:
             self.upstream.handle_reply(source, reply)
             self._start_service(now)
+        if isinstance(reply, Receipt) and self.service and self._shard != ALL_SHARDS:
+            self.service.receiver.handle_receipt(reply)
 
     def _allow_empty_steps(self, stop_step: int) -> None:
         self._empty_stop_step = max(self._empty_stop_step, stop_step, self.dense_version)
@@ -190,9 +193,8 @@ class Aggregator:
                 self._close_time = now
                 self._overdue_time = max(expiry_time, now + 2 * min(self._version_waits_s))
             self._forward_stage(closed, now)
-        is_between_steps = closed and not self.service.receiver.later_stages
-        if self._retirement_time <= now or (is_between_steps and self._retirement_time < math.inf):
-            self.retire_service(now)
+        if self._is_retiring and not self.service.receiver.later_stages:
+            self._retire_service(now)
             return now
         if closed:
             return now
@@ -210,7 +212,7 @@ class Aggregator:
             must_wait &= not self._rows.has_pending_unannounced_reads(step + 1)
             # The next poll follows the sending of the rows.
             self._private_time = min(self._private_time, now + MAX_PRIVATE_DELAY_S * must_wait)
-        return min(timer, self._private_time, self._retirement_time)
+        return min(timer, self._private_time)
 
     def send_pending_private_message(self) -> None:
         unsent, self._unsent_private, self._private_time = self._unsent_private, None, math.inf
@@ -300,25 +302,25 @@ class Aggregator:
             sender.amend_message(marker, batches[index : index + 1])
 
     def request_retirement(self, now: float) -> None:
-        """Retire after a step's last stage, or the shard would close that without this site."""
+        """Retire after a step's last stage, or the shard would close that without this site.
+
+        Call this for every later assignment too, so that the stage waits for no evicted worker.
+        """
         if self.service and self.service.receiver.later_stages:
-            self.service.clients.record_accepted_steps()  # Evictions no longer reach this hop.
-            timeout_s = self._context.config.cluster.failure_timeout_s
-            self._retirement_time = min(self._retirement_time, now + timeout_s)
+            self._is_retiring, workers = True, set(self._context.assignment.workers)
+            self.set_clients([peer for peer in self._clients[0] if peer in workers], ())
         else:
-            self.retire_service(now)
+            self._retire_service(now)
 
     def is_serving(self, client_id: PeerId) -> bool:
         return self.service is not None and client_id in self.service.clients.subscribers
 
-    def retire_service(self, now: float) -> None:
+    def _retire_service(self, now: float) -> None:
         """Send the clients away, and deliver what they left with a last message."""
         self.is_retired, service, self.service = True, self.service, None
         for request in self._early_subscriptions:
             self._context.outbox.add_message(request.client.peer_id, Unsubscribed(self._shard))
         if service:
-            for closed in service.receiver.close_later_stages(now):
-                self._forward_stage(closed, now)
             self.send_pending_private_message()
             service.clients.record_accepted_steps()
             service.clients.unsubscribe_clients()

@@ -29,7 +29,7 @@ from ltps.exchange.wire.messages import (
     WorkersRelayed,
 )
 from ltps.link.interfaces import Peer, PeerId
-from ltps.logs.exchange_events import AggregatorLost
+from ltps.logs.exchange_events import AggregatorLost, WorkerDropped
 
 
 class RejoinHistory(msgspec.Struct):
@@ -131,17 +131,30 @@ class ClientTable:
 
     def _record_departure(self, worker: Peer, sender: Sender, is_retained: bool) -> None:
         """`is_retained`: `sender` is a relay that still serves other workers."""
+        context, open_step, history = self._context, self._receiver.open_step, self.history
+        is_evicted = context.identity.role == "relay" or worker not in context.assignment.workers
+        if is_evicted and sender.peer.role == "worker":
+            self._log_incomplete_steps(sender)
         if not sender.is_established:  # This hop has accepted none of its messages.
             return
-        context, open_step, history = self._context, self._receiver.open_step, self.history
         absent_step = history.by_index.get(worker.index, history.default)
         history.by_index[worker.index] = max(
             absent_step, min(sender.last_ended_step + 1, open_step)
         )
-        if context.identity.role == "relay" or worker not in context.assignment.workers:
+        if is_evicted:
             # A relay can still deliver any step that the worker may have begun.
             relayed_step = self._dense.get_oldest_version() + 1 if is_retained else 0
             self._raise_fence_step(worker, max(open_step, relayed_step))
+
+    def _log_incomplete_steps(self, sender: Sender) -> None:
+        context, worker = self._context, sender.peer
+        if (step := sender.find_oldest_incomplete_step(self._receiver.hop)) < sender.stop_step:
+            steps = int(step), int(min(self._receiver.open_step, sender.stop_step))
+            context.events.emit(
+                WorkerDropped(
+                    context.generation, self._shard, worker.index, worker.peer_id.hex(), *steps
+                )
+            )
 
     def record_accepted_steps(self) -> None:
         """Before this hop retires: the next route does not know which steps it has passed on."""

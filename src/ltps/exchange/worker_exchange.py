@@ -22,7 +22,7 @@ from ltps.exchange.upstream import Upstream
 from ltps.exchange.wire.chunks import ALL_SHARDS, ChunkKind, Stage
 from ltps.exchange.wire.messages import EndMarker, Reply
 from ltps.link.interfaces import ChunkBatch, Message, PeerId
-from ltps.logs.exchange_events import DiscardReason, GradientDiscarded, WorkerStep
+from ltps.logs.exchange_events import DiscardReason, GradientDiscarded, WorkerConnected, WorkerStep
 from ltps.logs.training_events import DataEnded
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
 from ltps.tensors.model import Hyperparameters
@@ -33,6 +33,7 @@ class WorkerExchange:
     def __init__(self, context: DataContext, is_initial: bool) -> None:
         self.context = context
         self._sync = context.config.sync
+        context.events.emit(WorkerConnected(context.identity.peer_id.hex()))
         shards = [ALL_SHARDS] if context.relay else list(range(context.layout.shard_count))
         self._upstream = Upstream(context, shards, context.first_step if is_initial else None)
         self.dense_copy = self._upstream.dense

@@ -50,6 +50,18 @@ class SiteCounts(msgspec.Struct):
     """The late workers that were not waited for until the step timer: spent lateness budget."""
     omitted_senders: list[str] = []
     """Those of `absent_senders` that make up that fraction."""
+    carried: int = 0
+    """The part of `expected` that has gradient of earlier steps."""
+
+    @property
+    def own(self) -> int:
+        """The step's own chunks, to which the loss limit refers."""
+        return self.expected - self.carried
+
+    @property
+    def missing_fraction(self) -> float:
+        """An upper bound for the step's own chunks, since a missing one may be a carried one."""
+        return min(self.missing / max(1, self.own), 1.0)
 
 
 class StepClosed(Event, tag="step_closed"):
@@ -219,6 +231,24 @@ class AggregatorLost(Event, tag="aggregator_lost"):
     step: int
     server: str
     source_site: str
+
+
+class WorkerConnected(Event, tag="worker_connected"):
+    """Gives the `peer_id` by which hops know the worker process that logs this."""
+
+    peer_id: str
+
+
+class WorkerDropped(Event, tag="worker_dropped"):
+    """A hop has removed an evicted worker, and lacks all or part of its steps from `first_step`."""
+
+    generation: int
+    shard: int
+    worker_index: int
+    peer_id: str
+    first_step: int
+    stop_step: int
+    """The steps below it have closed, and were due from the worker."""
 
 
 class GradientCarried(Event, tag="gradient_carried"):

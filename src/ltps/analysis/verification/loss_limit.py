@@ -101,11 +101,12 @@ class LossLimitCheck(PromiseCheck):
     def _find_problems(self, log: ProcessLog, event: StepClosed) -> list[str]:
         """Recompute each site's missing fraction from the receipts of the step's own messages.
 
-        Late messages do not lower it. If every site is within the limit, so is the shard.
+        Late messages and carried chunks do not lower it.
+        If every site is within the limit, so is the shard.
         """
         limit = self.history.get_settings(event.generation).sync.loss_limit
         problems = []
-        counts = {site.site: [site.absent, site.absent] for site in event.sites}
+        counts = {site.site: [site.absent, site.absent - site.carried] for site in event.sites}
         for group in event.messages:
             if group.step == event.step:
                 site_counts = counts.setdefault(group.site, [0, 0])
@@ -115,14 +116,13 @@ class LossLimitCheck(PromiseCheck):
             if missing_count > limit * expected_count + 1e-9:
                 problems.append(
                     f"closed with {missing_count} of {expected_count} chunks from site {name} "
-                    f"missing ({missing_count / expected_count:.1%}; loss_limit = {limit:g})"
+                    f"missing ({missing_count / max(1, expected_count):.1%}; "
+                    f"loss_limit = {limit:g})"
                 )
         for site in event.sites:
             if site.absent < len(site.absent_senders):
                 problems.append(f"did not count the absent senders of site {site.site} as missing")
-        hop_fraction = min(
-            (site.missing / max(1, site.expected) for site in event.sites), default=0
-        )
+        hop_fraction = min((site.missing_fraction for site in event.sites), default=0)
         if (
             event.worker_count
             and event.end_to_end_missing_fraction < hop_fraction - FRACTION_TOLERANCE

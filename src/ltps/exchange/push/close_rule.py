@@ -107,7 +107,11 @@ class CloseRule:
 
     def _measure_site(self, site: str) -> SiteStatus:
         if self.later_stages:
-            return self.later_stages.measure_site(site)
+            status = self.later_stages.measure_site(site)
+            if self._hop == "aggregator":
+                limit = self._sync.loss_limit
+                status.downstream_count = self.later_stages.count_downstream_chunks(site, limit)
+            return status
         return measure_site(site, self._expected[site], self.step)
 
     def measure_sites(self) -> list[SiteStatus]:
@@ -144,7 +148,7 @@ class CloseRule:
                 names[sender.peer.site].append(sender.peer.name)
         counts = {status.counts.site: status.counts for status in statuses}
         for site, site_names in names.items():
-            fraction = counts[site].missing / max(counts[site].expected, 1) if site in counts else 0
+            fraction = counts[site].missing_fraction if site in counts else 0
             self._emit_delay(site, Stage.FIRST, fraction, "computing_workers", site_names)
         return bool(names)
 
@@ -205,7 +209,7 @@ class CloseRule:
         if (
             status.stage == Stage.PRIVATE  # It delays no step, so it spends no budget.
             or self._needs_complete_steps
-            or status.counts.missing > limit * status.counts.expected
+            or status.counts.missing > limit * status.counts.own
             or status.absent_count > limit * status.worker_count
             or not budget.covers(late_fraction, status.late_names)
         ):
@@ -228,8 +232,7 @@ class CloseRule:
         names: list[str] | None = None,
     ) -> None:
         if is_overdue:
-            counts = status.counts
-            fraction = counts.missing / counts.expected
+            counts, fraction = status.counts, status.counts.missing_fraction
             self._emit_delay(
                 counts.site, status.stage, fraction, cause, names or counts.absent_senders
             )

@@ -31,7 +31,7 @@ from ltps.exchange.push.loss_limit import SiteStatus
 from ltps.exchange.push.residual_tracker import ResidualTracker
 from ltps.exchange.push.step_sum import StepSum
 from ltps.exchange.wire.chunks import Stage
-from ltps.exchange.wire.messages import EndMarker
+from ltps.exchange.wire.messages import EndMarker, Receipt
 from ltps.link.interfaces import ChunkBatch, PeerId
 from ltps.logs.exchange_events import (
     DiscardReason,
@@ -47,7 +47,7 @@ class GradientReceiver:
     def __init__(self, context: DataContext, shard: int, hop: Hop, first_step: int) -> None:
         self._context = context
         self._shard = shard
-        self._hop: Hop = hop
+        self.hop: Hop = hop
         self.rule = CloseRule(context, shard, hop, first_step)
         self.exact_version: int | None = None
         """A version that a checkpoint will hold, so that its step gets no estimate."""
@@ -68,7 +68,7 @@ class GradientReceiver:
         self._start_step(None)
 
     def _start_step(self, previous: StepSum | None) -> None:
-        self._sum = StepSum(self._context, self.open_step, self._hop, previous)
+        self._sum = StepSum(self._context, self.open_step, self.hop, previous)
         self._joined_messages: list[SealedMessage] = []
         self._inbox.start_step()
         self.select_expected_senders()
@@ -103,13 +103,19 @@ class GradientReceiver:
     def set_scales(self, scales: Values) -> None:
         """Multiply the open step's chunks by `scales`, as in `add_values`."""
         if (scales != 1).any():
-            self._sum = StepSum(self._context, self.open_step, self._hop, self._sum, scales)
+            self._sum = StepSum(self._context, self.open_step, self.hop, self._sum, scales)
 
     def handle_marker(self, sender: Sender, marker: EndMarker, now: float) -> None:
         later = self.later_stages
         open_step = later.step if later and later.stage <= marker.stage else self.open_step
         self._inbox.add_marker(sender, marker, open_step, now)
         self.rule.has_changed = True
+
+    def handle_receipt(self, receipt: Receipt) -> None:
+        """Take the shard's receipt for a stage that this aggregator has forwarded."""
+        if self.later_stages:
+            self.later_stages.record_receipt(receipt)
+            self.rule.has_changed = True
 
     def handle_chunks(
         self, sender: Sender, step: int, stage: Stage, chunks: ChunkBatch, now: float
@@ -167,7 +173,7 @@ class GradientReceiver:
         step = later.step if later else self.open_step
         is_open = step < (self._context.config.job.step_count or math.inf)
         # Every shard has closed the step, so a relay gains nothing by waiting.
-        if self._hop == "relay" and step < self.published_version and is_open:
+        if self.hop == "relay" and step < self.published_version and is_open:
             return self._close_stage(self.rule.measure_sites(), now)
         if (statuses := self.rule.evaluate_stage(self._inbox, now)) is None or not is_open:
             return None
@@ -191,10 +197,10 @@ class GradientReceiver:
             later, closed = self._close_first_stage(statuses)
         marker, event = closed.marker, later.event
         self.rule.end_stage(marker.stage)
-        if self._hop != "shard" and marker.stage != Stage.PRIVATE:
+        if self.hop != "shard" and marker.stage != Stage.PRIVATE:
             absent_step = self._find_oldest_absent_step(marker)
             closed.marker = msgspec.structs.replace(marker, oldest_absent_step=absent_step)
-        if self._hop == "shard" and marker.step + 1 != self.exact_version:
+        if self.hop == "shard" and marker.step + 1 != self.exact_version:
             closed.estimate_ratio = compute_estimate_ratio(marker)
         if marker.stage == Stage.PRIVATE:
             event.private_stage_ms = round(1000 * (now - later.close_time), 3)
@@ -204,11 +210,11 @@ class GradientReceiver:
             event.estimate_ratio = closed.estimate_ratio
         if marker.stage == Stage.DENSE:
             event.dense_stage_ms = round(1000 * (now - later.close_time), 3)
-        stages = list_sent_stages(marker, self._hop)
+        stages = list_sent_stages(marker, self.hop)
         self.rule.later_stages = later if stages else None
         if stages:
             previous = self._previous_sums.get(stages[0])
-            gradient = StepSum(self._context, marker.step, self._hop, previous)
+            gradient = StepSum(self._context, marker.step, self.hop, previous)
             later.open_stage(stages[0], gradient, now)
         else:
             self._log_step(event, later.messages)
@@ -221,7 +227,7 @@ class GradientReceiver:
     def _find_oldest_absent_step(self, marker: EndMarker) -> int | None:
         """Return the lowest origin step, up to `marker.step`, that a later step may forward."""
         steps = [
-            sender.find_oldest_undelivered_step(marker.step + 1, self._hop)
+            sender.find_oldest_undelivered_step(marker.step + 1, self.hop)
             for sender in self.senders.values()
             if sender.first_step <= marker.step
         ]
@@ -252,12 +258,10 @@ class GradientReceiver:
         has_residual = self._residuals.record_stage(marker, messages, senders)
         return msgspec.structs.replace(marker, has_residual=has_residual)
 
-    def close_later_stages(self, now: float) -> list[ClosedStep]:
-        """End the previous step's stages without their messages."""
-        closed = []
+    def close_later_stages(self, now: float) -> None:
+        """End the previous step's stages without their messages, if the hop forwards no more."""
         while self.later_stages:
-            closed.append(self._close_stage([], now))
-        return closed
+            self._close_stage([], now)
 
     def _log_step(self, event: StepClosed, messages: list[SealedMessage]) -> None:
         event.delay_cause = self.rule.take_delay_cause()
@@ -286,7 +290,7 @@ class GradientReceiver:
         marker = combine_markers(step, statuses, messages)
         sites = [status.counts for status in statuses]
         event = StepClosed(
-            self._hop,
+            self.hop,
             context.generation,
             self._shard,
             step,
@@ -316,7 +320,7 @@ class GradientReceiver:
         """Return the sum of `messages`, reusing `total` unless that has a part of any other."""
         batches = {id(batch): batch for item in messages for batch in item.batches}
         if not total.batches.keys() <= batches.keys():
-            total = StepSum(self._context, step, self._hop, total, total.scales)
+            total = StepSum(self._context, step, self.hop, total, total.scales)
         for key, batch in batches.items():
             if key not in total.batches:
                 total.add_batch(batch)

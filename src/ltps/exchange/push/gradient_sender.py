@@ -52,16 +52,18 @@ from ltps.tensors.memory import NO_ALLOCATION
 DISCARD_WINDOW_STEP_COUNT = 16
 
 
-@njit("i8(u1[:, ::1], i8, i8, i8)", cache=True, **NO_ALLOCATION)
-def _number_chunks(payloads: Bytes, kind: int, step: int, first_index: int) -> int:
-    """Return the lowest origin step."""
-    oldest_step = step
+@njit("UniTuple(i8, 2)(u1[:, ::1], i8, i8, i8)", cache=True, **NO_ALLOCATION)
+def _number_chunks(payloads: Bytes, kind: int, step: int, first_index: int) -> tuple[int, int]:
+    """Return the lowest origin step, and the number of chunks whose origin precedes `step`."""
+    oldest_step, carried_count = step, 0
     for chunk in range(len(payloads)):
         write_integer(payloads[chunk], KIND, kind)
         write_integer(payloads[chunk], MESSAGE_ID, step)
         write_integer(payloads[chunk], CHUNK_INDEX, first_index + chunk)
-        oldest_step = min(oldest_step, read_integer(payloads[chunk], ORIGIN_STEP))
-    return oldest_step
+        origin_step = read_integer(payloads[chunk], ORIGIN_STEP)
+        oldest_step = min(oldest_step, origin_step)
+        carried_count += origin_step < step
+    return oldest_step, carried_count
 
 
 @njit("void(u1[:, ::1], i8, i8[::1])", cache=True, **NO_ALLOCATION)
@@ -80,6 +82,7 @@ class _Message:
     marker: EndMarker
     batches: list[ChunkBatch] = field(default_factory=list)
     chunk_count: int = 0
+    carried_chunk_count: int = 0
     oldest_step: int = NO_STEP
     unsent_batch_count: int = 0
     sent_marker: EndMarker | None = None
@@ -137,6 +140,7 @@ class GradientSender:
         self._receiver = receiver
         for message in self._sent.values():
             batches, message.batches, message.chunk_count = message.batches, [], 0
+            message.carried_chunk_count = 0
             self._send_batches(message, batches)
         self._send_due_markers()
         self._send_queued_messages()
@@ -156,6 +160,7 @@ class GradientSender:
                 message.marker,
                 batches,
                 sum(map(len, batches)),
+                message.carried_chunk_count if batches else 0,
                 is_partial=message.is_partial,
                 sealed_stages=message.sealed_stages,
             )
@@ -231,23 +236,28 @@ class GradientSender:
 
     def _send_batches(self, message: _Message, batches: list[ChunkBatch]) -> None:
         marker = message.marker
-        kind, priority = int(marker.stage), _get_priority(marker.stage)
         present_count = marker.worker_count - len(marker.absent_workers)
         min_count = present_count if marker.absent_workers else min(present_count, 1)
-        if (padding_count := min_count - message.chunk_count - sum(map(len, batches))) > 0:
-            # The loss limit counts chunks, so a worker without any would have no weight in it.
-            key = MessageKey(kind, self._context.generation, self._shard, marker.step)
-            batches = [*batches, concatenate_chunks([create_empty_chunk(key)] * padding_count)]
-        on_sent = functools.partial(self._handle_sent_batch, message)
         for batch in batches:
-            step = _number_chunks(batch.payloads, kind, marker.step, message.chunk_count)
-            message.oldest_step = min(message.oldest_step, step)
-            message.batches.append(batch)
-            message.chunk_count += len(batch.lengths)
-            if self._receiver:
-                message.unsent_batch_count += 1
-                self._account.sent_chunk_count += len(batch.lengths)
-                self._context.outbox.add_chunks(self._receiver, batch, priority, False, on_sent)
+            self._send_batch(message, batch)
+        if (padding_count := min_count - message.chunk_count + message.carried_chunk_count) > 0:
+            # The loss limit counts chunks, so a worker without any would have no weight in it.
+            key = MessageKey(int(marker.stage), self._context.generation, self._shard, marker.step)
+            self._send_batch(message, concatenate_chunks([create_empty_chunk(key)] * padding_count))
+
+    def _send_batch(self, message: _Message, batch: ChunkBatch) -> None:
+        stage, step = message.marker.stage, message.marker.step
+        step, carried_count = _number_chunks(batch.payloads, int(stage), step, message.chunk_count)
+        message.oldest_step = min(message.oldest_step, step)
+        message.batches.append(batch)
+        message.chunk_count += len(batch.lengths)
+        message.carried_chunk_count += carried_count
+        if self._receiver:
+            message.unsent_batch_count += 1
+            self._account.sent_chunk_count += len(batch.lengths)
+            on_sent = functools.partial(self._handle_sent_batch, message)
+            priority = _get_priority(stage)
+            self._context.outbox.add_chunks(self._receiver, batch, priority, False, on_sent)
 
     def _handle_sent_batch(self, message: _Message) -> None:
         message.unsent_batch_count -= 1
@@ -267,6 +277,7 @@ class GradientSender:
                         stage for stage in marker.later_stages if stage not in message.sealed_stages
                     ],
                     chunk_count=message.chunk_count,
+                    carried_chunk_count=message.carried_chunk_count,
                     max_age=max(marker.step - message.oldest_step, 0),
                     discarded_fraction=marker.discarded_fraction + fraction,
                 )

@@ -45,7 +45,7 @@ class MessageStream:
     """Chunks of earlier steps are delayed datagrams for a previous receiver in this process."""
     last_marked: "IncomingMessage | None" = None
     recent_chunk_counts: tuple[int, ...] = ()
-    """Of its last SIZE_HISTORY_LENGTH messages that had any chunk, newest first."""
+    """The own chunks of its last SIZE_HISTORY_LENGTH messages that had any, newest first."""
 
     def is_sealed(self, step: int) -> bool:
         """End markers arrive in order, so a step up to the last marked one has had its marker."""
@@ -95,18 +95,34 @@ class Sender:
         has_next_message = next_step <= open_step and next_step < self.stop_step
         if last is None:  # It may hold gradients of any age from its previous route.
             return -math.inf if has_next_message else math.inf
-        parts = [last]
-        for stage in list_sent_stages(last.marker, hop):
-            if (message := self.streams[stage].last_marked) and message.step == last.step:
-                parts.append(message)
-            elif last.step < open_step:
-                steps.append(last.step)
+        parts = self._list_last_messages(last, hop)
+        if len(parts) <= len(list_sent_stages(last.marker, hop)) and last.step < open_step:
+            steps.append(last.step)
         if has_next_message:
             steps += [next_step, *(item.oldest_step for item in parts if item.has_residual)]
             marker = [item.marker for item in parts if item.stage != Stage.PRIVATE][-1]
             if marker.oldest_absent_step is not None:
                 steps.append(marker.oldest_absent_step)
         return min(steps, default=math.inf)
+
+    def find_oldest_incomplete_step(self, hop: Hop) -> float:
+        """Return the lowest step of whose gradient `hop` has not accepted every part."""
+        steps: list[float] = [
+            message.step if message.marker_time is None else message.oldest_step
+            for stream in self.streams.values()
+            for message in stream.messages.values()
+        ]
+        if (last := self.streams[Stage.FIRST].last_marked) is None:
+            return self.first_step
+        parts = self._list_last_messages(last, hop)
+        has_all_stages = len(parts) > len(list_sent_stages(last.marker, hop))
+        steps += [item.oldest_step for item in parts if item.has_residual]
+        return min([*steps, last.step + has_all_stages])
+
+    def _list_last_messages(self, first: "IncomingMessage", hop: Hop) -> list["IncomingMessage"]:
+        """Return `first`, and the messages that it announces whose markers have arrived."""
+        later = [self.streams[stage].last_marked for stage in list_sent_stages(first.marker, hop)]
+        return [first, *(item for item in later if item and item.step == first.step)]
 
     def get_worker_count(self) -> int:
         last_marked = self.streams[Stage.FIRST].last_marked
@@ -223,7 +239,9 @@ class Inbox:
         if (message := self._get_message(sender, marker.step, marker.stage)) is None:
             return
         if message.marker_time is None:
-            sender.streams[marker.stage].record_marker(message, marker.chunk_count)
+            sender.streams[marker.stage].record_marker(
+                message, marker.chunk_count - marker.carried_chunk_count
+            )
         message.marker, message.marker_time, message.end_time = marker, now, None
         sync = self._context.config.sync
         message.needs_all_chunks = (
@@ -296,6 +314,7 @@ class Inbox:
             repaired_count,
             open_step,
             message.stage,
+            marker.carried_chunk_count,
         )
         context.outbox.add_message(peer.peer_id, receipt)
         return SealedMessage(

@@ -18,7 +18,7 @@ from ltps.exchange.push.inbox import Inbox, SealedMessage, Sender
 from ltps.exchange.push.loss_limit import SiteStatus, measure_site
 from ltps.exchange.push.step_sum import StepSum
 from ltps.exchange.wire.chunks import Stage
-from ltps.exchange.wire.messages import EndMarker
+from ltps.exchange.wire.messages import EndMarker, Receipt
 from ltps.logs.exchange_events import SiteCounts, StepClosed
 
 
@@ -48,6 +48,9 @@ class LaterStages:
         """Both are by site: the senders that were on time in the first stage, and the others."""
         self.pending: dict[str, set[Sender]] = {}
         """The announcers whose message for the open stage has not ended."""
+        self._closed_stages = [Stage.FIRST]
+        self._receipts: list[Receipt] = []
+        """An aggregator's, for its messages of `_closed_stages`."""
 
     @property
     def is_flushing(self) -> bool:
@@ -83,7 +86,7 @@ class LaterStages:
         """
         first = self.first_statuses[counts.site].counts
         arrived_count = (counts.expected - counts.absent) - (on_time.expected - on_time.absent)
-        share_count = on_time.expected * first.absent // max(first.expected - first.absent, 1)
+        share_count = on_time.expected * first.absent // max(first.own - first.absent, 1)
         late_count = share_count - arrived_count
         if self.stage == Stage.DENSE:
             late_count = min(late_count, counts.absent - on_time.absent)
@@ -114,6 +117,24 @@ class LaterStages:
         status.upstream_fraction = max(status.upstream_fraction, self._upstream_fractions[site])
         return status
 
+    def record_receipt(self, receipt: Receipt) -> None:
+        if receipt.step == self.step:
+            self._receipts.append(receipt)
+
+    def count_downstream_chunks(self, site: str, loss_limit: float) -> float:
+        """Return how much of the limit an aggregator's shard has used in the closed stages.
+
+        The shard cannot reopen them. Until their receipts arrive, it may use all that was left.
+        """
+        earlier = next(item for item in self.event.sites if item.site == site)
+        max_count = max(loss_limit * earlier.own - earlier.missing, 0)
+        if len(self._receipts) < len(self._closed_stages):
+            return max_count
+        missing_count = sum(len(item.missing_indices) for item in self._receipts)
+        own_count = sum(item.chunk_count - item.carried_chunk_count for item in self._receipts)
+        accepted_count = max(earlier.own - earlier.missing, 0)
+        return min(accepted_count * missing_count / max(1, own_count), max_count)
+
     def seal_messages(self, statuses: list[SiteStatus], inbox: Inbox) -> list[SealedMessage]:
         """Seal the open stage's messages, and count each as a part of its sender's first one."""
         firsts = {
@@ -130,6 +151,7 @@ class LaterStages:
                 first.add_counts(sealed[-1])
             else:
                 self.messages.append(sealed[-1])
+        self._closed_stages.append(self.stage)
         self.event.sites = [status.counts for status in statuses] or self.event.sites
         self._upstream_fractions |= {item.counts.site: item.upstream_fraction for item in statuses}
         return sealed

@@ -35,19 +35,16 @@ class SiteStatus:
     """The `absent_count` with which the first stage closed."""
     upstream_fraction: float = 0.0
     """What the site's aggregator has missed of the step, as of its latest message."""
+    downstream_count: float = 0.0
+    """In chunks of this hop: what an aggregator's shard may have omitted of the earlier stages."""
 
     @property
     def end_to_end_missing_fraction(self) -> float:
-        hop_fraction = self.counts.missing / max(1, self.counts.expected)
-        return 1 - (1 - self.upstream_fraction) * (1 - hop_fraction)
+        return 1 - (1 - self.upstream_fraction) * (1 - self.counts.missing_fraction)
 
 
 def _estimate_size(sender: Sender, stage: Stage, announced: int, worker_count: int) -> int:
-    """Return an absent sender's chunk count, given what `worker_count` others have announced.
-
-    Its smallest recent message is the one with the fewest residuals, which do not recur. That alone
-    would understate its share when the others' messages have grown by residuals.
-    """
+    """Return an absent sender's chunk count, given the own chunks of `worker_count` others."""
     own_count = min(sender.streams[stage].recent_chunk_counts, default=1)
     return max(own_count, announced * sender.get_worker_count() // max(1, worker_count))
 
@@ -70,10 +67,10 @@ def measure_site(
         else:
             absent_senders.append(sender)
     announced = sum(message.marker.chunk_count for message in messages)
+    carried = sum(message.marker.carried_chunk_count for message in messages)
+    own = announced - carried
     worker_count = sum(item.marker.worker_count for item in messages)
-    absent = sum(
-        _estimate_size(sender, stage, announced, worker_count) for sender in absent_senders
-    )
+    absent = sum(_estimate_size(sender, stage, own, worker_count) for sender in absent_senders)
     absent_names = [sender.peer.name for sender in absent_senders]
     absent_worker_count = sum(sender.get_worker_count() for sender in absent_senders)
     worker_count += absent_worker_count
@@ -85,7 +82,7 @@ def measure_site(
     )
     for message in messages:
         if names := [name for name in message.marker.absent_workers if name not in ignored_workers]:
-            absent += len(names) * max(1, announced // max(1, present_count))
+            absent += len(names) * max(1, own // max(1, present_count))
             absent_names += names
             absent_worker_count += len(names)
             late_names += names
@@ -96,6 +93,7 @@ def measure_site(
         lost=announced - sum(message.collector.first_transmission_count for message in messages),
         missing=absent + sum(message.missing_count for message in messages),
         absent_senders=absent_names,
+        carried=carried,
     )
     return SiteStatus(
         counts,
@@ -126,7 +124,9 @@ def enforce_loss_limit(
     status: SiteStatus, sync: SyncSection, assignment: Assignment, inbox: Inbox
 ) -> DelayCause | None:
     """Return why the step cannot close, after requesting the retransmissions that can help."""
-    allowed_count = math.floor(sync.loss_limit * status.counts.expected + ROUNDING_TOLERANCE)
+    allowed_count = math.floor(
+        sync.loss_limit * status.counts.own - status.downstream_count + ROUNDING_TOLERANCE
+    )
     absence_limit = compute_absence_limit(sync.loss_limit, assignment, status.counts.absent_senders)
     lacks_workers = (
         status.absent_count / max(1, status.worker_count) > absence_limit
@@ -138,7 +138,7 @@ def enforce_loss_limit(
     # What an aggregator lacks has used a part of the limit. The rest bounds the lost chunks.
     if upstream_fraction := status.upstream_fraction:
         limit = max(sync.loss_limit - upstream_fraction, 0) / max(1 - upstream_fraction, 1e-9)
-        count = math.floor(limit * status.counts.expected + ROUNDING_TOLERANCE)
+        count = math.floor(limit * status.counts.own + ROUNDING_TOLERANCE)
         repairable_count = sum(message.missing_count for message in status.messages)
         allowed_count = min(allowed_count, max(count, status.counts.missing - repairable_count))
     if status.stage != Stage.FIRST:

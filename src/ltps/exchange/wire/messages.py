@@ -97,6 +97,8 @@ class EndMarker(ShardMessage, frozen=True, tag=7):
     """The steps that the worker of `hyperparameters` has spent without a batch in this run."""
     has_residual: bool = False
     """Whether the sender may yet receive gradient of this stage or of an earlier one."""
+    carried_chunk_count: int = 0
+    """The part of `chunk_count` whose origin precedes `step`."""
 
 
 class RetransmitRequest(ShardMessage, frozen=True, tag=8):
@@ -116,6 +118,8 @@ class Receipt(ShardMessage, frozen=True, tag=9):
     joined_step: int
     """Above `step` for a late message."""
     stage: Stage = Stage.FIRST
+    carried_chunk_count: int = 0
+    """Of the end marker."""
 
 
 class PartialNorm(ShardMessage, frozen=True, tag=10):

@@ -1,0 +1,89 @@
+"""Faults between a step's rows and its dense gradient, which `minimize_loss` sends apart."""
+
+import time
+
+import numpy as np
+import pytest
+
+from tests.support.scripts import continue_script, wait_for_script, write_job
+
+SETTINGS = {
+    "job.step_count": 20,
+    "cluster.worker_count": 4,
+    "cluster.failure_timeout_s": 3,
+    "sync.step_deadline_ms": 500,
+}
+SCRIPT = """
+import contextlib
+
+class PausingMode(torch.utils._python_dispatch.TorchDispatchMode):
+    def __torch_dispatch__(self, function, types, arguments=(), options=None):
+        result = function(*arguments, **options or {})
+        if function is torch.ops.aten.mm.default and result.shape == (80, 64):
+            (DIRECTORY / f"sent-{trainer.worker_index}").touch()
+            if trainer.worker_index == 3:
+                while len(list(DIRECTORY.glob("sent-*"))) < 4:
+                    time.sleep(0.02)
+                wait_for_fault()
+        return result
+
+model = nn.ModuleDict({
+    "rows": nn.Embedding.from_pretrained(torch.zeros(80 + 1024, 64), False, sparse=True),
+    "dense": nn.Linear(64, 80, bias=False),
+})
+nn.init.zeros_(model.dense.weight)
+optimizer = SGD(model.parameters(), 4.0)
+scheduler = lr_scheduler.LambdaLR(optimizer, lambda step: 1 + step)
+with Trainer(model, optimizer, scheduler) as trainer:
+    for index in trainer.iterate_batches(lambda partition, step: (4 * step + partition) % 80):
+        rows = model.rows(torch.tensor([index, *range(80, 80 + 1024)])).sum()
+        loss = -rows - model.dense(1 + 0 * rows.expand(16384, 64))[0, index]
+        with PausingMode() if trainer.step_index == 5 else contextlib.nullcontext():
+            trainer.minimize_loss(loss)
+"""
+
+
+def load_applying_steps(job):
+    """Return the steps that applied each batch's row and its dense gradient, or -1."""
+    model = job.load_model()
+    return model["rows.weight"][:80, 0].round() - 1, model["dense.weight"][:, 0].round() - 1
+
+
+@pytest.mark.parametrize("has_relay", [False, True])
+def test_batch_that_was_applied_in_part_counts_as_skipped(jobs, has_relay):
+    job = jobs.start_job(write_job(jobs, SCRIPT, SETTINGS | {"transport.host_relay": has_relay}))
+    wait_for_script(jobs, job)
+    job.wait_for_event("step_delayed", step=5, absent_senders=["worker:3"])
+    job.signal_node("worker:3")
+    continue_script(jobs)
+    job.wait_for_exit()
+    row_steps, dense_steps = load_applying_steps(job)
+    assert (row_steps[23], dense_steps[23]) == (5, -1)
+    complete_count = (np.minimum(row_steps, dense_steps) >= 0).sum()
+    counts = job.get_report()["partition_batches"]
+    assert sum(item["trained_count"] for item in counts) == complete_count
+    assert sum(item["skipped_count"] for item in counts) == 80 - complete_count
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_drained_aggregator_waits_for_a_live_workers_dense_gradient(jobs, is_killed):
+    settings = {
+        "cluster.shard_count": 1,
+        "cluster.server_count": 3,
+        "cluster.sites": ["a", "b"],
+        "transport.host_relay": False,
+    }
+    job = jobs.start_job(write_job(jobs, SCRIPT, SETTINGS | settings))
+    wait_for_script(jobs, job)
+    delay = job.wait_for_event("step_delayed", hop="aggregator", step=5)
+    drain = jobs.start_command(["drain", job.output_directory, delay["node"]])
+    job.wait_for_event("placement_changed")
+    if is_killed:
+        job.signal_node("worker:3")
+    else:
+        time.sleep(2 * SETTINGS["cluster.failure_timeout_s"])  # No timeout may end the wait.
+    continue_script(jobs)
+    drain.wait_for_exit()
+    job.wait_for_exit()
+    assert load_applying_steps(job)[1][20:24].tolist() == [5, 5, 5, -1 if is_killed else 5]
+    assert len(job.read_events("generation_started")) == 1
