@@ -185,12 +185,18 @@ def test_verdict_counts_the_batches_that_a_restarted_worker_skipped(jobs):
 
 
 def test_last_batch_of_a_killed_worker_is_applied_whole_or_counted(jobs):
-    settings = {"job.step_count": 10, "transport.host_relay": False}
-    faults = [{"source": "worker:1", "destination": "server:1", "delay_ms": 700}]
-    job = jobs.start_job(write_job(jobs, create_counting_script(10), settings), faults=faults)
-    job.wait_for_step(2, shard=0)
-    job.signal_node("worker:1")
-    job.wait_for_exit()
+    """Worker 1 is killed while its gradient of step 1 is on its way to one of two shards."""
+    script = """
+    import threading
+
+    def kill_soon():
+        if not (DIRECTORY / "killed").exists():
+            (DIRECTORY / "killed").touch()
+            threading.Timer(0.4, os.kill, (os.getpid(), 9)).start()
+    """ + create_counting_script(4, "(partition, step) == (1, 1) and kill_soon()")
+    settings = {"job.step_count": 4, "transport.host_relay": False}
+    faults = [{"source": "worker:1", "destination": "server:1", "delay_ms": 800}]
+    job = jobs.run_job(write_job(jobs, script, settings), faults=faults)
     assert count_reported_batches(job) == count_missing_batches(job)
 
 
