@@ -62,7 +62,7 @@ class PartitionCounts(msgspec.Struct, array_like=True):
             self.incomplete_steps.get(event.peer_id, step), step
         )
 
-    def discard_incomplete_steps(self) -> None:
+    def discard_incomplete_steps(self, stop_steps: dict[int, int]) -> None:
         """Keep those pushes of an evicted process that every hop has accepted whole."""
         for peer_id, (generation, step) in self.incomplete_steps.items():
             pushes = self.last_pushes.get(incarnation := self.incarnations.get(peer_id, ""))
@@ -70,7 +70,9 @@ class PartitionCounts(msgspec.Struct, array_like=True):
                 stop_step = max(step, pushes[1])
                 self.last_pushes[incarnation] = generation, pushes[1], stop_step
                 self.trained_count -= pushes[2] - stop_step
-                self.add_absence(generation, stop_step, pushes[2])
+                self.add_absence(
+                    generation, stop_step, min(pushes[2], stop_steps.get(generation, 0))
+                )
 
     def count_recomputed_skips(self, restored_steps: dict[int, int]) -> int:
         """Return the part of `restart_count` that rollbacks have undone."""
@@ -91,19 +93,15 @@ class PartitionCounts(msgspec.Struct, array_like=True):
     def _list_pushes(self) -> list[tuple[int, int, int]]:
         return [*self.earlier_pushes, *self.last_pushes.values()]
 
-    def count_absent_steps(self, stop_steps: dict[int, int]) -> int:
+    def count_absent_steps(self) -> int:
         """The coordinator dates an absence by the last heartbeat, so it includes pushed steps."""
-        absences = [
-            (generation, first, max(first, min(stop, stop_steps.get(generation, stop))))
-            for generation, first, stop in self.absences
-        ]
         pushed_count = sum(
             max(0, min(stop, pushes[2]) - max(first, pushes[1]))
-            for generation, first, stop in absences
+            for generation, first, stop in self.absences
             for pushes in self._list_pushes()
             if pushes[0] == generation
         )
-        return sum(stop - first for _, first, stop in absences) - pushed_count
+        return sum(stop - first for _, first, stop in self.absences) - pushed_count
 
     def count_expired_batch(self) -> None:
         self.trained_count = max(self.trained_count - 1, 0)
@@ -170,10 +168,10 @@ class DataAccount(msgspec.Struct):
             account._count_absence(generation, stop_step)
         counts = []
         for index, partition in sorted(account.partitions.items()):
-            partition.discard_incomplete_steps()
+            partition.discard_incomplete_steps(stop_steps)
             partition.discard_recomputed_steps(restored_steps)
             absent_count = max(partition.restart_count, lost_counts.get(index, 0))
-            absent_count = max(absent_count, partition.count_absent_steps(stop_steps))
+            absent_count = max(absent_count, partition.count_absent_steps())
             skipped_count = max(0, absent_count + partition.displaced_count) + partition.lag_count
             trained_count = max(0, partition.trained_count)
             counts.append(BatchCounts(partition.site, index, trained_count, skipped_count))
