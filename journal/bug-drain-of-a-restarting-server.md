@@ -10,5 +10,5 @@
 
 **Cost.** The drain of a server that never returns fails only after that time.
 
-**Test.** `test_fault_during_a_handover_leaves_the_exact_state[kill]` in tests/recovery/test_handover_phases.py shows it only
+**Tests.** tests/recovery/test_drain_requests.py. `test_fault_during_a_handover_leaves_the_exact_state[kill]` in tests/recovery/test_handover_phases.py shows it only
 if the restart is slower than the rollback.

@@ -11,7 +11,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import torch
-from safetensors.numpy import load_file
+from safetensors.numpy import load_file, save_file
 
 from ltps.analysis.summary_file import load_summary
 from ltps.checkpoint.records import StopRequest
@@ -24,7 +24,7 @@ from ltps.launcher.model_export import export_from_directory
 from ltps.launcher.run_inputs import complete_run_request
 from ltps.launcher.sources import SourceSnapshot
 from tests.launcher.releases import train
-from tests.launcher.scripts import EXACT_SETTINGS
+from tests.launcher.scripts import EXACT_SETTINGS, create_script
 
 RELEASES = Path(__file__).with_name("releases")
 TABLE_KINDS = {"0.1": "fixed", "0.2": "dynamic", "0.3": "dynamic"}
@@ -126,6 +126,24 @@ def test_failed_run_starts_no_other_job(tmp_path, release, events, has_failed):
     sources += map(StateSource, (directory / "model.safetensors", tmp_path / "export"))
     for source in sources:
         assert "low AUC" in source.defect if has_failed else source.defect is None
+
+
+def test_export_of_a_failed_job_of_release_0_2_starts_no_job(jobs):
+    """`ltps export` of that release wrote the file, after the script had raised in step 3."""
+    settings = SETTINGS | {"job.initial_state": RELEASES / "failed-0.2.safetensors"}
+    job = jobs.run_job(jobs.write_job(create_script(), settings), ExitCode.INVALID_INPUT)
+    assert "run `ltps export` on that job's output directory" in job.read_output()
+
+
+def test_only_an_export_of_release_0_2_needs_its_logs(tmp_path):
+    tensors = load_file(RELEASES / "0.2" / "model.safetensors")
+    (best := tmp_path / "best-step-3-00000000").mkdir()
+    (tmp_path / "best").symlink_to(best)
+    shutil.copy(RELEASES / "0.2" / "model.safetensors", best)
+    assert StateSource(tmp_path / "best" / "model.safetensors").defect is None
+    for metadata in {"format": "pt"}, {"step": "3"}, {"format": "pt", "step": "3", "loss": "1"}:
+        save_file(tensors, tmp_path / "other", metadata)
+        assert StateSource(tmp_path / "other").defect is None
 
 
 def test_stop_job_of_release_0_2_is_read_from_its_logs(jobs):

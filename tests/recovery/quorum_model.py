@@ -52,6 +52,8 @@ class Bounds(NamedTuple):
     erasure_count: int = 0
     import_count: int = 0
     run_change_count: int = 0
+    host_count: int = 0
+    """If set, servers share this many hosts."""
 
 
 @dataclasses.dataclass(unsafe_hash=True)
@@ -84,8 +86,9 @@ class MemoryStore:
 
 
 class Server:
-    def __init__(self, index: int, store: MemoryStore) -> None:
-        self.slot = Slot(f"host-{index}", "server", 0)
+    def __init__(self, index: int, store: MemoryStore, host_count: int) -> None:
+        local_index, host_index = divmod(index, host_count)
+        self.slot = Slot(f"host-{host_index}", "server", local_index)
         self.peer = SimpleNamespace(name=f"server:{index}", peer_id=index)
         self.stores = [read_store_report(store)]
         self.corrupt_replicas = set()
@@ -178,7 +181,8 @@ class Model:
         self._subsets = list_subsets(range(bounds.server_count))
         self._run_leader = functools.cache(self._run_leader)
         self._apply_update = functools.cache(self._apply_update)
-        self._get_server = functools.cache(lambda i, store: Server(i, self.objects[store]))
+        host_count = bounds.host_count or bounds.server_count
+        self._get_server = functools.cache(lambda i, key: Server(i, self.objects[key], host_count))
 
     def explore_states(self) -> int:
         """Return the number of reachable states, or raise with the shortest violating trace."""

@@ -1,4 +1,6 @@
+import base64
 import contextlib
+import os
 import signal
 import subprocess
 import sys
@@ -155,3 +157,24 @@ def test_etcd_lease_survives_the_loss_of_each_member(tmp_path):
         cluster.kill_member(1)
         with pytest.raises(MetadataError, match=cluster.endpoints[2]):
             store.renew_lease()
+
+
+def test_value_may_exceed_the_request_limit_of_etcd(etcd):
+    prefix = uuid.uuid4().hex
+    leader, standby = (EtcdMetadataStore(etcd.endpoints, prefix, timeout_s=30) for _ in range(2))
+    large, other = os.urandom(4 << 20), os.urandom(2 << 20)
+
+    def count_chunks():
+        key, end = (base64.b64encode(f"{prefix}/chunks{c}".encode()).decode() for c in "/0")
+        request = {"key": key, "range_end": end, "count_only": True}
+        response = requests.post(f"{etcd.endpoints[0]}/v3/kv/range", json=request, timeout=30)
+        return int(response.json().get("count", 0))
+
+    with contextlib.closing(leader), contextlib.closing(standby):
+        assert acquire_lease(leader)
+        values = [(large, 17), (large, 17), (other, 9), (b"ltps-chunks:0:1", 1), (b"small", 0)]
+        for version, (value, chunk_count) in enumerate(values):
+            assert leader.compare_and_swap(version, value)
+            assert not leader.compare_and_swap(version, other[::-1])
+            assert standby.get_value() == (version + 1, value)
+            assert count_chunks() == chunk_count

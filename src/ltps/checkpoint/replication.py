@@ -20,6 +20,7 @@ from ltps.link.interfaces import Executor, Message, Network, Peer, PeerId, Prior
 RANGE_SIZE = 256 << 10
 WINDOW_RANGE_COUNT = 16
 _MAX_TIMEOUT_FACTOR = 8
+_MAX_TRACKED_PART_COUNT = 4096
 STORAGE_ERRORS = (OSError, CheckpointError)
 
 
@@ -168,6 +169,9 @@ class PartExchange:
         on_corrupt: Callable[[PartLocation, str, str], None] | None = None,
     ) -> None:
         """`on_corrupt(location, store_id, error)` reports an unreadable or corrupt replica."""
+        self.new_byte_count = 0
+        """The downloaded bytes, without those of retries that get no further."""
+        self._received_sizes: dict[tuple[CheckpointId, str], int] = {}
         self._network = network
         self._executor = executor
         self._read_range = read_range
@@ -177,6 +181,10 @@ class PartExchange:
         self._expired_ids: set[int] = set()
         self._timeout_factor = 1
         """Doubles whenever a range arrives after its timeout: the link was slow, not broken."""
+
+    @property
+    def is_downloading(self) -> bool:
+        return bool(self._attempts)
 
     def start_download(self, download: Download) -> None:
         location = download.location
@@ -259,11 +267,20 @@ class PartExchange:
         attempt.idle_s = 0.0
         attempt.received_size += len(reply.data)
         attempt.unwritten_count += 1
+        self._count_new_bytes(attempt)
         is_last = attempt.received_size == size
         self._executor.submit(
             lambda: attempt.write_range(reply.data, is_last),
             lambda future, now: self._finish_write(attempt, future, is_last),
         )
+
+    def _count_new_bytes(self, attempt: _Attempt) -> None:
+        location, sizes = attempt.download.location, self._received_sizes
+        previous = sizes.pop(key := (location.checkpoint_id, location.part), 0)
+        sizes[key] = max(previous, attempt.received_size)
+        self.new_byte_count += sizes[key] - previous
+        if len(sizes) > _MAX_TRACKED_PART_COUNT:
+            del sizes[next(iter(sizes))]
 
     def _finish_write(self, attempt: _Attempt, future: Future[bool], is_last: bool) -> None:
         if attempt.request_id not in self._attempts:

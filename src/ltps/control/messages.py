@@ -433,13 +433,15 @@ class EndAcknowledged(Message, frozen=True):
     """The sender no longer needs any other node; see coordinator/shutdown.py."""
 
     failure: Outcome | None = None
-    """Of a script or of the export, after the job's end."""
+    """Of a script or of the last evaluation, or else the result that the sender has received."""
     awaits_result: bool = False
     """Whether the sender, a launcher, acknowledges again after a ResultDecided."""
     has_exported: bool = False
-    """Whether the sender has written the final model."""
+    """Whether the sender has written the final model; with `awaits_result`, the pending one."""
     completed_indexes: frozenset[int] = frozenset()
     """Of the workers whose scripts a launcher knows to have run to their end."""
+    export_failure: Outcome | None = None
+    """It is the job's only if no other launcher has exported the model."""
 
 
 class ResultDecided(Message, frozen=True):

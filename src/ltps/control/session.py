@@ -269,9 +269,11 @@ class SessionNode:
             case messages.PeersChanged():
                 self._update_peers(message.delta)
             case messages.EndJob():
+                ended_step = self.saved_step if self.job_outcome else None
                 self.job_outcome = message.outcome
                 if message.saved_step is not None:
-                    self.saved_step = message.saved_step
+                    # A new leader may not have read the newest manifest yet.
+                    self.saved_step = max(message.saved_step, ended_step or 0)
                 self._handle_leader_message(message)
             case _:
                 self._handle_leader_message(message)

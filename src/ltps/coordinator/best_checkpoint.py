@@ -35,7 +35,8 @@ class BestCheckpointSelector:
         """The candidate of whose version some shard has no snapshot yet."""
         self._manifests: dict[int, Manifest] = {}
         """Of the saved checkpoints that may be retained, by step."""
-        self._pins: dict[Member, messages.CheckpointsPinned] = {}
+        self._pins: dict[Member, tuple[messages.CheckpointsPinned, float]] = {}
+        """Each with the time of its arrival."""
         self._announced_changes: dict[Member, messages.BestChanged] = {}
         self._latest: tuple[CheckpointId, Score] | None = None
         """The score of the highest step, whether or not it is the best."""
@@ -66,7 +67,7 @@ class BestCheckpointSelector:
             case messages.CheckpointScored():
                 self._add_candidate(_Candidate(message.score, None, message.history_id))
             case messages.CheckpointsPinned():
-                self._pins[member] = message
+                self._pins[member] = message, self._cluster.clock.now
 
     def find_manifest(self, step: int) -> Manifest | None:
         """Return the manifest of the saved checkpoint at `step`, if it is retained."""
@@ -101,7 +102,7 @@ class BestCheckpointSelector:
 
     def _announce_best(self) -> None:
         best, record = self._catalog.run.best, self._catalog.record
-        if best is None or record is None:
+        if best is None or record is None or self._catalog.is_awaiting_stores:
             return
         if self._catalog.is_restart_pending and not self._cluster.membership.has_job_started:
             return  # The record may be that of the run to discard.
@@ -204,6 +205,16 @@ class BestCheckpointSelector:
             manifest = self._manifests.get(step)  # A restore has repeated the best one's step.
         return manifest or (checkpoints.export_manifests.get(step) if checkpoints else None)
 
+    def _limit_pin(
+        self, member: Member, pin: messages.CheckpointsPinned, start_time: float
+    ) -> messages.CheckpointsPinned:
+        """A lost or hung launcher never closes its range, and keeps only the first checkpoint."""
+        cluster = self._cluster
+        is_expired = cluster.clock.now - start_time > cluster.config.cluster.stall_timeout_s
+        if pin.stop_step is None and (is_expired or not member.is_responsive):
+            return messages.CheckpointsPinned(pin.first_step, pin.first_step + 1)
+        return pin
+
     def _update_pins(self) -> None:
         catalog, membership = self._catalog, self._cluster.membership
         saved, record = catalog.saved, catalog.record
@@ -222,7 +233,9 @@ class BestCheckpointSelector:
         manifests.sort(key=lambda manifest: manifest.checkpoint_id)
         by_step = {manifest.checkpoint_id.step: manifest for manifest in manifests}
         pins = [
-            pin for member, pin in self._pins.items() if member.peer.peer_id in membership.members
+            self._limit_pin(member, *item)
+            for member, item in self._pins.items()
+            if member.peer.peer_id in membership.members
         ]
         scored_steps = {candidate.score.step for candidate in self._candidates}
         # Until its launchers have registered, a leader does not know what they evaluate.

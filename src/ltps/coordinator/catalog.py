@@ -13,6 +13,7 @@ tests/recovery/quorum_model.py checks them exhaustively, given that one leader a
 import contextlib
 import itertools
 import math
+from collections.abc import Collection
 from dataclasses import dataclass
 from typing import Any
 
@@ -30,7 +31,7 @@ from ltps.coordinator.errors import (
     RecoveryBlockedError,
     format_names,
 )
-from ltps.coordinator.leadership import Leadership
+from ltps.coordinator.leadership import JobMetadata, Leadership
 from ltps.coordinator.member import Member
 from ltps.coordinator.membership import Membership
 from ltps.coordinator.replicas import (
@@ -118,6 +119,11 @@ class Catalog:
         return self.is_committed and record.run == self.run
 
     @property
+    def is_awaiting_stores(self) -> bool:
+        """Whether a new leader may know only the metadata store, which can have missed writes."""
+        return not self.has_committed and self._membership.is_incomplete()
+
+    @property
     def has_base(self) -> bool:
         """Whether the grant of the newest generation is complete."""
         return self.record is not None and self.record.base_generation == self.generation
@@ -130,6 +136,11 @@ class Catalog:
         if self.saved is None or manifest.checkpoint_id >= self.saved.checkpoint_id:
             self._manifests.setdefault(manifest.checkpoint_id, manifest)
         self.generation = max(self.generation, manifest.checkpoint_id.generation)
+
+    def add_discarded_runs(self, history_ids: Collection[str]) -> None:
+        """A running process knows of a `--restart` that the metadata store may not show."""
+        self._discarded_ids.update(history_ids)
+        self._forget_discarded_runs([])
 
     def merge_reports(self, servers: list[Member]) -> None:
         for member in servers:
@@ -390,6 +401,8 @@ class Catalog:
 
     def _must_replace_metadata(self, manifest: Manifest | None) -> bool:
         """Return whether the metadata store would still accept an older, collected checkpoint."""
+        if self._leadership.metadata.is_provisional:
+            return False  # That checkpoint is still the newest of its run.
         stored = self._leadership.stored_metadata.manifest
         return stored is not None and stored is self._inherited_manifest and stored != manifest
 
@@ -479,8 +492,7 @@ class Catalog:
             self.record = self.saved = self.history_id = None
             self.generation = self._inherited_generation = 0
             self._manifests, self._run_changes = {}, {}
-            metadata = self._leadership.metadata
-            self._leadership.metadata = msgspec.structs.replace(metadata, reserved_generation=0)
+            self._leadership.metadata = JobMetadata(indexes=self._leadership.metadata.indexes)
         for member in servers:
             member.stores = [
                 StoreReport(report.store_id, None, [], [], [], [], report.error)

@@ -1,11 +1,9 @@
 """The life cycle of a job during one term of leadership."""
 
-import contextlib
 import math
 
 import msgspec
 
-from ltps.checkpoint.replication import PartLocation
 from ltps.config.schema import DataScope
 from ltps.control import messages
 from ltps.control.best_messages import BestMessage, SnapshotAccepted
@@ -14,8 +12,10 @@ from ltps.control.placement_messages import DrainRequested, HandoverReport
 from ltps.control.reader_messages import ReaderStatus
 from ltps.control.script_messages import ScriptRequest
 from ltps.control.sequential_messages import GenerationEntered, SequentialStepsRequired
+from ltps.control.transfer_progress import TransferProgressed
 from ltps.control.warm_start_messages import WarmStartInspected
 from ltps.coordinator.best_checkpoint import BestCheckpointSelector
+from ltps.coordinator.checkpoint_locator import CheckpointLocator
 from ltps.coordinator.checkpoints import CheckpointScheduler
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.drains import DrainTracker
@@ -25,7 +25,6 @@ from ltps.coordinator.leadership import Leadership
 from ltps.coordinator.member import Member
 from ltps.coordinator.placement_changes import PlacementController
 from ltps.coordinator.recovery import RecoveryAttempt
-from ltps.coordinator.replicas import list_replicas, sort_replicas
 from ltps.coordinator.run_admission import RunAdmission
 from ltps.coordinator.script_requests import ScriptRequests
 from ltps.coordinator.shutdown import Shutdown
@@ -62,6 +61,7 @@ class JobController:
         cluster.run.check_warm_start = self._warm_start_check.require_warm_start
         self._best = BestCheckpointSelector(cluster)
         self._scripts = ScriptRequests(cluster, self._best)
+        self._locator = CheckpointLocator(cluster, self._best)
         self._shutdown = Shutdown(self.cluster)
         self._attempt: RecoveryAttempt | None = None
         self._generation: RunningGeneration | None = None
@@ -77,6 +77,8 @@ class JobController:
         self._failed_attempt_count = 0
         self._checkpoint_time: float | None = None
         self._progress_time = self._activity_time = cluster.clock.now
+        self._transfer_time = -math.inf
+        """When a server last reported progress in writing, copying or restoring a part."""
         self._stop: tuple[Outcome, int] | None = None
         """A requested outcome, and the lowest step that must be saved before it."""
         self._abort: tuple[Outcome, float] | None = None
@@ -144,6 +146,7 @@ class JobController:
         if self._admission:
             self._admission.announce_run()
         self._serve_scripts()
+        self._locator.serve_requests(has_job_ended=self.job_outcome is not None)
         if self.job_outcome:
             self.may_exit = self._shutdown.announce_outcome(self.job_outcome)
         metadata = self._leadership.metadata
@@ -206,7 +209,9 @@ class JobController:
             case messages.ReplicaCorrupt():
                 self._mark_corrupt(message)
             case messages.LocateCheckpoint():
-                self._locate_checkpoint(member, message)
+                self._locator.requests[member] = message
+            case TransferProgressed():
+                self._transfer_time = self._clock.now
             case messages.StopRequested():
                 self.request_stop(message.outcome, message.should_save)
             case messages.EndAcknowledged():
@@ -254,28 +259,6 @@ class JobController:
             if any(store.store_id == report.store_id for store in member.stores):
                 self.cluster.events.emit(StoreFailed(report.store_id, reason, member.peer.name))
                 member.corrupt_replicas.add((report.checkpoint_id, report.part, report.store_id))
-
-    def _locate_checkpoint(self, member: Member, request: messages.LocateCheckpoint) -> None:
-        locations, saved = [], self._catalog.saved
-        if self.job_outcome and not self._catalog.has_committed:
-            # The metadata store, which is all that this leader has read, may have missed a write.
-            with contextlib.suppress(JobError):
-                self._catalog.merge_reports(self._membership.get_members("server"))
-                saved = self._catalog.manifest
-        if request.step is not None:
-            saved = self._best.find_manifest(request.step)
-        if saved:
-            key = saved.checkpoint_id
-            replicas = list_replicas(self._membership.get_members("server"), key)
-            locations = [
-                PartLocation(key, part, info, sort_replicas(replicas.get(part, {}), member))
-                for part, info in saved.parts.items()
-            ]
-        record = self._catalog.record
-        record = record and msgspec.structs.replace(record, run=self._catalog.run)
-        self._membership.send_message(
-            member, messages.CheckpointLocated(request.number, saved, locations, record)
-        )
 
     def _advance_job(self) -> None:
         self.cluster.update_state()
@@ -444,10 +427,11 @@ class JobController:
     def _check_stall(self) -> None:
         timeout_s = self.cluster.config.cluster.stall_timeout_s
         prefix = f"no progress for cluster.stall_timeout_s={timeout_s:g}"
+        progress_time = max(self._progress_time, self._scripts.activity_time, self._transfer_time)
         if rollbacks := self.cluster.rollbacks.describe_stall():
             reason = f"{prefix}: {rollbacks}; the last cause was: {self._recovery_reason}"
             self._end_job(Outcome(ExitCode.STALLED, reason))
-        elif self._clock.now - max(self._progress_time, self._scripts.activity_time) > timeout_s:
+        elif self._clock.now - progress_time > timeout_s:
             cause, checkpoints = self._diagnose_stall(), self._checkpoints
             can_save = checkpoints and not self._blocker and checkpoints.get_final_step() is None
             self.request_stop(Outcome(cause.exit_code, f"{prefix}: {cause.reason}"), bool(can_save))
@@ -472,15 +456,14 @@ class JobController:
             self._end_job(outcome)
             return
         is_copying = self._checkpoints is not None and self._checkpoints.is_copying()
-        last_activity = max(self._progress_time, self._activity_time)
+        last_activity = max(self._progress_time, self._activity_time, self._transfer_time)
         timeout_count = _STOP_TIMEOUT_COUNT
         if is_incomplete := self._checkpoints and self._checkpoints.is_at_incomplete_step():
             timeout_count = 1 if outcome.exit_code == ExitCode.FAILED else _LATE_BATCH_TIMEOUT_COUNT
         is_idle = not is_copying and self._clock.has_elapsed(last_activity, timeout_count)
         lacks_workers = self._generation and self._generation.lacks_required_workers()
-        is_expired = (
-            self._clock.now - self._activity_time > self.cluster.config.cluster.stall_timeout_s
-        )
+        wait_s = self._clock.now - max(self._activity_time, self._transfer_time)
+        is_expired = wait_s > self.cluster.config.cluster.stall_timeout_s
         if is_idle or is_expired or (lacks_workers and not is_copying):
             cause = self._diagnose_stall().reason
             if is_copying and self._checkpoints:

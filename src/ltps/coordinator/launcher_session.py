@@ -24,6 +24,7 @@ from ltps.control.reader_messages import WorkerRequested
 from ltps.control.script_messages import FinishRequested
 from ltps.control.session import SessionNode
 from ltps.control.warm_start_messages import InspectWarmStart, WarmStartInspected
+from ltps.exchange.assignment import EXPORTING_EXIT_CODES
 from ltps.link.interfaces import Message, NodeContext, Peer, PeerId, Role
 
 DownloadCallback = Callable[[Manifest | None, str | None], None]
@@ -38,6 +39,8 @@ class _CheckpointDownload:
     store: CheckpointStore
     on_done: DownloadCallback
     step: int | None
+    min_step: int
+    """The newest checkpoint is at least at this step."""
     attempt_count: int = 0
     failure_time: float | None = None
     """Set between a failed attempt and its retry."""
@@ -116,7 +119,7 @@ class CoordinatorClient(SessionNode):
 
         Both arguments are None if there is none. Downloads run one at a time.
         """
-        self._downloads.append(_CheckpointDownload(store, on_done, step))
+        self._downloads.append(_CheckpointDownload(store, on_done, step, self.saved_step or 0))
         if len(self._downloads) == 1:
             self._locate_checkpoint()
 
@@ -147,7 +150,11 @@ class CoordinatorClient(SessionNode):
                 if self._persistent_messages.pop(messages.LocateCheckpoint, None) is None:
                     return
                 self.located_record = message.record
-                if message.manifest is None:
+                step = message.manifest.checkpoint_id.step if message.manifest else 0
+                if self._downloads[0].step is None and step < self._downloads[0].min_step:
+                    saved_step = self._downloads[0].min_step
+                    self._fail_attempt(f"no running store has the saved step {saved_step}")
+                elif message.manifest is None:
                     self._finish_download(None, None)
                 else:
                     self._downloads[0].queued_parts = list(message.locations)
@@ -169,10 +176,17 @@ class CoordinatorClient(SessionNode):
             self._locate_checkpoint()
         elif (
             self.outcome
-            and clock.has_elapsed(self._reply_time, 3)
+            and clock.now - self._reply_time > self._get_leader_timeout()
             and self._persistent_messages.pop(messages.LocateCheckpoint, None)
         ):
             self._finish_download(None, "the job has ended and no coordinator answers")
+
+    def _get_leader_timeout(self) -> float:
+        """Return how long a download waits for a leader. The servers stay as long for a model."""
+        outcome = self.job_outcome
+        if self._is_collector and outcome and outcome.exit_code in EXPORTING_EXIT_CODES:
+            return self._context.config.cluster.stall_timeout_s
+        return 3 * self._clock.failure_timeout_s
 
     def _report_blocked_processes(self) -> None:
         peer_ids = self.blocked_processes

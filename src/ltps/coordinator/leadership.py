@@ -30,13 +30,19 @@ class JobMetadata(msgspec.Struct, frozen=True):
     reserved_generation: int = 0
     """Written before any store is asked to grant it."""
 
+    @property
+    def is_provisional(self) -> bool:
+        """Whether its launch may yet end without having changed the run that the stores hold."""
+        return self.manifest is None and (self.record is None or self.record.run.is_tentative)
+
 
 class Leadership:
     def __init__(self, context: NodeContext, store: MetadataStore) -> None:
         self.term: int | None = None
         """Changes with every acquisition of the lease; None on a standby."""
         self.metadata = JobMetadata()
-        """The leader assigns a new value to have it written."""
+        """The leader assigns a new value to have it written, unless that value is provisional and
+        the stored one names a checkpoint."""
         self.error: str | None = None
         """The failure of the last operation."""
         self._executor = context.executor
@@ -46,7 +52,8 @@ class Leadership:
         self._last_term = int.from_bytes(self._holder[:6])
         self._expiry = -math.inf
         self._next_renewal = -math.inf
-        self._is_busy = False
+        self._is_busy = self._should_release = False
+        self._abstention_end = -math.inf
         self._written = self._attempted = self.metadata
 
     @property
@@ -62,16 +69,27 @@ class Leadership:
     def holds_lease(self, now: float) -> bool:
         return self.term is not None and now < self._expiry
 
+    def release_lease(self, until: float) -> None:
+        """Let another coordinator lead, and do not compete for the lease before `until`."""
+        self.term, self._should_release, self._abstention_end = None, True, until
+
+    def limit_abstention(self, until: float) -> None:
+        self._abstention_end = min(self._abstention_end, until)
+
     def poll(self, now: float) -> float:
-        if not self._is_busy:
+        if self._should_release and not self._is_busy:
+            self._should_release = False  # After a failure, the lease expires instead.
+            self._executor.submit(self._store.release_lease, lambda future, now: None)
+        if not self._is_busy and now >= self._abstention_end:
             is_renewal_due = now >= self._next_renewal
             if is_renewal_due or (self.term is not None and not self.is_flushed):
                 self._submit_operation(now)
-        return math.inf if self._is_busy else self._next_renewal
+        return math.inf if self._is_busy else max(self._next_renewal, self._abstention_end)
 
     def _submit_operation(self, start: float) -> None:
         metadata, is_leader = self.metadata, self.term is not None
-        needs_write = metadata is not self._written
+        is_withheld = metadata.is_provisional and self._written.manifest is not None
+        needs_write = metadata is not self._written and not is_withheld
         write_errors: list[MetadataError] = []
 
         def acquire_lease() -> JobMetadata | None:
@@ -108,7 +126,7 @@ class Leadership:
             elif not is_leader:
                 self.term = self._last_term = self._last_term + 1
                 self.metadata = self._written = self._attempted = result
-            elif not write_errors:
+            elif needs_write and not write_errors:
                 self._written = metadata
 
         self._is_busy = True

@@ -74,6 +74,10 @@ class Membership:
         idle_s = self._clock.get_idle_tick_count("launcher") * self._clock.tick_interval_s
         return self._is_successor and not self._clock.has_elapsed(self._start_time + idle_s)
 
+    @property
+    def has_majority_contact(self) -> bool:
+        return self._contact_since is not None
+
     def set_majority_contact(self, has_contact: bool) -> None:
         if not has_contact:
             self._contact_since = None

@@ -6,11 +6,12 @@ from ltps import __version__
 from ltps.control import messages
 from ltps.control.clock import ActiveClock
 from ltps.coordinator.cluster import Cluster
+from ltps.coordinator.isolation import IsolationMonitor
 from ltps.coordinator.job import JobController
 from ltps.coordinator.leadership import Leadership
 from ltps.coordinator.metadata import MetadataStore
 from ltps.coordinator.run_request import RunRequest
-from ltps.exchange.assignment import ExitCode, Outcome
+from ltps.exchange.assignment import EXPORTING_EXIT_CODES, ExitCode, Outcome
 from ltps.link.interfaces import ChunkBatch, Message, NodeContext, Peer, PeerId
 
 _MIN_UPDATE_INTERVAL_S = 0.002
@@ -42,6 +43,7 @@ class Coordinator:
         self._request = request
         self._clock = ActiveClock(context.config.cluster)
         self._leadership = Leadership(context, metadata)
+        self._isolation = IsolationMonitor(context, self._leadership)
         self._last_update = -math.inf
         self._has_input = False
         self._was_flushed = True
@@ -69,6 +71,8 @@ class Coordinator:
             notice = messages.MetadataUnavailable(error[:_MAX_METADATA_ERROR_LENGTH])
             self._context.network.send_unreliable(source, notice)
         if job is None:
+            if isinstance(message, messages.Heartbeat):
+                self._isolation.handle_heartbeat(source)
             return
         if holds_lease:
             self._clock.advance(now)
@@ -103,8 +107,10 @@ class Coordinator:
     def poll(self, now: float) -> float:
         leadership, timer = self._leadership, math.inf
         if leadership.term is None:
-            if self.job:
-                self.outcome = self.job.job_outcome
+            outcome = self.job and self.job.job_outcome
+            # A provisional outcome needs a leader until the launchers have their result.
+            if outcome and outcome.exit_code not in EXPORTING_EXIT_CODES:
+                self.outcome = outcome
             self.job = None
         elif self.job is None or self.job.term != leadership.term:
             self._clock.advance(now)
@@ -113,6 +119,7 @@ class Coordinator:
         if self.job and leadership.holds_lease(now):
             self._metadata_error_since = None
             timer = self._update_job(self.job, now)
+            self._isolation.check_contact(self.job, now)
         else:
             self._check_metadata_store(now)
         return min(timer, leadership.poll(now))

@@ -47,6 +47,8 @@ class RunAdmission:
                 self.refusal = error.outcome
                 continue
             if refusal is None:
+                if registration.run:
+                    self._catalog.add_discarded_runs(registration.run.discarded_history_ids)
                 return source, self._pending.pop(source)
             # A new host may be early for the next run, whose coordinator is to replace this one.
             if registration.run or not (has_job_ended or self._has_lost_stores()):

@@ -40,7 +40,7 @@ class Shutdown:
         """Announce `outcome`, and return whether the coordinator may exit."""
         membership, catalog = self._cluster.membership, self._cluster.catalog
         is_run_recorded = self._replicate_run(outcome)
-        saved_step = catalog.saved.checkpoint_id.step if catalog.saved else None
+        saved_step = self._get_saved_step()
         membership.refuse_waiting(outcome)
         if not self._is_decided:
             self._incomplete_indexes = self._find_incomplete_indexes(outcome)
@@ -73,8 +73,23 @@ class Shutdown:
                 membership.send_message(member, messages.EndJob(outcome, saved_step, may_exit))
         return may_servers_exit and not remaining
 
+    def _get_saved_step(self) -> int | None:
+        """The processes know of a checkpoint that a new leader has yet to find in the stores."""
+        saved, members = self._cluster.catalog.saved, self._cluster.membership.members.values()
+        steps = [member.registration.saved_step for member in members]
+        steps.append(saved.checkpoint_id.step if saved else None)
+        return max((step for step in steps if step is not None), default=None)
+
     def _find_failure(self) -> Outcome | None:
-        return next(filter(None, (item.failure for item in self.acknowledgments.values())), None)
+        items, catalog = self.acknowledgments.values(), self._cluster.catalog
+        failures = [item.failure for item in items]
+        ending = catalog.manifest and catalog.run.get_ending(catalog.manifest.checkpoint_id)
+        # The launcher that exported the model may have exited under an earlier leader.
+        is_decided = not (self._result_recipients or any(item.awaits_result for item in items))
+        was_exported = is_decided and ending and ending.is_exported
+        if not (was_exported or any(item.has_exported for item in items)):
+            failures += [item.export_failure for item in items]
+        return next(filter(None, failures), None)
 
     def _find_incomplete_indexes(self, outcome: Outcome) -> set[int]:
         """Return those of the workers whose scripts are not known to have run to their end."""
@@ -133,7 +148,8 @@ class Shutdown:
         with contextlib.suppress(JobError):
             catalog.merge_reports(servers)
             if self._confirmed:
-                has_exported = any(item.has_exported for item in self.acknowledgments.values())
+                items = self.acknowledgments.values()
+                has_exported = any(item.has_exported and not item.awaits_result for item in items)
                 self._cluster.run.record_ending(self._confirmed, has_exported, is_result=True)
             elif outcome.exit_code not in EXPORTING_EXIT_CODES:
                 self._cluster.run.record_ending(outcome, is_exported=False)
@@ -157,6 +173,7 @@ class Shutdown:
         is_collected = any(
             (item := self.acknowledgments.get(member))
             and (member.is_responsive or not item.awaits_result)
+            and not item.export_failure
             for member in collectors
         )
         if is_collected or outcome.exit_code not in EXPORTING_EXIT_CODES:

@@ -6,7 +6,7 @@ job ends, the launcher adds that checkpoint and its model, as it does for the ne
 
 import contextlib
 import shutil
-from collections.abc import Callable
+from concurrent.futures import Future
 from pathlib import Path
 
 import msgspec
@@ -100,7 +100,7 @@ class BestDirectory:
                 self._replace_score(score)
         self._pin_checkpoints(0, 0)
 
-    def download_checkpoint(self, wait_until: Callable[[Callable[[], bool]], None]) -> None:
+    def start_download(self) -> Future[Manifest] | None:
         """Fetch the best checkpoint before the servers exit, unless this host has it already."""
         self.follow_record()
         score = self.score
@@ -108,10 +108,8 @@ class BestDirectory:
         is_abandoned = self._change and self._change.is_abandoned
         if score and (is_abandoned or score.step != self._client.saved_step) and not is_local:
             shutil.rmtree(self._download_path, ignore_errors=True)
-            download = start_download(self._loop, self._client, self._download_path, score.step)
-            wait_until(download.done)
-            if error := download.exception():
-                print_error(f"warning: cannot download the best checkpoint: {error}")
+            return start_download(self._loop, self._client, self._download_path, score.step)
+        return None
 
     def complete_directory(self) -> None:
         """Add the checkpoint and its model, once no evaluation can change the score."""

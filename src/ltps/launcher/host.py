@@ -2,12 +2,17 @@
 
 import contextlib
 import math
+import os
 import shutil
 import signal
+import sys
 import time
 from collections.abc import Callable
+from concurrent.futures import wait
 from functools import partial
 from importlib.util import find_spec
+from pathlib import Path
+from typing import NoReturn
 
 from ltps.checkpoint.export import NoCheckpointError, export_checkpoint, find_newest_checkpoint
 from ltps.checkpoint.format import CheckpointError
@@ -16,6 +21,7 @@ from ltps.exchange.assignment import EXPORTING_EXIT_CODES, ExitCode, Outcome
 from ltps.launcher.best_checkpoint import BestDirectory
 from ltps.launcher.collected_checkpoint import CollectedCheckpoint, record_result
 from ltps.launcher.connection import run_in_background
+from ltps.launcher.disk_probe import DiskProbe, HungDiskError
 from ltps.launcher.entry_points import ProcessMain
 from ltps.launcher.fork_server import ForkServer
 from ltps.launcher.launch import Launch
@@ -27,7 +33,7 @@ from ltps.launcher.process_messages import ProcessRole, ProcessSpec
 from ltps.launcher.run_follower import RunFollower
 from ltps.launcher.signals import record_stop_signals
 from ltps.launcher.supervisor import Process, Supervisor
-from ltps.launcher.task_queue import TaskQueue
+from ltps.launcher.task_queue import T, TaskQueue
 from ltps.logs.event_log import EventWriter, sync_logs
 from ltps.logs.training_events import ScriptFailed
 
@@ -50,15 +56,24 @@ class HostLauncher:
         self._local_outcome: Outcome | None = None
         """This host's outcome, unless the job's arrives before `_local_outcome_time`."""
         self._local_outcome_time = math.inf
+        self._is_saving = False
+        """Whether `_local_outcome` awaits a checkpoint, whose timeout the leader applies."""
         self._departure_step: int | None = None
         """This host leaves the running job once a later step is saved."""
         self._evaluated_step: int | None = None
         self._file_tasks = TaskQueue()
+        directories = [
+            launch.host_directory.path,
+            *[launch.output_directory] * self._has_coordinator,
+        ]
+        self._disk = DiskProbe(directories, self._config)
         self._pending_evaluation: ProcessSpec | None = None
         """It starts when `_file_tasks` has prepared its directory."""
         self._script_failure: Outcome | None = None
         self._evaluation_failure: Outcome | None = None
         """Of the last evaluation."""
+        self._export_failure: Outcome | None = None
+        """Why this host lacks the model. The job fails only if all others do too."""
         self._has_ended = self._has_exported = False
         self._collected = CollectedCheckpoint(launch.output_directory)
         self._unused_worker_indexes = iter(range(launch.worker_count, launch.max_worker_count))
@@ -130,6 +145,8 @@ class HostLauncher:
             if self._client.outcome:
                 return self._client.outcome
             if self._local_outcome:
+                if self._is_saving and self._client.is_stopping:
+                    self._extend_local_timeout()
                 if time.monotonic() >= self._local_outcome_time or self._can_depart():
                     return self._local_outcome
             elif self._signals:
@@ -167,6 +184,13 @@ class HostLauncher:
             self._loop.call_soon(lambda _: self._client.request_drain(host_id))
         if self._launch.faults.time_origin is None:  # No step has run, so nothing is unsaved.
             self._set_local_outcome(outcome, OUTCOME_TIMEOUT_S)
+        else:
+            self._is_saving = True
+
+    def _extend_local_timeout(self) -> None:
+        if not self._client.is_leader_silent():
+            min_time = time.monotonic() + OUTCOME_TIMEOUT_S
+            self._local_outcome_time = max(self._local_outcome_time, min_time)
 
     def _can_depart(self) -> bool:
         if self._departure_step is None or self._client.is_stopping:
@@ -179,7 +203,7 @@ class HostLauncher:
         return True
 
     def _set_local_outcome(self, outcome: Outcome, delay_s: float) -> None:
-        self._local_outcome = self._local_outcome or outcome
+        self._local_outcome, self._is_saving = self._local_outcome or outcome, False
         self._local_outcome_time = min(self._local_outcome_time, time.monotonic() + delay_s)
 
     def _poll_processes(self) -> None:
@@ -230,6 +254,8 @@ class HostLauncher:
                     self._abort_job(failure)
 
     def _handle_evaluation_exit(self, process: Process, outcome: Outcome) -> None:
+        if self._disk.error:
+            return
         end_evaluation = partial(self._best.end_evaluation, self._has_ended, not outcome.exit_code)
         self._file_tasks.submit_task(end_evaluation)
         if stop_reason := process.job_stop_reason:
@@ -255,15 +281,38 @@ class HostLauncher:
         while not condition() and time.monotonic() < deadline:
             self._poll_processes()
 
-    def _stop_processes(self, *roles: ProcessRole, timeout_s: float) -> None:
+    def _stop_processes(
+        self, *roles: ProcessRole, timeout_s: float, is_done: Callable[[], bool] = lambda: False
+    ) -> None:
         """Wait for the processes of `roles`, and kill them at the timeout or at a new signal."""
         signal_count = len(self._signals)
         self._wait_until(
-            lambda: not self._supervisor.has_processes(*roles) or len(self._signals) > signal_count,
+            lambda: (
+                not self._supervisor.has_processes(*roles)
+                or len(self._signals) > signal_count
+                or is_done()
+            ),
             timeout_s,
         )
         self._supervisor.kill_processes(*roles)
-        self._wait_until(lambda: not self._supervisor.has_processes(*roles))
+        self._wait_until(
+            lambda: bool(self._disk.error) or not self._supervisor.has_processes(*roles)
+        )
+
+    def _wait_for_disk(self, condition: Callable[[], bool]) -> None:
+        """Wait for work of any duration, but raise HungDiskError if the disk stops working."""
+        self._wait_until(lambda: self._disk.is_disk_hung() or condition())
+        if self._disk.error:
+            raise HungDiskError(self._disk.error)
+
+    def _call_file_task(self, function: Callable[[], T]) -> T:
+        """Call `function` after the submitted tasks, and supervise the processes meanwhile."""
+        if self._disk.error:
+            raise HungDiskError(self._disk.error)
+        future = self._file_tasks.call_function(function)
+        wait([future], POLL_INTERVAL_S)
+        self._wait_for_disk(future.done)
+        return future.result()
 
     def _evaluate_new_checkpoint(self) -> None:
         if self._launch.faults.time_origin is None:
@@ -289,57 +338,99 @@ class HostLauncher:
 
     def _finish_job(self, outcome: Outcome) -> Outcome:
         self._has_ended, signal_count = True, len(self._signals)
-        self._file_tasks.stop_thread()
-        self._follower.follow_run(outcome)
-        self._start_pending_evaluation()  # It is stopped below, like one that was running.
-        self._supervisor.cancel_starts("worker", "relay", "evaluation")
+        self._supervisor.cancel_starts("worker", "relay")
+        with contextlib.suppress(HungDiskError):
+            self._call_file_task(partial(self._follower.follow_run, outcome))
+            # It is stopped below, like one that was running.
+            self._wait_for_disk(lambda: not self._pending_evaluation)
+        self._supervisor.cancel_starts("evaluation")
         self._stop_processes("evaluation", timeout_s=0)
-        shutil.rmtree(self._evaluation_directory, ignore_errors=True)
-        failure = self._collect_model(outcome)
+        self._export_failure = self._collect_model(outcome)
         self._supervisor.cancel_starts("server")
         exit_timeout_s = PROCESS_EXIT_TIMEOUT_S if self._client.job_outcome else 0
         if has_result := outcome.exit_code in EXPORTING_EXIT_CODES:
-            outcome = self._wait_for_result(outcome, failure, exit_timeout_s, signal_count)
-            outcome = self._write_results(outcome)
-        has_failed = has_result and outcome.exit_code not in EXPORTING_EXIT_CODES
-        has_exported = self._has_exported and not has_failed
-        self._acknowledge_end(outcome if has_failed else None, has_exported=has_exported)
+            outcome = self._deliver_result(
+                self._wait_for_result(outcome, exit_timeout_s, signal_count)
+            )
+        else:
+            self._acknowledge_end(None)
         self._supervisor.cancel_starts("coordinator")
-        self._stop_processes("coordinator", "server", timeout_s=exit_timeout_s)
+        self._stop_processes(
+            "coordinator", "server", timeout_s=exit_timeout_s, is_done=self._is_standby_cut_off
+        )
         self._stop_processes("worker", timeout_s=exit_timeout_s)
         self._stop_processes("relay", timeout_s=OUTCOME_TIMEOUT_S)
         self._logs.drain_logs()
-        self._wait_until(lambda: self._logs.is_drained, LOG_DRAIN_TIMEOUT_S)
-        if not has_result:
-            return self._write_results(outcome)
-        if self._has_exported and outcome.exit_code == ExitCode.FAILED:
-            record_result(self._launch.store_root, outcome, None)
+        drain_timeout_s = OUTCOME_TIMEOUT_S if self._disk.error else LOG_DRAIN_TIMEOUT_S
+        self._wait_until(lambda: self._logs.is_drained, drain_timeout_s)
+        with contextlib.suppress(HungDiskError):
+            if not has_result:
+                self._call_file_task(partial(self._write_results, outcome))
+            elif self._has_exported and outcome.exit_code == ExitCode.FAILED:
+                self._call_file_task(partial(record_result, self._launch.store_root, outcome, None))
+        if self._disk.error:
+            self._exit_without_cleanup(outcome)
+        self._file_tasks.stop_thread()
         return outcome
 
+    def _is_standby_cut_off(self) -> bool:
+        """Return whether only a coordinator remains that cannot learn of the job's end."""
+        has_servers = self._supervisor.has_processes("server")
+        return not has_servers and self._client.is_cut_off_from_coordinators()
+
+    def _exit_without_cleanup(self, outcome: Outcome) -> NoReturn:
+        """Closing the logs, and joining the threads, would block on the hung disk."""
+        lines = [
+            f"warning: {self._disk.error}",
+            "error: " * bool(outcome.exit_code) + outcome.reason,
+        ]
+        with contextlib.suppress(OSError):
+            print(*lines, sep="\n", file=sys.stderr, flush=True)
+        os._exit(outcome.exit_code)
+
+    def _deliver_result(self, result: Outcome) -> Outcome:
+        """Write and acknowledge the job's `result`, and return this host's outcome."""
+        is_success = result.exit_code in EXPORTING_EXIT_CODES
+        try:
+            failure = self._call_file_task(partial(self._write_results, result))
+        except HungDiskError as error:
+            failure = Outcome(ExitCode.FAILED, f"cannot write the model: {error}")
+        failure = failure if self._has_exported and is_success else None
+        has_exported = self._has_exported and is_success and not failure
+        self._acknowledge_end(None if is_success else result, False, has_exported, failure)
+        if is_success and self._export_failure:
+            suffix = f"the job {result.reason}, and another coordinator's host has the model"
+            return Outcome(ExitCode.FAILED, f"{self._export_failure.reason}; {suffix}")
+        return failure or result
+
     def _acknowledge_end(
-        self, failure: Outcome | None, awaits_result: bool = False, has_exported: bool = False
+        self,
+        failure: Outcome | None,
+        awaits_result: bool = False,
+        has_exported: bool = False,
+        export_failure: Outcome | None = None,
     ) -> None:
         indexes, result = self._supervisor.completed_indexes, self._client.result
         if result and result.outcome.exit_code == ExitCode.FINISHED:
             # A later leader does not hear from the hosts that have exited after this result.
             indexes = frozenset(range(self._config.cluster.worker_count))
-        message = EndAcknowledged(failure, awaits_result, has_exported, indexes)
+        message = EndAcknowledged(failure, awaits_result, has_exported, indexes, export_failure)
         self._loop.call_soon(lambda _: self._client.acknowledge_end(message))
 
     def _wait_for_result(
-        self, outcome: Outcome, failure: Outcome | None, exit_timeout_s: float, signal_count: int
+        self, outcome: Outcome, exit_timeout_s: float, signal_count: int
     ) -> Outcome:
         """Let the scripts of all hosts run to their end; see coordinator/shutdown.py."""
         client, timeout_s = self._client, exit_timeout_s if outcome.exit_code else math.inf
         is_interrupted = len(self._signals) > signal_count
         self._stop_processes("worker", timeout_s=0 if is_interrupted else timeout_s)
-        is_interrupted = len(self._signals) > signal_count
-        self._stop_processes("evaluation", timeout_s=0 if is_interrupted else math.inf)
-        failure = failure or (None if outcome.exit_code else self._script_failure)
-        failure = failure or self._evaluation_failure
+        self._wait_for_evaluation(signal_count)
+        failure = (None if outcome.exit_code else self._script_failure) or self._evaluation_failure
+        if client.job_outcome:
+            self._acknowledge_end(failure, True, self._has_exported, self._export_failure)
+        failure = failure or self._export_failure
         if client.job_outcome is None:
             return failure or outcome
-        self._acknowledge_end(failure, awaits_result=True)
         has_scripts_to_report = (
             bool(self._supervisor.completed_indexes) and not self._has_coordinator
         )
@@ -368,8 +459,20 @@ class HostLauncher:
         unconfirmed = Outcome(ExitCode.STALLED, "no coordinator has confirmed the job's outcome")
         return self._describe_signal() if len(self._signals) > signal_count else unconfirmed
 
-    def _write_results(self, outcome: Outcome) -> Outcome:
-        """Complete the output directory; return `outcome`, or the failure to do so."""
+    def _wait_for_evaluation(self, signal_count: int) -> None:
+        has_processes = partial(self._supervisor.has_processes, "evaluation")
+        try:
+            self._wait_for_disk(lambda: not has_processes() or len(self._signals) > signal_count)
+            self._stop_processes("evaluation", timeout_s=0)
+            self._call_file_task(lambda: None)  # The score has then been sent.
+        except HungDiskError as error:
+            self._supervisor.kill_processes("evaluation")
+            if self._has_exported:
+                self._has_exported = False
+                self._export_failure = Outcome(ExitCode.FAILED, f"cannot write the model: {error}")
+
+    def _write_results(self, outcome: Outcome) -> Outcome | None:
+        """Complete the output directory, or return the failure to write a passed model."""
         launch, run = self._launch, self._client.result.run if self._client.result else None
         is_success = outcome.exit_code in EXPORTING_EXIT_CODES
         try:
@@ -391,25 +494,29 @@ class HostLauncher:
             shutil.rmtree(self._evaluation_directory, ignore_errors=True)
             if self._has_coordinator:
                 shutil.rmtree(launch.pending_model_path.parent, ignore_errors=True)
-        return outcome
+        return None
 
     def _collect_model(self, outcome: Outcome) -> Outcome | None:
         """Download, export and start evaluating; return a failure that replaces `outcome`."""
         launch = self._launch
         has_model = self._has_coordinator and outcome.exit_code in EXPORTING_EXIT_CODES
         try:
+            self._remove_directory(self._evaluation_directory)
             has_checkpoint = self._client.job_outcome and self._client.saved_step is not None
             # A refused launch collects nothing, since the stores may hold another run.
             is_refused = outcome.exit_code == ExitCode.INVALID_INPUT
             is_collected = is_refused or self._collected.step == self._client.saved_step
             if launch.is_collector and (has_model or (has_checkpoint and not is_collected)):
                 self._download_checkpoint()
-                self._best.download_checkpoint(self._wait_until)
+                if download := self._call_file_task(self._best.start_download):
+                    self._wait_for_disk(download.done)
+                    if cause := download.exception():
+                        print_error(f"warning: cannot download the best checkpoint: {cause}")
             if has_model:
-                checkpoint = find_newest_checkpoint([launch.store_root])
-                export_checkpoint(checkpoint, launch.pending_model_path)
+                step = self._call_file_task(self._export_model)
                 self._has_exported = True
-                self._start_evaluation(checkpoint.manifest.checkpoint_id.step)
+                self._start_evaluation(step)
+                self._wait_for_disk(lambda: not self._pending_evaluation)
         except (CheckpointError, OSError) as error:
             reason = f"cannot collect the final model: {error}"
             if has_model and not (isinstance(error, NoCheckpointError) and outcome.exit_code):
@@ -417,14 +524,25 @@ class HostLauncher:
             print_error(f"warning: {reason}")
         return None
 
+    def _export_model(self) -> int:
+        checkpoint = find_newest_checkpoint([self._launch.store_root])
+        export_checkpoint(checkpoint, self._launch.pending_model_path)
+        return checkpoint.manifest.checkpoint_id.step
+
+    def _remove_directory(self, path: Path) -> None:
+        self._call_file_task(partial(shutil.rmtree, path, ignore_errors=True))
+
     def _download_checkpoint(self) -> None:
         """Replace the checkpoint that an earlier launch collected, once the new one is complete."""
-        partial_directory = self._launch.store_root.with_suffix(".partial")
-        shutil.rmtree(partial_directory, ignore_errors=True)
+        directory, client = self._launch.store_root.with_suffix(".partial"), self._client
+        self._remove_directory(directory)
         try:
-            download = start_download(self._loop, self._client, partial_directory)
-            self._wait_until(download.done)
+            download = self._call_file_task(partial(start_download, self._loop, client, directory))
+            self._wait_for_disk(download.done)
             download.result()
-            self._collected.replace_store(partial_directory, self._client.located_record)
-        finally:
-            shutil.rmtree(partial_directory, ignore_errors=True)
+            self._call_file_task(
+                partial(self._collected.replace_store, directory, client.located_record)
+            )
+        except (CheckpointError, OSError):
+            self._remove_directory(directory)
+            raise

@@ -45,6 +45,10 @@ class LauncherNode(CoordinatorClient):
     def is_leader_silent(self, timeout_count: float = 1) -> bool:
         return self._clock.has_elapsed(self._reply_time, timeout_count)
 
+    def is_cut_off_from_coordinators(self) -> bool:
+        """A standby answers within about one failure timeout, with its lease or without etcd."""
+        return self.is_leader_silent(2) and self._metadata_error is None
+
     def is_leader_lost(self, has_scripts_to_report: bool) -> bool:
         """A job cannot succeed without that report, so a later leader gets time to receive it."""
         cluster = self._context.config.cluster

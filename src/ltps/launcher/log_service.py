@@ -13,6 +13,7 @@ from ltps.launcher.task_queue import TaskQueue
 from ltps.link.interfaces import Message, PeerId, Priority
 from ltps.link.transport.event_loop import EventLoop
 from ltps.logs.event_log import complete_log, get_log_root
+from ltps.logs.segments import sync_log
 
 POLL_INTERVAL_S = 0.02
 
@@ -33,6 +34,7 @@ class LogService:
         self._tasks: TaskQueue | None = TaskQueue()
         self._lock = threading.Lock()
         self._poll_time = 0.0
+        self._end_time = math.inf
         self._is_draining = self.is_drained = False
 
     def poll_logs(self, collector_ids: Sequence[PeerId], has_job_ended: bool) -> None:
@@ -52,6 +54,8 @@ class LogService:
         directory = get_log_root(self._launch.get_log_directory(spec)) / name
         if name and (lines or was_stopped):
             self.submit_task(lambda: complete_log(directory, lines, self._max_bytes, was_stopped))
+        if name:  # A slow fsync must not delay the shipping.
+            self.submit_task(threading.Thread(target=sync_log, args=[directory], daemon=True).start)
 
     def submit_task(self, task: Callable[[], None]) -> None:
         """Run other file operations of the launcher, in order with the shipping."""
@@ -96,9 +100,12 @@ class LogService:
                 send_batch = functools.partial(self._send_message, peer_id)
                 shipper = LogShipper(launch.log_directory, launch.faults, send_batch, now)
                 self._shippers[peer_id] = shipper
+        if has_job_ended:
+            self._end_time = min(self._end_time, now)
         for shipper in self._shippers.values():
+            shipper.has_job_ended = has_job_ended
             shipper.poll(now, self._is_draining, launch.earlier_logs.withheld_names)
         self.is_drained = self._is_draining and not (
             any(shipper.is_active(now) for shipper in self._shippers.values())
-            or (has_job_ended and self._collector.is_active(now))
+            or (has_job_ended and self._collector.is_active(now, self._end_time))
         )

@@ -21,7 +21,8 @@ MAX_BATCH_INTERVAL_S = 2.0
 MAX_BATCHES_PER_S = 60
 """A batch costs the collector more than its lines, so many hosts send less often."""
 SILENCE_TIMEOUT_S = 5.0
-"""At the end of a job, neither side waits for a peer that has been silent for this long."""
+"""At the end of a job, neither side waits for a peer that has been silent, or has stored nothing,
+for this long."""
 
 
 class LogBatch(Message, frozen=True):
@@ -30,6 +31,8 @@ class LogBatch(Message, frozen=True):
     elapsed_s: float | None
     """The time since the job's first step."""
     is_final: bool
+    has_job_ended: bool
+    """A host that is cut off from the leader does not know it, and sends no final batch."""
 
 
 class LogAcknowledgment(Message, frozen=True):
@@ -47,14 +50,24 @@ class LogCollector:
         self._faults = faults
         self._writers: dict[str, SegmentWriter] = {}
         self._batch_times: dict[PeerId, float] = {}
+        self._finishing_ids: set[PeerId] = set()
 
-    def is_active(self, now: float) -> bool:
-        """Return whether a responding shipper has yet to send its final batch."""
-        return any(now - time < SILENCE_TIMEOUT_S for time in self._batch_times.values())
+    def is_active(self, now: float, end_time: float = math.inf) -> bool:
+        """Return whether a responding shipper has yet to send its final batch.
+
+        One that is unaware of the job's end counts only until shortly after `end_time`.
+        """
+        return any(
+            now - (time if peer_id in self._finishing_ids else min(time, end_time))
+            < SILENCE_TIMEOUT_S
+            for peer_id, time in self._batch_times.items()
+        )
 
     def store_batch(self, source: PeerId, batch: LogBatch, now: float) -> LogAcknowledgment:
         self._faults.observe_first_step(now, batch.elapsed_s)
         self._batch_times[source] = -math.inf if batch.is_final else now
+        if batch.has_job_ended:
+            self._finishing_ids.add(source)
         last_sequences = {
             name: self._append_lines(name, zlib.decompress(data).split(b"\n"))
             for name, data in batch.logs.items()
@@ -88,6 +101,7 @@ class LogShipper:
         send_batch: Callable[[LogBatch, float], None],
         now: float,
     ) -> None:
+        self.has_job_ended = False
         self._directory = directory
         self._faults = faults
         self._send_batch = send_batch
@@ -95,6 +109,8 @@ class LogShipper:
         self._timer = self._acknowledgment_time = now
         self._has_backlog = False
         self._is_final_sent = False
+        self._refusal_time = math.inf
+        """Since when the collector's disk has refused lines of every batch."""
 
     def is_active(self, now: float) -> bool:
         """Return whether the collector is responding and has not acknowledged the final batch."""
@@ -108,11 +124,13 @@ class LogShipper:
             return
         self._acknowledgment_time = now
         self._timer = now if self._has_backlog else now + message.interval_s
+        refusal_time, self._refusal_time = min(self._refusal_time, now), math.inf
         for name, last_sequence in message.last_sequences.items():
             # Reinsertion moves the log to the end of the round-robin order.
             reader = self._readers.pop(name, None)
             if reader and reader.last_sequence > last_sequence:
                 self._timer = now + message.interval_s  # The collector's disk is full.
+                self._refusal_time = refusal_time
             if reader is None or reader.last_sequence != last_sequence:
                 reader = SegmentReader(get_log_root(self._directory) / name, last_sequence)
             self._readers[name] = reader
@@ -129,9 +147,12 @@ class LogShipper:
             if size < SEGMENT_BYTES and (lines := reader.read_lines()):
                 logs[name] = b"\n".join(lines)
                 size += len(logs[name])
+        if is_finishing and now - self._refusal_time > SILENCE_TIMEOUT_S:
+            logs = {}  # They stay on this host, and a later launch ships them.
         self._timer = math.inf
         self._has_backlog = is_finishing or has_new_logs or size >= SEGMENT_BYTES // 2
         self._is_final_sent = is_finishing and not logs
         logs = {name: zlib.compress(data, 1) for name, data in logs.items()}
-        self._send_batch(LogBatch(logs, self._faults.get_elapsed_s(now), self._is_final_sent), now)
+        elapsed_s, has_ended = self._faults.get_elapsed_s(now), is_finishing or self.has_job_ended
+        self._send_batch(LogBatch(logs, elapsed_s, self._is_final_sent, has_ended), now)
         return self._timer

@@ -3,6 +3,9 @@
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
+from typing import TypeVar
+
+T = TypeVar("T")
 
 
 class TaskQueue:
@@ -17,6 +20,12 @@ class TaskQueue:
             self._futures.append(self._pool.submit(function))
         else:
             function()
+
+    def call_function(self, function: Callable[[], T]) -> Future[T]:
+        """Like `submit_task`, but the result and any exception are the caller's."""
+        if self._pool is None:
+            raise RuntimeError("the task queue's thread has stopped")
+        return self._pool.submit(function)
 
     def is_idle(self) -> bool:
         while self._futures and self._futures[0].done():

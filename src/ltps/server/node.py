@@ -2,12 +2,13 @@
 
 import gc
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from ltps.checkpoint.store import CheckpointStore, StoreReader
 from ltps.control import messages, placement_messages
 from ltps.control.sequential_messages import SequentialStepsRequired
 from ltps.control.session import SessionNode
+from ltps.control.transfer_progress import ProgressSampler, TransferProgressed
 from ltps.exchange.assignment import Assignment, ExitCode, Outcome
 from ltps.exchange.server_exchange import ServerExchange
 from ltps.link.interfaces import (
@@ -25,7 +26,11 @@ from ltps.server.store_service import StoreService
 from ltps.tensors.shard_state import ShardState
 
 _DOWNLOAD_TIMEOUT_COUNT = 5
+_REPORT_TIMEOUT_COUNT = 0.1
+"""A registration waits this long for a busy disk. A new leader waits for one failure timeout."""
 _GARBAGE_COLLECTION_THRESHOLD_BYTES = 64 << 20
+
+_StatusSender = Callable[[list[messages.StoreReport]], None]
 
 
 class ServerNode(SessionNode):
@@ -42,6 +47,7 @@ class ServerNode(SessionNode):
         self._stores = StoreService(
             context, [store, *extra_stores], self._send_to_leader, collected
         )
+        self._transfers = ProgressSampler(self._clock)
         self._handovers: HandoverService | None = None
         self._exclusion: messages.Exclusion | None = None
         self._work_time = 0.0
@@ -52,6 +58,8 @@ class ServerNode(SessionNode):
         """The newest generation that any coordinator has named. Older ones never run again."""
         self._early_messages: list[tuple[PeerId, DataPlaneMessage]] = []
         self._states: dict[int, ShardState] = {}
+        self._pending_registration: tuple[float, _StatusSender] | None = None
+        """Since when it waits for the stores' reports, and what sends it."""
 
     def handle_message(self, source: PeerId, message: Message, now: float) -> None:
         if not isinstance(message, DataPlaneMessage):
@@ -107,6 +115,14 @@ class ServerNode(SessionNode):
     def _handle_tick(self) -> None:
         timeout_s = _DOWNLOAD_TIMEOUT_COUNT * self._clock.failure_timeout_s
         self._stores.exchange.expire_downloads(self._clock.tick_interval_s, timeout_s)
+        stores = self._stores
+        is_transferring = stores.is_busy or stores.exchange.is_downloading
+        if self._transfers.is_report_due(stores.new_byte_count, is_transferring):
+            self._send_to_leader(TransferProgressed())
+        if self._pending_registration and stores.last_reports is not None:
+            start_time, send_status = self._pending_registration
+            if self._clock.has_elapsed(start_time, _REPORT_TIMEOUT_COUNT):
+                send_status(stores.last_reports)  # The reply to the first update corrects them.
         if self._handovers:
             self._handovers.advance_copies()
 
@@ -130,9 +146,11 @@ class ServerNode(SessionNode):
                 handover_targets=handover_targets,
                 exclusion=self._exclusion,
             )
-            if session_number == self._session_number:
+            if session_number == self._session_number and self._pending_registration:
+                self._pending_registration = None
                 self._send_registration(status)
 
+        self._pending_registration = self._clock.now, send_status
         self._stores.read_reports(send_status)
 
     def _handle_leader_message(self, message: Message) -> None:

@@ -2,7 +2,7 @@
 
 import contextlib
 import functools
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future
 
 import msgspec
@@ -76,6 +76,9 @@ class StoreService:
         self._deferred_updates: dict[str, messages.UpdateStores] = {}
         """By store id: the grant of a tentative run, which is held only in memory."""
         self._copies: dict[tuple[CheckpointId, str, str], Download] = {}
+        self._created_byte_count = 0
+        self.last_reports: list[messages.StoreReport] | None = None
+        """Complete reports, at least as new as any that a leader has received."""
         if self._primary.lacks_directory_sync():
             message = (
                 "a store's file system does not implement fsync for directories, so a power loss "
@@ -87,16 +90,22 @@ class StoreService:
     def is_busy(self) -> bool:
         return self._executor.pending_count > 0
 
+    @property
+    def new_byte_count(self) -> int:
+        return self._created_byte_count + self.exchange.new_byte_count
+
     def find_store(self, store_id: str | None) -> StoreReader | None:
         if store_id == COLLECTED_STORE_ID:
             return self._collected
         return None if store_id is None else self._stores.get(store_id)
 
     def read_reports(self, on_done: Callable[[list[messages.StoreReport]], None]) -> None:
-        self._executor.submit(
-            lambda: [*map(self._read_report, self._stores.values()), *self._read_collected()],
-            lambda future, now: on_done(future.result()),
-        )
+        def read_stores() -> list[messages.StoreReport]:
+            reports = [*map(self._read_report, self._stores.values()), *self._read_collected()]
+            self.last_reports = reports
+            return reports
+
+        self._executor.submit(read_stores, lambda future, now: on_done(future.result()))
 
     def update_stores(
         self, update: messages.UpdateStores, on_done: Callable[[list[messages.StoreReport]], None]
@@ -109,7 +118,8 @@ class StoreService:
                 and (update.manifest is None or checkpoint_id > update.manifest.checkpoint_id)
             }
             reports = [self._update_store(store, update) for store in self._stores.values()]
-            return reports + self._read_collected()
+            self.last_reports = reports + (collected := self._read_collected())
+            return [_omit_known_manifests(report, update) for report in reports] + collected
 
         # The coordinator has dropped these copies, and their sources are about to be pruned.
         best = update.record.run.best
@@ -128,12 +138,17 @@ class StoreService:
         encode: Callable[[], Iterable[Buffer]],
         on_done: Callable[[messages.PartCreated], None],
     ) -> None:
+        def count_pieces() -> Iterator[Buffer]:
+            for piece in encode():
+                yield piece
+                self._created_byte_count += len(piece)
+
         def write_part() -> messages.PartCreated:
             store_id = self._primary.store_id
             self._unwritten_parts.pop(part, None)
             self._apply_deferred_updates()
             try:
-                info = self._primary.write_part(checkpoint_id, part, encode())
+                info = self._primary.write_part(checkpoint_id, part, count_pieces())
             except OSError as error:
                 self._events.emit(StoreFailed(store_id, f"cannot write {part}: {error}"))
                 data = bytearray()
@@ -208,14 +223,13 @@ class StoreService:
     def _update_store(
         self, store: CheckpointStore, update: messages.UpdateStores
     ) -> messages.StoreReport:
-        known_id = update.manifest.checkpoint_id if update.manifest else None
         try:
             if not self._defer_update(store, update):
                 apply_store_update(store, update)
         except STORAGE_ERRORS as error:
             self._events.emit(StoreFailed(store.store_id, str(error)))
-            return msgspec.structs.replace(self._read_report(store, known_id), error=str(error))
-        return self._read_report(store, known_id)
+            return msgspec.structs.replace(self._read_report(store), error=str(error))
+        return self._read_report(store)
 
     def _defer_update(self, store: CheckpointStore, update: messages.UpdateStores) -> bool:
         if deferred := self._deferred_updates.get(store.store_id):
@@ -236,12 +250,10 @@ class StoreService:
             with contextlib.suppress(*STORAGE_ERRORS):  # The next update reports the error.
                 apply_store_update(self._stores[store_id], update)
 
-    def _read_report(
-        self, store: CheckpointStore, known_id: CheckpointId | None = None
-    ) -> messages.StoreReport:
+    def _read_report(self, store: CheckpointStore) -> messages.StoreReport:
         if update := self._deferred_updates.get(store.store_id):
             return messages.StoreReport(store.store_id, update.record, [], [], [], [])
-        return read_store_report(store, known_id)
+        return read_store_report(store)
 
     def _read_range(self, request: PartRangeRequest) -> tuple[int, bytes]:
         checkpoint_id, part = request.checkpoint_id, request.part
@@ -257,6 +269,15 @@ class StoreService:
         self._send_to_leader(
             messages.ReplicaCorrupt(location.checkpoint_id, location.part, store_id, error)
         )
+
+
+def _omit_known_manifests(
+    report: messages.StoreReport, update: messages.UpdateStores
+) -> messages.StoreReport:
+    if (known := update.manifest) is None:
+        return report
+    unknown = [item for item in report.manifests if item.checkpoint_id > known.checkpoint_id]
+    return msgspec.structs.replace(report, manifests=unknown)
 
 
 def _check_order(
@@ -295,9 +316,7 @@ def apply_store_update(store: CheckpointStore, update: messages.UpdateStores) ->
         store.grant_generation(generation, data)
 
 
-def read_store_report(
-    store: CheckpointStore, known_id: CheckpointId | None = None
-) -> messages.StoreReport:
+def read_store_report(store: CheckpointStore) -> messages.StoreReport:
     try:
         manifests, parts = store.read_manifests(), store.list_parts()
     except STORAGE_ERRORS as error:
@@ -305,12 +324,11 @@ def read_store_report(
             store.store_id, None, [], [], [], [], str(error), is_readable=False
         )
     intact = [manifest for manifest in manifests.values() if manifest]
-    unknown = [item for item in intact if known_id is None or item.checkpoint_id > known_id]
     return messages.StoreReport(
         store_id=store.store_id,
         record=decode_grant_data(store.grant_data),
         manifest_ids=[m.checkpoint_id for m in intact if m.checkpoint_id not in store.unsynced_ids],
         corrupt_manifest_ids=[key for key, manifest in manifests.items() if manifest is None],
-        manifests=unknown[-_MAX_REPORTED_MANIFEST_COUNT:],
+        manifests=intact[-_MAX_REPORTED_MANIFEST_COUNT:],
         parts=list(parts.items()),
     )

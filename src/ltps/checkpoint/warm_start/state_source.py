@@ -8,6 +8,7 @@ from pathlib import Path
 
 import numpy as np
 
+from ltps.checkpoint.discovery import BEST_DIRECTORY_PREFIX
 from ltps.checkpoint.export import FAILURE_KEY, NOT_TRAINED
 from ltps.checkpoint.format import CheckpointId, ParentRun
 from ltps.checkpoint.legacy_outcome import read_legacy_outcome
@@ -39,12 +40,21 @@ class StateSource:
         run_id, step = metadata.get("run_id"), metadata.get("step", "")
         self.parent = ParentRun(run_id, int(step)) if run_id and step.isdecimal() else None
         failure = metadata.get(FAILURE_KEY)
+        is_unchecked = False
         if step.isdecimal() and not (run_id or failure):
             directory = path if path.is_dir() else path.resolve().parent
             failure = describe_failed_job(outcome := read_legacy_outcome(directory, int(step)))
             failure = failure or (NOT_TRAINED if outcome and not int(step) else None)
+            is_best = directory.resolve().name.startswith(BEST_DIRECTORY_PREFIX)
+            is_unchecked = metadata == {"format": "pt", "step": step} and not (outcome or is_best)
         self.has_failed = failure is not None
         self.defect = failure and f"{failure}; start from the export of an earlier job"
+        if is_unchecked:
+            self.defect = (
+                "has the metadata of an export of ltps 0.1 or 0.2, which does not show whether its "
+                "job succeeded; run `ltps export` on that job's output directory, or save the file "
+                "without the metadata key `step` to use it unchecked"
+            )
 
     def compute_content_id(self) -> str:
         return compute_fingerprint(self._tensors, is_sampled=False)

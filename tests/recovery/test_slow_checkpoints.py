@@ -4,15 +4,19 @@ import time
 
 import numpy as np
 
-from tests.known_issues.support import mark_known_issue
+from ltps.exchange.assignment import ExitCode
 from tests.launcher.scripts import create_script
 from tests.recovery.support import wait_for_next_checkpoint
 from tests.support.scripts import create_disk_faults
 
 
-@mark_known_issue("a server registers with a new leader only after its pending writes")
 def test_coordinator_restart_during_a_slow_write_causes_no_rollback(jobs):
-    settings = {"cluster.worker_count": 1, "cluster.shard_count": 3, "checkpoint.interval_s": 1}
+    settings = {
+        "cluster.worker_count": 1,
+        "transport.encoding": None,
+        "cluster.shard_count": 3,
+        "checkpoint.interval_s": 1,
+    }
     job_file = jobs.write_job(create_script(in_step="time.sleep(0.05)"), settings)
     job = jobs.start_node(job_file, "fast", run_coordinator=True, worker_count=1, server_count=2)
     jobs.start_node(job_file, "slow", server_count=1, environment=create_disk_faults(jobs))
@@ -26,11 +30,11 @@ def test_coordinator_restart_during_a_slow_write_causes_no_rollback(jobs):
     assert [event["first_step"] for event in job.read_events("generation_started")] == [0]
 
 
-@mark_known_issue("writing the final checkpoint counts as no progress")
 def test_final_checkpoint_may_outlast_the_stall_timeout(jobs):
     settings = {
         "job.step_count": 20,
         "cluster.worker_count": 1,
+        "transport.encoding": None,
         "cluster.stall_timeout_s": 15,
     }
     script = create_script("model.table = torch.nn.Embedding(200_000, 16, sparse=True)")
@@ -38,3 +42,18 @@ def test_final_checkpoint_may_outlast_the_stall_timeout(jobs):
     faults = [{"source": "server", "destination": "server", "rate_mbit": 2, "buffer_kb": 64}]
     job = jobs.run_job(jobs.write_job(script, settings), faults=faults)
     np.testing.assert_array_equal(job.load_model()["weight"], 20)
+
+
+def test_checkpoint_of_a_stop_may_outlast_the_stall_timeout(jobs):
+    settings = {
+        "cluster.worker_count": 1,
+        "transport.encoding": None,
+        "cluster.stall_timeout_s": 15,
+    }
+    script = create_script("model.table = torch.nn.Embedding(200_000, 16, sparse=True)")
+    faults = [{"source": "server", "destination": "server", "rate_mbit": 2, "buffer_kb": 64}]
+    job = jobs.start_job(jobs.write_job(script, settings), faults=faults)
+    job.wait_for_step(20)
+    job.process.terminate()
+    job.wait_for_exit(ExitCode.TERMINATED)
+    assert [event["step"] >= 20 for event in job.read_events("checkpoint_saved")] == [True]

@@ -1,15 +1,15 @@
 """A failure of the logs' disk must cost neither older events nor time."""
 
 from ltps.exchange.assignment import ExitCode
-from tests.known_issues.support import mark_known_issue
 from tests.launcher.scripts import EVALUATION_SCRIPT, create_script
 from tests.support.scripts import SINGLE_WORKER, wait_for_exit, wait_while_running
 
 
-@mark_known_issue("the other hosts resend their logs for 120 s")
 def test_job_stops_promptly_although_the_log_disk_of_the_coordinator_is_full(jobs, tmp_path):
     in_step = f"if batch == 20: os.system('cat /dev/zero > {tmp_path}/disk/filler')"
-    job_file = jobs.write_job(create_script(in_step=in_step), {"cluster.worker_count": 1})
+    job_file = jobs.write_job(
+        create_script(in_step=in_step), {"cluster.worker_count": 1, "transport.encoding": None}
+    )
     script = 'mkdir "$0"; mount -t tmpfs -o size=8m tmpfs "$0"; exec "$@"'
     prefix = ["unshare", "--mount", "sh", "-ec", script, tmp_path / "disk"]
     options = {"run_coordinator": True, "worker_count": 1, "command_prefix": prefix}
@@ -21,7 +21,6 @@ def test_job_stops_promptly_although_the_log_disk_of_the_coordinator_is_full(job
         wait_for_exit(host, 25, ExitCode.TERMINATED)
 
 
-@mark_known_issue("a log is synced every 5 s, but not when its process exits")
 def test_log_of_an_evaluation_is_durable_soon_after_its_end(jobs, tmp_path):
     (tmp_path / "evaluate.py").write_text(EVALUATION_SCRIPT)
     settings = {"job.evaluation_script": "evaluate.py", "checkpoint.interval_s": 2}

@@ -8,7 +8,6 @@ import pytest
 
 from ltps.exchange.assignment import ExitCode
 from ltps.launcher.addresses import LOOPBACK_HOST, find_free_port
-from tests.known_issues.support import create_case, mark_known_issue
 from tests.launcher.scripts import EVALUATION_SCRIPT, create_script
 from tests.recovery.support import isolate, set_faults
 from tests.support.etcd import EtcdCluster
@@ -19,6 +18,7 @@ from tests.support.scripts import (
     wait_while_running,
 )
 
+SETTINGS = {"cluster.worker_count": 1, "transport.encoding": None}
 TRAINING_ROLES = {"worker_count": 1, "server_count": 2}
 BEST_WEIGHT = {"checkpoint.best_metric": "weight", "checkpoint.best_mode": "max"}
 
@@ -30,7 +30,7 @@ def etcd(tmp_path):
 
 
 def write_job(jobs, etcd, settings, in_step=""):
-    defaults = {"cluster.worker_count": 1, "metadata.etcd_endpoints": etcd.endpoints}
+    defaults = SETTINGS | {"metadata.etcd_endpoints": etcd.endpoints}
     script = create_script(in_step=f"time.sleep(0.05)\n{in_step}{STOP_AT_MARKER}")
     return jobs.write_job(script, defaults | settings)
 
@@ -56,7 +56,6 @@ def interrupt_etcd(etcd):
     etcd.wait_until_available()
 
 
-@mark_known_issue("a coordinator that loses its lease after the last step exits for good")
 def test_job_survives_an_etcd_outage_during_its_last_evaluation(jobs, etcd, tmp_path):
     marker = tmp_path / "evaluating"
     (tmp_path / "evaluate.py").write_text(
@@ -71,7 +70,6 @@ def test_job_survives_an_etcd_outage_during_its_last_evaluation(jobs, etcd, tmp_
     np.testing.assert_array_equal(job.load_model()["weight"], 5)
 
 
-@mark_known_issue("the next leader announces the best checkpoint as the newest", strict=False)
 def test_job_survives_an_etcd_outage_around_its_final_checkpoint(jobs, etcd):
     in_step = f"""
 if batch == 10: trainer.average_metrics({{"weight": 10.0}})
@@ -94,24 +92,43 @@ if batch == 56: os.mkdir("{jobs.directory}/disk-hangs")"""
         assert job.read_events("outcome_confirmed")[-1]["model_step"] == 60
 
 
-@pytest.mark.parametrize(
-    "marker",
-    [
-        create_case("hung", "the leader waits for the standby without a timeout", "disk-hangs"),
-        create_case("full", "any collector's failure becomes the job's", "disk-is-full"),
-    ],
-)
+@pytest.mark.parametrize("marker", ["disk-hangs", "disk-is-full"])
 def test_job_finishes_although_the_disk_of_a_standby_fails(jobs, etcd, marker):
-    job_file = write_job(jobs, etcd, {"cluster.stall_timeout_s": 20})
-    leader, standby = start_coordinators(jobs, job_file, environment=create_disk_faults(jobs))
+    job_file = write_job(jobs, etcd, {"cluster.stall_timeout_s": 20, "cluster.worker_count": 2})
+    options = {"environment": create_disk_faults(jobs), "worker_count": 1}
+    leader, standby = start_coordinators(jobs, job_file, **options)
     standby.wait_for_step(5)
     (jobs.directory / marker).touch()
     (jobs.directory / "finish").touch()
     wait_for_exit(leader, 30)
     assert leader.load_model()["weight"].min() > 5
+    assert {event["exit_code"] for event in leader.read_events("outcome_confirmed")} == {0}
+    wait_for_exit(standby, 30, ExitCode.FAILED)
+    assert "another coordinator's host has the model" in standby.read_output()
+    assert not (standby.output_directory / "model.safetensors").exists()
 
 
-@mark_known_issue("the lost launcher's pin is never released")
+def test_job_fails_if_the_disk_of_its_only_coordinator_hangs_and_a_rerun_exports(jobs, etcd):
+    job_file = write_job(jobs, etcd, {"cluster.stall_timeout_s": 20})
+    options = {"run_coordinator": True, "environment": create_disk_faults(jobs)}
+
+    def start_hosts():
+        host = jobs.start_node(job_file, "training", **TRAINING_ROLES)
+        return jobs.start_node(job_file, "output", **options), host
+
+    job, host = start_hosts()
+    job.wait_for_step(5)
+    (jobs.directory / "disk-hangs").touch()
+    (jobs.directory / "finish").touch()
+    for launcher in job, host:
+        wait_for_exit(launcher, 60, ExitCode.FAILED)
+        assert "has not ended in 14 s" in launcher.read_output()
+    (jobs.directory / "disk-hangs").unlink()
+    job, host = start_hosts()
+    job.wait_for_exit()
+    assert job.load_model()["weight"].min() > 5
+
+
 def test_stores_are_pruned_after_a_standby_was_lost_during_a_download(jobs, etcd, tmp_path):
     (tmp_path / "evaluate.py").write_text(EVALUATION_SCRIPT)
     settings = {"job.evaluation_script": "evaluate.py", "checkpoint.interval_s": 0.5}
@@ -127,7 +144,6 @@ def test_stores_are_pruned_after_a_standby_was_lost_during_a_download(jobs, etcd
     assert len(list(leader.output_directory.glob("hosts/*/server-0/checkpoints/*"))) <= 8
 
 
-@mark_known_issue("the leader renews its lease although it reaches no store")
 def test_standby_replaces_a_leader_that_reaches_only_etcd(jobs, etcd):
     job_file = write_job(jobs, etcd, {})
     _, standby = start_coordinators(jobs, job_file, {}, **TRAINING_ROLES)
@@ -139,12 +155,24 @@ def test_standby_replaces_a_leader_that_reaches_only_etcd(jobs, etcd):
     assert standby.load_model()["weight"].min() > 5
 
 
-@mark_known_issue("one etcd value holds the newest manifest and the best one")
+def test_job_ends_if_no_coordinator_reaches_the_stores(jobs, etcd):
+    """Leaders that kept taking turns would restart the stall timeout forever."""
+    job_file = write_job(
+        jobs, etcd, {"cluster.stall_timeout_s": 20, "cluster.failure_timeout_s": 2}
+    )
+    coordinators = start_coordinators(jobs, job_file, {})
+    host = jobs.start_node(job_file, "training", **TRAINING_ROLES)
+    coordinators[0].wait_for_step(5)
+    host.kill_host()
+    for job in coordinators:
+        wait_for_exit(job, 120, ExitCode.STALLED)
+
+
 def test_job_whose_manifests_exceed_the_request_limit_of_etcd_resumes(jobs, etcd):
     # Long names give 400 tensors the manifest size of 5,000.
     setup = "for index in range(400): setattr(model, f'{index:02400}', torch.nn.PReLU())"
     script = create_script(setup, "if batch == 1: trainer.average_metrics({'weight': 1.0})")
-    settings = {"cluster.worker_count": 1, "metadata.etcd_endpoints": etcd.endpoints}
+    settings = SETTINGS | {"metadata.etcd_endpoints": etcd.endpoints}
     job_file = jobs.write_job(script, settings | BEST_WEIGHT)
     for step_count in 1, 3, 5:
         options = TRAINING_ROLES | {"overrides": {"job.step_count": step_count}}
@@ -153,9 +181,8 @@ def test_job_whose_manifests_exceed_the_request_limit_of_etcd_resumes(jobs, etcd
     np.testing.assert_array_equal(job.load_model()["weight"], 5)
 
 
-@mark_known_issue("a --restart that trains nothing erases the record in etcd")
 def test_outdated_collected_checkpoint_is_not_resumed_after_a_failed_restart(jobs, etcd, tmp_path):
-    settings = {"cluster.worker_count": 1, "metadata.etcd_endpoints": etcd.endpoints}
+    settings = SETTINGS | {"metadata.etcd_endpoints": etcd.endpoints}
     job_file = jobs.write_job(create_script("if os.environ['IS_EMPTY']: source = []"), settings)
 
     def start_on_empty_stores(step_count, *flags):
