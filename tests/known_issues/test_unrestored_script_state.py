@@ -10,7 +10,6 @@ from tests.support.scripts import (
     assert_equals_pytorch_or_refused,
     assert_resume_equals_pytorch,
     run_until_interruption,
-    run_with_rollback,
     write_job,
 )
 
@@ -150,22 +149,3 @@ def test_edited_rate_takes_effect_although_the_script_has_read_step_index(jobs):
     run_until_interruption(jobs, job_file, 2)
     job = jobs.run_job(job_file, overrides={"job.step_count": 4}, environment={"RATE": "0.25"})
     assert job.load_model()["counts"].tolist() == [1, 1, 0.25, 0.25]
-
-
-@mark_known_issue("a restart of the script imports its modules again, but not the libraries")
-def test_rollback_applies_a_patch_of_a_library_once(jobs):
-    (jobs.directory / "patch.py").write_text(
-        "import torch\nones = torch.ones\ntorch.ones = lambda *sizes: 2 * ones(*sizes)"
-    )
-    script = """
-    import patch
-
-    model = UseCounts(3)
-    with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
-        for epoch in range(2):
-            for index in trainer.iterate_batches(range(3)):
-                if (epoch, index) == (1, 1):
-                    wait_for_fault()
-                trainer.minimize_loss(torch.ones(()) * model(index))
-    """
-    assert run_with_rollback(jobs, script).load_model()["counts"].tolist() == [4, 4, 4]

@@ -1,9 +1,10 @@
-"""A script that a rollback runs again in its process behaves as in a new one."""
+"""A script that a rollback runs again is not affected by its earlier run."""
 
 import numpy as np
 import pytest
 
 from tests.support.jobs import wait_until
+from tests.support.scripts import run_with_rollback
 from tests.training.settings import EXACT_MODE
 
 SCRIPT = """
@@ -49,3 +50,21 @@ def test_rollback_in_a_validation_leaves_no_trace(jobs, scale, handler):
     (jobs.directory / "continue").touch()
     job.wait_for_exit()
     np.testing.assert_allclose(job.load_model()["weight"], scale * (1 - 0.9**8), rtol=1e-5)
+
+
+def test_rollback_applies_a_patch_of_a_library_once(jobs):
+    (jobs.directory / "patch.py").write_text(
+        "import torch\nones = torch.ones\ntorch.ones = lambda *sizes: 2 * ones(*sizes)"
+    )
+    script = """
+    import patch
+
+    model = UseCounts(3)
+    with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+        for epoch in range(2):
+            for index in trainer.iterate_batches(range(3)):
+                if (epoch, index) == (1, 1):
+                    wait_for_fault()
+                trainer.minimize_loss(torch.ones(()) * model(index))
+    """
+    assert run_with_rollback(jobs, script).load_model()["counts"].tolist() == [4, 4, 4]

@@ -42,13 +42,14 @@ from ltps.launcher.process_messages import (
 from ltps.launcher.scripts import (
     describe_exception,
     finalize_script,
+    flush_files,
     run_script,
     set_rank_variables,
 )
 from ltps.logs.training_events import ScriptFailed
 from ltps.server.node import ServerNode
 from ltps.worker.child_processes import StopSignalMonitor
-from ltps.worker.client import JobEndedError, ScriptRestart, WorkerClient, set_current_client
+from ltps.worker.client import JobEndedError, WorkerClient, set_current_client
 from ltps.worker.node import WorkerNode
 
 SCRIPT_EXIT_TIMEOUT_S = 3.0
@@ -170,6 +171,11 @@ class ProcessMain:
         threading.Thread(target=run_loop, name="event-loop", daemon=True).start()
         signals = StopSignalMonitor()
         error = self._run_training_script(client)
+        if client.is_restarting and not node.outcome:
+            flush_files()  # The script has not ended, so its threads and exit handlers do not.
+            return Outcome(ExitCode.EVICTED, "a restore requires a restart of the script")
+        if client.is_restarting:
+            error = None
         is_completed = error is None and client.has_finished
         if node.control.is_retaining_shards:
             client.release_shards()
@@ -184,8 +190,6 @@ class ProcessMain:
         elif isinstance(error, ConfigError):  # No restart helps, and the checkpoint must remain.
             client.fail(ExitCode.INVALID_INPUT, f"{client.wait_for_identity().name}: {error}")
             outcome = node_outcome.result()
-        elif client.is_restarting:  # The script cannot run twice in one process.
-            outcome = Outcome(ExitCode.EVICTED, "a rollback requires a restart of the script")
         else:
             identity = node.control.identity
             name = f"{identity.name if identity else 'a worker'} on {socket.gethostname()}"
@@ -215,9 +219,7 @@ class ProcessMain:
         set_rank_variables(
             index, config.cluster.worker_count, self._spec.local_index, launch.worker_count
         )
-        while isinstance(error := run_script(launch.sources, config.job.arguments), ScriptRestart):
-            del error  # Its traceback holds the script's model and data.
-        return error
+        return run_script(launch.sources, config.job.arguments)
 
     def _describe_script_failure(self, name: str, error: BaseException | None) -> Outcome:
         if error is None:

@@ -6,9 +6,7 @@ import gc
 import io
 import os
 import re
-import site
 import sys
-import sysconfig
 import threading
 import traceback
 import types
@@ -20,7 +18,7 @@ import numpy as np
 
 from ltps.launcher.sources import SourceSnapshot
 from ltps.worker.child_processes import SOURCE_CRC_VARIABLE
-from ltps.worker.client import JobEndedError, ScriptRestart
+from ltps.worker.client import JobEndedError
 
 _MAX_DESCRIPTION_LENGTH = 300
 _TRACEBACK_END = re.compile(r"Traceback \(most recent call last\):\n(?: .*\n)+(.+)")
@@ -41,20 +39,14 @@ def run_script(sources: SourceSnapshot, arguments: Sequence[str]) -> BaseExcepti
     os.environ[SOURCE_CRC_VARIABLE] = str(zlib.crc32(ascii(digests).encode()))
     module = sys.modules["__main__"] = types.ModuleType("__main__")
     module.__file__ = str(path)
-    gc.collect()  # Frees the model of an earlier run.
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(line_buffering=True, write_through=False)
     # Forked processes would otherwise all draw the same random numbers.
     np.random.seed()
     if torch := sys.modules.get("torch"):
         torch.default_generator.seed()
-    module_names, working_directory = set(sys.modules), os.getcwd()
     try:
         exec(sources.compile_file(path), vars(module))
-    except ScriptRestart as restart:
-        _unload_user_modules(sys.modules.keys() - module_names)
-        os.chdir(working_directory)
-        return restart
     except BaseException as error:
         if isinstance(error, SystemExit) and not (error.code or isinstance(error, JobEndedError)):
             return None
@@ -63,21 +55,6 @@ def run_script(sources: SourceSnapshot, arguments: Sequence[str]) -> BaseExcepti
             frames = frames.tb_next
         return error.with_traceback(frames)
     return None
-
-
-def _unload_user_modules(names: set[str]) -> None:
-    """Make the next run of the script execute those of `names` that are not installed packages."""
-    libraries = [*site.getsitepackages(), site.getusersitepackages(), sysconfig.get_path("stdlib")]
-    for name in names:
-        path = Path(getattr(module := sys.modules[name], "__dict__", {}).get("__file__") or "")
-        is_library = name.partition(".")[0] == "ltps" or any(map(path.is_relative_to, libraries))
-        if path.suffix == ".py" and path.is_file() and not is_library:
-            del sys.modules[name]
-            parent, _, attribute = name.rpartition(".")
-            if (members := getattr(sys.modules.get(parent), "__dict__", {})).get(
-                attribute
-            ) is module:
-                del members[attribute]  # A namespace package remains loaded.
 
 
 def describe_exception(error: BaseException) -> str:
@@ -100,6 +77,10 @@ def finalize_script() -> None:
     threading._shutdown()  # type: ignore[attr-defined]
     atexit._run_exitfuncs()
     sys.modules["__main__"] = types.ModuleType("__main__")  # Releases the script's objects.
+    flush_files()
+
+
+def flush_files() -> None:
     for value in gc.get_objects():
         if type(value) in (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom):
             with contextlib.suppress(OSError, ValueError):

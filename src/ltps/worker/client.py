@@ -44,16 +44,14 @@ class JobEndedError(SystemExit):
 
 
 class ScriptRestart(BaseException):
-    """Unwinds the script, which the launcher then runs again in the same process."""
+    """Unwinds the script, whose process the launcher then replaces."""
 
 
 class WorkerClient:
     is_restarting = False
-    """True from `restart_script` until the next run of the script has completed a step."""
+    """Whether `restart_script` has been called."""
     has_finished = False
     """Whether `finish` has returned True."""
-    _is_unwinding = False
-    """True from `restart_script` until the next run of the script has declared its model."""
     averaged_norm: tuple[int, float] | None = None
     """The newest clipped step whose result `begin_step` has received, and its gradient's norm."""
     script_clock = ScriptClock()
@@ -68,7 +66,6 @@ class WorkerClient:
         node.control.poll_activity = self.script_clock.poll_activity
         self._identity: Peer | None = None
         self._process_id = os.getpid()
-        self._repeats_start = False
         self._start: StepStart | None = None
         self._early_rows: EncodedGradient | None = None
         self._requested_rows: dict[str, Lookup | None] = {}
@@ -101,7 +98,7 @@ class WorkerClient:
                     raise JobEndedError(self._node.outcome) from None
 
     def _continue_unwinding(self) -> None:
-        if self._is_unwinding:  # A bare `except` has caught the earlier one.
+        if self.is_restarting:  # A bare `except` has caught the earlier one.
             raise ScriptRestart
 
     def wait_for_identity(self) -> Peer:
@@ -120,21 +117,16 @@ class WorkerClient:
         data_scope: DataScope,
         initial_state: WorkerState | None = None,
     ) -> Layout:
-        self._is_unwinding = False
-        if not self.is_restarting:
-            values = ArraySpool(initial_values if self._node.control.saved_step is None else {})
-            self._layout: Layout = self._run_operation(
-                lambda set_result, _: set_result(
-                    self._node.declare_model(model, values, data_scope, initial_state)
-                )
+        values = ArraySpool(initial_values if self._node.control.saved_step is None else {})
+        return self._run_operation(
+            lambda set_result, _: set_result(
+                self._node.declare_model(model, values, data_scope, initial_state)
             )
-        elif model != self._layout.model:
-            raise ValueError("the restarted script built a different model")
-        return self._layout
+        )
 
     def restart_script(self) -> NoReturn:
-        """Run the script again without leaving the job; it repeats the latest `begin_step`."""
-        self.is_restarting = self._repeats_start = self._is_unwinding = True
+        """Run the script again in a new process, since it may have changed anything in this one."""
+        self.is_restarting = True
         raise ScriptRestart
 
     def restrict_data_scope(self, data_scope: DataScope) -> None:
@@ -156,19 +148,10 @@ class WorkerClient:
 
     def begin_step(self) -> StepStart | None:
         """Wait until parameters are current. Return None if no step is left."""
-        if self._repeats_start:
-            # A `finally` block may have restored the parameters of an undone step.
-            self._run_operation(lambda set_result, _: self._reload_dense(set_result))
-            self._repeats_start = False
-            return self._start
-        self.is_restarting, self._requested_rows = False, {}
+        self._requested_rows = {}
         self._start = self._run_operation(lambda set_result, _: self._node.begin_step(set_result))
         self.averaged_norm = self._node.get_averaged_norm()
         return self._start
-
-    def _reload_dense(self, on_done: Callable[[None], None]) -> None:
-        self._node.reload_dense()
-        on_done(None)
 
     def is_step_interrupted(self) -> bool:
         return self._node.is_step_interrupted()
@@ -343,7 +326,6 @@ class WorkerClient:
 
     def finish(self, state: WorkerState, retain_shards: bool = False) -> bool:
         """Return True once the job has finished and is saved, or False after a rollback."""
-        self.is_restarting = False
         try:
             self.has_finished = self._run_operation(
                 lambda set_result, _: self._node.finish(

@@ -178,11 +178,6 @@ class WorkerNode:
             self.control.enter_generation()
         return must_wait
 
-    def reload_dense(self) -> None:
-        """Undo the script's changes to the parameters of its current step."""
-        if plane := self._get_caller_data_plane():
-            plane.read_dense(self.dense)
-
     def require_sequential_steps(self, step: int, on_ready: Callable[[bool], None]) -> None:
         """Make every worker run each iteration from `step` on; see `SequentialStepsRequired`.
 
