@@ -10,10 +10,10 @@ from torch.utils.data import DataLoader, DistributedSampler
 
 import ltps
 from ltps.exchange.assignment import WorkerState
-from ltps.torch import loader_adapter
 from ltps.torch.serialization import encode_tensors, encode_value
+from ltps.worker.client import WorkerClient
 from tests.training.scripted_client import ScriptedClient
-from tests.training.scripts.data_cases import ITEMS, Augmented, ChunkShuffler
+from tests.training.scripts.data_cases import ITEMS, Augmented, Case, ChunkShuffler
 
 pytestmark = pytest.mark.usefixtures("frozen_heap")
 
@@ -101,7 +101,7 @@ class ShuffleBuffer(torch.utils.data.IterableDataset):
             yield items.pop(int(torch.randint(len(items), ())))
 
 
-def test_stream_that_shares_a_generator_beyond_its_log_reads_each_sample_once():
+def test_stream_that_shares_a_generator_has_a_small_log_and_reads_each_sample_once():
     faults = {
         10: "preemption",
         17: "step_count",
@@ -114,31 +114,30 @@ def test_stream_that_shares_a_generator_beyond_its_log_reads_each_sample_once():
     assert len(client.saved_state.trainer_state) < 150_000
 
 
-def test_loader_processes_that_skip_indices_repeat_no_random_number(monkeypatch):
-    monkeypatch.setattr(loader_adapter, "MAX_RELOAD_BATCH_COUNT", 0)
-    client = ScriptedClient({4: "step_count", 16: "preemption"})
-    options = {"num_workers": 1, "persistent_workers": True, "shuffle": True}
-
+@pytest.mark.parametrize("faults", [{4: "step_count", 30: "preemption"}, {24: "step_count"}])
+def test_persistent_processes_keep_their_random_numbers_without_earlier_epochs(faults, monkeypatch):
     def build_loader():
-        torch.manual_seed(0)
-        return DataLoader(Augmented("random"), 2, **options)
+        Case().seed_generators(0)
+        return DataLoader(Augmented("random"), 2, True, num_workers=2, persistent_workers=True)
 
-    samples = train_samples(client, build_loader, epoch_count=2)
-    assert sorted(sample % 100 for sample in samples) == sorted([*ITEMS, *ITEMS])
-    assert len({sample // 100 for sample in samples}) == len(samples)
+    monkeypatch.setattr(WorkerClient.script_clock, "replayed_batch_count", 0)
+    samples = train_samples(ScriptedClient(faults), build_loader, epoch_count=3)
+    assert WorkerClient.script_clock.replayed_batch_count == sum(step % 12 for step in faults)
+    assert samples == train_samples(ScriptedClient({}), build_loader, epoch_count=3)
+    assert len({sample // 100 for sample in samples}) == len(samples) == 3 * len(ITEMS)
 
 
-def test_restore_reloads_only_the_first_batch():
+def test_restore_reloads_each_trained_batch_of_the_epoch_once():
     loaded = []
 
     def collate(items):
         loaded.extend(items)
         return torch.tensor(items)
 
-    client = ScriptedClient({5: "step_count"})
-    samples = train_samples(client, lambda: DataLoader(ITEMS, collate_fn=collate))
-    assert samples == list(ITEMS)
-    assert loaded == [*samples[:5], 0, *samples[5:]]
+    client = ScriptedClient({28: "step_count"})
+    samples = train_samples(client, lambda: DataLoader(ITEMS, collate_fn=collate), epoch_count=2)
+    assert samples == 2 * list(ITEMS)
+    assert loaded == [*samples[:28], *ITEMS]
 
 
 @pytest.mark.parametrize("ending", ["break", "islice"])

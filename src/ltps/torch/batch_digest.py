@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import itertools
+import math
 import zlib
 from collections import deque
 from collections.abc import Callable, Collection, Iterator, Mapping
@@ -22,6 +23,11 @@ _MAX_DEPTH = 8
 _MAX_ARRAY_COUNT = 256
 _MAX_ROW_LENGTH = 256
 """Longer rows of an array, such as images, are sampled at equal intervals."""
+_FLOAT_TOLERANCE = 1e-5
+"""Relative to the norm of a field's values, since CPUs round `log` and the like differently."""
+
+FloatSum = tuple[int, float, float]
+"""Of a field: its row count, a weighted sum of its values, and the sum of their squares."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -35,22 +41,74 @@ class Digest:
     float_crcs: tuple[int, ...] = (0,) * _FIELD_COUNT
     distinct_crcs: tuple[int, ...] = ()
     """Of the integers of single batches: the first two values that differ."""
+    float_sums: tuple[FloatSum, ...] = ((0, 0.0, 0.0),) * _FIELD_COUNT
+    """Empty up to release 0.3."""
+    contents: "Digest | None" = None
+    """Of the batches, if this is the digest of their indices."""
 
     def add_batch(self, batch: Any) -> Self:
         integers, floats, distinct = list(self.integer_crcs), list(self.float_crcs), 0
+        sums = list(self.float_sums)
         for index, array in enumerate(_list_arrays(batch)):
-            crcs = floats if array.dtype.kind in "fc" else integers
-            crcs[index % _FIELD_COUNT] = zlib.crc32(array.data, crcs[index % _FIELD_COUNT])
+            crcs, field = floats if array.dtype.kind in "fc" else integers, index % _FIELD_COUNT
+            crcs[field] = zlib.crc32(array.data, crcs[field])
+            if crcs is floats and sums:
+                sums[field] = _add_floats(sums[field], array)
             if crcs is integers and len(self.distinct_crcs) < 2:
                 distinct = zlib.crc32(array.data, distinct)
         distinct_crcs = tuple(dict.fromkeys((*self.distinct_crcs, distinct)))[:2]
-        return type(self)(tuple(integers), tuple(floats), distinct_crcs)
+        return type(self)(tuple(integers), tuple(floats), distinct_crcs, tuple(sums))
+
+    def find_changed_fields(self, other: "Digest") -> set[int]:
+        """Return the fields of the batches that differ by more than rounding errors."""
+        if self.contents and other.contents:
+            return self.contents.find_changed_fields(other.contents)
+        crcs = zip(self.integer_crcs, other.integer_crcs, strict=True)
+        sums = zip(self.float_sums, other.float_sums, strict=False)
+        return {index for index, (first, second) in enumerate(crcs) if first != second} | {
+            index
+            for index, ((_, first, square_sum), (_, second, _)) in enumerate(sums)
+            if abs(first - second) > _FLOAT_TOLERANCE * math.sqrt(square_sum)
+        }
+
+    def find_fields(self) -> set[int]:
+        return (self.contents or self).find_changed_fields(Digest())
 
     def has_same_samples(self, other: Self) -> bool:
-        """Floats count only if nothing else distinguishes batches: CPUs round them differently."""
+        """Compare what identifies the samples: floats only if no integers distinguish batches."""
         return self.integer_crcs == other.integer_crcs and (
             len(self.distinct_crcs) > 1 or self.float_crcs == other.float_crcs
         )
+
+
+def parse_digest(values: dict[str, Any] | None) -> Digest | None:
+    if not values:
+        return None
+    values = {"float_sums": (), **values, "contents": parse_digest(values.get("contents"))}
+    return Digest(**values)
+
+
+def _add_floats(total: FloatSum, rows: np.ndarray) -> FloatSum:
+    row_count, weighted_sum, square_sum = total
+    values = rows.view(rows.real.dtype).astype(np.float64)
+    if not np.isfinite(values).all():
+        np.nan_to_num(values, copy=False, nan=1, posinf=2, neginf=-2)
+    row_sums = np.einsum("ij,j->i", values, _compute_weights(1 << 40, values.shape[1]))
+    weighted_sum += float(np.einsum("i,i", row_sums, _compute_weights(row_count, len(rows))))
+    return (
+        row_count + len(rows),
+        weighted_sum,
+        square_sum + float(np.einsum("ij,ij", values, values)),
+    )
+
+
+def _compute_weights(start: int, count: int) -> np.ndarray:
+    """Return pseudorandom ones with a magnitude from 1 to 2, by a hash of their index."""
+    hashes = np.arange(start + 1, start + 1 + count, dtype=np.uint64) * np.uint64(
+        0x9E3779B97F4A7C15
+    )
+    fractions = (hashes * (hashes >> np.uint64(32))).view(np.int64) / 2.0**63
+    return fractions + np.copysign(1, fractions)
 
 
 def compute_field_crcs(batch: Any) -> tuple[int, ...]:

@@ -48,6 +48,8 @@ class EpochReader:
         self._is_interrupted = False
         """Whether a stop signal has made the iterator unusable."""
         self._is_exhausted = False
+        self.is_complete = False
+        """Whether the script has asked for a batch beyond the last."""
         self._last_states: States = {}
         self._loader_generators = set(cursor.drawn_generators)
         self._script_generators: set[str] | None = None
@@ -94,6 +96,7 @@ class EpochReader:
             self._reads.clear()
             if not isinstance(error, StopIteration):
                 raise error
+            self.is_complete = True
         return bool(self._reads)
 
     def take_batch(self) -> Batch | None:
@@ -101,18 +104,6 @@ class EpochReader:
             self.batch_index, self._last_read = self.batch_index + 1, read.source_read
             return read.result
         return None
-
-    def skip_batch(self) -> bool:
-        """Omit the next batch, without loading it if that draws no random numbers."""
-        adapter = self._adapter
-        is_deterministic = self._script_generators is not None and not self._loader_generators
-        can_skip_indices = adapter.is_map_style and not adapter.process_count and is_deterministic
-        if self._reads or self._is_exhausted or not can_skip_indices:
-            return self.take_batch() is not None
-        self._is_exhausted = not adapter.skip_indices()
-        self.batch_index += not self._is_exhausted
-        self.read_count, self._digest = self.read_count + 1, adapter.digest
-        return not self._is_exhausted
 
     def peek_batches(self, batch_count: int) -> list[Batch]:
         """Return up to `batch_count` of the next batches."""

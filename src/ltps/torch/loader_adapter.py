@@ -6,7 +6,6 @@ import dataclasses
 import functools
 import itertools
 import operator
-import time
 import weakref
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -18,22 +17,21 @@ from torch.utils.data import (
     DataLoader,
     DistributedSampler,
     IterableDataset,
-    get_worker_info,
 )
 
 from ltps.config.loading import ConfigError
 from ltps.torch.batch_digest import REPLAY_ADVICE, Digest, compute_field_crcs, has_other_samples
 from ltps.torch.loader_components import LoaderComponents, find_generators, list_components
 from ltps.torch.loader_epochs import prepare_components, prepare_nested_loaders
+from ltps.torch.loader_processes import ProcessStates, collate_with_states, initialize_process
 from ltps.torch.local_state import Stateful
 from ltps.torch.random_log import Offsets, RandomLog
 from ltps.torch.random_state import GeneratorSet, States
 from ltps.worker.child_processes import StopSignalMonitor
 from ltps.worker.client import WorkerClient
 
-MAX_RELOAD_BATCH_COUNT = 2000
-MAX_RELOAD_DURATION_S = 10.0
-"""Beyond these, a map-style loader skips indices, and its processes get new random streams."""
+_MAX_EARLIER_PASS_COUNT = 64
+"""Of a map-style loader's passes that end with `break`, whose cursors take 10 kB each."""
 
 _persistent_clones: weakref.WeakKeyDictionary[Any, Any] = weakref.WeakKeyDictionary()
 """Keeps the processes of a loader with `persistent_workers` while another loader is in use."""
@@ -67,7 +65,7 @@ class Cursor:
     drawn_generators: tuple[str, ...] = ()
     """Those that the reads of this pass have drawn from."""
     digest: Digest | None = None
-    """Of the batches before `batch_index`, or of a map-style loader's indices; None if unknown."""
+    """Of the batches before `batch_index`; None if unknown."""
     first_batch_crcs: tuple[int, ...] = ()
     """Of the fields of batch 0; empty if it was not read."""
     last_read: SourceRead | None = None
@@ -114,11 +112,10 @@ class _ResizedBatchSampler:
 
 
 class _LoggedSampler:
-    """Reads a sampler through a RandomLog, and can omit indices so that they are not loaded."""
+    """Digests a sampler's indices, which a loader's processes request ahead of their batches."""
 
-    def configure_pass(self, sampler: Iterable[Any], log: RandomLog, skip_count: int) -> None:
-        """Omit `skip_count` batches after the first."""
-        self._sampler, self._log, self._skip_count = sampler, log, skip_count
+    def configure_pass(self, sampler: Iterable[Any], read_item: Callable[[Any], Any]) -> None:
+        self._sampler, self._read_item = sampler, read_item
         self.first_indices: list[Any] = []
         self.last_indices: list[Any] = []
         self.digests: deque[Digest] = deque()
@@ -130,18 +127,9 @@ class _LoggedSampler:
         return self
 
     def __next__(self) -> Any:
-        indices = self._read_indices()
-        self.first_indices = self.first_indices or [indices]
-        while self._skip_count:
-            self._skip_count -= 1
-            with contextlib.suppress(StopIteration):
-                self._read_indices()
-                self.digests.popleft()
-        return indices
-
-    def _read_indices(self) -> Any:
-        indices = self._log.read_item(self._iterator)
+        indices = self._read_item(self._iterator)
         self._digest, self.last_indices = self._digest.add_batch(indices), [indices]
+        self.first_indices = self.first_indices or [indices]
         self.digests.append(self._digest)
         return indices
 
@@ -170,11 +158,9 @@ class LoaderAdapter:
             if sampler is not None
         )
         self.process_count: int = options.get("num_workers", 0)
-        self.may_hide_state = not (
-            self.is_stateful
-            or self.is_sequence
-            or self.draws_order_at_start
-            or (self.process_count and not self.is_map_style)
+        has_own_sampler = self.is_map_style and not self.draws_order_at_start
+        self.may_hide_state = has_own_sampler or not (
+            self.is_stateful or self.is_sequence or self.process_count
         )
         """Whether earlier passes may have left state in this process that decides the order."""
         self.digest = Digest()
@@ -183,16 +169,21 @@ class LoaderAdapter:
         self.batch_count = 0
         """Of the latest pass; 0 if it is unknown."""
         self.batch_size = (_measure_batches if self.is_sequence else _get_batch_size)(loader)
+        self.process_states: ProcessStates = {}
         self.earlier_passes: tuple[Cursor, ...] | None = ()
-        """Those that shaped the state of persistent processes; None if too long to reload."""
-        self._is_persistent = options.get("persistent_workers", False)
+        """Those that persistent processes have read since `process_states`; None if unknown."""
+        self.can_rebuild_state = False
+        """Set by the owner: whether a ReplayMismatchError leads to a replay of all passes."""
+        self.is_persistent = options.get("persistent_workers", False)
+        self._latest_process_states: ProcessStates = {}
         self._epoch = 0
         self._clone: Any = None
         if self._is_data_loader:
             self._clone = copy.copy(loader)
             vars(self._clone).update(_iterator=None, _logged_sampler=_LoggedSampler())
-            if self._is_persistent:
+            if self.is_persistent:
                 self._clone = _persistent_clones.setdefault(loader, self._clone)
+                self.earlier_passes = None if self._clone._iterator is not None else ()
 
     def can_read_ahead(self, is_last_loop: bool) -> bool:
         """Return whether an early or unused read is invisible to the script and to later passes.
@@ -201,8 +192,7 @@ class LoaderAdapter:
         """
         if not self.process_count:
             return self.is_sequence
-        has_own_sampler = self.is_map_style and not self.draws_order_at_start
-        return not has_own_sampler and (is_last_loop or not self._is_persistent)
+        return not self.may_hide_state and (is_last_loop or not self.is_persistent)
 
     def can_resize_batches(self) -> bool:
         """Return whether `Cursor.batch_sizes` is supported."""
@@ -224,7 +214,7 @@ class LoaderAdapter:
 
     def monitor_signals(self, is_reopening: bool = False) -> StopSignalMonitor:
         """Return a monitor that precedes the processes of the next pass."""
-        if not self._is_persistent:
+        if not self.is_persistent:
             return StopSignalMonitor()
         if is_reopening or self._clone._iterator is None:
             self._clone._signal_monitor = StopSignalMonitor()
@@ -265,22 +255,21 @@ class LoaderAdapter:
         if self.is_stateful and cursor.source_state is not None:
             self.loader.load_state_dict(copy.deepcopy(cursor.source_state))
 
-    def record_pass(self, cursor: Cursor) -> None:
+    def record_pass(self, cursor: Cursor, is_complete: bool) -> None:
         """Record that a pass ended at `cursor`."""
-        if not self._is_persistent or self.earlier_passes is None:
-            return
-        if self.earlier_passes and not self.is_map_style:
-            cursor = Cursor(cursor.epoch, cursor.batch_index)
-        self.earlier_passes = passes = (*self.earlier_passes, cursor)
-        # The constant bounds the number of cursors, which take 10 kB each.
-        batch_count = sum(item.batch_index + 32 for item in passes)
-        if self.is_map_style and batch_count > MAX_RELOAD_BATCH_COUNT:
-            self.earlier_passes = None
+        if self.is_persistent and self.is_map_style and is_complete:
+            self.process_states, self.earlier_passes = dict(self._latest_process_states), ()
+        elif self.is_persistent and self.earlier_passes is not None:
+            if self.earlier_passes and not self.is_map_style:
+                cursor = Cursor(cursor.epoch, cursor.batch_index)
+            self.earlier_passes = (*self.earlier_passes, cursor)
+            if self.is_map_style and len(self.earlier_passes) > _MAX_EARLIER_PASS_COUNT:
+                self.earlier_passes = None
 
     def open_pass(self, cursor: Cursor) -> Iterator[Any]:
         """Start a pass at batch 0 from the current state, as `iter(loader)` would."""
         self.log = RandomLog(self.generators)
-        self.log.logs_first_read = self._is_persistent  # New processes would draw a seed first.
+        self.log.logs_first_read = self.is_persistent  # New processes would draw a seed first.
         return self._create_iterator(cursor)
 
     def reopen_list(self, batch_index: int, digest: Digest) -> Iterator[Any]:
@@ -292,20 +281,18 @@ class LoaderAdapter:
     def read_batch(self, iterator: Iterator[Any]) -> Any:
         with prepare_nested_loaders(self.components.objects, self._epoch):
             batch = next(iterator)
+        if self.is_map_style and self.is_persistent:
+            batch, states = batch
+            self._latest_process_states.update(states)
         if not (self.first_batch_crcs or self.is_stateful):
             self.first_batch_crcs = compute_field_crcs(batch) or (0,)
         if self.is_map_style:
-            self.digest = self._clone._logged_sampler.digests.popleft()
+            contents = (self.digest.contents or Digest()).add_batch(batch)
+            indices = self._clone._logged_sampler.digests.popleft()
+            self.digest = dataclasses.replace(indices, contents=contents)
         else:
             self.digest = self.digest.add_batch(batch)
         return batch
-
-    def skip_indices(self) -> bool:
-        """Omit a batch of a map-style loader without processes. Return False at its end."""
-        if next(self._clone._logged_sampler, self) is self:
-            return False
-        self.digest = self._clone._logged_sampler.digests.popleft()
-        return True
 
     def replay_pass(
         self, cursor: Cursor, is_continued: bool
@@ -315,25 +302,31 @@ class LoaderAdapter:
         Returns the iterator, or None if `open_pass` can create it, and up to one replayed batch.
         `is_continued` means that the caller has replayed the earlier passes.
         """
-        if not is_continued:
-            self.stop_processes()
         if self.is_stateful and (read := cursor.last_read):
             return self._replay_with_state(cursor, read) or self._replay_without_state(cursor, read)
-        has_limit = self.is_map_style and self.process_count
-        try:
-            deadline = time.monotonic() + MAX_RELOAD_DURATION_S if has_limit else None
-            iterator, batches = self._reload_passes(cursor, deadline, is_continued)
-        except _ReloadLimitError:
-            self.stop_processes()
-            iterator, batches = self.reload_pass(cursor, skips_indices=True)
-            self.earlier_passes = None if self._is_persistent else ()
+        result = self._reload_passes(cursor, is_continued)
         if self.is_stateful:
             self.digest = cursor.digest or self.digest
-        elif cursor.batch_index:
+        if self.is_stateful or not cursor.batch_index:
+            return result
+        self._verify_digest(cursor)
+        saved, actual = cursor.digest, self.digest
+        if self.is_map_style and not (saved and saved.contents):
+            is_different = cursor.first_batch_crcs not in ((), self.first_batch_crcs)
+            if is_different and self.can_rebuild_state:
+                raise ReplayMismatchError(cursor.epoch)
+            self.verify_first_batch(cursor)
+        elif saved and (fields := saved.find_changed_fields(actual)):
+            # Only a field that no replay repeats may differ, such as an unseeded augmentation.
+            is_unverified = self.may_hide_state and not is_continued
+            if is_unverified and (self.can_rebuild_state or fields >= saved.find_fields()):
+                raise ReplayMismatchError(cursor.epoch)
+            del result
+            result = self._reload_passes(cursor, is_continued and not self.is_persistent)
             self._verify_digest(cursor)
-            if self.is_map_style:  # The same indices may now select other samples.
-                self.verify_first_batch(cursor)
-        return iterator, batches
+            if actual.find_changed_fields(self.digest) != fields:
+                raise ReplayMismatchError(cursor.epoch)
+        return result
 
     def _verify_digest(self, cursor: Cursor) -> None:
         if cursor.digest and not cursor.digest.has_same_samples(self.digest):
@@ -395,16 +388,13 @@ class LoaderAdapter:
         if is_different:
             raise ReplayMismatchError(cursor.epoch)
 
-    def reload_last_batch(self) -> list[Any]:
-        """Return the last batch of a replay, if `skip_indices` may have omitted it."""
-        may_skip = self.is_map_style and not self.process_count
-        return [self._reload_batch(self._clone._logged_sampler.last_indices)] if may_skip else []
-
     def _reload_batch(self, indices: list[Any]) -> Any:
         """Load a batch with other random numbers, so that its random fields differ."""
         loader, generators = copy.copy(self._clone), self.generators
         name = "sampler" if loader.batch_sampler is None else "batch_sampler"
-        vars(loader).update({name: indices, "_iterator": None})
+        vars(loader).update(
+            {name: indices, "_iterator": None, "collate_fn": self.loader.collate_fn}
+        )
         with generators.substitute_states(states := generators.get_states()):
             generators.reseed_generators(states, 0)
             return next(iter(loader))
@@ -414,58 +404,59 @@ class LoaderAdapter:
             self._clone._iterator = None
 
     def _reload_passes(
-        self, cursor: Cursor, deadline: float | None, is_continued: bool
+        self, cursor: Cursor, is_continued: bool
     ) -> tuple[Iterator[Any] | None, list[Any]]:
-        if deadline and (
-            self.earlier_passes is None or cursor.batch_index > MAX_RELOAD_BATCH_COUNT
-        ):
-            raise _ReloadLimitError
-        for earlier in (
-            (self.earlier_passes or ()) if self._is_persistent and not is_continued else ()
-        ):
-            self.reload_pass(earlier, deadline)
+        if self.is_persistent and not is_continued:
+            self.stop_processes()
+            self._latest_process_states = dict(self.process_states)
+            if self.is_map_style and (self.process_states or self.earlier_passes is None):
+                self._start_processes()
+            for earlier in self.earlier_passes or ():
+                self.reload_pass(earlier)
         if cursor.batch_index:
-            return self.reload_pass(cursor, deadline)
+            return self.reload_pass(cursor)
         self.load_cursor(cursor)
         self._set_epoch(cursor.epoch)
         return None, []
 
-    def reload_pass(
-        self, cursor: Cursor, deadline: float | None = None, skips_indices: bool = False
-    ) -> tuple[Iterator[Any], list[Any]]:
+    def _start_processes(self) -> None:
+        """Start persistent ones as an earlier pass did, so that the next draws no seed for them."""
+        clone, options = self._clone, self._select_overrides(Cursor(0))
+        clone._logged_sampler.configure_pass((), next)
+        initialize = self.loader.worker_init_fn
+        initialize = functools.partial(initialize_process, initialize, self.process_states)
+        vars(clone).update(vars(self.loader) | options, _iterator=None, worker_init_fn=initialize)
+        with self.generators.substitute_states(self.generators.get_states()):
+            iter(clone)
+
+    def reload_pass(self, cursor: Cursor) -> tuple[Iterator[Any], list[Any]]:
         """Read a pass up to `cursor`. Return its iterator, and the last batch that was loaded."""
         self.load_cursor(cursor)
         self._set_epoch(cursor.epoch)
         self.log = RandomLog(self.generators, cursor.random_log, cursor.random_offsets)
         self.log.is_replaying = True
-        iterator, batches = self._create_iterator(cursor, skips_indices), []
+        iterator, batches = self._create_iterator(cursor), []
         is_positioned = self.is_stateful and cursor.source_state is not None
-        read_count = 0 if is_positioned else cursor.batch_index
         with contextlib.suppress(StopIteration):
-            for index in range(min(read_count, 1) if skips_indices else read_count):
-                if deadline and time.monotonic() > deadline:
-                    raise _ReloadLimitError
+            for _ in range(0 if is_positioned else cursor.batch_index):
                 WorkerClient.script_clock.replayed_batch_count += 1
-                if index and self.is_map_style and not self.process_count:
-                    self.skip_indices()
-                else:
-                    batches = [self.read_batch(iterator)]
+                batches = [self.read_batch(iterator)]
         self.log.end_replay()
         return iterator, batches
 
-    def _create_iterator(self, cursor: Cursor, skips_indices: bool = False) -> Iterator[Any]:
+    def _create_iterator(self, cursor: Cursor) -> Iterator[Any]:
         loader, self.digest, self.first_batch_crcs = self.loader, Digest(), ()
         if self._is_data_loader:
-            options = vars(loader) | self._select_overrides(cursor, skips_indices)
+            options = vars(loader) | self._select_overrides(cursor)
             loader = self._clone
             vars(loader).update(options, _iterator=loader._iterator)
         with prepare_nested_loaders(self.components.objects, self._epoch):
             iterator = iter(loader)
-        if self.is_map_style or self.process_count or self.is_stateful or self.is_sequence:
+        if self.process_count or self.is_stateful or self.is_sequence:
             return iterator
         return map(self.log.read_item, itertools.repeat(iterator))
 
-    def _select_overrides(self, cursor: Cursor, skips_indices: bool) -> dict[str, Any]:
+    def _select_overrides(self, cursor: Cursor) -> dict[str, Any]:
         loader = self.loader
         name = "sampler" if loader.batch_sampler is None else "batch_sampler"
         sampler = getattr(loader, name)
@@ -474,25 +465,11 @@ class LoaderAdapter:
         if not self.is_map_style:
             return {name: sampler}
         logged = self._clone._logged_sampler
-        logged.configure_pass(sampler, self.log, max(cursor.batch_index - 1, 0) * skips_indices)
-        if not skips_indices:
+        logged.configure_pass(sampler, self.log.read_item if self.process_count else next)
+        if not self.is_persistent:
             return {name: logged}
-        salt = hash((cursor.epoch, cursor.batch_index))
-        initialize = functools.partial(_reseed_process, loader.worker_init_fn, salt)
-        return {name: logged, "worker_init_fn": initialize}
-
-
-class _ReloadLimitError(Exception):
-    """Reloading the consumed batches would take too long."""
-
-
-def _reseed_process(initialize: Callable[[int], None] | None, salt: int, index: int) -> None:
-    """Keep a loader process from repeating the random numbers of the batches that it omits."""
-    if initialize is not None:
-        initialize(index)
-    info = get_worker_info()
-    generators = GeneratorSet(find_generators(list_components(info and info.dataset)))
-    generators.reseed_generators(generators.get_states(), salt)
+        collate = functools.partial(collate_with_states, loader.collate_fn)
+        return {name: logged, "collate_fn": collate}
 
 
 def _get_batch_size(loader: Any) -> int | None:

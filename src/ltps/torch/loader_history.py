@@ -7,47 +7,51 @@ import mmap
 from ltps.torch.loader_adapter import Cursor
 from ltps.torch.random_state import States, select_changed
 
-_MAX_PASS_COUNT = 64
+_MAX_PASS_COUNT = 4096
 
 History = tuple[Cursor, ...] | None
 """None once it is too large for a worker's state."""
 
 needs_full_replay = ctypes.c_bool.from_buffer(mmap.mmap(-1, 1))
 """Set once a replay of the current pass alone has differed. The workers of a host share it, so it
-also reaches the new process of a script that cannot run twice in one."""
+reaches the new process in which the script runs again."""
 
 
-def append_pass(
-    history: History, cursor: Cursor, read_count: int, end_states: States, max_entry_count: int
-) -> History:
-    """`max_entry_count` limits the sets of generator states, which take up to 10 kB each."""
-    if history is None or not read_count:
-        return history
-    cursor = dataclasses.replace(
+def describe_pass(cursor: Cursor, read_count: int, end_states: States) -> Cursor:
+    """Return what a history holds of a pass. A shuffled list's order would be too large."""
+    attributes = cursor.start_attributes
+    is_small = all(type(value) is int for value in (attributes or {}).values())
+    return dataclasses.replace(
         cursor,
         batch_index=read_count,
         start_states=select_changed(cursor.start_states, end_states),
-        start_attributes=None,
+        start_attributes=attributes if is_small else None,
         digest=None,
     )
+
+
+def append_pass(history: History, cursor: Cursor, max_entry_count: int) -> History:
+    """`max_entry_count` limits the sets of generator states, which take up to 10 kB each."""
+    if history is None:
+        return None
     history = (*history, cursor)
     entry_count = sum(
-        bool(item.start_states) + len(item.random_log) + 4 * len(item.random_offsets)
+        bool(item.start_states) + len(item.random_log) + sum(map(len, item.random_offsets)) / 10_000
         for item in history
     )
     return history if len(history) <= _MAX_PASS_COUNT and entry_count <= max_entry_count else None
 
 
-def select_passes(history: History, position_cursor: Cursor, is_full: bool) -> tuple[Cursor, ...]:
-    """Return the passes to replay before that of `position_cursor`.
+def select_passes(
+    history: tuple[Cursor, ...], position_cursor: Cursor, has_several_loaders: bool
+) -> tuple[Cursor, ...]:
+    """Return the passes whose first batches show whether a full replay is needed.
 
-    No digest covers a pass that has not started. Its predecessor shows whether the order depends
-    on earlier passes, by its first batch. A predecessor that has none itself is replayed whole.
+    The position's digest covers neither other loaders nor a pass that has not started. For the
+    latter, a predecessor that has none itself is replayed whole.
     """
-    if not history or is_full:
-        return history or ()
-    if position_cursor.batch_index or position_cursor.first_batch_crcs:
-        return ()
-    if history[0].epoch == history[-1].epoch:
+    has_digest = bool(position_cursor.batch_index or position_cursor.first_batch_crcs)
+    if history and not has_digest and history[0].epoch == history[-1].epoch:
         return history
-    return (dataclasses.replace(history[-1], batch_index=1),)
+    passes = history if has_several_loaders else () if has_digest else history[-1:]
+    return tuple(dataclasses.replace(item, batch_index=1) for item in passes)

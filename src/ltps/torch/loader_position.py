@@ -7,9 +7,10 @@ import numpy as np
 import torch
 
 from ltps.config.loading import ConfigError
-from ltps.torch.batch_digest import Digest
+from ltps.torch.batch_digest import parse_digest
 from ltps.torch.loader_adapter import Cursor, LoaderAdapter, SourceRead
 from ltps.torch.loader_components import find_generators, list_components
+from ltps.torch.loader_processes import ProcessStates
 from ltps.torch.random_state import States, get_generator_state
 
 
@@ -34,6 +35,10 @@ class Position:
     """The ended passes that may have left hidden state; None if they are too many to record."""
     unnamed_states: list[bytes] | None = None
     """Release 0.1 saved the states of a loader's generators by order instead of by name."""
+    last_passes: tuple[Cursor, ...] = ()
+    """The latest one, once `history` is None."""
+    has_several_loaders: bool = False
+    process_states: ProcessStates = dataclasses.field(default_factory=dict)
 
     def follows_loop(self, stop_epoch: float) -> bool:
         is_later = (self.cursor.epoch, self.cursor.batch_index) > (stop_epoch, 0)
@@ -45,7 +50,7 @@ def parse_position(values: dict[str, Any], random_states: States, seed: int) -> 
     if "first_epoch" in values:
         fields: dict[str, Any] = {
             name: tuple(_parse_cursor(item, values["batch_size"]) for item in values[name])
-            for name in ("earlier_passes", "loop_ends", "history")
+            for name in ("earlier_passes", "loop_ends", "history", "last_passes")
             if values.get(name) is not None
         }
         fields["cursor"] = _parse_cursor(values["cursor"], values["batch_size"])
@@ -66,7 +71,7 @@ def parse_position(values: dict[str, Any], random_states: States, seed: int) -> 
 
 
 def _parse_cursor(values: dict[str, Any], batch_size: int | None) -> Cursor:
-    values = values | {"digest": (digest := values.get("digest")) and Digest(**digest)}
+    values = values | {"digest": parse_digest(values.get("digest"))}
     values["last_read"] = (read := values.get("last_read")) and SourceRead(**read)
     # Format 2 omitted the samples that runs with other batch sizes had consumed.
     if (sample_count := values.pop("sample_offset", 0)) and batch_size:
@@ -99,7 +104,12 @@ def convert_position(
             batch_sizes=cursor.batch_sizes,
             first_batch_crcs=cursor.first_batch_crcs if is_own else (),
         )
-    position = dataclasses.replace(position, cursor=cursor)
+    if adapter.is_map_style and position.process_count not in (None, adapter.process_count):
+        # Other processes draw other augmentations of the same samples.
+        digest = cursor.digest and dataclasses.replace(cursor.digest, contents=None)
+        cursor = dataclasses.replace(cursor, digest=digest)
+    states = position.process_states if is_own else {}
+    position = dataclasses.replace(position, cursor=cursor, process_states=states)
     old_size, new_size = position.batch_size, adapter.batch_size
     if not (old_size and new_size):
         old_size = new_size = new_size or 1

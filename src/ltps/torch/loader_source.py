@@ -9,7 +9,13 @@ from ltps.torch.batches import Batch, DataEnd
 from ltps.torch.epoch_reader import EpochReader
 from ltps.torch.loader_adapter import Cursor, LoaderAdapter, ReplayMismatchError
 from ltps.torch.loader_epochs import record_script_epochs
-from ltps.torch.loader_history import History, append_pass, needs_full_replay, select_passes
+from ltps.torch.loader_history import (
+    History,
+    append_pass,
+    describe_pass,
+    needs_full_replay,
+    select_passes,
+)
 from ltps.torch.loader_position import Position, convert_position
 from ltps.torch.loop_counters import LoopCounters
 from ltps.torch.random_state import GLOBAL_GENERATORS, GeneratorSet, select_changed
@@ -50,6 +56,9 @@ class LoaderSource:
         self._loop_generators: set[str] = set()
         self._history: History = ()
         """Of every pass that this run of the script has read, also for a replay or a sample."""
+        self._last_passes: tuple[Cursor, ...] = ()
+        self._has_several_loaders = False
+        self._is_loader_tested = False
         self._saved_history: History = None
         """Of the latest restored position."""
         self._is_full_replay = needs_full_replay.value
@@ -87,6 +96,7 @@ class LoaderSource:
         self._rebuild_lost_state()
         if not self._stop_epoch or loader is not self._adapter.loader:
             self._adapter = LoaderAdapter(loader)
+            self._has_several_loaders, self._is_loader_tested = bool(self._stop_epoch), False
         self._first_epoch = self._next_epoch = int(self._stop_epoch)
         self._stop_epoch += epoch_count
         record_script_epochs(self._adapter.components.objects, self._first_epoch)
@@ -169,14 +179,10 @@ class LoaderSource:
         while self.owed_batch_count:
             if not counters.advance_wrappers(1):
                 return False
-            needs_batch = self._unverified_cursor or not (self._samples or counters.count)
-            if needs_batch or not (self._reader and self._reader.skip_batch()):
-                if not (
-                    self.has_batch(0) and self._reader and (batch := self._reader.take_batch())
-                ):
-                    self.owed_batch_count -= self.owed_batch_count % self._batches_per_step
-                    break
-                self._samples = [batch.value]
+            if not (self.has_batch(0) and self._reader and (batch := self._reader.take_batch())):
+                self.owed_batch_count -= self.owed_batch_count % self._batches_per_step
+                break
+            self._samples = [batch.value]
             self.owed_batch_count -= 1
             self.loop_batch_count += 1
         return True
@@ -216,6 +222,9 @@ class LoaderSource:
             earlier_passes=adapter.earlier_passes,
             loop_ends=self._loop_ends,
             history=self._history,
+            last_passes=self._last_passes if self._history is None else (),
+            has_several_loaders=self._has_several_loaders,
+            process_states=adapter.process_states,
         )
 
     def restore_position(self, position: Position) -> bool:
@@ -283,30 +292,18 @@ class LoaderSource:
         """
         samples = list(self.generate_sample()) if self._adapter.is_stateful else []
         self.seek_position()
-        batches = self._adapter.reload_last_batch() or self._samples or samples
-        return batches, self._adapter.generators
+        return self._samples or samples, self._adapter.generators
 
     def _replay_position(self) -> EpochReader | None:
         """Replay the open loop up to the pending position. Return None if that follows it."""
         position, adapter = self.resolve_position(), self._adapter
         assert self.pending_position
-        history, end = self.pending_position.history, self.pending_position.cursor
-        if history and self.pending_position.partition[0] != self._partition[0]:
-            # Another worker's random numbers could select the same samples as it does.
-            history = tuple(Cursor(item.epoch, item.batch_index) for item in history)
-        self._saved_history = history
         is_loop_open, self._is_loop_open = self._is_loop_open, False  # Or an error replays again.
-        for cursor in (passes := select_passes(history, end, self._is_full_replay)):
-            if self._first_epoch <= cursor.epoch < self._stop_epoch and adapter.may_hide_state:
-                if self._history and cursor.epoch <= self._history[-1].epoch:
-                    adapter.stop_processes()  # As the restore did that repeated this epoch.
-                self._samples = adapter.reload_pass(cursor)[1] or self._samples
-                self._record_pass(cursor, cursor.batch_index)
-                self._has_lost_state = cursor.first_batch_crcs != adapter.first_batch_crcs
-                self._rebuild_lost_state()
+        is_continued = self._replay_history(self.pending_position, is_loop_open)
         if position:
             adapter.earlier_passes = position.earlier_passes
-            is_continued = adapter.may_hide_state and bool(passes) and passes == history
+            adapter.process_states = position.process_states
+            adapter.can_rebuild_state = self._can_rebuild_state()
             reader = EpochReader(adapter, position.cursor, self._partition[0], self._may_read_ahead)
             try:
                 self._samples = reader.replay_pass(is_continued) or self._samples
@@ -315,11 +312,52 @@ class LoaderSource:
                 if is_loop_open:  # Otherwise the pass has ended, and a finalizer cannot raise.
                     self._rebuild_lost_state()
                     raise
+            adapter.can_rebuild_state = False
             for cursor in () if is_continued else adapter.earlier_passes or ():
                 self._record_pass(cursor, cursor.batch_index)
             self._replayed_reader = reader
         self._is_loop_open = is_loop_open
         return self._replayed_reader
+
+    def _replay_history(self, position: Position, may_raise: bool) -> bool:
+        """Replay or test the open loop's earlier passes. Return whether all were replayed whole."""
+        adapter, history = self._adapter, position.history
+        if history and position.partition[0] != self._partition[0]:
+            # Another worker's random numbers could select the same samples as it does.
+            history = tuple(Cursor(item.epoch, item.batch_index) for item in history)
+        self._saved_history, has_several = history, position.has_several_loaders
+        is_full = self._is_full_replay and history is not None
+        lacks_process_state = is_full or has_several or position.earlier_passes is None
+        if not (adapter.may_hide_state or (adapter.is_persistent and lacks_process_state)):
+            return False
+        if history is None and position.partition == self._partition:
+            passes = select_passes(position.last_passes, position.cursor, False)
+        else:
+            passes = history or ()
+            passes = passes if is_full else select_passes(passes, position.cursor, has_several)
+        is_whole = passes == history and (is_full or bool(passes))
+        for cursor in passes:
+            if not self._first_epoch <= cursor.epoch < self._stop_epoch:
+                continue
+            if self._history and cursor.epoch <= self._history[-1].epoch:
+                adapter.stop_processes()  # As the restore did that repeated this epoch.
+            cursors = [cursor]
+            if has_several and not (is_whole or self._is_loader_tested):
+                # A first pass is the same either way, so only a repetition shows hidden state.
+                attributes = cursor.start_attributes or adapter.components.get_attributes()
+                cursors.append(dataclasses.replace(cursor, start_attributes=attributes))
+            for item in cursors:
+                self._samples = adapter.reload_pass(item)[1] or self._samples
+                self._record_pass(item, item.batch_index)
+                self._has_lost_state = cursor.first_batch_crcs != adapter.first_batch_crcs
+                self._rebuild_lost_state()
+            self._is_loader_tested = True
+            is_different = set(cursor.first_batch_crcs).isdisjoint(adapter.first_batch_crcs)
+            if history is None and cursor.first_batch_crcs and is_different and may_raise:
+                raise ReplayMismatchError(position.cursor.epoch)
+        if history is None:
+            self._history = None
+        return is_whole
 
     def _verify_pass_start(self) -> None:
         """Compare the first batch after a restore with what is known of the earlier run."""
@@ -334,10 +372,13 @@ class LoaderSource:
     def _rebuild_lost_state(self) -> None:
         """Run the script again for a full replay, if that can help."""
         has_lost_state, self._has_lost_state = self._has_lost_state, False
-        can_rebuild = self._saved_history is not None and not self._is_full_replay
-        if has_lost_state and can_rebuild and self._adapter.may_hide_state:
+        if has_lost_state and self._can_rebuild_state():
             needs_full_replay.value = True
             get_current_client().restart_script()
+
+    def _can_rebuild_state(self) -> bool:
+        has_state = self._adapter.may_hide_state or self._adapter.is_persistent
+        return has_state and self._saved_history is not None and not self._is_full_replay
 
     def _start_pass(self) -> EpochReader:
         cursor = self._adapter.start_epoch(self._next_epoch)
@@ -348,14 +389,15 @@ class LoaderSource:
     def _end_pass(self) -> None:
         if reader := self._reader:
             reader.close()
-            self._adapter.record_pass(cursor := reader.get_cursor())
+            self._adapter.record_pass(cursor := reader.get_cursor(), reader.is_complete)
             self._record_pass(cursor, reader.read_count)
             self._reader = None
 
     def _record_pass(self, cursor: Cursor, read_count: int) -> None:
-        if self._adapter.may_hide_state:
-            states, limit = self._adapter.generators.get_states(), self._max_log_entry_count
-            self._history = append_pass(self._history, cursor, read_count, states, limit)
+        if read_count and (self._adapter.may_hide_state or self._adapter.is_persistent):
+            cursor = describe_pass(cursor, read_count, self._adapter.generators.get_states())
+            self._history = append_pass(self._history, cursor, self._max_log_entry_count)
+            self._last_passes = (cursor,)
 
     def _close_skipped_loop(self, position: Position) -> None:
         """Leave the state that the loop left in the earlier run, for the code after it."""
