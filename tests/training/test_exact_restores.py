@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from ltps.exchange.assignment import ExitCode
-from tests.known_issues.test_unverified_data_position import TWO_EPOCHS
 from tests.recovery.support import wait_for_next_event
 from tests.support.scripts import (
     SINGLE_WORKER,
@@ -16,6 +15,27 @@ from tests.support.scripts import (
     write_job,
 )
 
+TWO_EPOCHS = """
+model = UseCounts(60)
+with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+    for epoch in range(2):
+        for batch in trainer.iterate_batches(loader):
+            trainer.minimize_loss(model(batch))
+"""
+FILES_SHUFFLED_AFTER_VALIDATION = """
+torch.manual_seed(1)
+files = torch.arange(80).view(10, 8)
+model = UseCounts(80)
+with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+    for epoch in range(2):
+        for index, file in enumerate(files[torch.randperm(10)]):
+            if (epoch, index) == (1, 5):
+                wait_for_stop_signal()
+            for batch in trainer.iterate_batches(data.DataLoader(file, 2)):
+                trainer.minimize_loss(model(batch))
+        if not trainer.is_skipping:
+            torch.rand(3)  # Advances the global generator, as a validation's DataLoader does.
+"""
 STATE_THAT_HOLDS_THE_MODEL = """
 model = UseCounts(12)
 wrapper = nn.ModuleDict({"online": model, "average": UseCounts(12)})
@@ -222,3 +242,15 @@ def test_script_whose_state_contains_the_model_resumes(jobs):
     run_until_interruption(jobs, job_file, 6)
     job = run_until_interruption(jobs, job_file, 12)
     np.testing.assert_allclose(job.load_model()["counts"], 12 * np.sqrt(np.arange(200)), rtol=1e-5)
+
+
+def test_file_order_that_follows_a_skipped_validation_is_refused(jobs):
+    job_file = write_job(jobs, FILES_SHUFFLED_AFTER_VALIDATION, SINGLE_WORKER)
+    step = run_until_interruption(jobs, job_file, STOP_SIGNAL).get_status()["saved_step"]
+    job = jobs.run_job(job_file, ExitCode.INVALID_INPUT)
+    assert "is_skipping" in job.read_output().splitlines()[-1]
+    assert job.get_status()["saved_step"] == step == 60
+    script = FILES_SHUFFLED_AFTER_VALIDATION.replace("not trainer.is_skipping", "True")
+    job = jobs.start_job(write_job(jobs, script, SINGLE_WORKER), "--resume")
+    job.wait_for_exit()
+    assert_equals_pytorch(jobs, job, FILES_SHUFFLED_AFTER_VALIDATION)

@@ -6,7 +6,6 @@ from tests.training.settings import EXACT_MODE
 SCRIPT = """
     import itertools, os, random, torch, ltps
 
-    torch.multiprocessing.set_start_method("fork")  # The script cannot run twice in one process.
     days = itertools.count()
 
     class DailyFiles(torch.utils.data.IterableDataset):
@@ -44,11 +43,14 @@ FUNCTION_SCRIPT = """
 """
 
 
-def test_function_may_return_other_batches_only_if_the_script_has_changed(jobs):
+def test_function_must_return_the_same_batches_also_if_the_script_has_changed(jobs):
     settings = {"cluster.worker_count": 1, "job.step_count": 8}
     job_file = jobs.write_job(FUNCTION_SCRIPT, settings)
     jobs.run_job(job_file, overrides={"job.step_count": 4}, environment={"SEED": "1"})
     refused = jobs.run_job(job_file, ExitCode.INVALID_INPUT, environment={"SEED": "2"})
     assert "load_batch now returns another batch" in refused.read_output().splitlines()[-1]
-    job_file = jobs.write_job(FUNCTION_SCRIPT.replace("rows[step]", "rows[-step]"), settings)
-    jobs.run_job(job_file, environment={"SEED": "2", "LTPS_RESUME": "1"})
+    job_file = jobs.write_job(FUNCTION_SCRIPT + "    print('edited')", settings)
+    environment = {"SEED": "2", "LTPS_RESUME": "1"}
+    refused = jobs.run_job(job_file, ExitCode.INVALID_INPUT, environment=environment)
+    assert "load_batch now returns another batch" in refused.read_output().splitlines()[-1]
+    jobs.run_job(job_file, environment=environment | {"SEED": "1"})

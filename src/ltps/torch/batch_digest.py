@@ -15,8 +15,8 @@ import torch
 from ltps.torch.batch_copy import is_resource
 
 REPLAY_ADVICE = (
-    "Seed whatever generates, splits or shuffles the data. For other data, start a new run from "
-    "job.initial_checkpoint"
+    "Seed whatever generates, splits or shuffles the data, with a generator that no code under "
+    "`not trainer.is_skipping` uses. For other data, start a new run from job.initial_checkpoint"
 )
 _FIELD_COUNT = 8
 _MAX_DEPTH = 8

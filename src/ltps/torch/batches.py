@@ -23,7 +23,8 @@ from ltps.worker.client import WorkerClient
 
 GetIds = Callable[[Any], Mapping[str, Tensor | list[Tensor] | tuple[Tensor, ...]]]
 BatchRecord = tuple[int, int, tuple[int, ...]]
-"""Part of the checkpoint format: a CRC of the run's inputs, a step, and its batch's field CRCs."""
+"""Part of the checkpoint format: the worker count, a step, and its batch's field CRCs.
+Up to release 0.3, the first is the result of `compute_input_crc`."""
 
 _RECORD_INTERVAL = 16
 
@@ -67,7 +68,7 @@ class BatchSource(Protocol):
 
 
 def compute_input_crc(config: JobConfig) -> int:
-    """A user who changes one of these inputs, and resumes, may intend other batches or settings."""
+    """A user who changes one of these inputs, and resumes, may intend other settings."""
     job, source_crc = config.job, os.environ.get(SOURCE_CRC_VARIABLE)
     inputs = config.cluster.worker_count, job.arguments, job.seed, source_crc
     return zlib.crc32(ascii(inputs).encode())
@@ -85,6 +86,7 @@ class FunctionSource:
         self._client = client
         self._worker_index = worker_index
         self._input_crc = compute_input_crc(client.config)
+        self._worker_count = client.config.cluster.worker_count
         self._step_count = client.config.job.step_count
         self._batches: dict[tuple[int, int], Batch | None] = {}
         self._is_batch_taken = False
@@ -104,7 +106,7 @@ class FunctionSource:
         self._is_batch_taken, batch = True, self._get_batch(step)
         is_due = self.record is None or step >= self.record[1] + _RECORD_INTERVAL
         if is_due and batch and batch.partition == self._worker_index:
-            self.record = self._input_crc, step, compute_field_crcs(batch.value)
+            self.record = self._worker_count, step, compute_field_crcs(batch.value)
         return batch
 
     def end_step(self, step: int) -> DataEnd:
@@ -139,7 +141,8 @@ class FunctionSource:
 
     def verify_function(self, step: int, record: BatchRecord | None) -> None:
         """Refuse a function that would not continue the earlier run's data at `step`."""
-        self.record = record if record and record[0] == self._input_crc else None
+        is_comparable = record and record[0] in (self._worker_count, self._input_crc)
+        self.record = record if is_comparable else None
         _, checked_step, saved = self.record or (0, max(step - 1, 0), ())
         first, second = self._compute_crcs(checked_step), self._compute_crcs(checked_step)
         if first and second and set(first).isdisjoint(second):

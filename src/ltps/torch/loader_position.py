@@ -36,7 +36,9 @@ class Position:
     unnamed_states: list[bytes] | None = None
     """Release 0.1 saved the states of a loader's generators by order instead of by name."""
     last_passes: tuple[Cursor, ...] = ()
-    """The latest one, once `history` is None."""
+    """The latest one, also if `history` omits it."""
+    draw_crcs: dict[int, dict[str, int]] = dataclasses.field(default_factory=dict)
+    """By the first epoch of a loop: of each generator that the script drew from before it."""
     has_several_loaders: bool = False
     process_states: ProcessStates = dataclasses.field(default_factory=dict)
 

@@ -2,6 +2,7 @@
 
 import dataclasses
 import math
+import zlib
 from collections.abc import Iterable, Iterator
 from typing import Any
 
@@ -18,11 +19,12 @@ from ltps.torch.loader_history import (
 )
 from ltps.torch.loader_position import Position, convert_position
 from ltps.torch.loop_counters import LoopCounters
-from ltps.torch.random_state import GLOBAL_GENERATORS, GeneratorSet, select_changed
+from ltps.torch.random_state import GeneratorSet, States, select_changed
 from ltps.worker.client import get_current_client
 
 _LOOP_END_COUNT = 3
 """Restores exactly the state of up to this many loaders that take turns."""
+_MAX_DRAW_COUNT = 4096
 
 
 class LoaderSource:
@@ -53,6 +55,11 @@ class LoaderSource:
         self._loop_ends: tuple[Cursor, ...] = ()
         self._drawn_end_epochs: set[int] = set()
         """Of the loop ends after which the script drew random numbers, such as a file order."""
+        self._end_states: States = {}
+        """Of the global generators, at the end of the latest loop."""
+        self._draw_crcs: dict[int, dict[str, int]] = {}
+        self._has_other_draws = False
+        """Whether the script drew other numbers between skipped loops than in the earlier run."""
         self._loop_generators: set[str] = set()
         self._history: History = ()
         """Of every pass that this run of the script has read, also for a replay or a sample."""
@@ -103,10 +110,22 @@ class LoaderSource:
         self._is_loop_open, self.loop_batch_count = True, 0
         self._may_read_ahead = needs_next_batch and self._adapter.can_read_ahead(is_last_loop)
         self._first_cursor = self._start_pass().get_cursor()
-        for end in self._loop_ends[-1:] if not self.pending_position else ():
-            states = self._first_cursor.start_states
-            if select_changed(end.start_states, states).keys() & GLOBAL_GENERATORS.keys():
-                self._drawn_end_epochs.add(end.epoch)
+        self._record_draws()
+
+    def _record_draws(self) -> None:
+        """Record or compare what the script has drawn since the previous loop."""
+        states, epoch = self._first_cursor.start_states, self._first_epoch
+        crcs = {
+            name: zlib.crc32(ascii(states[name]).encode())
+            for name, state in self._end_states.items()
+            if state != states[name]
+        }
+        if position := self.pending_position:
+            saved = position.draw_crcs.get(epoch, {})
+            self._has_other_draws |= bool(position.draw_crcs) and not crcs.items() <= saved.items()
+        elif crcs:
+            self._drawn_end_epochs.add(epoch)
+            self._draw_crcs = dict([*self._draw_crcs.items(), (epoch, crcs)][-_MAX_DRAW_COUNT:])
 
     def close_loop(self) -> None:
         """End the open loop's epochs, whether or not they have batches left."""
@@ -116,8 +135,9 @@ class LoaderSource:
         self._is_loop_open, self._next_epoch = False, int(self._stop_epoch)
         if self.pending_position:
             self._close_skipped_loop(self.pending_position)
+            self._end_states = GeneratorSet().get_states()
             return
-        self._samples = []
+        self._samples, self._end_states = [], GeneratorSet().get_states()
         end = self._adapter.capture_cursor(self._next_epoch)
         states = end.start_states
         self._loop_generators.update(select_changed(states, self._first_cursor.start_states))
@@ -222,7 +242,8 @@ class LoaderSource:
             earlier_passes=adapter.earlier_passes,
             loop_ends=self._loop_ends,
             history=self._history,
-            last_passes=self._last_passes if self._history is None else (),
+            last_passes=self._last_passes,
+            draw_crcs=self._draw_crcs,
             has_several_loaders=self._has_several_loaders,
             process_states=adapter.process_states,
         )
@@ -276,6 +297,7 @@ class LoaderSource:
         self.pending_position, self._replayed_reader, cursor = None, None, position.cursor
         self.loop_batch_count, self._loop_ends = position.loop_batch_count, position.loop_ends
         self._drawn_end_epochs = {end.epoch for end in self._loop_ends}
+        self._draw_crcs, self._has_other_draws = position.draw_crcs, False
         self._loop_generators = {name for end in self._loop_ends for name in end.start_states}
         self._unverified_cursor = None if cursor.batch_index else cursor
         if cursor.epoch < self._stop_epoch:
@@ -328,14 +350,16 @@ class LoaderSource:
         self._saved_history, has_several = history, position.has_several_loaders
         is_full = self._is_full_replay and history is not None
         lacks_process_state = is_full or has_several or position.earlier_passes is None
-        if not (adapter.may_hide_state or (adapter.is_persistent and lacks_process_state)):
-            return False
-        if history is None and position.partition == self._partition:
-            passes = select_passes(position.last_passes, position.cursor, False)
-        else:
-            passes = history or ()
-            passes = passes if is_full else select_passes(passes, position.cursor, has_several)
-        is_whole = passes == history and (is_full or bool(passes))
+        has_state = adapter.may_hide_state or (adapter.is_persistent and lacks_process_state)
+        passes = history or () if has_state else ()
+        passes = passes if is_full else select_passes(passes, position.cursor, has_several)
+        is_whole = has_state and passes == history and (is_full or bool(passes))
+        # Only for these causes is another previous pass an error, since data may also change.
+        is_lost = self._has_other_draws or (history is None and has_state)
+        is_between_passes = not position.cursor.batch_index and not adapter.is_stateful
+        is_strict = is_lost and is_between_passes and position.partition == self._partition
+        last_passes = position.last_passes if is_strict else ()
+        passes = passes or tuple(dataclasses.replace(item, batch_index=1) for item in last_passes)
         for cursor in passes:
             if not self._first_epoch <= cursor.epoch < self._stop_epoch:
                 continue
@@ -352,9 +376,9 @@ class LoaderSource:
                 self._has_lost_state = cursor.first_batch_crcs != adapter.first_batch_crcs
                 self._rebuild_lost_state()
             self._is_loader_tested = True
-            is_different = set(cursor.first_batch_crcs).isdisjoint(adapter.first_batch_crcs)
-            if history is None and cursor.first_batch_crcs and is_different and may_raise:
-                raise ReplayMismatchError(position.cursor.epoch)
+            saved = [item.first_batch_crcs for item in last_passes if item.epoch == cursor.epoch]
+            if may_raise and any(saved) and set(saved[0]).isdisjoint(adapter.first_batch_crcs):
+                raise ReplayMismatchError(cursor.epoch)
         if history is None:
             self._history = None
         return is_whole
@@ -394,10 +418,11 @@ class LoaderSource:
             self._reader = None
 
     def _record_pass(self, cursor: Cursor, read_count: int) -> None:
-        if read_count and (self._adapter.may_hide_state or self._adapter.is_persistent):
+        if read_count:
             cursor = describe_pass(cursor, read_count, self._adapter.generators.get_states())
-            self._history = append_pass(self._history, cursor, self._max_log_entry_count)
             self._last_passes = (cursor,)
+            if self._adapter.may_hide_state or self._adapter.is_persistent:
+                self._history = append_pass(self._history, cursor, self._max_log_entry_count)
 
     def _close_skipped_loop(self, position: Position) -> None:
         """Leave the state that the loop left in the earlier run, for the code after it."""

@@ -49,6 +49,8 @@ class LocalState:
         """Set by the owner; see `compute_input_crc`."""
         self._schedule = schedule
         self._restored_state: WorkerState | None = None
+        self.unloaded_objects: dict[Any, Any] = {}
+        """The saved state_dict of each entry of `state` that had no object at the last restore."""
         self._snapshot_buffers: dict[str, Tensor] = {}
         self._substitutions: list[tuple[Tensor, Tensor, Tensor]] | None = None
         """A buffer, its own values, and those of another worker that it holds instead."""
@@ -61,6 +63,7 @@ class LocalState:
         self._user_state = user_state
         self._declared_names = set() if isinstance(user_state, Stateful) else set(user_state)
         """Keys that survive a restore although a checkpoint of an older script lacks them."""
+        self._declared_object_names = set(self._list_object_names())
         self._remote_names = {
             name for parameter in spec.parameters for name in (parameter.name, *parameter.aliases)
         }
@@ -87,13 +90,14 @@ class LocalState:
         buffers = {name: value.detach().clone() for name, value in self._get_buffers().items()}
         self._snapshot_buffers, restored = buffers, self._restored_state
         encode_user_values = snapshot_value(self._get_user_values(), "state")
-        edits = self._schedule.save_edits()
+        edits, object_names = self._schedule.save_edits(), self._list_object_names()
 
         def encode_state() -> WorkerState:
             values = {
                 "trainer": dataclasses.asdict(trainer_values),
                 "state": encode_user_values(),
                 "hyperparameters": edits,
+                "object_names": object_names,
             }
             data = encode_tensors(buffers)
             names = list_changed_buffers(data, restored) if restored else ()
@@ -111,8 +115,11 @@ class LocalState:
         """Load `state`, and return the fields of the `trainer_values` that it was taken with."""
         self.restore_buffers(state)
         values = decode_value(state.trainer_state)
-        if values["state"] != encode_value(self._get_user_values(), "state"):
-            self._load_user_values(decode_value(values["state"]))
+        if self.unloaded_objects or values["state"] != encode_value(
+            self._get_user_values(), "state"
+        ):
+            object_names = values.get("object_names", self._list_object_names())
+            self._load_user_values(decode_value(values["state"]), object_names)
         self._schedule.load_edits(values.get("hyperparameters"))
         if "rng" in values:  # Written by release 0.1.
             return values["trainer"] | {"random_states": {"torch": values["rng"].numpy().tobytes()}}
@@ -168,14 +175,26 @@ class LocalState:
         return {
             name: encode_value(value, "state")
             for name, value in values.items()
-            if isinstance(state, Stateful) or not isinstance(state[name], LRScheduler)
+            if isinstance(state, Stateful) or not isinstance(state.get(name), LRScheduler)
         }
 
     def load_entries(self, entries: dict[Any, bytes]) -> None:
         """Load a part of `encode_entries`, and keep the other entries."""
         if entries:
             values = {name: decode_value(data) for name, data in entries.items()}
-            self._load_user_values(self._get_user_values() | values)
+            self._load_user_values(self._get_user_values() | values, self._list_object_names())
+
+    def _list_missing_objects(self) -> list[Any]:
+        """Return the keys of `state` whose saved state_dict has no object to be loaded into."""
+        state = self._user_state
+        if isinstance(state, Stateful):
+            return []
+        return [name for name in self.unloaded_objects if not isinstance(state.get(name), Stateful)]
+
+    def _list_object_names(self) -> list[Any]:
+        entries = {} if isinstance(self._user_state, Stateful) else self._user_state
+        names = [name for name, value in entries.items() if isinstance(value, Stateful)]
+        return names + self._list_missing_objects()
 
     def _get_buffers(self) -> dict[str, Tensor]:
         entries = self.model.state_dict(keep_vars=True)
@@ -235,15 +254,19 @@ class LocalState:
             name: self._get_state_dict(value) if isinstance(value, Stateful) else value
             for name, value in self._user_state.items()
             if id(value) not in self._managed_ids
-        }
+        } | {name: self.unloaded_objects[name] for name in self._list_missing_objects()}
 
-    def _load_user_values(self, values: Any) -> None:
+    def _load_user_values(self, values: Any, object_names: list[Any]) -> None:
         state = self._user_state
         if isinstance(state, Stateful):
             self._load_state_dict(state, values)
             return
+        self.unloaded_objects = {}
         for name, value in values.items():
-            if not isinstance(state.get(name), Stateful):
+            is_object = isinstance(state.get(name), Stateful)
+            if name in object_names and not is_object:
+                self.unloaded_objects[name] = value
+            elif not (is_object and (name in object_names or name in self._declared_object_names)):
                 state[name] = value
             elif id(state[name]) not in self._managed_ids:
                 self._load_state_dict(state[name], value)

@@ -19,6 +19,8 @@ from typing import Any, TypeVar
 from ltps.torch.script_slice import is_in_loop_without_yield
 
 T = TypeVar("T")
+EndedCounts = tuple[tuple[int, int, int], ...]
+"""Part of the checkpoint format: a loop's batch count, its step count, and their repetitions."""
 
 
 END_OF_COUNT: Any = object()
@@ -30,13 +32,19 @@ _PROGRESS_BAR_MODULES = ("tqdm.", "rich.progress")
 
 class LoopCounters:
     def __init__(self, iterator: "BatchIterator[Any]", checked_locations: set[object]) -> None:
-        """`checked_locations` are the loops that `check_wrappers` has accepted earlier."""
+        """`checked_locations` has the loops that `check_wrappers` accepted, and if they count."""
         self._checked_locations = checked_locations
         self.count = 0
         """The batches that the script has received."""
         self.advanced_count = 0
+        self.ended_counts: EndedCounts = ()
+        """Of the counting loops that another loop over the same iterator has followed."""
+        self.ended_batch_count = self._ended_step = self._ended_yield_count = 0
+        self.step = 0
+        """Set by the owner: that of the latest batch."""
         self.is_single_loop = True
-        """False once a second loop has continued the iterator, with a count of its own."""
+        """False once a loop whose count is unknown has been followed by another."""
+        self._is_counting = False
         self.is_advancing = False
         self.is_replaced = False
         """Whether a later call of `iterate_batches` has started its loop."""
@@ -45,6 +53,12 @@ class LoopCounters:
         self._chain: list[Any] = []
         """The iterator, followed by its wrappers from the innermost to the outermost."""
         self._outer_counters: list[enumerate[Any]] = []
+        self._ended_wrappers: list[Any] = []
+
+    @property
+    def has_yielded(self) -> bool:
+        """Whether the latest loop over the iterator has received a batch."""
+        return self.count > self._ended_yield_count
 
     def has_wrappers(self) -> bool:
         if self._has_wrappers is None:
@@ -66,17 +80,18 @@ class LoopCounters:
 
     def check_wrappers(self) -> None:
         """Refuse a wrapper that counts the batches, but whose count no restore can set."""
-        if self.count:
+        if self.has_yielded or not self.is_single_loop:
             return
         frames = list(_generate_consuming_frames())
         location = tuple((frame.f_code, frame.f_lasti) for frame in frames)
-        if location in self._checked_locations:
+        self._is_counting = (location, True) in self._checked_locations
+        if self._is_counting or (location, False) in self._checked_locations:
             return
         iterators: list[Any] = [self._iterator()]
         iterators += filter(inspect.isgenerator, gc.get_referrers(*frames[:-1]))
         iterators += [f.f_locals.get("self") for f in frames if f.f_code.co_name == "__next__"]
         wrappers = _find_all_wrappers([item for item in iterators if item is not None])
-        restorable = self._find_chain()
+        restorable = self._find_chain() + self._ended_wrappers
         is_one_to_one = all(isinstance(item, (*_COUNTER_TYPES, map)) for item in wrappers)
         if is_one_to_one and all(map(_is_progress_bar, frames[:-1])):
             restorable = restorable + self._outer_counters
@@ -87,17 +102,19 @@ class LoopCounters:
                     "trainer.iterate_batches(), and a resume could not restore its index; apply it "
                     "directly to iterate_batches(), or use trainer.step_index"
                 )
-        self._checked_locations.add(location)
+        self._is_counting = self.has_wrappers()
+        self._checked_locations.add((location, self._is_counting))
 
     def record_batch(self) -> None:
         # Without the reference cycle, `break` closes the loop at once. After END_OF_COUNT it must
         # remain: an exhausted islice drops its reference to a wrapper that is still executing.
         self.count, self._chain, self._outer_counters = self.count + 1, [], []
+        self._ended_wrappers = []
 
     def _find_chain(self) -> list[Any]:
         if not self._chain:
             self._chain = [self._iterator()]
-            while wrapper := _find_wrapper(self._chain[-1]):
+            while wrapper := _find_wrapper(self._chain[-1], self._ended_wrappers):
                 if isinstance(wrapper, map):
                     break
                 self._chain.append(wrapper)
@@ -106,8 +123,18 @@ class LoopCounters:
         return self._chain
 
     def record_iteration(self) -> None:
-        if self.count:
-            self.is_single_loop, self._has_wrappers, self._chain = False, None, []
+        if not (count := self.count + self.advanced_count - self.ended_batch_count):
+            return
+        self.is_single_loop &= self._is_counting
+        if self.is_single_loop:
+            *earlier, last = self.ended_counts or ((0, 0, 0),)
+            sizes = count, self.step - self._ended_step
+            latest = [(*sizes, last[2] + 1)] if last[:2] == sizes else [last, (*sizes, 1)]
+            self.ended_counts = (*earlier, *latest)
+            # The next loop's wrapper is still being built, and a variable may hold an earlier one.
+            self._ended_wrappers = _find_all_wrappers([self._iterator()])
+        self.ended_batch_count, self._ended_step = self.ended_batch_count + count, self.step
+        self._ended_yield_count, self._has_wrappers, self._chain = self.count, None, []
 
 
 class BatchIterator(Iterator[T]):
@@ -156,13 +183,13 @@ class BatchIterator(Iterator[T]):
         self._batches.close()
 
 
-def _find_wrapper(iterator: object) -> Iterator[Any] | None:
+def _find_wrapper(iterator: object, ignored: list[Any]) -> Iterator[Any] | None:
     for referrer in gc.get_referrers(iterator):
-        if isinstance(referrer, enumerate | itertools.islice):
+        if isinstance(referrer, enumerate | itertools.islice) and referrer not in ignored:
             return referrer
         if type(referrer) is tuple:
             for owner in gc.get_referrers(referrer):
-                if isinstance(owner, zip | map):
+                if isinstance(owner, zip | map) and owner not in ignored:
                     return owner
     return None
 

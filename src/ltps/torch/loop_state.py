@@ -7,6 +7,7 @@ from typing import Any
 
 import msgspec
 
+from ltps.config.loading import ConfigError
 from ltps.exchange.assignment import WorkerState
 from ltps.logs.table_events import ModelNotice
 from ltps.logs.training_events import BatchesSkipped
@@ -15,7 +16,7 @@ from ltps.torch.divergence import DivergenceMonitor
 from ltps.torch.loader_position import Position, parse_position
 from ltps.torch.loader_source import LoaderSource
 from ltps.torch.local_state import LocalState
-from ltps.torch.loop_counters import END_OF_COUNT, LoopCounters
+from ltps.torch.loop_counters import END_OF_COUNT, EndedCounts, LoopCounters
 from ltps.torch.loop_replay import LoopLog, LoopReplay, Means
 from ltps.torch.random_state import GeneratorSet, States
 from ltps.torch.script_variables import VariableMonitor, VariableRecord
@@ -42,6 +43,7 @@ class _TrainerValues:
     idle_step_count: int
     later_means: list[Means]
     """It grows until the snapshot is encoded. Other workers' states may follow these calls."""
+    ended_counts: EndedCounts
 
 
 class LoopState:
@@ -70,6 +72,8 @@ class LoopState:
         self.was_final = False
         """Whether the restored state is that of a worker that had finished."""
         self.is_skipping = False
+        self.pending_counts: EndedCounts = ()
+        """The restored `LoopCounters.ended_counts`, until the script has passed those loops."""
         self._client = client
         self._local_state = local_state
         self._reset_step = reset_step
@@ -104,6 +108,7 @@ class LoopState:
             self.replay.log,
             self.idle_step_count,
             self.later_means,
+            self.pending_counts or self._get_ended_counts(),
         )
         return self.advance_snapshot(self._local_state.take_snapshot(self.next_step, values))
 
@@ -159,6 +164,7 @@ class LoopState:
         self._state_before_skipping, self.is_skipping, self.next_step = None, False, 0
         self._was_mid_iteration, self._repeated_random_states = False, None
         self.trained_version, self.idle_step_count, self.restored_means = 0, 0, []
+        self.pending_counts = ()
         self._reset_step()
         if state is None or not (state.step or (is_own and _has_position(state))):
             if not (self.generation and self._initial_state):
@@ -176,6 +182,7 @@ class LoopState:
         self.idle_step_count = values.get("idle_step_count", 0)
         self.replay.log = tuple(values.get("loop_log", ()))
         self._was_single_loop = values.get("is_single_loop", True)
+        self.pending_counts = values.get("ended_counts", ())
         self._was_mid_iteration = values.get("is_mid_iteration", False)
         # A worker whose data had ended owes nothing for the steps that followed.
         self.next_step = max(state.step, first_step) if self.was_final else state.step
@@ -190,6 +197,37 @@ class LoopState:
             )
             if not self.source.restore_position(position):
                 self._client.restart_script()
+
+    def replay_ended_counts(self, set_step_index: Callable[[int], None]) -> Iterator[Any]:
+        """Yield a skipped batch to each counting loop that has already used the open iterator."""
+        source, counters = self.source, self.counters
+        assert source and counters
+        if not self.pending_counts or (isinstance(source, LoaderSource) and source.is_loop_skipped):
+            return
+        with self._generators.substitute_states(self._generators.get_states()):
+            if isinstance(source, FunctionSource):
+                samples = source.reload_batch(self.next_step - 1)
+            else:
+                samples = list(source.generate_sample())
+            for batch_count, step_count, repetition_count in self.pending_counts:
+                for _ in range(repetition_count):
+                    expected_count = counters.ended_batch_count + batch_count
+                    counters.step += step_count
+                    set_step_index(counters.step)
+                    has_room = counters.advance_wrappers(batch_count - 1)
+                    yield from self._yield_sample(samples if has_room else [END_OF_COUNT])
+                    if counters.ended_batch_count != expected_count:
+                        raise ConfigError(
+                            f"cannot continue at step {self.next_step}: a loop that shares its "
+                            f"iterate_batches iterator no longer ends after {batch_count} batches"
+                        )
+        self.pending_counts = ()
+        set_step_index(self.next_step)
+
+    def _get_ended_counts(self) -> EndedCounts:
+        is_closed = isinstance(self.source, LoaderSource) and not self.source.is_loop_open
+        counters = None if is_closed else self.counters
+        return counters.ended_counts if counters and counters.is_single_loop else ()
 
     def can_repeat_iteration(self, step: int) -> bool:
         """Return whether the open loop has an iteration that the restored state interrupts."""
@@ -210,15 +248,20 @@ class LoopState:
         if isinstance(source, FunctionSource):
             generators, states = self._generators, self._generators.get_states()
             batches = source.reload_batch(self.next_step - 1)
-            if not counters.advance_wrappers(self._count_omitted_steps(counters) - 1):
-                batches = [END_OF_COUNT]
+            count = self._count_omitted_steps(counters) - 1
         else:
             batches, generators = source.seek_last_batch()
             states = generators.get_states()
-            if not counters.advance_wrappers(source.loop_batch_count - 1):
-                batches = [END_OF_COUNT]
+            count = source.loop_batch_count - counters.ended_batch_count - 1
             if not counters.has_wrappers():  # The script's own count must reach `trainer.step()`.
                 batches = batches * source.get_position().batches_per_step
+        has_spare_count = count > 0 or not counters.has_wrappers()
+        needs_sample = bool(self._local_state.unloaded_objects) and has_spare_count
+        if not counters.advance_wrappers(count - needs_sample):
+            batches = [END_OF_COUNT]
+        elif needs_sample:  # The code after `trainer.step()` may build those objects.
+            yield from self._yield_sample(batches[:1])
+        counters.step = self.next_step - 1
         self._state_before_skipping, self.is_skipping = self.take_snapshot()(), True
         self._repeated_random_states = generators, states
         yield from itertools.takewhile(lambda _: self.is_repeating, batches)
@@ -232,16 +275,17 @@ class LoopState:
         """
         source, counters, self.next_step = self.source, self.counters, step
         assert source and counters
+        lacks_objects = bool(self._local_state.unloaded_objects)
         if isinstance(source, FunctionSource):
             self._was_mid_iteration = False
             omitted_count = self._count_omitted_steps(counters)
             if not counters.advance_wrappers(omitted_count - 1):
                 yield END_OF_COUNT
-            elif omitted_count and not counters.count:
+            elif (omitted_count and not counters.has_yielded) or lacks_objects:
                 with self._generators.substitute_states(self._generators.get_states()):
                     yield from self._yield_sample(source.reload_batch(step - 1))
-                self.end_skipping()
-            return source.has_batch(step)
+            self.end_skipping()
+            return source.has_batch(step) and self._prepare_batch(counters)
         if source.pending_position:
             if (position := source.resolve_position()) is None:
                 if is_last_loop:
@@ -249,9 +293,12 @@ class LoopState:
                 else:
                     yield from self._yield_sample(source.generate_sample())
                 return False
-            if position.loop_batch_count and self._was_single_loop and counters.has_wrappers():
-                if not counters.advance_wrappers(position.loop_batch_count - 1):
+            count = position.loop_batch_count - counters.ended_batch_count
+            if count > 0 and self._was_single_loop and counters.has_wrappers():
+                if not counters.advance_wrappers(count - 1):
                     yield END_OF_COUNT
+                yield from self._yield_sample(source.generate_sample())
+            elif lacks_objects and position.loop_batch_count:  # An iteration may build them.
                 yield from self._yield_sample(source.generate_sample())
             self.end_skipping()
             source.seek_position()
@@ -263,7 +310,16 @@ class LoopState:
             yield from self._yield_sample(source.generate_sample())
         if has_batch or is_last_loop or not source.owed_batch_count:
             self.end_skipping()
-        return has_batch
+        return has_batch and self._prepare_batch(counters)
+
+    def _prepare_batch(self, counters: LoopCounters) -> bool:
+        if names := list(self._local_state.unloaded_objects):
+            raise ConfigError(
+                f"cannot continue at step {self.next_step}: the script has not built the objects "
+                f"for the entries {names} of `state`; build them before the first loop"
+            )
+        counters.step = self.next_step
+        return True
 
     def end_skipped_loop(self, step_index: int) -> int:
         """Return the `step_index` for the code after a loop that an earlier run completed."""

@@ -215,7 +215,9 @@ class VariableMonitor:
         if isinstance(value, Iterator):
             description = self._describe_iterator(name, value, variable.store)
         elif isinstance(value, nn.Module):
-            description = None if variable.path else self._describe_module(value)
+            description = (
+                f"a {type(value).__name__}" if variable.path else self._describe_module(value)
+            )
         elif variable.store is Store.ELEMENT:
             description = _describe_value(value) if isinstance(value, Tensor | np.ndarray) else None
         elif variable.store is not Store.ZIP:
@@ -273,6 +275,8 @@ def _describe_value(value: object) -> str | None:
         if len(items) != 1:
             return f"an array with checksum {zlib.crc32(items.tobytes()):08x}"
         value = items.item()
+    if type(value) is tuple:
+        return f"({', '.join(_describe_value(item) or '...' for item in value[:_MAX_TEXT_LENGTH])})"
     if isinstance(value, float | np.floating):
         return f"{value:.6g}"
     if isinstance(value, int | np.integer | str | None):

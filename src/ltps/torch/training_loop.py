@@ -119,7 +119,8 @@ class TrainingLoop:
     def _check_position_reached(self) -> None:
         """Call this at the end of the script's data, before which a restored position must lie."""
         steps = self._steps
-        if steps.start and self._is_loop_skipped() and not self._state.was_final:
+        is_pending = self._is_loop_skipped() or self._state.pending_counts
+        if steps.start and is_pending and not self._state.was_final:
             self.restart_for_replay(has_left_early=True)
             fail_job(
                 self._client,
@@ -164,6 +165,7 @@ class TrainingLoop:
                 if self._client.is_finish_requested(start.step):
                     steps.leave_steps()
                     continue
+                yield from self._state.replay_ended_counts(self._set_step_index)
                 if self._state.can_repeat_iteration(start.step):
                     self._state.end_skipping()
                     steps.step_index = start.step - 1
@@ -197,6 +199,9 @@ class TrainingLoop:
             else:
                 return
 
+    def _set_step_index(self, step_index: int) -> None:
+        self._steps.step_index = step_index
+
     def _is_at_restored_position(self, start: StepStart) -> bool:
         if isinstance(source := self._state.source, LoaderSource):
             return source.pending_position is not None and not source.is_loop_skipped
@@ -220,7 +225,8 @@ class TrainingLoop:
 
     def _restore_generation(self, start: StepStart) -> None:
         counters = self._state.counters
-        if counters and counters.count and counters.is_single_loop and counters.has_wrappers():
+        is_counted = counters and counters.count and counters.is_single_loop
+        if counters and is_counted and (counters.ended_counts or counters.has_wrappers()):
             self._client.restart_script()  # The loop's count cannot be rewound.
         if self._state.generation and self._must_repeat_setup(start):
             self._client.restart_script()
