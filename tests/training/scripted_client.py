@@ -122,6 +122,9 @@ class ScriptedClient:
     def is_finish_requested(self, step):
         return False
 
+    def is_step_interrupted(self):
+        return False
+
     def push_rows(self, tables, hyperparameters, is_flush):
         return True
 

@@ -91,3 +91,35 @@ def test_code_after_an_accumulated_step_takes_effect_once(steps):
     assert list(client.run_script(run_script).values()) == [
         ([3 * (step % 3) + index for index in range(3)], list(range(step))) for step in range(6)
     ]
+
+
+@pytest.mark.parametrize("counter", ["state", "index", "variable"])
+@pytest.mark.parametrize("is_counted", [False, True])
+@pytest.mark.parametrize("size", [1, 3])
+def test_repeated_iteration_has_its_earlier_counters_batch_and_loss(size, is_counted, counter):
+    def train_loops(faults):
+        client = ScriptedClient(faults)
+
+        def run_script():
+            torch.manual_seed(0)
+            model, state = torch.nn.Linear(1, 1), {"count": 0, "log": []}
+            optimizer, loader = torch.optim.SGD(model.parameters()), [{"label": 1}] * 9
+            with ltps.torch.Trainer(model, optimizer, state=state) as trainer:
+                for _ in range(2):
+                    batches, pending_count = trainer.iterate_batches(DataLoader(loader)), 0
+                    for item in enumerate(batches, 1) if is_counted else batches:
+                        index, batch = item if is_counted else (state["count"] + 1, item)
+                        state["count"] += int(batch.pop("label"))
+                        pending_count += 1
+                        flags = [state["count"], torch.rand(()).item() if size == 1 else 0]
+                        counts = {"state": flags[0], "index": index, "variable": pending_count}
+                        if counts[counter] % size == 0:
+                            # In a repetition, the weights and so the loss are newer.
+                            loss = torch.tensor(float(flags[0] + trainer.is_skipping))
+                            client.next_record, pending_count = state["log"].copy(), 0
+                            trainer.step(loss)
+                            state["log"].append([*flags, index, loss.item()])
+
+        return client.run_script(run_script)
+
+    assert train_loops(dict.fromkeys([2, 3, 4], "preemption")) == train_loops({})

@@ -100,3 +100,31 @@ def test_other_batch_size_continues_at_the_same_sample_or_is_refused(stream_clas
     assert train_stream(4, 2, 6) == list(stream_class())
     with pytest.raises(ValueError, match="finish that epoch with batch_size=4"):
         train_stream(4, 5)
+
+
+class EpochStream(BufferedStream):
+    """As Hugging Face's, it loads the epoch of a state, and ignores a state of another epoch."""
+
+    saved_state = None
+
+    def set_epoch(self, epoch):
+        self.seed = epoch
+
+    def __iter__(self):
+        saved, self.saved_state = self.saved_state, None
+        self.state = dict(saved) if saved and saved["epoch"] == self.seed else {"index": 0}
+        self.state["epoch"] = self.seed
+        return super().__iter__()
+
+    def load_state_dict(self, state):
+        self.set_epoch(state.get("epoch", 0))
+        self.saved_state = {"epoch": 0} | state
+
+
+def test_state_of_the_previous_pass_does_not_change_the_epoch():
+    def train_epochs(faults):
+        return train_samples(
+            ScriptedClient(faults), lambda: StatefulDataLoader(EpochStream(), 4), epoch_count=3
+        )
+
+    assert train_epochs({20: "step_count", 35: "preemption"}) == train_epochs({})

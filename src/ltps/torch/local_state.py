@@ -81,10 +81,13 @@ class LocalState:
         """Return whether the script has `state` or buffers, which any iteration may change."""
         return self._has_user_state or bool(self._get_buffers())
 
-    def take_snapshot(self, step: int, trainer_values: Any) -> Callable[[], WorkerState]:
+    def take_snapshot(
+        self, step: int, trainer_values: Any, encode_earlier: Callable[[], Any] | None = None
+    ) -> Callable[[], WorkerState]:
         """Copy the state, and return a function that encodes the copy on any thread.
 
-        `trainer_values` is an immutable dataclass instance.
+        `trainer_values` is an immutable dataclass instance. `encode_earlier` is an earlier result
+        of `copy_user_values`, which `restore_state` returns as "earlier_state" if it has fit.
         """
         self.restore_own_buffers()
         buffers = {name: value.detach().clone() for name, value in self._get_buffers().items()}
@@ -93,13 +96,17 @@ class LocalState:
         edits, object_names = self._schedule.save_edits(), self._list_object_names()
 
         def encode_state() -> WorkerState:
-            values = {
+            values: dict[str, Any] = {
                 "trainer": dataclasses.asdict(trainer_values),
                 "state": encode_user_values(),
                 "hyperparameters": edits,
                 "object_names": object_names,
             }
             data = encode_tensors(buffers)
+            if encode_earlier and (earlier := encode_earlier())[0] != values["state"]:
+                byte_count = len(data) + len(encode_value(values, "checkpoint")) + len(earlier[0])
+                if byte_count < MAX_STATE_BYTES - (1 << 16):
+                    values["trainer"]["earlier_state"] = earlier
             names = list_changed_buffers(data, restored) if restored else ()
             state = WorkerState(step, data, encode_value(values, "checkpoint"), 0, names)
             if (byte_count := len(state.buffers) + len(state.trainer_state)) > MAX_STATE_BYTES:
@@ -115,15 +122,21 @@ class LocalState:
         """Load `state`, and return the fields of the `trainer_values` that it was taken with."""
         self.restore_buffers(state)
         values = decode_value(state.trainer_state)
-        if self.unloaded_objects or values["state"] != encode_value(
-            self._get_user_values(), "state"
-        ):
-            object_names = values.get("object_names", self._list_object_names())
-            self._load_user_values(decode_value(values["state"]), object_names)
+        self.restore_user_values(values["state"], values.get("object_names"))
         self._schedule.load_edits(values.get("hyperparameters"))
         if "rng" in values:  # Written by release 0.1.
             return values["trainer"] | {"random_states": {"torch": values["rng"].numpy().tobytes()}}
         return values["trainer"]
+
+    def copy_user_values(self) -> Callable[[], tuple[bytes, list[Any]]]:
+        """Copy `state`. Return a function that encodes the arguments of `restore_user_values`."""
+        encode, names = snapshot_value(self._get_user_values(), "state"), self._list_object_names()
+        return lambda: (encode(), names)
+
+    def restore_user_values(self, data: bytes, object_names: list[Any] | None) -> None:
+        if self.unloaded_objects or data != encode_value(self._get_user_values(), "state"):
+            names = self._list_object_names() if object_names is None else object_names
+            self._load_user_values(decode_value(data), names)
 
     @property
     def has_substitute_buffers(self) -> bool:

@@ -1,16 +1,18 @@
 """Where a worker is in the job: its step, its data position and the script's state."""
 
+import contextlib
 import dataclasses
-import itertools
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
 from typing import Any
 
 import msgspec
+from torch import Tensor
 
 from ltps.config.loading import ConfigError
 from ltps.exchange.assignment import WorkerState
 from ltps.logs.table_events import ModelNotice
 from ltps.logs.training_events import BatchesSkipped
+from ltps.torch.batch_copy import UncopyableBatchError, copy_batch
 from ltps.torch.batches import BatchRecord, FunctionSource, compute_input_crc
 from ltps.torch.divergence import DivergenceMonitor
 from ltps.torch.loader_position import Position, parse_position
@@ -23,6 +25,20 @@ from ltps.torch.script_variables import VariableMonitor, VariableRecord
 from ltps.torch.serialization import decode_value
 from ltps.worker.client import WorkerClient
 from ltps.worker.node import StepStart
+
+_MAX_REPETITION_FACTOR = 8
+"""A script that accumulates by size may need more copies of the last batch than its step had."""
+
+
+@dataclasses.dataclass(frozen=True)
+class _Iterations:
+    """Those of the latest step in the latest loop. Part of the checkpoint format."""
+
+    step: int = -1
+    count: int = 0
+    random_states: States = dataclasses.field(default_factory=dict)
+    """At the start of the first."""
+    loss: float | None = None
 
 
 @dataclasses.dataclass(frozen=True)
@@ -44,6 +60,8 @@ class _TrainerValues:
     later_means: list[Means]
     """It grows until the snapshot is encoded. Other workers' states may follow these calls."""
     ended_counts: EndedCounts
+    iterations: _Iterations | None
+    """Only if `is_mid_iteration`."""
 
 
 class LoopState:
@@ -84,6 +102,9 @@ class LoopState:
         self._state_before_skipping: WorkerState | None = None
         self._was_single_loop = True
         self._was_mid_iteration = False
+        self._iterations = _Iterations()
+        self._encode_earlier_state: Callable[[], tuple[bytes, list[Any]]] | None = None
+        """The script's `state` at the start of `_iterations`."""
         self._repeated_random_states: tuple[GeneratorSet, States] | None = None
         """Set from the start of a repeated iteration until its `trainer.step()`."""
 
@@ -109,8 +130,29 @@ class LoopState:
             self.idle_step_count,
             self.later_means,
             self.pending_counts or self._get_ended_counts(),
+            self._iterations if is_mid_iteration else None,
         )
-        return self.advance_snapshot(self._local_state.take_snapshot(self.next_step, values))
+        earlier = self._encode_earlier_state if is_mid_iteration else None
+        return self.advance_snapshot(
+            self._local_state.take_snapshot(self.next_step, values, earlier)
+        )
+
+    def begin_iteration(self) -> None:
+        """Record what `repeat_iteration` needs of the batch that the script is about to get."""
+        if self._iterations.step != self.next_step or not (
+            self.counters and self.counters.has_yielded
+        ):
+            self._iterations = _Iterations(self.next_step, 0, self._generators.get_states())
+            self._encode_earlier_state = self._local_state.copy_user_values()
+        self._iterations = dataclasses.replace(self._iterations, count=self._iterations.count + 1)
+
+    def record_loss(self, loss: float | None) -> None:
+        self._iterations = dataclasses.replace(self._iterations, loss=loss)
+
+    def restore_loss(self, loss: object) -> None:
+        """Give the loss of a repeated iteration the value that it had with the earlier weights."""
+        if isinstance(loss, Tensor) and self._iterations.loss is not None:
+            loss.data.fill_(self._iterations.loss)
 
     def advance_snapshot(self, encode: Callable[[], WorkerState]) -> Callable[[], WorkerState]:
         """Return the snapshot `encode` as the state before `next_step`."""
@@ -164,7 +206,7 @@ class LoopState:
         self._state_before_skipping, self.is_skipping, self.next_step = None, False, 0
         self._was_mid_iteration, self._repeated_random_states = False, None
         self.trained_version, self.idle_step_count, self.restored_means = 0, 0, []
-        self.pending_counts = ()
+        self.pending_counts, self._iterations = (), _Iterations()
         self._reset_step()
         if state is None or not (state.step or (is_own and _has_position(state))):
             if not (self.generation and self._initial_state):
@@ -183,6 +225,9 @@ class LoopState:
         self.replay.log = tuple(values.get("loop_log", ()))
         self._was_single_loop = values.get("is_single_loop", True)
         self.pending_counts = values.get("ended_counts", ())
+        self._iterations = _Iterations(**values.get("iterations") or {})
+        earlier = values.get("earlier_state")
+        self._encode_earlier_state = earlier and (lambda: earlier)
         self._was_mid_iteration = values.get("is_mid_iteration", False)
         # A worker whose data had ended owes nothing for the steps that followed.
         self.next_step = max(state.step, first_step) if self.was_final else state.step
@@ -242,30 +287,56 @@ class LoopState:
         return self._was_single_loop or not counters.has_wrappers()
 
     def repeat_iteration(self) -> Iterator[Any]:
-        """Yield the previous step's last batch, with `is_skipping` set until `end_skipping`."""
+        """Run the previous step's iterations again, with `is_skipping` set until `end_skipping`.
+
+        They start from their earlier `state`, so the script reaches `trainer.step()` as it did.
+        """
         source, counters, self._was_mid_iteration = self.source, self.counters, False
         assert source and counters
+        repeat_count, is_counted = self._iterations.count, counters.has_wrappers()
         if isinstance(source, FunctionSource):
             generators, states = self._generators, self._generators.get_states()
             batches = source.reload_batch(self.next_step - 1)
-            count = self._count_omitted_steps(counters) - 1
+            count, repeat_count = self._count_omitted_steps(counters), 1
         else:
             batches, generators = source.seek_last_batch()
             states = generators.get_states()
-            count = source.loop_batch_count - counters.ended_batch_count - 1
-            if not counters.has_wrappers():  # The script's own count must reach `trainer.step()`.
-                batches = batches * source.get_position().batches_per_step
-        has_spare_count = count > 0 or not counters.has_wrappers()
+            count = source.loop_batch_count - counters.ended_batch_count
+            if not (repeat_count or is_counted):  # Up to release 0.3, it was not saved.
+                repeat_count = source.get_position().batches_per_step
+        repeat_count = max(min(repeat_count, count) if is_counted else repeat_count, 1)
+        has_spare_count = count > repeat_count or not is_counted
         needs_sample = bool(self._local_state.unloaded_objects) and has_spare_count
-        if not counters.advance_wrappers(count - needs_sample):
-            batches = [END_OF_COUNT]
+        if not counters.advance_wrappers(count - repeat_count - needs_sample):
+            batches, repeat_count = [END_OF_COUNT], 1
         elif needs_sample:  # The code after `trainer.step()` may build those objects.
-            yield from self._yield_sample(batches[:1])
+            yield from self._yield_sample(map(_copy_if_possible, batches))
         counters.step = self.next_step - 1
         self._state_before_skipping, self.is_skipping = self.take_snapshot()(), True
         self._repeated_random_states = generators, states
-        yield from itertools.takewhile(lambda _: self.is_repeating, batches)
+        self._generators.set_states(self._iterations.random_states)
+        if self._encode_earlier_state:
+            self._local_state.restore_user_values(*self._encode_earlier_state())
+        is_bounded = is_counted or not self._iterations.count
+        for batch in batches * repeat_count * (1 if is_bounded else _MAX_REPETITION_FACTOR):
+            repeat_count -= 1
+            yield _copy_if_possible(batch)
+            if not self.is_repeating:
+                break
+        if (
+            self.is_repeating
+            and self._iterations.count
+            and batches
+            and batches[0] is not END_OF_COUNT
+        ):
+            raise ConfigError(
+                f"cannot continue at step {self.next_step}: the script did not call trainer.step() "
+                "in the repeated iterations of the previous step; keep the variables that decide "
+                "on that call in `state`"
+            )
         self.end_skipping()
+        if not counters.advance_wrappers(repeat_count):
+            yield END_OF_COUNT
 
     def seek_step(self, step: int, is_last_loop: bool) -> Generator[Any, None, bool]:
         """Move the data position to `step`, and return whether the open loop has a batch for it.
@@ -359,6 +430,13 @@ class LoopState:
 
     def _select_state(self, states: Mapping[int, WorkerState]) -> WorkerState | None:
         return states.get(self._worker_index) or (states[min(states)] if states else None)
+
+
+def _copy_if_possible(batch: Any) -> Any:
+    """The script may change a batch, as with `batch.pop("labels")`."""
+    with contextlib.suppress(UncopyableBatchError):
+        return copy_batch(batch)
+    return batch
 
 
 def _has_position(state: WorkerState) -> bool:

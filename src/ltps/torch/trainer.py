@@ -284,7 +284,7 @@ class Trainer:
     def _finish_step(self, loss: SupportsFloat | None) -> None:
         if self.is_skipping:
             self._reset_checks()
-            self._steps.end_repetition()
+            self._steps.end_repetition(loss)
             return
         if not self._replica.pushed_tables:  # No code of the script has run since `_push_rows`.
             self._audit.check_registration()

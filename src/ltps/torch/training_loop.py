@@ -187,6 +187,7 @@ class TrainingLoop:
                     return
             elif batch := batches.take_batch(steps.step_index):
                 self._local_state.restore_own_buffers()
+                self._state.begin_iteration()
                 self.partition_index = batch.partition
                 self._replica.begin_batch(
                     batch.value, steps.request_predicted_rows(batch, steps.step_index)

@@ -141,6 +141,7 @@ class WorkerSteps:
         self._check_carried_state()
         end = self._end_step(state.source)
         state.restored_means = []
+        state.record_loss(loss)
         with self._client.script_clock.exclude_time():
             self._push_gradient(loss, end)
         self.is_step_open = self.awaits_all_workers = False
@@ -189,9 +190,10 @@ class WorkerSteps:
             if encode and start.needs_state:
                 self._pending_states.append(state.advance_snapshot(encode)())
 
-    def end_repetition(self) -> None:
+    def end_repetition(self, loss: object = None) -> None:
         """Let the rest of a repeated iteration take effect, from its `trainer.step()` on."""
         if self.state.is_repeating:
+            self.state.restore_loss(loss)
             self.state.end_skipping()
             self.offer_state(is_mid_iteration=True)
 

@@ -64,6 +64,7 @@ class WorkerClient:
         self._loop = loop
         self._control = node.control
         node.control.poll_activity = self.script_clock.poll_activity
+        node.control.get_replayed_count = lambda: self.script_clock.replayed_batch_count
         self._identity: Peer | None = None
         self._process_id = os.getpid()
         self._start: StepStart | None = None

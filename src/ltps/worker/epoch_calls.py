@@ -75,8 +75,10 @@ def wrap_set_epoch(owner: Any) -> None:
         calls = get_epoch_calls(self)
         if (epoch := trainer_epoch.get()) is None:
             caller = sys._getframe(1)
-            is_own = caller.f_code.co_name == "__init__" and caller.f_locals.get("self") is self
-            token = _is_constructing.set(is_own or _is_constructing.get())
+            own_name = caller.f_code.co_name if caller.f_locals.get("self") is self else None
+            if own_name == "load_state_dict" and calls.is_known:
+                return None  # A state from between two passes has the earlier one's epoch.
+            token = _is_constructing.set(own_name == "__init__" or _is_constructing.get())
             try:
                 if not _is_constructing.get():
                     calls.script_argument = next(iter((*arguments, *keywords.values())), None)

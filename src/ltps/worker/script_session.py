@@ -32,6 +32,8 @@ class ScriptSession(SessionNode):
         self.idle_step_count = 0
         """Both are set by the script's thread, before it pushes a batch."""
         self.poll_activity: Callable[[], bool] = lambda: False
+        self.get_replayed_count: Callable[[], int] = lambda: 0
+        self._replayed_count = 0
         self._activity_interval_s = get_hang_timeout(context.config) / _ACTIVITY_REPORTS_PER_TIMEOUT
         self._activity_time = self._step_time = 0.0
         self._checked_version: object = None
@@ -139,6 +141,8 @@ class ScriptSession(SessionNode):
     def _report_activity(self, now: float) -> None:
         version, is_active = (self._generation, self._get_steps()), self.poll_activity()
         max_duration_s = MAX_ACTIVE_TIMEOUT_COUNT * self._context.config.cluster.stall_timeout_s
+        if (count := self.get_replayed_count()) != self._replayed_count:  # A replay is finite.
+            self._replayed_count, self._step_time = count, now
         if version != self._checked_version:
             self._checked_version, self._step_time = version, now
         elif is_active and now - self._step_time < max_duration_s:
