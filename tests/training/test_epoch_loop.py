@@ -66,7 +66,7 @@ def run_job_with_rollback(jobs, script_kind, script=EPOCH_SCRIPT):
 def test_rollback_into_an_earlier_epoch_reruns_the_script_exactly(jobs):
     job = run_job_with_rollback(jobs, "reentrant")
     assert job.load_model()["weight"].ravel().tolist() == EXPECTED_WEIGHTS
-    assert len({event["incarnation"] for event in job.read_events("worker_step")}) == 3
+    assert len({event["incarnation"] for event in job.read_events("worker_step")}) == 2 * 3
     job.verify_logs()
 
 

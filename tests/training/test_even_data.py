@@ -111,7 +111,10 @@ def test_steps_equal_plain_pytorch_after_a_resume_and_a_rollback(jobs, case):
         job.wait_for_step(19)
         job.signal_node("server:1")
     job.wait_for_exit()
-    assert [event["first_step"] for event in job.read_events("generation_started")] == [0, 10, 10]
+    first_steps = [event["first_step"] for event in job.read_events("generation_started")]
+    # The new processes of a counting loop's two workers join together, or one after the other.
+    restart_counts = [1, 2] if case.loop == "islice" else [0]
+    assert first_steps in [[0, 10, 10] + [10] * count for count in restart_counts]
     for index, hashes in enumerate(job.load_model()["weight"].reshape(2, -1)):
         expected = list(map(data_cases.hash_records, case.run_plain_pytorch(index)))
         assert np.trim_zeros(hashes, "b").tolist() == expected

@@ -17,6 +17,7 @@ model = torch.nn.Linear(1, 1)
 optimizer = torch.optim.SGD(model.parameters())
 beta, count, best, total, history, last_time = 1.0, 0, 0, 0.0, [], time.time()
 model.scale, average, state = 1.0, torch.zeros(3), dict(beta=1.0)
+pair, activation = (1.0, 0.0), torch.nn.Identity()
 options = types.SimpleNamespace(beta=1.0, total=0.0, period=2)
 
 def compute_loss(batch):
@@ -43,6 +44,12 @@ LOST_VARIABLES = [
     ("model.scale", "model.scale /= 2\ntrainer.minimize_loss(model(batch) * model.scale)"),
     ("average", f"average.mul_(0.9).add_(batch)\nbatch = batch - average[0]\n{STEP}"),
     ("history", f"history.append(batch)\nbatch = sum(history)\n{STEP}"),
+    ("pair", f"if trainer.step_index == 2: pair = (0.0, 1.0)\nbatch = batch * pair[0]\n{STEP}"),
+    (
+        "activation",
+        "if trainer.step_index == 2: activation = torch.nn.Tanh()\n"
+        f"batch = activation(batch)\n{STEP}",
+    ),
 ]
 OTHER_VARIABLES = [
     (f"total += batch.item()\ncount += 1\n{STEP}\ntrainer.log_metrics(dict(a=total / count))", ""),
