@@ -34,6 +34,7 @@ with ltps.torch.Trainer(model, optimizer, state=state) as trainer:
 {epilogue}
 """
 STEP = "trainer.minimize_loss(compute_loss(batch))"
+PAIR_STEP = f"batch = batch * pair[1]\n{STEP}"
 LOST_VARIABLES = [
     ("beta", f"beta *= 0.9; {STEP}"),
     ("beta", f"{STEP}\nlower_beta()"),
@@ -44,10 +45,11 @@ LOST_VARIABLES = [
     ("model.scale", "model.scale /= 2\ntrainer.minimize_loss(model(batch) * model.scale)"),
     ("average", f"average.mul_(0.9).add_(batch)\nbatch = batch - average[0]\n{STEP}"),
     ("history", f"history.append(batch)\nbatch = sum(history)\n{STEP}"),
-    ("pair", f"if trainer.step_index == 2: pair = (0.0, 1.0)\nbatch = batch * pair[0]\n{STEP}"),
+    ("pair", f"if trainer.step_index in (5, 10): pair = (beta, trainer.step_index)\n{PAIR_STEP}"),
     (
         "activation",
-        "if trainer.step_index == 2: activation = torch.nn.Tanh()\n"
+        "if trainer.step_index == 5: activation = torch.nn.Tanh()\n"
+        "if trainer.step_index == 10: activation = torch.nn.ReLU()\n"
         f"batch = activation(batch)\n{STEP}",
     ),
 ]
