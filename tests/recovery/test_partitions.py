@@ -49,6 +49,19 @@ def test_worker_without_a_path_to_its_server_stays_out_until_the_path_returns(jo
     assert_no_saved_step_lost(job)
 
 
+def test_workers_replace_a_relay_without_a_path_to_its_server(jobs):
+    settings = {"cluster.sites": ["a"], "transport.host_relay": True}
+    job = jobs.start_job(write_job(jobs, EXACT | settings))
+    wait_for_next_checkpoint(job)
+    set_faults(jobs, job, [{"source": "relay", "destination": "server:1", "drop": 1.0}])
+    lost = job.wait_for_event("node_lost")
+    set_faults(jobs, job, [])
+    wait_for_next_checkpoint(job)
+    stop_job(job)
+    assert "its relay cannot reach server:1" in lost["reason"]
+    assert_states_match_reference(job)
+
+
 def test_training_continues_without_an_isolated_site(jobs):
     job = jobs.start_job(write_job(jobs, {"cluster.shard_count": 6}))
     start = wait_for_next_checkpoint(job)["time"]

@@ -8,6 +8,8 @@ import math
 
 import msgspec
 
+from ltps.control.messages import ReachabilityProbe
+from ltps.control.relay_paths import RelayPathProber
 from ltps.exchange.aggregator import Aggregator
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.exchange.context import DataContext
@@ -46,6 +48,7 @@ class RelayNode:
         self._initial_workers: frozenset[PeerId] = frozenset()
         self._context: DataContext
         self._aggregator: Aggregator | None = None
+        self._prober = RelayPathProber(node_context.network, node_context.config.cluster)
 
     def add_worker(self, peer_id: PeerId) -> None:
         """A worker connects before it registers, and so before any assignment names it."""
@@ -154,7 +157,9 @@ class RelayNode:
         return Aggregator(context, ALL_SHARDS, upstream)
 
     def handle_message(self, source: PeerId, message: Message, now: float) -> None:
-        if isinstance(message, RelayAssignment):
+        if isinstance(message, ReachabilityProbe):
+            self._prober.monitor.handle_probe(source, message)
+        elif isinstance(message, RelayAssignment):
             if source in self._connected_workers and not self.outcome:
                 self._handle_assignment(source, message, now)
             return
@@ -193,5 +198,10 @@ class RelayNode:
             self._close_aggregator("shutdown")
             self.outcome = Outcome(ExitCode.FAILED, str(error))
             return math.inf
-        self._context.outbox.send_pending()
-        return timer
+        context = self._context
+        context.outbox.send_pending()
+        if now >= self._prober.next_tick:
+            hops = map(context.get_next_hop, range(context.layout.shard_count))
+            servers, version = {peer.peer_id: peer for peer in hops}, self._aggregator.dense_version
+            self._prober.probe_paths(servers, version, self._workers, now)
+        return min(timer, self._prober.next_tick)

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from ltps.config.schema import DataScope
+from ltps.control.relay_paths import RelayPathChecker
 from ltps.control.script_messages import BuffersRequested, LoopProgress
 from ltps.exchange.assignment import Assignment, Outcome, WorkerState
 from ltps.exchange.context import DataContext
@@ -70,6 +71,7 @@ class WorkerNode:
         self._inherited_wait_count = 0
         self._inherited_wait_end_time = -math.inf
         self.control.is_script_waiting = lambda: self._operation is not None
+        self._relay_paths = RelayPathChecker(context.network, context.config.cluster)
         self._assignment: Assignment | None = None
         self._data_plane: WorkerExchange | None = None
         self._caller_generation: int | None = None
@@ -409,6 +411,8 @@ class WorkerNode:
 
     def handle_message(self, source: PeerId, message: Message, now: float) -> None:
         if not isinstance(message, DataPlaneMessage):
+            if reason := self._relay_paths.handle_message(source, message, now):
+                self.control.leave_job(reason)
             self.control.handle_message(source, message, now)
             self._follow_assignment()
             if self._data_plane and self.control.checkpoint_step is not None:

@@ -1,0 +1,73 @@
+"""Detects a failed path between a relay and a server that the relay's workers still reach.
+
+A relay has its own socket but no session, so the coordinator sees none of its paths. Its workers
+leave instead, and their successors get a relay with another port.
+"""
+
+from ltps.config.schema import ClusterSection
+from ltps.control.clock import ActiveClock
+from ltps.control.messages import ReachabilityProbe
+from ltps.control.peer_list import PeerList
+from ltps.control.reachability import ReachabilityMonitor
+from ltps.link.interfaces import Message, Network, Peer, PeerId
+
+
+class RelayPathsFailed(Message, frozen=True):
+    """A relay sends this to its workers in every tick in which it cannot reach `servers`."""
+
+    servers: list[Peer]
+
+
+class RelayPathProber:
+    """The relay's side. It probes only while no version arrives, as any failed path causes."""
+
+    def __init__(self, network: Network, cluster: ClusterSection) -> None:
+        self.next_tick = 0.0
+        self._network = network
+        self._clock = ActiveClock(cluster)
+        self.monitor = ReachabilityMonitor(network, self._clock)
+        self._version = -1
+        self._version_time = 0.0
+
+    def probe_paths(self, servers: PeerList, version: int, workers: PeerList, now: float) -> None:
+        clock = self._clock
+        clock.advance(now)
+        self.next_tick = now + clock.tick_interval_s
+        if version != self._version:
+            self._version, self._version_time = version, clock.now
+        self.monitor.set_servers(servers if clock.has_elapsed(self._version_time, 0.5) else {}, {})
+        self.monitor.send_probes()
+        if indexes := self.monitor.get_unreachable_servers():
+            report = RelayPathsFailed([peer for peer in servers.values() if peer.index in indexes])
+            for peer_id in workers:
+                self._network.send_message(peer_id, report)
+
+
+class RelayPathChecker:
+    """The worker's side. A server that it cannot reach either is left to the coordinator."""
+
+    def __init__(self, network: Network, cluster: ClusterSection) -> None:
+        self._network = network
+        self._timeout_s = cluster.failure_timeout_s
+        self._report_time = 0.0
+        self._reply_times: dict[PeerId, list[float]] = {}
+        """By reported server: its replies to this worker during the current series of reports."""
+
+    def handle_message(self, source: PeerId, message: Message, now: float) -> str | None:
+        """Return the reason to leave, once a server has answered for a whole failure timeout."""
+        is_current = now - self._report_time < self._timeout_s
+        if is_current and isinstance(message, ReachabilityProbe) and source in self._reply_times:
+            self._reply_times[source].append(now)
+        if not isinstance(message, RelayPathsFailed):
+            return None
+        previous = self._reply_times if is_current else {}
+        self._reply_times = {
+            peer.peer_id: previous.get(peer.peer_id, []) for peer in message.servers
+        }
+        self._report_time = now
+        for peer in message.servers:
+            times = self._reply_times[peer.peer_id]
+            if times and times[-1] - times[0] > self._timeout_s:
+                return f"its relay cannot reach {peer.name}"
+            self._network.send_unreliable(peer.peer_id, ReachabilityProbe(is_reply=False))
+        return None
