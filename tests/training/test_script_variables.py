@@ -48,8 +48,8 @@ LOST_VARIABLES = [
     ("pair", f"if trainer.step_index in (5, 10): pair = (beta, trainer.step_index)\n{PAIR_STEP}"),
     (
         "activation",
-        "if trainer.step_index == 5: activation = torch.nn.Tanh()\n"
-        "if trainer.step_index == 10: activation = torch.nn.ReLU()\n"
+        "if trainer.step_index in (5, 10):\n"
+        "  activation = torch.nn.Tanh() if trainer.step_index == 5 else torch.nn.ReLU()\n"
         f"batch = activation(batch)\n{STEP}",
     ),
 ]
