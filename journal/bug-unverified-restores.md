@@ -13,12 +13,14 @@
 | An object that entered `state` later became a dict | Its state_dict was assigned to the entry | It waits for the object, which one skipped iteration may build. Otherwise the error names it |
 | An edited script's `load_batch` could return anything (`test_refused_position.py`) | An edit was taken for the intent to change the data | Only another worker count omits the comparison |
 | A file order that was drawn after a skipped validation differed (`test_exact_restores.py`) | The validation had drawn from the same generator | Refused: other draws between loops make the previous pass's first batch binding |
-| The code after `trainer.step()` was omitted, saw a recomputed loss, or failed on `batch.pop` (`test_interrupted_iteration.py`) | The repeated iteration started from the state after it, with one batch object | It starts from the earlier `state` and random states, with copies, and the loss gets its saved value. Not reaching the step is refused |
+| The code after `trainer.step()` was omitted, saw a recomputed loss, or failed on `batch.pop` (`test_interrupted_iteration.py`) | The repeated iteration started from the state after it, with one batch object | It starts from the earlier `state` and random states, with copies, and the loss gets its saved value. |
 | A Hugging Face stream could not resume after epoch 0 (`test_stateful_sources.py`) | Loading the state from between two passes set the earlier epoch | That call of `set_epoch` is dropped |
 | A loss module or a tuple that the loop had replaced gave no warning (`test_script_variables.py`) | Such values had no description to compare | They have one |
 
 Loading everything would make persistent processes reload all earlier epochs for their random streams. Each batch of a map-style loader therefore carries its process's
 generator states, and a restore starts from those of the last complete pass.
+
+**Failed attempt.** A repeated iteration that did not reach `trainer.step()` was refused, which ended every preempted script with `if trainer.is_skipping: continue`. It gets a warning.
 
 **Rejected.** Comparing the last batch as well as the first is still a sample, and cannot restore a process's random stream.
 Replaying all earlier epochs at every restore is exact for any hidden state, but reads the data once per finished epoch.

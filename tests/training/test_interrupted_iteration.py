@@ -123,3 +123,18 @@ def test_repeated_iteration_has_its_earlier_counters_batch_and_loss(size, is_cou
         return client.run_script(run_script)
 
     assert train_loops(dict.fromkeys([2, 3, 4], "preemption")) == train_loops({})
+
+
+def test_script_that_omits_the_repeated_iteration_continues_with_a_warning():
+    client = ScriptedClient({3: "preemption"})
+
+    def run_script():
+        model, state = torch.nn.Linear(1, 1), {"count": 0}
+        with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters()), state=state) as trainer:
+            for client.next_record in trainer.iterate_batches(range(6)):
+                if not trainer.is_skipping:
+                    trainer.step()
+                    state["count"] += 1
+
+    assert list(client.run_script(run_script).values()) == list(range(6))
+    assert "the code after that call was omitted" in str(client.events.emit.call_args_list)

@@ -317,23 +317,19 @@ class LoopState:
         self._generators.set_states(self._iterations.random_states)
         if self._encode_earlier_state:
             self._local_state.restore_user_values(*self._encode_earlier_state())
-        is_bounded = is_counted or not self._iterations.count
+        is_bounded = is_counted or not self._encode_earlier_state
         for batch in batches * repeat_count * (1 if is_bounded else _MAX_REPETITION_FACTOR):
             repeat_count -= 1
             yield _copy_if_possible(batch)
             if not self.is_repeating:
                 break
-        if (
-            self.is_repeating
-            and self._iterations.count
-            and batches
-            and batches[0] is not END_OF_COUNT
-        ):
-            raise ConfigError(
-                f"cannot continue at step {self.next_step}: the script did not call trainer.step() "
-                "in the repeated iterations of the previous step; keep the variables that decide "
-                "on that call in `state`"
+        if self.is_repeating and self._iterations.count and self._local_state.has_values():
+            message = (
+                f"after the restore of step {self.next_step}, the script did not call "
+                "trainer.step() in the repeated iteration, so the code after that call was omitted "
+                "once. Call it also while trainer.is_skipping, and keep its conditions in `state`"
             )
+            self._client.events.emit(ModelNotice(message, is_warning=True, may_harm_model=True))
         self.end_skipping()
         if not counters.advance_wrappers(repeat_count):
             yield END_OF_COUNT
