@@ -27,7 +27,7 @@ A worker's state grows by about 5 kB for each loop after which the script draws 
 **Regression, still open.** A rate that the script assigns before its loop, but after reading `step_index`, now counts as an edit. The checkpoint
 overrides it, so a changed value is ignored on a resume. The old bug affected unchanged scripts, so the fix stays.
 
-**Not fixed.** A draw that only an unskipped validation precedes, or one beyond the saved states, cannot be repeated on a resume. The resume is refused; see [bug-unverified-restores.md](bug-unverified-restores.md).
+**Not fixed.** A draw that only an unskipped validation precedes, or one beyond the saved states, is now made up for or refused; see [bug-unverified-restores.md](bug-unverified-restores.md).
 
 ## Found by the seeded test
 

@@ -12,7 +12,7 @@
 | `islice` of a shared iterator counted from 0 | Only one loop per iterator was recorded | Each loop's count is saved and passed again |
 | An object that entered `state` later became a dict | Its state_dict was assigned to the entry | It waits for the object, which one skipped iteration may build. Otherwise the error names it |
 | An edited script's `load_batch` could return anything (`test_refused_position.py`) | An edit was taken for the intent to change the data | Only another worker count omits the comparison |
-| A file order that was drawn after a skipped validation differed (`test_exact_restores.py`) | The validation had drawn from the same generator | Refused: other draws between loops make the previous pass's first batch binding |
+| An order that was drawn after a skipped validation differed, or was refused | The validation had drawn from the same generator | A CRC of the states at each loop shows that. The script runs again from the states at the validation's last metric call or DataLoader. If the CRC still differs, the previous pass's first batch is binding |
 | The code after `trainer.step()` was omitted, saw a recomputed loss, or failed on `batch.pop` (`test_interrupted_iteration.py`) | The repeated iteration started from the state after it, with one batch object | It starts from the earlier `state` and random states, with copies, and the loss gets its saved value. |
 | A Hugging Face stream could not resume after epoch 0 (`test_stateful_sources.py`) | Loading the state from between two passes set the earlier epoch | That call of `set_epoch` is dropped |
 | A loss module or a tuple that the loop had replaced gave no warning (`test_script_variables.py`) | Such values had no description to compare | They have one |
@@ -28,6 +28,6 @@ Replaying all earlier epochs at every restore is exact for any hidden state, but
 **Cost.** A restore loads the trained part of the epoch, and twice with an unseeded augmentation; without loader processes, such a dataset replays all epochs.
 A map-style loader's batches are digested like a stream's. `state` is copied once more per step.
 
-**Not fixed.** A validation that is skipped cannot repeat its draws, so that resume is refused instead of continued. A result of the model other than the step's loss
+**Not fixed.** Skipped code that draws after its last metric call or DataLoader cannot be made up for, so that resume is refused (`test_exact_restores.py`). A result of the model other than the step's loss
 is recomputed in a repeated iteration, since the earlier weights are gone. Variables outside `state` that no assignment in the loop names are neither restored nor reported:
 finding them needs more analysis of the script, which has failed twice. `load_batch` and a source with a `state_dict` are compared in one batch only.

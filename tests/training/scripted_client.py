@@ -10,6 +10,7 @@ from ltps.config.schema import JobConfig
 from ltps.link.interfaces import Peer
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Layout
 from ltps.torch.loader_history import needs_full_replay
+from ltps.torch.loop_draws import skipped_validation_flags
 from ltps.torch.loop_replay import replay_flags
 from ltps.worker import client as client_module
 from ltps.worker.client import ScriptRestart
@@ -41,7 +42,8 @@ class ScriptedClient:
         self.next_record = self.averaged_norm = None
         self.saved_state = self._newest_state = saved_state
         needs_full_replay.value = False
-        replay_flags[:] = bytes(len(replay_flags))
+        for flags in replay_flags, skipped_validation_flags:
+            flags[:] = bytes(len(flags))
         self._faults = dict(faults)
         self._index = worker_index
         self._generation = 0

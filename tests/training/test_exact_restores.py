@@ -34,7 +34,7 @@ with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
             for batch in trainer.iterate_batches(data.DataLoader(file, 2)):
                 trainer.minimize_loss(model(batch))
         if not trainer.is_skipping:
-            torch.rand(3)  # Advances the global generator, as a validation's DataLoader does.
+            torch.rand(3)  # Unlike a validation, this uses no DataLoader and reports no metric.
 """
 STATE_THAT_HOLDS_THE_MODEL = """
 model = UseCounts(12)
@@ -244,7 +244,7 @@ def test_script_whose_state_contains_the_model_resumes(jobs):
     np.testing.assert_allclose(job.load_model()["counts"], 12 * np.sqrt(np.arange(200)), rtol=1e-5)
 
 
-def test_file_order_that_follows_a_skipped_validation_is_refused(jobs):
+def test_file_order_that_follows_unobserved_skipped_draws_is_refused(jobs):
     job_file = write_job(jobs, FILES_SHUFFLED_AFTER_VALIDATION, SINGLE_WORKER)
     step = run_until_interruption(jobs, job_file, STOP_SIGNAL).get_status()["saved_step"]
     job = jobs.run_job(job_file, ExitCode.INVALID_INPUT)

@@ -169,6 +169,22 @@ def test_loops_that_share_an_iterator_keep_their_counts(ending, source):
     assert_exact_restores(run_loops, [1, 2, 6, 7, 11])
 
 
+@pytest.mark.parametrize("validation", ["loader", "metric", "unskipped"])
+def test_order_that_is_drawn_after_a_skipped_validation_is_restored(validation):
+    def run_loops(trainer, train_batch, state):
+        for epoch in range(3):
+            files = torch.randperm(12).split(6)
+            for file in random.sample(files, 2):
+                for batch in trainer.iterate_batches(file.split(2)):
+                    train_batch(epoch, batch, torch.rand(()).item())
+            if validation == "unskipped" or not trainer.is_skipping:
+                list(DataLoader(range(2)))
+                if validation == "metric":
+                    trainer.log_metrics({"score": torch.rand(()) + random.random()})
+
+    assert_exact_restores(run_loops, [6, 7, 9, 12, 15])
+
+
 class Average:
     def __init__(self):
         self.total = 0

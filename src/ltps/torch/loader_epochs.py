@@ -8,6 +8,7 @@ from typing import Any
 from torch.utils.data import DataLoader
 
 from ltps.torch.loader_components import list_components
+from ltps.torch.loop_draws import record_validation
 from ltps.worker.epoch_calls import get_epoch_calls, trainer_epoch, wrap_set_epoch
 
 _open_passes: list[tuple[int, list[Any]]] = []
@@ -64,6 +65,8 @@ def _wrap_data_loader() -> None:
             components = [item for item in nested if id(item) not in prepared_ids]
             record_script_epochs(components, epoch)
             prepare_components(components, epoch)
-        return method(loader)
+        iterator = method(loader)
+        record_validation()
+        return iterator
 
     DataLoader.__iter__ = create_iterator  # type: ignore[method-assign,assignment]

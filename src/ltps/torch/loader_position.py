@@ -11,6 +11,7 @@ from ltps.torch.batch_digest import parse_digest
 from ltps.torch.loader_adapter import Cursor, LoaderAdapter, SourceRead
 from ltps.torch.loader_components import find_generators, list_components
 from ltps.torch.loader_processes import ProcessStates
+from ltps.torch.loop_draws import DrawRecord
 from ltps.torch.random_state import States, get_generator_state
 
 
@@ -37,8 +38,7 @@ class Position:
     """Release 0.1 saved the states of a loader's generators by order instead of by name."""
     last_passes: tuple[Cursor, ...] = ()
     """The latest one, also if `history` omits it."""
-    draw_crcs: dict[int, dict[str, int]] = dataclasses.field(default_factory=dict)
-    """By the first epoch of a loop: of each generator that the script drew from before it."""
+    draws: DrawRecord = dataclasses.field(default_factory=DrawRecord)
     has_several_loaders: bool = False
     process_states: ProcessStates = dataclasses.field(default_factory=dict)
 
@@ -56,6 +56,7 @@ def parse_position(values: dict[str, Any], random_states: States, seed: int) -> 
             if values.get(name) is not None
         }
         fields["cursor"] = _parse_cursor(values["cursor"], values["batch_size"])
+        fields["draws"] = DrawRecord(**values.get("draws", {}))
         return Position(**values | fields)
     saved = values["cursor"]
     epoch, batch_index = saved["epoch"], saved["batch_index"]

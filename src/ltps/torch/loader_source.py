@@ -2,7 +2,6 @@
 
 import dataclasses
 import math
-import zlib
 from collections.abc import Iterable, Iterator
 from typing import Any
 
@@ -19,12 +18,12 @@ from ltps.torch.loader_history import (
 )
 from ltps.torch.loader_position import Position, convert_position
 from ltps.torch.loop_counters import LoopCounters
-from ltps.torch.random_state import GeneratorSet, States, select_changed
+from ltps.torch.loop_draws import LoopDraws
+from ltps.torch.random_state import GeneratorSet, select_changed
 from ltps.worker.client import get_current_client
 
 _LOOP_END_COUNT = 3
 """Restores exactly the state of up to this many loaders that take turns."""
-_MAX_DRAW_COUNT = 4096
 
 
 class LoaderSource:
@@ -55,11 +54,7 @@ class LoaderSource:
         self._loop_ends: tuple[Cursor, ...] = ()
         self._drawn_end_epochs: set[int] = set()
         """Of the loop ends after which the script drew random numbers, such as a file order."""
-        self._end_states: States = {}
-        """Of the global generators, at the end of the latest loop."""
-        self._draw_crcs: dict[int, dict[str, int]] = {}
-        self._has_other_draws = False
-        """Whether the script drew other numbers between skipped loops than in the earlier run."""
+        self._draws = LoopDraws(self._max_log_entry_count)
         self._loop_generators: set[str] = set()
         self._history: History = ()
         """Of every pass that this run of the script has read, also for a replay or a sample."""
@@ -110,22 +105,14 @@ class LoaderSource:
         self._is_loop_open, self.loop_batch_count = True, 0
         self._may_read_ahead = needs_next_batch and self._adapter.can_read_ahead(is_last_loop)
         self._first_cursor = self._start_pass().get_cursor()
-        self._record_draws()
-
-    def _record_draws(self) -> None:
-        """Record or compare what the script has drawn since the previous loop."""
-        states, epoch = self._first_cursor.start_states, self._first_epoch
-        crcs = {
-            name: zlib.crc32(ascii(states[name]).encode())
-            for name, state in self._end_states.items()
-            if state != states[name]
-        }
-        if position := self.pending_position:
-            saved = position.draw_crcs.get(epoch, {})
-            self._has_other_draws |= bool(position.draw_crcs) and not crcs.items() <= saved.items()
-        elif crcs:
-            self._drawn_end_epochs.add(epoch)
-            self._draw_crcs = dict([*self._draw_crcs.items(), (epoch, crcs)][-_MAX_DRAW_COUNT:])
+        states, position = self._first_cursor.start_states, self.pending_position
+        has_drawn = self._draws.begin_loop(
+            self._first_epoch, states, position.draws if position else None
+        )
+        if has_drawn and not position:
+            self._drawn_end_epochs.add(self._first_epoch)
+        if self._draws.needs_restart and not self.is_loop_skipped:
+            get_current_client().restart_script()
 
     def close_loop(self) -> None:
         """End the open loop's epochs, whether or not they have batches left."""
@@ -135,9 +122,12 @@ class LoaderSource:
         self._is_loop_open, self._next_epoch = False, int(self._stop_epoch)
         if self.pending_position:
             self._close_skipped_loop(self.pending_position)
-            self._end_states = GeneratorSet().get_states()
+            position = self.pending_position
+            is_own = position and position.partition[0] == self._partition[0]
+            self._draws.end_loop(self._next_epoch, position.draws if is_own else None)
             return
-        self._samples, self._end_states = [], GeneratorSet().get_states()
+        self._samples = []
+        self._draws.end_loop(self._next_epoch, None)
         end = self._adapter.capture_cursor(self._next_epoch)
         states = end.start_states
         self._loop_generators.update(select_changed(states, self._first_cursor.start_states))
@@ -243,7 +233,7 @@ class LoaderSource:
             loop_ends=self._loop_ends,
             history=self._history,
             last_passes=self._last_passes,
-            draw_crcs=self._draw_crcs,
+            draws=self._draws.record,
             has_several_loaders=self._has_several_loaders,
             process_states=adapter.process_states,
         )
@@ -297,7 +287,7 @@ class LoaderSource:
         self.pending_position, self._replayed_reader, cursor = None, None, position.cursor
         self.loop_batch_count, self._loop_ends = position.loop_batch_count, position.loop_ends
         self._drawn_end_epochs = {end.epoch for end in self._loop_ends}
-        self._draw_crcs, self._has_other_draws = position.draw_crcs, False
+        self._draws.load_record(position.draws)
         self._loop_generators = {name for end in self._loop_ends for name in end.start_states}
         self._unverified_cursor = None if cursor.batch_index else cursor
         if cursor.epoch < self._stop_epoch:
@@ -355,7 +345,8 @@ class LoaderSource:
         passes = passes if is_full else select_passes(passes, position.cursor, has_several)
         is_whole = has_state and passes == history and (is_full or bool(passes))
         # Only for these causes is another previous pass an error, since data may also change.
-        is_lost = self._has_other_draws or (history is None and has_state)
+        has_other_draws = self._draws.is_different and not self._draws.needs_restart
+        is_lost = has_other_draws or (history is None and has_state)
         is_between_passes = not position.cursor.batch_index and not adapter.is_stateful
         is_strict = is_lost and is_between_passes and position.partition == self._partition
         last_passes = position.last_passes if is_strict else ()

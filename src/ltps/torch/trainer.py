@@ -25,6 +25,7 @@ from ltps.torch.initial_values import collect_initial_values, update_dense_value
 from ltps.torch.job_client import open_client
 from ltps.torch.local_state import LocalState, Stateful, UserState
 from ltps.torch.loop_counters import BatchIterator, LoopCounters
+from ltps.torch.loop_draws import record_validation
 from ltps.torch.metric_averaging import MetricAverager
 from ltps.torch.model_spec import describe_model
 from ltps.torch.overlap.splitter import BackwardSplitter
@@ -328,6 +329,7 @@ class Trainer:
 
     def log_metrics(self, values: Mapping[str, SupportsFloat]) -> None:
         """Record scalars for the current step. Name a slice "metric/slice"."""
+        record_validation()
         scalars: dict[str, float | None] = {
             str(name): _convert_scalar(value) for name, value in values.items()
         }
@@ -346,6 +348,7 @@ class Trainer:
             raise ValueError(f"weight must be finite and not negative, got {weight}")
         if not self._steps.is_entered:
             raise RuntimeError("call trainer.average_metrics() inside the `with` block")
+        record_validation()
         scalars = {str(name): _convert_scalar(value) for name, value in values.items()}
         if self.is_skipping:
             return self._steps.state.replay.take_means(scalars)
