@@ -8,6 +8,9 @@
 
 **Fix.** Earlier requests count as workers, so such a host loses its turn.
 
+The same tester found that a DataLoader job did not survive the loss of a site. A DataLoader narrows the job's scope to `"worker"`, since no
+other worker can take turns on its partition, and that narrowed scope also selected the hosts. `data.scope` now does.
+
 **Cost.** Each ignored round delays the takeover by 5 T.
 
-**Test.** `test_host_that_cannot_start_more_workers_is_not_the_only_one_asked` in tests/training/test_leaving_host.py.
+**Test.** `test_host_that_cannot_start_more_workers_is_not_the_only_one_asked` and the `iterable` case in tests/training/test_leaving_host.py.

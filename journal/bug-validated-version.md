@@ -11,6 +11,9 @@
 | A copy of the weights could not be restored (exit code 1) | The push of an accumulated remainder forgot the earlier version's checksums | It keeps them, as an idle step does |
 | A hang after a NaN in worker 0's last batch | A bad step withdraws the offered state, from which the buffers were served | Buffers have offers of their own |
 | A hang after worker 0 restarted | The survivor asked for its buffers before it had entered the generation, whose confirmation the new process awaited | The request enters it |
+| After `epoch_count`, a worker with a shorter partition validated with its own buffers | It asked the others for those of its own last step | Once the job has finished, the server of shard 0 provides the export's. Without a reply within the stall timeout, the mean selects nothing |
+| A rerun's final `average_metrics` returned the means of the last validation | Restored means went to whichever call came next | The end of the job discards them |
+| A rerun's final `average_metrics` had no effect | `is_skipping` stayed set after a loop of a job without steps left | It ends with that loop |
 
 A `break` cannot wait: it reaches the loop as a finalizer's `GeneratorExit`, exactly as an exception does, and a failed script must not
 let the others train on. Neither can the last `step`, since a mean of that step would then miss the other workers' values. In both places

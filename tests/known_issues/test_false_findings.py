@@ -7,7 +7,7 @@ import numpy as np
 from tests.known_issues.support import mark_known_issue
 from tests.launcher.scripts import create_script
 from tests.recovery.support import wait_for_next_event
-from tests.support.scripts import SINGLE_WORKER, STOP_AT_MARKER, write_job
+from tests.support.scripts import SINGLE_WORKER, STOP_AT_MARKER
 
 
 @mark_known_issue("a chunk that its parity overtakes counts as lost", strict=False)
@@ -48,15 +48,3 @@ def test_killed_job_that_resumes_on_more_shards_lacks_no_log_of_the_new_shard(jo
     job = jobs.run_job(job_file, overrides={"cluster.shard_count": 2, "job.step_count": step_count})
     np.testing.assert_array_equal(job.load_model()["weight"], step_count)
     assert [text for text in job.get_report()["verdict"]["problems"] if "shard 1" in text] == []
-
-
-@mark_known_issue("the reference is capped at 100 times the first loss")
-def test_small_first_loss_is_no_divergence(jobs):
-    script = """
-    model = UseCounts(1)
-    with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
-        for loss in trainer.iterate_batches([1e-6] + [1.0] * 39):
-            model(0).backward()
-            trainer.step(loss)
-    """
-    assert jobs.run_job(write_job(jobs, script, SINGLE_WORKER)).load_model()["counts"] == 40

@@ -2,28 +2,16 @@
 
 import pytest
 
-from tests.known_issues.support import create_case, mark_known_issue
+from tests.known_issues.support import create_case
 from tests.support.scripts import (
     SINGLE_WORKER,
     STOP_SIGNAL,
     assert_equals_pytorch,
-    assert_equals_pytorch_or_refused,
     assert_resume_equals_pytorch,
     run_until_interruption,
     write_job,
 )
 
-CUSTOM_GROUP_KEY = """
-model = UseCounts(10)
-optimizer = SGD([{"params": model.parameters(), "peak_lr": 1.0}], 1.0)
-[group] = optimizer.param_groups
-with Trainer(model, optimizer, state={"optimizer": optimizer}) as trainer:
-    for index in trainer.iterate_batches(range(10)):
-        group["lr"] = group["peak_lr"] / (1 + index)
-        trainer.minimize_loss(model(index))
-        if index == 2:
-            group["peak_lr"] /= 4
-"""
 LOSS_IN_STATE = """
 model, state = UseCounts(1), {"total_loss": 1.0}
 with Trainer(model, SGD(model.parameters(), 0.3), state=state) as trainer:
@@ -40,7 +28,6 @@ with Trainer(model, SGD(model.parameters(), 0.3), state=state) as trainer:
     ("script", "interruption"),
     [
         create_case("loss_in_state", "the loss is recomputed", LOSS_IN_STATE, STOP_SIGNAL),
-        create_case("group_key", "only the optimizer's options are saved", CUSTOM_GROUP_KEY, 6),
     ],
 )
 def test_resume_keeps_the_rates_and_the_state(jobs, script, interruption):
@@ -112,40 +99,3 @@ def test_resume_keeps_or_reports_variables_outside_state(jobs, script):
     job = jobs.run_job(job_file, overrides={"job.step_count": 10})
     if not any("state" in problem for problem in job.get_report()["verdict"]["problems"]):
         assert_equals_pytorch(jobs, job, script)
-
-
-@mark_known_issue("only the first loop looks for unregistered schedulers")
-def test_scheduler_that_is_built_after_a_warm_up_is_restored_or_refused(jobs):
-    script = """
-    model = UseCounts(12)
-    optimizer = SGD(model.parameters(), 1.0)
-    with Trainer(model, optimizer) as trainer:
-        for index in trainer.iterate_batches(range(2)):
-            trainer.minimize_loss(model(index))
-        scheduler = lr_scheduler.CosineAnnealingLR(optimizer, 10)
-        for index in trainer.iterate_batches(range(2, 12)):
-            trainer.minimize_loss(model(index))
-            scheduler.step()
-    """
-    job_file = write_job(jobs, script, SINGLE_WORKER)
-    jobs.run_job(job_file, None, overrides={"job.step_count": 7})
-    assert_equals_pytorch_or_refused(
-        jobs, jobs.start_job(job_file, "--resume"), script, "scheduler"
-    )
-
-
-@mark_known_issue("after a read of step_index, the saved rate replaces the edited one")
-def test_edited_rate_takes_effect_although_the_script_has_read_step_index(jobs):
-    script = """
-    model = UseCounts(4)
-    optimizer = SGD(model.parameters(), 0.5)
-    with Trainer(model, optimizer) as trainer:
-        print(trainer.step_index)
-        optimizer.param_groups[0]["lr"] = float(os.environ.get("RATE", 1))
-        for index in trainer.iterate_batches(range(4)):
-            trainer.minimize_loss(model(index))
-    """
-    job_file = write_job(jobs, script, SINGLE_WORKER)
-    run_until_interruption(jobs, job_file, 2)
-    job = jobs.run_job(job_file, overrides={"job.step_count": 4}, environment={"RATE": "0.25"})
-    assert job.load_model()["counts"].tolist() == [1, 1, 0.25, 0.25]

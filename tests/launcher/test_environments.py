@@ -11,6 +11,7 @@ from safetensors.numpy import load_file
 
 import ltps
 from benchmarks import testbed
+from ltps.torch.overlap.splitter import MAX_TORCH_VERSION, MIN_TORCH_VERSION
 from tests.launcher.scripts import create_script
 from tests.support.jobs import TIMEOUT_S
 from tests.support.requirements import is_version_allowed
@@ -74,3 +75,10 @@ def test_script_with_150_kib_of_arguments_can_execute_a_program(jobs):
     settings = SINGLE_WORKER | {"job.arguments": arguments, "job.step_count": 2}
     job = jobs.run_job(jobs.write_job(script, settings))
     np.testing.assert_allclose(job.load_model()["weight"], 2, rtol=0.01)
+
+
+def test_requirements_allow_only_pytorch_versions_with_every_feature():
+    """Before 2.9, a CPU build lacks `_storage_Use_Count`, or torch.fx cannot trace a table."""
+    allowed = [(2, minor) for minor in range(40) if is_version_allowed("torch", f"2.{minor}.1")]
+    assert (allowed[0], allowed[-1]) == (MIN_TORCH_VERSION, MAX_TORCH_VERSION)
+    assert allowed[0] >= (2, 9)

@@ -32,6 +32,8 @@ class ScriptedClient:
     ABSENT_STEP_COUNT steps, and a sequential job rolls back.
     """
 
+    has_finished = False
+
     def __init__(self, faults, worker_index=0, worker_count=1, saved_state=None):
         cluster = {"worker_count": worker_count, "shard_count": 1}
         self.config = JobConfig(job={"script": "train.py"}, cluster=cluster)
@@ -142,6 +144,9 @@ class ScriptedClient:
 
     def offer_state(self, generation, step, encode):
         self._encode_offer = encode
+
+    def offer_buffers(self, generation, step, encode):
+        """No other worker asks for them."""
 
     def finish(self, state, retain_shards):
         self.saved_state = state

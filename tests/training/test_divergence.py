@@ -57,6 +57,8 @@ def test_intermittent_non_finite_gradients_are_discarded(jobs):
     [
         ([1, *[1e-9] * 50, *[0.5] * 30], False),
         ([0.001, *[1] * 30], False),
+        ([1e-6, *[1] * 39], False),
+        ([1e-6, *[1e3] * 30], True),
         ([0, *range(-1, -1000, -10)], False),
         ([1, *[1e6] * 30], True),
         ([*[1] * 10, *[200] * 30], True),

@@ -2,6 +2,8 @@
 
 import signal
 
+import pytest
+
 from ltps.exchange.assignment import ExitCode
 from tests.launcher.scripts import create_script
 from tests.support.scripts import STOP_AT_MARKER
@@ -40,14 +42,19 @@ def test_remaining_host_reads_the_partition_of_one_that_has_left(jobs):
     assert job.get_report()["skipped_batch_count"] == 0
 
 
-def test_other_site_replaces_the_worker_of_a_lost_site_whose_script_has_state(jobs):
-    script = """
+@pytest.mark.parametrize(
+    "source",
+    ["lambda partition, step: 30 * partition + step", "range(30 * trainer.worker_index, 60)"],
+    ids=["function", "iterable"],
+)
+def test_other_site_replaces_the_worker_of_a_lost_site_whose_script_has_state(jobs, source):
+    script = f"""
         import time, torch, ltps
 
         model = torch.nn.Embedding.from_pretrained(torch.zeros(60, 1), freeze=False, sparse=True)
-        optimizer, state = torch.optim.SGD(model.parameters(), lr=2), {"step_count": 0}
+        optimizer, state = torch.optim.SGD(model.parameters(), lr=2), {{"step_count": 0}}
         with ltps.torch.Trainer(model, optimizer, state=state) as trainer:
-            for row in trainer.iterate_batches(lambda partition, step: 30 * partition + step):
+            for row in trainer.iterate_batches({source}):
                 state["step_count"] += 1
                 (-state["step_count"] * model(torch.tensor(row))).sum().backward()
                 trainer.step()

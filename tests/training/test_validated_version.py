@@ -194,3 +194,41 @@ def test_validation_within_the_loop_is_repeated_with_a_restarted_worker_0(jobs):
     continue_script(jobs)
     job.wait_for_exit()
     assert job.load_model()["counts"] == 8
+
+
+def test_validation_after_the_job_has_the_buffers_of_a_longer_partition(jobs):
+    script = """
+    model = UseCounts(1)
+    model.register_buffer("last_step", torch.zeros(()))
+    with Trainer(model, SGD(model.parameters(), 2.0)) as trainer:
+        for _ in trainer.iterate_batches(range(3 + 4 * trainer.worker_index), epoch_count=1):
+            model.last_step.fill_(trainer.step_index)
+            trainer.minimize_loss(model(0))
+        if trainer.worker_index == 0:
+            assert trainer.average_metrics({"score": model.last_step})["score"] == 6
+    """
+    job = jobs.run_job(write_job(jobs, script, EXACT_MODE | BEST_SCORE))
+    assert job.load_model()["last_step"] == 6
+
+
+@pytest.mark.parametrize("step_count", [None, 7])
+def test_rerun_averages_the_metrics_of_the_final_code(jobs, step_count):
+    script = """
+    model = UseCounts(1)
+    with Trainer(model, SGD(model.parameters(), 2.0)) as trainer:
+        for epoch in range(9):
+            for _ in trainer.iterate_batches(range(3)):
+                trainer.minimize_loss(model(0))
+            if trainer.is_finished:
+                break
+            if not trainer.is_skipping:
+                trainer.average_metrics({"score": 0})
+                if epoch == 2:
+                    trainer.stop_job()
+        assert "FAILS" not in os.environ
+        assert trainer.average_metrics({"score": 1 + trainer.worker_index})["score"] == 1.5
+    """
+    settings = BEST_SCORE | {"job.step_count": step_count, "checkpoint.best_threshold": 1.5}
+    job_file = write_job(jobs, script, EXACT_MODE | settings)
+    jobs.run_job(job_file, ExitCode.FAILED, environment={"FAILS": "1"})
+    assert jobs.run_job(job_file).load_model()["counts"] == 2 * (step_count or 9)

@@ -37,6 +37,16 @@ class BuffersProvided(Message, frozen=True):
     """None unless the worker has trained the step before `request.step`."""
 
 
+class FinalBuffersRequested(Message, frozen=True):
+    """Asks the server of shard 0 for the buffers of the finished job's checkpoint at `step`."""
+
+    step: int
+
+
+class FinalBuffersProvided(Message, frozen=True):
+    buffers: bytes
+
+
 class ScriptActive(Message, frozen=True):
     """The sender stays in one step, but its script has been computing since the last report."""
 

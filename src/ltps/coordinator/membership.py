@@ -274,9 +274,9 @@ class Membership:
             holder = self._by_role[role].get(record.index)
             if not self.has_job_started:
                 return holder is None or (role == "worker" and not holder.is_responsive)
-            if role != "worker" or (
-                self.data_scope != "global" and record.site != registration.site
-            ):
+            # A DataLoader binds a partition to an index, but only the configuration to a site.
+            is_bound = self._context.config.data.scope != "global"
+            if role != "worker" or (is_bound and record.site != registration.site):
                 return False
             return self.is_lost(holder.peer.peer_id) if holder else self._is_detector_reliable()
 

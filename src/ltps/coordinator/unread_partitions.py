@@ -67,7 +67,7 @@ class UnreadPartitionMonitor:
         for index in sorted(partitions):
             others = [item for item in workers if item.slot.host_id != previous_hosts.get(index)]
             candidates = [item for item in others if item.peer.site == sites[index]]
-            if membership.data_scope == "global":
+            if self._cluster.config.data.scope == "global":
                 candidates = candidates or others
             if hosts := [item.slot.host_id for item in candidates]:
                 host_id = min(hosts, key=lambda key: counts[key] + self._request_counts[key])

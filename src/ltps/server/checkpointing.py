@@ -7,7 +7,12 @@ import msgspec
 
 from ltps.checkpoint.file_system import Buffer
 from ltps.checkpoint.format import WORKERS_PART, CheckpointId, get_shard_part_name
-from ltps.checkpoint.parts import encode_shard_part, encode_workers_part
+from ltps.checkpoint.parts import (
+    encode_buffers,
+    encode_shard_part,
+    encode_workers_part,
+    select_model_buffers,
+)
 from ltps.control import messages
 from ltps.control.best_messages import SnapshotAccepted
 from ltps.exchange.assignment import WorkerState
@@ -74,6 +79,10 @@ class WorkerStateTable:
         """Return whether the worker's state at `step` is known. A final one never changes."""
         steps = [state.step for state in self._states.get(index, ())]
         return step in steps or (index in self._finished and steps[-1] < step)
+
+    def encode_model_buffers(self, step: int) -> bytes:
+        """Return the buffers that an export of `step` has."""
+        return encode_buffers(select_model_buffers(self.select_states(step)))
 
     def select_states(self, step: int) -> dict[int, WorkerState]:
         """Return each worker's newest state up to `step`; a later one would skip data."""

@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 
 from ltps.checkpoint.store import CheckpointStore, StoreReader
 from ltps.control import messages, placement_messages
+from ltps.control.script_messages import FinalBuffersProvided, FinalBuffersRequested
 from ltps.control.sequential_messages import SequentialStepsRequired
 from ltps.control.session import SessionNode
 from ltps.control.transfer_progress import ProgressSampler, TransferProgressed
@@ -18,6 +19,7 @@ from ltps.link.interfaces import (
     NodeContext,
     Peer,
     PeerId,
+    Priority,
 )
 from ltps.server.checkpointing import PartCreator, WorkerStateTable
 from ltps.server.handover import HandoverService, ShardHost
@@ -188,6 +190,11 @@ class ServerNode(SessionNode):
         ):
             if self._handovers:
                 self._handovers.handle_message(message)
+        elif isinstance(message, FinalBuffersRequested):
+            if self._part_creator and (worker := self._assignments.workers.get(source)):
+                self._network.add_peer(worker)
+                buffers = self._part_creator.worker_states.encode_model_buffers(message.step)
+                self._network.send_message(source, FinalBuffersProvided(buffers), Priority.BULK)
         elif not isinstance(message, messages.WorkerStatesRequest | messages.WorkerStateSubmitted):
             self._stores.exchange.handle_message(source, message)
         elif self.data_plane and self._part_creator and message.generation == self._generation:

@@ -32,7 +32,7 @@ class DenseParameters:
         for name, parameter in parameters.items():
             values = snapshot[self._rows[name].start :].reshape(-1)[: parameter.numel()]
             view = torch.from_numpy(values).view(parameter.shape)
-            if _has_alias(parameter):
+            if has_alias(parameter):
                 self._copied_values[name] = view
             else:
                 parameter.data = view
@@ -41,7 +41,7 @@ class DenseParameters:
         self._bounds = DENSE_WIDTH * np.array([*starts, len(snapshot)], np.int64)
         self._may_trim = snapshot.nbytes >= _MIN_TRIM_BYTES and hasattr(libc, "malloc_trim")
         self._gradient_count = 0
-        self._views = [_describe_view(parameter) for parameter in parameters.values()]
+        self._views = [describe_view(parameter) for parameter in parameters.values()]
         self._versions = [parameter._version for parameter in parameters.values()]
         self.record_published_values()
         self._arrange_views({})
@@ -102,7 +102,7 @@ class DenseParameters:
         for index, (name, parameter) in enumerate(self._parameters.items()):
             if not (
                 is_equal[index]
-                and _describe_view(parameter) == self._views[index]
+                and describe_view(parameter) == self._views[index]
                 and (name not in self._copied_values or self._is_copy_equal(name))
                 and (is_final or parameter._version == self._versions[index])
             ):
@@ -170,11 +170,11 @@ def _view_rows(gradient: Tensor) -> Values:
     return values[: len(values) - len(values) % DENSE_WIDTH].reshape(-1, DENSE_WIDTH)
 
 
-def _has_alias(parameter: Tensor) -> bool:
+def has_alias(parameter: Tensor) -> bool:
     """The parameter and the storage's Python object are two users. A placeholder has stride 0."""
     storage = parameter.untyped_storage()
     return torch._C._storage_Use_Count(storage._cdata) > 2 and all(parameter.stride())
 
 
-def _describe_view(parameter: Tensor) -> tuple[object, ...]:
+def describe_view(parameter: Tensor) -> tuple[object, ...]:
     return parameter.data_ptr(), parameter.dtype, parameter.shape, parameter.stride()

@@ -52,6 +52,7 @@ def _compute_reference(initial_values: list[float]) -> float:
     if not initial_values:
         return math.inf
     # The median tolerates an unusually easy first batch. The cap keeps an explosion that starts
-    # with the first update from becoming the reference.
+    # with the first update from becoming the reference. Only magnitudes tell those two apart, and
+    # one of up to 1 is ordinary for a loss, however small the first one was.
     first = initial_values[0]
-    return min(max(first, statistics.median_high(initial_values)), 100 * first)
+    return min(max(first, statistics.median_high(initial_values)), max(100 * first, 1.0))

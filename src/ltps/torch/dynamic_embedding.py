@@ -34,6 +34,11 @@ def _convert_optional(name: str, value: SupportsIndex | None, minimum: int) -> i
     return None if value is None else _convert_integer(name, value, minimum)
 
 
+def _is_nested(ids: Any) -> bool:
+    """`ids` is a proxy while `convert_for_serving` traces the module."""
+    return isinstance(ids, Tensor) and ids.is_nested
+
+
 class DynamicModule(nn.Module):
     """The table of a DynamicEmbedding or a DynamicEmbeddingBag.
 
@@ -193,6 +198,10 @@ class DynamicEmbedding(DynamicModule):
     """Like `nn.Embedding(sparse=True)`, for any int64 id. DynamicModule lists the arguments."""
 
     def forward(self, input: Tensor) -> Tensor:
+        if _is_nested(input):
+            ids: Any = input.contiguous()
+            rows = functional.embedding(*self._resolve_ids(ids.values()))
+            return torch.nested.nested_tensor_from_jagged(rows, ids.offsets())
         return functional.embedding(*self._resolve_ids(input))
 
 
@@ -221,6 +230,12 @@ class DynamicEmbeddingBag(DynamicModule):
     def _look_up_bags(
         self, ids: Tensor, offsets: Tensor | None, per_sample_weights: Tensor | None
     ) -> Tensor:
+        include_last_offset = self.include_last_offset
+        if _is_nested(ids):
+            bags: Any = ids.contiguous()
+            ids, offsets, include_last_offset = bags.values(), bags.offsets(), True
+            if per_sample_weights is not None:
+                per_sample_weights = per_sample_weights.contiguous().values()
         positions, weight, padding_idx = self._resolve_ids(ids)
         return functional.embedding_bag(
             positions,
@@ -228,6 +243,6 @@ class DynamicEmbeddingBag(DynamicModule):
             offsets,
             mode=self.mode,
             per_sample_weights=per_sample_weights,
-            include_last_offset=self.include_last_offset,
+            include_last_offset=include_last_offset,
             padding_idx=padding_idx,
         )

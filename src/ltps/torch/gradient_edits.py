@@ -16,6 +16,8 @@ import torch
 from torch import Tensor, nn
 from torch.utils._pytree import tree_leaves
 
+from ltps.torch.clipped_gradients import ClippedGradients
+
 _IGNORED_NAMES = {
     *("data_ptr", "dim", "element_size", "hash", "indices", "is_coalesced", "is_contiguous", "len"),
     *("dense_dim", "sparse_dim", "is_complex", "is_floating_point", "coalesced"),
@@ -44,11 +46,16 @@ class GradientMonitor:
         names: Mapping[Tensor, str],
         worker_count: int,
         clip_gradient_norm: Callable[[float, float], Tensor],
+        cancel_clipping: Callable[[], None],
     ) -> None:
         global _monitor
         self.names, self.ids = names, set(map(id, names))
         self.is_averaged = worker_count > 1
         self.clip_gradient_norm = clip_gradient_norm
+        self.clipped: ClippedGradients | None = None
+        self.clipped_ids: set[int] | None = None
+        """Of the parameters that this step has passed to `clip_grad_norm_`."""
+        self._cancel_clipping = cancel_clipping
         self.nonlinear_name: str | None = None
         """The first function that was not linear in a gradient, since gradients were cleared."""
         self.storages: set[torch.UntypedStorage] = set()
@@ -61,8 +68,15 @@ class GradientMonitor:
         _monitor = None
 
     def reset_step(self) -> None:
-        self.nonlinear_name = None
+        self.nonlinear_name = self.clipped = self.clipped_ids = None
         self.storages.clear()
+
+    def record_discard(self) -> None:
+        """Call this after the script has cleared a gradient."""
+        self.nonlinear_name = None
+        if self.clipped and self.clipped.are_discarded():
+            self.clipped = self.clipped_ids = None
+            self._cancel_clipping()
 
     def check_edit(self) -> None:
         if self.nonlinear_name:
@@ -97,7 +111,8 @@ class _WorkerGradient(Tensor):
         if _monitor is None or is_ignored or _is_compiling():
             return result
         if name == "zero":
-            _monitor.nonlinear_name = None if is_edit else _monitor.nonlinear_name
+            if is_edit:
+                _monitor.record_discard()
         elif (
             (name in _LINEAR_NAMES and function is not Tensor.__float__)
             or (name in _PRODUCT_NAMES and sum(map(bool, arguments)) == 1)
@@ -141,18 +156,18 @@ def monitor_gradient_property(original: Any) -> property:
             return gradient
         _set_classes([gradient], Tensor)
         monitor = _find_monitor(parameter)
-        if monitor and (monitor.is_averaged or monitor.nonlinear_name):
+        if monitor and (monitor.is_averaged or monitor.nonlinear_name or monitor.clipped):
             monitor.storages.add(_get_storage(gradient))
             _set_classes([gradient], _WorkerGradient)
         return gradient
 
     @torch.compiler.disable
     def set_gradient(parameter: Tensor, gradient: Tensor | None) -> None:
-        if monitor := _find_monitor(parameter):
-            if gradient is None:
-                monitor.nonlinear_name = None
+        if (monitor := _find_monitor(parameter)) and gradient is not None:
             monitor.check_edit()
         original.__set__(parameter, gradient)
+        if monitor and gradient is None:
+            monitor.record_discard()
 
     return property(get_gradient, set_gradient, lambda parameter: original.__set__(parameter, None))
 
@@ -212,5 +227,5 @@ def _clip_gradient_norm(
     if error_if_nonfinite and not norm.isfinite():
         raise RuntimeError(f"error_if_nonfinite=True, and the gradient's norm is {float(norm)}")
     if max_norm < math.inf:
-        monitor.nonlinear_name = "clip_grad_norm_"
+        monitor.nonlinear_name, monitor.clipped_ids = "clip_grad_norm_", ids
     return norm

@@ -12,6 +12,7 @@ from torch.optim.lr_scheduler import LRScheduler
 from ltps.checkpoint.parts import list_changed_buffers
 from ltps.exchange.assignment import WorkerState
 from ltps.tensors.model import ModelSpec, get_plain_name
+from ltps.torch.non_persistent_buffers import NonPersistentBuffers
 from ltps.torch.schedule import Schedule
 from ltps.torch.serialization import decode_value, encode_tensors, encode_value, snapshot_value
 
@@ -47,6 +48,14 @@ class LocalState:
         self.model = model
         self.input_crc: int | None = None
         """Set by the owner; see `compute_input_crc`."""
+        self._optional_buffers = {
+            get_plain_name(f"{prefix}.{name}".lstrip(".")): (module, name)
+            for prefix, module in model.named_modules(remove_duplicate=False)
+            for name, buffer in module._buffers.items()
+            if buffer is None and name not in module._non_persistent_buffers_set
+        }
+        """Those that are registered as None, so that a state may lack them."""
+        self._non_persistent = NonPersistentBuffers(model)
         self._schedule = schedule
         self._restored_state: WorkerState | None = None
         self.unloaded_objects: dict[Any, Any] = {}
@@ -79,7 +88,7 @@ class LocalState:
 
     def has_values(self) -> bool:
         """Return whether the script has `state` or buffers, which any iteration may change."""
-        return self._has_user_state or bool(self._get_buffers())
+        return self._has_user_state or bool(self._optional_buffers or self._get_buffers())
 
     def take_snapshot(
         self, step: int, trainer_values: Any, encode_earlier: Callable[[], Any] | None = None
@@ -97,6 +106,7 @@ class LocalState:
 
         def encode_state() -> WorkerState:
             values: dict[str, Any] = {
+                "non_persistent_buffers": self._non_persistent.get_saved_values(restored is None),
                 "trainer": dataclasses.asdict(trainer_values),
                 "state": encode_user_values(),
                 "hyperparameters": edits,
@@ -146,8 +156,11 @@ class LocalState:
         """Use another worker's buffers, except those that have changed since the last snapshot."""
         self._substitutions, buffers = [], self._get_buffers()
         data = fetch_buffers() if buffers else None
+        keys = {get_plain_name(key): key for key in buffers}
         for name, other in (safetensors.torch.load(data) if data else {}).items():
-            buffer, own = buffers[name], self._snapshot_buffers[name]
+            if (key := keys.get(get_plain_name(name), "")) not in self._snapshot_buffers:
+                continue  # This worker has not set an optional buffer.
+            buffer, own = buffers[key], self._snapshot_buffers[key]
             if buffer.equal(own) and own.shape == other.shape:
                 self._substitutions.append((buffer, own, other))
                 buffer.data.copy_(other)
@@ -168,12 +181,20 @@ class LocalState:
 
     def restore_buffers(self, state: WorkerState) -> None:
         buffers, self._substitutions = safetensors.torch.load(state.buffers), None
-        shapes = {get_plain_name(name): value.shape for name, value in buffers.items()}
+        saved = {get_plain_name(name): value for name, value in buffers.items()}
+        for name, (module, attribute) in self._optional_buffers.items():
+            if name not in saved or module._buffers[attribute] is None:
+                module._buffers[attribute] = saved[name].clone() if name in saved else None
         for name, buffer in self.model.named_buffers():
-            shape = shapes.get(get_plain_name(name), buffer.shape)
+            shape = saved.get(get_plain_name(name), buffer).shape
             if shape != buffer.shape and self._has_same_inputs(state):  # The script resizes it.
                 buffer.data = buffer.new_empty(shape)
         self._load_buffers(buffers, "the checkpoint")
+        if not self._non_persistent.is_loaded:
+            values = decode_value(state.trainer_state) if state.trainer_state else {}
+            is_valid = not state.step or self._has_same_inputs(state)
+            tensors = values.get("non_persistent_buffers", {}) if is_valid else {}
+            self._non_persistent.load_values(tensors)
         self._restored_state = state
 
     def _has_same_inputs(self, state: WorkerState) -> bool:
@@ -232,10 +253,12 @@ class LocalState:
                 f"and has the unexpected entries {sorted(buffers.keys() - names)}"
             )
         if buffers:
+            # Its metadata has the modules' versions, without which they convert an old format.
+            entries = self.model.state_dict(keep_vars=True)
+            entries.clear()
+            entries.update({keys[name]: buffers[name] for name in names})
             try:
-                self.model.load_state_dict(
-                    {keys[name]: buffers[name] for name in names}, strict=False
-                )
+                self.model.load_state_dict(entries, strict=False)
             except RuntimeError as error:
                 reason = " ".join(str(error).split())
                 raise ValueError(f"{origin} is of a different model: {reason}") from error

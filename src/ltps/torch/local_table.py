@@ -167,7 +167,9 @@ class LocalTable:
                 initial_value = group.get("initial_accumulator_value", 0)
                 for name, value in list(state.items()):
                     if isinstance(value, Tensor) and value.dim() == 2:
-                        state[name] = transform(value.to_dense(), initial_value)
+                        value = transform(value.to_dense(), initial_value)
+                        # Nesterov's update adds the buffer to the sparse gradient.
+                        state[name] = value.to_sparse(1) if group.get("nesterov") else value
 
     def __getstate__(self) -> dict[str, Any]:
         return {name: value for name, value in vars(self).items() if name != "_optimizers"}

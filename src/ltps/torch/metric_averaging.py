@@ -46,6 +46,8 @@ class MetricAverager:
         """Take part in the steps that other workers need to reach this call, without a batch."""
         steps = self._steps
         state, progress = self._state, steps.get_loop_progress()
+        if steps.is_finished:  # The restored script has skipped the calls that they belong to.
+            state.restored_means = []
         if state.restored_means:
             state.replay.record_means(restored := state.restored_means.pop(0))
             return dict(restored)
@@ -81,7 +83,8 @@ class MetricAverager:
         """
         if self._client.config.checkpoint.best_metric and self._is_between_steps():
             self._await_epoch_end(LAST_ITERATION)
-            if self._state.next_step and not self._local_state.has_substitute_buffers:
+            has_trained = self._state.next_step or self._steps.is_finished
+            if has_trained and not self._local_state.has_substitute_buffers:
                 self._local_state.substitute_buffers(self._fetch_exported_buffers)
 
     def prepare_buffer_update(self) -> None:
@@ -111,6 +114,8 @@ class MetricAverager:
 
     def _fetch_exported_buffers(self) -> bytes | None:
         steps = self._steps
+        if steps.is_finished:
+            return self._client.fetch_buffers(0)  # The final checkpoint's, whatever the index.
         has_trained = steps.start and steps.start.step == self._state.trained_version
         count = steps.worker_index if has_trained else self._client.config.cluster.worker_count
         replies = map(self._client.fetch_buffers, range(count))

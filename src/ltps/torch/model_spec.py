@@ -13,11 +13,13 @@ from torch import Tensor, nn
 from ltps.tensors.model import Initializer, ModelSpec, ParameterSpec, get_plain_name
 from ltps.tensors.optimizers import find_restriction, validate_optimizers
 from ltps.torch.dense_embeddings import find_torchrec_tables
+from ltps.torch.dense_parameters import describe_view
 from ltps.torch.dynamic_embedding import DynamicModule
 from ltps.torch.initializers import check_initializer
 from ltps.torch.module_names import get_owner
 from ltps.torch.remote_table import get_norm_limit
 from ltps.torch.schedule import Schedule
+from ltps.torch.table_aliases import get_trained_tables, refuse_numpy_views
 from ltps.torch.table_gradient import has_gradient_hooks
 
 _Lookup = nn.Embedding | nn.EmbeddingBag
@@ -76,6 +78,8 @@ def describe_model(
     _check_shared_memory(model, group_indices)
     spec = ModelSpec(tuple(specs), groups)
     validate_optimizers(spec)
+    _check_state_dict(model)
+    refuse_numpy_views(get_trained_tables(model, spec))
     return spec
 
 
@@ -166,6 +170,25 @@ def _check_shared_memory(model: nn.Module, trained: Container[Tensor]) -> None:
                     f"{first[0]!r} and {second[0]!r} share memory, but the shards would train them "
                     "apart; use one Parameter for both, or clone() one of them"
                 )
+
+
+def _check_state_dict(model: nn.Module) -> None:
+    """The export has the parameters as they are, so no hook may convert them."""
+    parameters = {
+        get_plain_name(name): parameter
+        for name, parameter in model.named_parameters(remove_duplicate=False)
+    }
+    for name, value in model.state_dict(keep_vars=True).items():
+        parameter = parameters.get(get_plain_name(name), value)
+        if parameter is not value and not _is_same_view(parameter, value):
+            raise ValueError(
+                f"model.state_dict() converts parameter {name!r}, which the export cannot do; "
+                "remove that hook or override, and apply it to the exported model"
+            )
+
+
+def _is_same_view(parameter: Tensor, value: object) -> bool:
+    return isinstance(value, Tensor) and describe_view(value) == describe_view(parameter)
 
 
 def _check_module(name: str, module: nn.Module) -> None:

@@ -36,6 +36,12 @@ class ParameterAudit:
         trained = {parameter for item in optimizers for parameter in _list_parameters(item)}
         self._untrained = {key: name for key, name in names.items() if key not in trained}
         """The parameters of no optimizer, until each one's first gradient."""
+        self._local_parameters = {
+            key: name
+            for key, name in names.items()
+            if key in trained and key.dtype != torch.float32
+        }
+        """They have an optimizer but are not on the shards, so they must stay frozen."""
         self._backward_names = [names[parameter] for parameter in backward_parameters]
         self._updated_names: set[str] = set()
         self._accumulators = []
@@ -58,6 +64,11 @@ class ParameterAudit:
             )
 
     def check_gradients(self) -> None:
+        for parameter, name in self._local_parameters.items():
+            if parameter.grad is not None:
+                raise RuntimeError(
+                    f"parameter {name!r} was unfrozen, but has dtype {parameter.dtype}; use float32"
+                )
         if names := {key: name for key, name in self._untrained.items() if key.grad is not None}:
             self._check_untrained(names)
 

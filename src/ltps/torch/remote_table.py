@@ -6,6 +6,7 @@ patched. The forward pass is PyTorch's own kernel on the step's rows. The backwa
 straight into one gradient row per id (journal/trainer.md).
 """
 
+import threading
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -40,6 +41,8 @@ METADATA_FUNCTIONS = {
 _ACCUMULATED_GRADIENT = vars(torch._C.TensorBase)["grad"]
 """The attribute in which autograd accumulates, which `RemoteWeight.grad` hides."""
 _COPY_PIECE_VALUE_COUNT = 1 << 20
+lookup_lock = threading.RLock()
+"""The row caches and the worker's node serve one thread of the script at a time."""
 
 
 def get_norm_limit(options: dict[str, Any]) -> tuple[float, float] | None:
@@ -53,14 +56,17 @@ class RemoteWeight(nn.Parameter):
     table: "RemoteTable"
 
     @classmethod
+    @torch.compiler.disable
     def __torch_function__(
         cls, function: Any, types: Any, args: Sequence[Any] = (), kwargs: Any = None
     ) -> Any:
         kwargs = kwargs or {}
         if function is functional.embedding:
-            return args[1].table.look_up_rows(args[0], **kwargs)
+            with lookup_lock:
+                return args[1].table.look_up_rows(args[0], **kwargs)
         if function is functional.embedding_bag:
-            return args[1].table.look_up_bags(args[0], **kwargs)
+            with lookup_lock:
+                return args[1].table.look_up_bags(args[0], **kwargs)
         if function in METADATA_FUNCTIONS:
             with torch._C.DisableTorchFunctionSubclass():
                 return function(*args, **kwargs)
@@ -69,7 +75,8 @@ class RemoteWeight(nn.Parameter):
         if function is torch.autograd.grad:
             return function(args[0], _replace_weights(args[1]), *args[2:], **kwargs)
         if function is Tensor.detach and args[0].table.is_readable:
-            return args[0].table.copy_rows()
+            with lookup_lock:
+                return args[0].table.copy_rows()
         weights = [
             item
             for argument in (*args, *kwargs.values())
@@ -135,6 +142,8 @@ class RemoteTable:
         weight.grad = None
         weight.data = torch.tensor(torch.nan).expand(self.shape)
         weight.__class__ = RemoteWeight
+        # torch.compile then ends its graph at a use of the weight, instead of inspecting it.
+        torch._dynamo.config.nontraceable_tensor_subclasses.add(RemoteWeight)
         vars(weight)["table"] = self
 
     def reset_rows(self) -> None:
@@ -310,7 +319,8 @@ class RemoteTable:
                 raise RuntimeError(f"backward() reached an earlier step's lookup in {self.name!r}")
             rows = gradient.detach().reshape(-1, self.shape[1]).contiguous().numpy()
             if not is_observed:
-                self._cache.add_gradient(positions, offsets, weights, padding, rows)
+                with lookup_lock:
+                    self._cache.add_gradient(positions, offsets, weights, padding, rows)
                 self._has_cached_gradient = True
                 return None
             if self.is_dynamic:

@@ -17,7 +17,7 @@ from ltps.torch.id_prediction import IdPredictor
 from ltps.torch.module_names import get_owner
 from ltps.torch.nested_ids import support_nested_ids
 from ltps.torch.remote_table import RemoteTable
-from ltps.torch.table_aliases import invalidate_aliases
+from ltps.torch.table_aliases import get_trained_tables, invalidate_aliases
 
 _NORM_SAMPLE_ROW_COUNT = 256
 
@@ -38,13 +38,7 @@ class ModelReplica:
         self._dense: DenseParameters | None = None
         # The script did not ask for these to become tables, so its other uses must keep working.
         readable_weights = find_torchrec_tables(model)
-        invalidate_aliases(
-            {
-                item.name: model.get_parameter(item.name)
-                for item in spec.parameters
-                if item.is_table and item.group_index is not None
-            }
-        )
+        invalidate_aliases(get_trained_tables(model, spec))
         for parameter_spec in spec.parameters:
             name = parameter_spec.name
             parameter = model.get_parameter(name)
@@ -133,14 +127,21 @@ class ModelReplica:
         }
 
     @torch.no_grad()
-    def compute_gradient_norm(self, norm_type: float) -> float:
-        parameters = self._dense_parameters.values()
-        gradients = [item.grad.to_dense() for item in parameters if item.grad is not None]
-        for table in self.tables.values():
+    def compute_gradient_norms(self, norm_type: float) -> dict[str, float]:
+        """Return the norm of each gradient that exists, by the name of its parameter."""
+        gradients = {
+            name: item.grad.to_dense()
+            for name, item in self._dense_parameters.items()
+            if item.grad is not None
+        }
+        for name, table in self.tables.items():
             if (rows := table.get_gradient()) is not None:
-                gradients.append(torch.from_numpy(rows[1]))
-        norms = [torch.linalg.vector_norm(item, norm_type) for item in gradients if item.numel()]
-        return float(torch.linalg.vector_norm(torch.stack(norms), norm_type)) if norms else 0.0
+                gradients[name] = torch.from_numpy(rows[1])
+        return {
+            name: float(torch.linalg.vector_norm(item, norm_type))
+            for name, item in gradients.items()
+            if item.numel()
+        }
 
 
 def _move_to_cpu(parameter: nn.Parameter) -> None:

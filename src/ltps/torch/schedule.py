@@ -6,18 +6,20 @@ or from an in-memory snapshot, to the step in question. A checkpoint holds only 
 options that the script itself has changed since the start of its first loop.
 """
 
+import contextlib
 import copy
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, NoReturn
 
 from torch import Tensor
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler, OneCycleLR, ReduceLROnPlateau
 
 from ltps.logs.table_events import ModelNotice
-from ltps.tensors.model import GroupSpec, Hyperparameters
-from ltps.tensors.optimizers import select_options
+from ltps.tensors.model import GroupSpec, Hyperparameters, ModelSpec, OptimizerKind
+from ltps.tensors.optimizers import find_restriction, select_options
+from ltps.torch.optimizer_monitor import add_monitor, monitors
 from ltps.torch.schedule_variables import Variables, read_schedule_variables
 from ltps.torch.script_optimizers import (
     OPTIMIZER_KINDS,
@@ -25,12 +27,14 @@ from ltps.torch.script_optimizers import (
     check_optimizer,
     find_other_instances,
 )
+from ltps.torch.serialization import decode_value, encode_value
 
 SavedEdits = tuple[int, dict[tuple[str, str], tuple[Any, Any]]]
 """Part of the checkpoint format: a step, and (initial value, value) by (group name, option)."""
 _Edits = Mapping[tuple[int, str], tuple[Any, Any]]
 """The values of `SavedEdits`, by group index instead of name."""
 
+_UNSAVED_KEYS = ("params", "param_names", "initial_lr")
 _SNAPSHOT_COUNT = 4
 _EARLY_DECAY_FACTOR = 10
 """A warning says if the rate has fallen by this factor, in this fraction of the steps so far."""
@@ -92,7 +96,14 @@ class Schedule:
             for name in ("base_lrs", "max_lrs")
             if name in vars(member)
         ]
-        self._has_fixed_initial_options = False
+        self._members = {
+            id(member): scheduler in schedulers
+            for scheduler in (*schedulers, *self._script_schedulers)
+            for member in _list_members(scheduler)
+        }
+        """By the id of each known scheduler: whether the Trainer steps it."""
+        self._table_names: dict[int, str] = {}
+        """By group index: one of the group's tables."""
         self._remote_optimizers: list[RemoteOptimizer] = []
         self._step = 0
         self._has_begun_loop = False
@@ -102,27 +113,49 @@ class Schedule:
         """After loading a checkpoint of release 0.2 or earlier: skipped epochs repeat the edits."""
         self._snapshots: deque[_Snapshot] = deque(maxlen=_SNAPSHOT_COUNT)
         self._record_initial_options()
-        self._first_loop_options = self._initial_options
 
     def disable_local_updates(self) -> None:
         self._remote_optimizers = [
             RemoteOptimizer(item, self._describe_optimizer(item)) for item in self.optimizers
         ]
+        add_monitor(self)
 
-    def fix_initial_options(self) -> None:
-        """Call this before the script can tell a resume from a start: each run has set these."""
-        if not self._has_fixed_initial_options:
-            self._has_fixed_initial_options = True
-            self._check_unmodified()
-            self._record_initial_options()
+    def close(self) -> None:
+        monitors.discard(self)
+
+    def record_tables(self, spec: ModelSpec) -> None:
+        self._table_names = {
+            item.group_index: item.name
+            for item in spec.parameters
+            if item.is_table and item.group_index is not None
+        }
+
+    def check_new_group(self, optimizer: Optimizer, parameters: list[Tensor]) -> None:
+        trained = {id(item) for _, group in self._groups for item in group["params"]}
+        if optimizer not in self.optimizers and not trained.isdisjoint(map(id, parameters)):
+            raise RuntimeError(
+                f"the script builds a second optimizer, {self._describe_optimizer(optimizer)}, but "
+                "the shards keep the first optimizer of the Trainer; change the options in its "
+                "param_groups, or start another job from this one's model"
+            )
+
+    def begin_scheduler_step(self, scheduler: LRScheduler) -> bool:
+        """OneCycleLR holds its last value, since a job or a skipped epoch can outlast it."""
+        if scheduler.optimizer not in self.optimizers:
+            return True
+        if (is_automatic := self._members.get(id(scheduler))) is None:
+            self._refuse_unknown_scheduler(type(scheduler).__name__, scheduler.optimizer)
+        if isinstance(scheduler, OneCycleLR):
+            return scheduler.last_epoch < scheduler.total_steps - is_automatic
+        return True
 
     def begin_loop(self) -> None:
+        """The options that the script has set so far are the same in a start and in a resume."""
         if self._has_begun_loop:
             return
         self._has_begun_loop = True
         self._check_unmodified()
-        self.fix_initial_options()
-        self._first_loop_options = self._read_options()
+        self._record_initial_options()
         self._check_schedulers()
         self._variables = self._read_variables()
         # Unlike other schedulers, it leaves no mark on its optimizer.
@@ -149,7 +182,14 @@ class Schedule:
     def get_hyperparameters(self) -> Hyperparameters:
         self._check_unmodified()
         self._record_edits()
-        return self._options
+        groups = [
+            GroupSpec(kind := OPTIMIZER_KINDS[type(optimizer)], select_options(kind, group))
+            for optimizer, group in self._groups
+        ]
+        for index, name in self._table_names.items():
+            if reason := find_restriction(groups[index], is_table=True):
+                raise ValueError(f"cannot apply {groups[index].optimizer} to {name!r}: {reason}")
+        return [group.options for group in groups]
 
     def save_snapshot(self) -> None:
         """Make a later `seek_step` back to the current step fast."""
@@ -182,10 +222,11 @@ class Schedule:
         }
         return self._step, base_rates | {
             (self._group_names[index], option): (
-                self._initial_options[index][option],
+                self._initial_options[index].get(option),
                 self._options[index][option],
             )
             for index, option in sorted(self._edited_keys)
+            if option in self._options[index]
         }
 
     def load_edits(self, saved: SavedEdits | None) -> None:
@@ -207,7 +248,7 @@ class Schedule:
             self._load_snapshot(step)
             self._advance_schedulers(step)
         for (index, option), value in values.items():
-            self._groups[index][1][option] = tuple(value) if isinstance(value, list) else value
+            self._groups[index][1][option] = _decode_option(value)
         self._edited_keys, self._options = set(values), self._read_options()
 
     def _restore_edited_base_rates(self, edits: _Edits) -> None:
@@ -223,15 +264,13 @@ class Schedule:
     def _convert_edits(self, edits: _Edits) -> dict[tuple[int, str], Any]:
         """A changed initial value in the script scales a saved "lr", and replaces other options."""
         values = {}
-        for index, options in enumerate(self._initial_options):
-            for option, initial in options.items():
-                if (edit := edits.get((index, option))) is None:
-                    continue
-                # Release 0.3 always saved the value at the first loop.
-                if edit[0] in (initial, self._first_loop_options[index][option]):
-                    values[index, option] = edit[1]
-                elif option == "lr" and edit[0]:
-                    values[index, option] = edit[1] * initial / edit[0]
+        for (index, option), (saved_initial, value) in edits.items():
+            if option in _UNSAVED_KEYS:
+                continue
+            if saved_initial == (initial := self._initial_options[index].get(option)):
+                values[index, option] = value
+            elif option == "lr" and saved_initial:
+                values[index, option] = value * initial / saved_initial
         return values
 
     def _record_initial_options(self) -> None:
@@ -245,20 +284,21 @@ class Schedule:
         self._has_warned = False
 
     def _read_options(self) -> Hyperparameters:
-        return [select_options(OPTIMIZER_KINDS[type(item)], group) for item, group in self._groups]
+        """Include the script's own keys, from which it may compute the optimizer's options."""
+        return [_encode_options(OPTIMIZER_KINDS[type(item)], group) for item, group in self._groups]
 
     def _record_edits(self) -> None:
         if (options := self._read_options()) == self._options:
             return
         for index, (old, new) in enumerate(zip(self._options, options, strict=True)):
-            self._edited_keys.update((index, name) for name in new if new[name] != old[name])
+            changed = (name for name in new if name not in old or new[name] != old[name])
+            self._edited_keys.update((index, name) for name in changed)
         self._options = options
 
     def _advance_schedulers(self, step: int) -> None:
         for current_step in range(self._step, step) if self.schedulers else ():
             for scheduler in self.schedulers:
-                if not _is_exhausted(scheduler):
-                    scheduler.step()
+                scheduler.step()
             if not (self._has_warned or self._edited_keys):
                 self._detect_early_decay(current_step + 1)
         self._step, self._options = step, self._read_options()
@@ -329,7 +369,7 @@ class Schedule:
             if optimizer not in scheduled and any("initial_lr" in group for group in groups):
                 self._refuse_unknown_scheduler("learning rate", optimizer)
 
-    def _refuse_unknown_scheduler(self, kind: str, optimizer: Optimizer) -> None:
+    def _refuse_unknown_scheduler(self, kind: str, optimizer: Optimizer) -> NoReturn:
         raise ValueError(
             f"{self._describe_optimizer(optimizer)} has a {kind} scheduler that is not in "
             f"`schedulers`. {_SCHEDULER_ADVICE}"
@@ -358,6 +398,8 @@ class Schedule:
         for scheduler, state in zip(self.schedulers, snapshot.schedulers, strict=True):
             scheduler.load_state_dict(state)
         for (_, group), options in zip(self._groups, snapshot.groups, strict=True):
+            for name in group.keys() - options.keys() - {"params"}:
+                del group[name]
             group.update(options)
         self._step, self._edited_keys = snapshot.step, set()
 
@@ -367,9 +409,16 @@ def _list_members(scheduler: LRScheduler) -> list[LRScheduler]:
     return [scheduler, *(member for child in children for member in _list_members(child))]
 
 
-def _is_exhausted(scheduler: LRScheduler) -> bool:
-    """OneCycleLR raises past its last step, which a lagging worker's data can outlast."""
-    return any(
-        isinstance(member, OneCycleLR) and member.last_epoch >= member.total_steps - 1
-        for member in _list_members(scheduler)
-    )
+def _encode_options(kind: OptimizerKind, group: Mapping[str, Any]) -> dict[str, Any]:
+    """Return comparable copies. Other keys than those of `select_options` become bytes."""
+    options = select_options(kind, group)
+    for name in group.keys() - options.keys() - set(_UNSAVED_KEYS):
+        with contextlib.suppress(TypeError):  # Such as a function.
+            options[name] = encode_value(group[name], name)
+    return options
+
+
+def _decode_option(value: Any) -> Any:
+    if isinstance(value, bytes):
+        return decode_value(value)
+    return tuple(value) if isinstance(value, list) else value

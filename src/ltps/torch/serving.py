@@ -23,8 +23,8 @@ _INCREMENT = 0x9E3779B97F4A7C15
 def convert_for_serving(model: M) -> M:
     """Return a copy of `model` without ltps classes, which `torch.export` accepts.
 
-    Each dynamic table becomes a frozen `torch.fx.GraphModule` that gives the same result for every
-    id, stored or not. Load the exported state_dict into `model` first.
+    Each dynamic table becomes a frozen `torch.fx.GraphModule` that gives the result of evaluation
+    mode for every id, stored or not. Load the exported state_dict into `model` first.
     """
     for name, parameter in model.named_parameters():
         if isinstance(parameter, RemoteWeight) or parameter.is_meta:
@@ -82,6 +82,7 @@ def _create_template(module: DynamicModule) -> nn.Module:
     }
     template = object.__new__(type(module))
     vars(template).update(copy.deepcopy(attributes, {id(module.weight): weight}))
+    template.eval()  # The graph has the branches of one mode.
     template.register_buffer("ids", torch.tensor(ids, device=weight.device))
     template.register_buffer("quantiles", torch.tensor(compute_quantiles(initializer)).to(weight))
     # Inductor would treat this product as index arithmetic, which must not overflow.
@@ -96,6 +97,8 @@ def _create_template(module: DynamicModule) -> nn.Module:
 
 def _resolve_ids(table: Any, key: int, ids: Tensor) -> tuple[Tensor, Tensor, None]:
     """`DynamicModule._resolve_ids`, with one row for each element of `ids`."""
+    message = "a converted table takes no nested ids; pass their values() and offsets()"
+    torch._assert(ids.is_nested == False, message)  # noqa: E712 - torch.fx cannot trace `not`.
     flat_ids = ids.reshape(-1).bitwise_or(0).long()  # The `or` refuses floating-point ids.
     rows = torch.searchsorted(table.ids, flat_ids).clamp(max=len(table.ids) - 1)
     values = torch.where(

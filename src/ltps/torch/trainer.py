@@ -11,7 +11,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
-from ltps.checkpoint.evaluated_checkpoint import describe_stop
+from ltps.checkpoint.evaluated_checkpoint import describe_stop, get_current_checkpoint
 from ltps.config.schema import DataScope, JobConfig
 from ltps.exchange.assignment import ExitCode
 from ltps.logs.table_events import ModelNotice
@@ -19,6 +19,7 @@ from ltps.logs.training_events import MetricsLogged
 from ltps.tensors.layout import Ids, Values
 from ltps.tensors.model import Initializer
 from ltps.torch.batches import GetIds, RowPrefetcher
+from ltps.torch.clipped_gradients import ClippedGradients
 from ltps.torch.dense_embeddings import describe_large_embeddings
 from ltps.torch.gradient_edits import GradientMonitor
 from ltps.torch.initial_values import collect_initial_values, update_dense_values
@@ -38,12 +39,15 @@ from ltps.torch.validation import ValidationMonitor
 from ltps.torch.worker_steps import WorkerSteps, fail_job
 from ltps.worker.child_processes import read_inherited_job
 from ltps.worker.client import JobEndedError
+from ltps.worker.control import SECOND_TRAINER_MESSAGE
 
 T = TypeVar("T")
 
 
 def get_job_config() -> JobConfig:
     """Return the running job's configuration, with `--set` options applied."""
+    if checkpoint := get_current_checkpoint():
+        return checkpoint.config
     return job[0] if (job := read_inherited_job()) else open_client().config
 
 
@@ -56,7 +60,13 @@ def get_worker_index() -> int:
     """Return this worker's index, for scripts that need it before they build a Trainer."""
     if job := read_inherited_job():
         return job[1]
+    _refuse_evaluation_script("get_worker_index")
     return open_client().wait_for_identity().index
+
+
+def _refuse_evaluation_script(name: str) -> None:
+    if get_current_checkpoint():
+        raise RuntimeError(f"job.evaluation_script is no worker, so it cannot call {name}")
 
 
 class Trainer:
@@ -82,7 +92,10 @@ class Trainer:
         initializers: Mapping[str, Initializer] | None = None,
         get_ids: GetIds | None = None,
     ) -> None:
+        _refuse_evaluation_script("Trainer")
         self._client = open_client()
+        if self._client.has_finished:
+            raise RuntimeError(SECOND_TRAINER_MESSAGE)
         self.config = self._client.config
         optimizers = [optimizers] if isinstance(optimizers, Optimizer) else list(optimizers)
         schedulers = [schedulers] if isinstance(schedulers, LRScheduler) else list(schedulers)
@@ -115,6 +128,7 @@ class Trainer:
         for message in describe_large_embeddings(model, self._spec) if not identity.index else ():
             self._emit_warning(message)
         self._schedule.disable_local_updates()
+        self._schedule.record_tables(self._spec)
         self._replica = ModelReplica(model, self._spec, self._pull_rows)
         self._audit = ParameterAudit(model, optimizers, backward_optimizers, self._emit_warning)
         trained = [item.name for item in self._spec.parameters if item.group_index is not None]
@@ -122,6 +136,7 @@ class Trainer:
             {model.get_parameter(name): name for name in trained},
             self.worker_count,
             self.clip_gradient_norm,
+            self._cancel_clipping,
         )
         self._replica.on_reset = self._reset_checks
         tables = {
@@ -154,8 +169,8 @@ class Trainer:
     @property
     def step_index(self) -> int:
         """The latest batch's step. It rewinds on a rollback, and jumps only in a stateless loop."""
-        self._schedule.fix_initial_options()
-        return self._steps.step_index
+        # Before its first loop, a resumed script must compute what it did at the start.
+        return self._steps.step_index if self._steps.state.source else 0
 
     @property
     def partition_index(self) -> int:
@@ -187,6 +202,7 @@ class Trainer:
         self._steps.is_entered = False
         self._validation.remove_hook()
         self._gradient_monitor.close()
+        self._schedule.close()
         if self.is_finished:
             if not self._replica.has_readable_tables:
                 self._client.release_shards()
@@ -230,6 +246,8 @@ class Trainer:
         yield from self._loop.generate_batches(source, epoch_count, counters)
         if not self._steps.is_step_open:  # Otherwise a `step` may follow the loop.
             self._end_epoch()
+        if self.is_finished and not self._steps.is_entered:
+            self._schedule.close()
 
     def _end_epoch(self) -> None:
         """The script may read the model in any way from here on, so wait for the other workers."""
@@ -290,6 +308,7 @@ class Trainer:
         if not self._replica.pushed_tables:  # No code of the script has run since `_push_rows`.
             self._audit.check_registration()
         self._audit.check_gradients()
+        self._finish_clipping()
         if loss is not None:
             loss = _convert_scalar(loss)
             self.log_metrics({"loss": loss})
@@ -309,10 +328,26 @@ class Trainer:
         estimate from this worker's gradient until `step` receives the step's result.
         """
         earlier_limit = self._set_norm_limit(max_norm, norm_type)
-        own_norm = self._replica.compute_gradient_norm(float(norm_type))
+        norms = self._replica.compute_gradient_norms(float(norm_type))
+        own_norm = float(torch.linalg.vector_norm(torch.tensor([0.0, *norms.values()]), norm_type))
+        monitor = self._gradient_monitor
+        if norms and max_norm < math.inf and not (monitor.clipped or self.is_skipping):
+            monitor.clipped = ClippedGradients(norms, list(monitor.names))
         if self.is_skipping:
             return torch.tensor(own_norm)
         return self._steps.norm_results.create_result(self.step_index, own_norm, earlier_limit)
+
+    def _finish_clipping(self) -> None:
+        monitor = self._gradient_monitor
+        if monitor.clipped and (limit := self._steps.norm_limit):
+            monitor.clipped.check_unchanged(self._replica.compute_gradient_norms(limit[1]))
+        if monitor.clipped_ids is not None:  # The shards' norm includes every gradient they get.
+            for parameter in self._model.parameters():
+                if id(parameter) not in monitor.clipped_ids:
+                    parameter.grad = None
+
+    def _cancel_clipping(self) -> None:
+        self._steps.norm_limit = None
 
     def _set_norm_limit(self, max_norm: float, norm_type: float) -> float:
         """Return the step's earlier limit."""

@@ -107,7 +107,10 @@ class TrainingLoop:
                 self._close_loop(batches)
         if steps.is_finished and not (state.generation or steps.is_last_loop):
             state.is_skipping = True
-            yield from itertools.islice(source, 1)
+            try:
+                yield from itertools.islice(source, 1)
+            finally:
+                state.is_skipping = False  # The script's final code has yet to take effect.
 
     def _is_loop_skipped(self) -> bool:
         return isinstance(self._state.source, LoaderSource) and self._state.source.is_loop_skipped

@@ -2,7 +2,6 @@
 
 import functools
 import os
-import threading
 import time
 import warnings
 from collections.abc import Callable
@@ -14,6 +13,7 @@ from torch.nn.modules.module import register_module_forward_pre_hook
 from torch.utils.hooks import RemovableHandle
 
 from ltps.logs.script_events import ScriptPaused
+from ltps.torch.remote_table import lookup_lock
 from ltps.worker.client import WorkerClient
 
 _MIN_LOGGED_PAUSE_S = 0.02
@@ -44,7 +44,6 @@ class ValidationMonitor:
         self._is_step_open = is_step_open
         self._on_evaluation = on_evaluation
         self._on_training_pass = on_training_pass
-        self._evaluation_lock = threading.RLock()
         self._process_id = os.getpid()
         """A loader process inherits the hook."""
         self._pause_start: float | None = None
@@ -95,7 +94,7 @@ class ValidationMonitor:
 
     def _run_callback(self, callback: Callable[[], None]) -> None:
         if os.getpid() == self._process_id:
-            with self._evaluation_lock:  # The worker's node serves one call at a time.
+            with lookup_lock:
                 callback()
 
 

@@ -12,7 +12,12 @@ from ltps.checkpoint.replication import PartExchange, PartRangeRequest
 from ltps.config.schema import DataScope
 from ltps.control import messages
 from ltps.control.reader_messages import PartitionsAssigned, ReaderStatus
-from ltps.control.script_messages import BuffersRequested
+from ltps.control.script_messages import (
+    BuffersProvided,
+    BuffersRequested,
+    FinalBuffersProvided,
+    FinalBuffersRequested,
+)
 from ltps.control.sequential_messages import (
     GenerationEntered,
     SequentialStepsConfirmed,
@@ -26,6 +31,10 @@ from ltps.worker.initial_value_source import InitialValueSource
 from ltps.worker.rotation import PartitionRotation
 from ltps.worker.script_session import ScriptSession
 
+SECOND_TRAINER_MESSAGE = (
+    "a job has one Trainer; train all phases in its `with` block, or start another job from this "
+    "one's model"
+)
 _MAX_CONTROL_STATE_SIZE = 4096
 """A larger state is sent as bulk data, so that it does not delay step boundaries."""
 _OFFER_DELAY_TICK_COUNT = 5
@@ -80,6 +89,8 @@ class WorkerControl(ScriptSession):
         self._announced_step: int | None = None
         self._exchange = PartExchange(context.network, context.executor, self._read_initial_range)
         self._initial_values: InitialValueSource | None = None
+        self._final_request: tuple[BuffersRequested, float] | None = None
+        """A request that the server of shard 0 has yet to answer, and its time."""
         self._has_finished = False
         self._deferred_outcome: tuple[Outcome, float] | None = None
         """An outcome, and the time at which it takes effect at the latest."""
@@ -92,6 +103,8 @@ class WorkerControl(ScriptSession):
         initial_state: WorkerState | None = None,
     ) -> None:
         """Until a checkpoint is saved, `initial_values` is kept for rollbacks, without a copy."""
+        if messages.ModelDeclared in self._persistent_messages:
+            raise RuntimeError(SECOND_TRAINER_MESSAGE)
         if self.saved_step is None:
             layout = Layout(model, self._context.config.cluster.shard_count)
             self._initial_values = InitialValueSource(layout, initial_values, initial_state)
@@ -122,8 +135,19 @@ class WorkerControl(ScriptSession):
                 self._send_persistent(GenerationEntered(self._generation))
 
     def request_buffers(self, request: BuffersRequested) -> None:
-        self.enter_generation()  # A restarted worker cannot reply before the confirmation.
-        super().request_buffers(request)
+        """Once the job has finished, the other workers may have exited or trained further."""
+        if self.job_outcome and self.assignment:
+            self.buffer_reply, self._final_request = None, (request, self._clock.now)
+            message = FinalBuffersRequested(self.saved_step or 0)
+            self._network.send_message(self.assignment.shard_servers[0].peer_id, message)
+        else:
+            self.enter_generation()  # A restarted worker cannot reply before the confirmation.
+            super().request_buffers(request)
+
+    def _end_final_request(self, buffers: bytes | None) -> None:
+        if self._final_request:
+            self.buffer_reply = BuffersProvided(self._final_request[0], buffers)
+            self.lacks_exported_buffers, self._final_request = buffers is None, None
 
     def _is_unconfirmed(self) -> bool:
         return self.is_sequential and self._confirmed_generation != self._generation
@@ -209,6 +233,9 @@ class WorkerControl(ScriptSession):
 
     def poll(self, now: float) -> float:
         timer = super().poll(now)
+        timeout_s = self._context.config.cluster.stall_timeout_s
+        if self._final_request and self._clock.now - self._final_request[1] > timeout_s:
+            self._end_final_request(None)  # No recovery replaces a server of a finished job.
         if self.checkpoint_step is not None:
             self._submit_offered_state(self.checkpoint_step)
         if self._deferred_outcome and self.outcome is None:
@@ -332,7 +359,9 @@ class WorkerControl(ScriptSession):
         self._report_reader_status()
 
     def _handle_peer_message(self, source: PeerId, message: Message) -> None:
-        if not isinstance(message, messages.WorkerStatesReply):
+        if isinstance(message, FinalBuffersProvided):
+            self._end_final_request(message.buffers)
+        elif not isinstance(message, messages.WorkerStatesReply):
             self._exchange.handle_message(source, message)
         elif self._next_assignment and self._next_assignment.generation == message.generation:
             self.restored_states = message.states

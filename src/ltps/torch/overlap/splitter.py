@@ -13,7 +13,7 @@ from ltps.torch.overlap.graph import SplitPlan, plan_split
 from ltps.torch.overlap.products import WeightProduct, compute_max_magnitude
 from ltps.torch.remote_table import RemoteTable
 
-MIN_TORCH_VERSION, MAX_TORCH_VERSION = (2, 6), (2, 13)
+MIN_TORCH_VERSION, MAX_TORCH_VERSION = (2, 9), (2, 14)
 """The split reads attributes of autograd nodes, which PyTorch does not promise to keep."""
 MIN_SLICE_VALUE_COUNT = 1 << 16
 """Fewer values take less time to encode and sum than a push of their own."""

@@ -4,12 +4,10 @@ import pytest
 import torch
 
 import ltps.torch
-from tests.known_issues.support import create_case, mark_known_issue
 from tests.launcher.scripts import create_script
 from tests.support.scripts import (
     SINGLE_WORKER,
     assert_equals_pytorch_or_refused,
-    wait_for_exit,
     write_job,
 )
 
@@ -54,10 +52,10 @@ with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
 @pytest.mark.parametrize(
     ("script", "construct"),
     [
-        create_case("second_trainer", "it trains nothing", SECOND_TRAINER, "Trainer"),
-        create_case("second_optimizer", "the first one continues", SECOND_OPTIMIZER, "optimizer"),
-        create_case("unfrozen_float64", "it stays frozen", UNFROZEN_FLOAT64, "float64"),
-        create_case("state_dict_hook", "the export omits it", STATE_DICT_HOOK, "state_dict"),
+        pytest.param(SECOND_TRAINER, "Trainer", id="second_trainer"),
+        pytest.param(SECOND_OPTIMIZER, "optimizer", id="second_optimizer"),
+        pytest.param(UNFROZEN_FLOAT64, "float64", id="unfrozen_float64"),
+        pytest.param(STATE_DICT_HOOK, "state_dict", id="state_dict_hook"),
     ],
 )
 def test_construct_has_its_effect_in_pytorch_or_is_refused(jobs, script, construct):
@@ -65,7 +63,6 @@ def test_construct_has_its_effect_in_pytorch_or_is_refused(jobs, script, constru
     assert_equals_pytorch_or_refused(jobs, job, script, construct)
 
 
-@mark_known_issue("the second lookup replaces the pending one")
 def test_lookups_of_several_threads_return(jobs):
     script = """
     from concurrent.futures import ThreadPoolExecutor
@@ -79,12 +76,10 @@ def test_lookups_of_several_threads_return(jobs):
         print("sum of the rows:", torch.cat(list(rows)).sum().item())
     """
     job = jobs.start_job(write_job(jobs, script, SINGLE_WORKER))
-    job.wait_for_step(0)
-    wait_for_exit(job, 15)
+    job.wait_for_exit()
     assert "sum of the rows: 1999.0" in job.read_output()
 
 
-@mark_known_issue("the call starts another job, and returns its configuration")
 def test_evaluation_script_gets_the_configuration_of_its_job(jobs, tmp_path):
     (tmp_path / "evaluate.py").write_text(
         "import ltps.torch\nprint('seed:', ltps.torch.get_job_config().job.seed)"
@@ -94,7 +89,6 @@ def test_evaluation_script_gets_the_configuration_of_its_job(jobs, tmp_path):
     assert "seed: 5" in job.read_output()
 
 
-@mark_known_issue("the conversion traces the module in its current mode")
 def test_converted_table_follows_eval():
     class EmbeddingWithDropout(ltps.torch.DynamicEmbedding):
         def forward(self, ids):

@@ -1,0 +1,47 @@
+"""As in DistributedDataParallel, the buffers outside `state_dict()` start from worker 0's too."""
+
+import torch
+from torch import Tensor, nn
+
+from ltps.tensors.model import get_plain_name
+
+MAX_BYTES = 8 << 20
+"""A quarter of the limit of a worker's state, in which they travel."""
+
+
+class NonPersistentBuffers:
+    def __init__(self, model: nn.Module) -> None:
+        self._model = model
+        self._adopted: dict[str, Tensor] | None = None
+        """Worker 0's values of those that this worker has built differently; None until known."""
+
+    @property
+    def is_loaded(self) -> bool:
+        return self._adopted is not None
+
+    def get_saved_values(self, is_initial: bool) -> dict[str, Tensor]:
+        """A job's initial state has all. A checkpoint has only what a resume cannot rebuild."""
+        if not is_initial:
+            return self._adopted or {}
+        values, byte_count = {}, 0
+        for name, buffer in sorted(self._list_buffers().items(), key=lambda item: item[1].nbytes):
+            if (byte_count := byte_count + buffer.nbytes) <= MAX_BYTES:
+                values[name] = buffer
+        return values
+
+    def load_values(self, values: dict[str, Tensor]) -> None:
+        self._adopted = {}
+        for name, buffer in self._list_buffers().items():
+            value = values.get(name, buffer)
+            is_compatible = (value.shape, value.dtype) == (buffer.shape, buffer.dtype)
+            if name in values and is_compatible and not value.equal(buffer):
+                self._adopted[name] = value
+                buffer.data.copy_(value)
+
+    def _list_buffers(self) -> dict[str, Tensor]:
+        return {
+            get_plain_name(f"{prefix}.{name}".lstrip(".")): buffer
+            for prefix, module in self._model.named_modules()
+            for name, buffer in module.named_buffers(recurse=False)
+            if name in module._non_persistent_buffers_set and buffer.layout == torch.strided
+        }
