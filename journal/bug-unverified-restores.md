@@ -11,7 +11,7 @@
 | Two persistent loaders could not resume, and a stream beside another loader started again | Only the position's loader was compared | With several loaders, each earlier pass's first batch is compared, and each loader's twice |
 | `islice` of a shared iterator counted from 0 | Only one loop per iterator was recorded | Each loop's count is saved and passed again |
 | An object that entered `state` later became a dict | Its state_dict was assigned to the entry | It waits for the object, which one skipped iteration may build. Otherwise the error names it |
-| An edited script's `load_batch` could return anything (`test_refused_position.py`) | An edit was taken for the intent to change the data | Only another worker count omits the comparison |
+| An edited script's `load_batch` could return anything (`test_refused_position.py`) | An edit was taken for the intent to change the data | Only another worker count omits the comparison, which covers every repeatable field |
 | An order that was drawn after a skipped validation differed, or was refused | The validation had drawn from the same generator | A CRC of the states at each loop shows that. The script runs again from the states at the validation's last metric call or DataLoader. If the CRC still differs, the previous pass's first batch is binding |
 | The code after `trainer.step()` was omitted, saw a recomputed loss, or failed on `batch.pop` (`test_interrupted_iteration.py`) | The repeated iteration started from the state after it, with one batch object | It starts from the earlier `state` and random states, with copies, and the loss gets its saved value. |
 | A Hugging Face stream could not resume after epoch 0 (`test_stateful_sources.py`) | Loading the state from between two passes set the earlier epoch | That call of `set_epoch` is dropped |

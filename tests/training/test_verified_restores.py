@@ -148,6 +148,23 @@ def test_changed_sample_is_refused_but_not_another_rounding(build_loader, change
         resume_job(change_rows)
 
 
+def test_function_with_other_labels_is_refused():
+    def resume_job(factor):
+        factors = itertools.chain([1], itertools.repeat(factor))
+
+        def run_loops(trainer, train_batch, state):
+            labels = next(factors) * torch.rand(2)
+            batches = trainer.iterate_batches(lambda _, step: (torch.arange(2) + step, labels))
+            for ids, _ in itertools.islice(batches, 8):
+                train_batch(ids)
+
+        return run_job(run_loops, {5: "step_count"})
+
+    assert len(resume_job(1 + 2e-7)) == 8
+    with pytest.raises(ConfigError, match="load_batch now returns another batch"):
+        resume_job(-1)
+
+
 @pytest.mark.parametrize("source", [DataLoader(range(5), shuffle=True), lambda _, step: step])
 @pytest.mark.parametrize("ending", ["islice", "zip", "index", "step_index"])
 def test_loops_that_share_an_iterator_keep_their_counts(ending, source):

@@ -1,6 +1,7 @@
 """Batch sources, and the prefetching of the table rows that their next batches use."""
 
 import contextlib
+import dataclasses
 import enum
 import os
 import zlib
@@ -15,16 +16,22 @@ from ltps.config.schema import JobConfig
 from ltps.tensors.layout import Ids
 from ltps.tensors.model import get_plain_name
 from ltps.torch.batch_copy import UncopyableBatchError, copy_batch
-from ltps.torch.batch_digest import REPLAY_ADVICE, compute_field_crcs, has_other_samples
+from ltps.torch.batch_digest import (
+    REPLAY_ADVICE,
+    Digest,
+    compute_field_crcs,
+    has_other_samples,
+    parse_digest,
+)
 from ltps.torch.random_state import GeneratorSet
 from ltps.torch.remote_table import RemoteTable
 from ltps.worker.child_processes import SOURCE_CRC_VARIABLE, StopSignalMonitor
 from ltps.worker.client import WorkerClient
 
 GetIds = Callable[[Any], Mapping[str, Tensor | list[Tensor] | tuple[Tensor, ...]]]
-BatchRecord = tuple[int, int, tuple[int, ...]]
-"""Part of the checkpoint format: the worker count, a step, and its batch's field CRCs.
-Up to release 0.3, the first is the result of `compute_input_crc`."""
+BatchRecord = tuple[Any, ...]
+"""Part of the checkpoint format: the worker count, a step, and its batch's field CRCs and Digest.
+Up to release 0.3, the first is the result of `compute_input_crc`, and there is no Digest."""
 
 _RECORD_INTERVAL = 16
 
@@ -106,7 +113,8 @@ class FunctionSource:
         self._is_batch_taken, batch = True, self._get_batch(step)
         is_due = self.record is None or step >= self.record[1] + _RECORD_INTERVAL
         if is_due and batch and batch.partition == self._worker_index:
-            self.record = self._worker_count, step, compute_field_crcs(batch.value)
+            digest = dataclasses.asdict(Digest().add_batch(batch.value))
+            self.record = self._worker_count, step, compute_field_crcs(batch.value), digest
         return batch
 
     def end_step(self, step: int) -> DataEnd:
@@ -143,23 +151,38 @@ class FunctionSource:
         """Refuse a function that would not continue the earlier run's data at `step`."""
         is_comparable = record and record[0] in (self._worker_count, self._input_crc)
         self.record = record if is_comparable else None
-        _, checked_step, saved = self.record or (0, max(step - 1, 0), ())
+        _, checked_step, saved, *digests = self.record or (0, max(step - 1, 0), ())
         first, second = self._compute_crcs(checked_step), self._compute_crcs(checked_step)
         if first and second and set(first).isdisjoint(second):
             raise ConfigError(
                 f"cannot continue at step {step}: load_batch returns different batches for equal "
                 "arguments. Derive each batch from partition_index and step, or pass an iterable"
             )
-        if saved and has_other_samples(
-            saved,
-            first,
-            lambda: self._compute_crcs(checked_step, is_reseeded=True),
-            lambda: self._compute_crcs(abs(checked_step - 1)),
+        has_other_fields = any(self._has_other_fields(checked_step, item) for item in digests)
+        if has_other_fields or (
+            saved
+            and has_other_samples(
+                saved,
+                first,
+                lambda: self._compute_crcs(checked_step, is_reseeded=True),
+                lambda: self._compute_crcs(abs(checked_step - 1)),
+            )
         ):
             raise ConfigError(
                 f"cannot continue at step {step}: load_batch now returns another batch for step "
                 f"{checked_step} than the one that was trained. {REPLAY_ADVICE}"
             )
+
+    def _has_other_fields(self, step: int, saved_values: dict[str, Any]) -> bool:
+        """Return whether a function that draws no random numbers has changed a repeatable field."""
+        saved, states = parse_digest(saved_values), (generators := GeneratorSet()).get_states()
+        with generators.substitute_states(states), contextlib.suppress(StopIteration):
+            first, second = (
+                Digest().add_batch(self._call_function(self._worker_index, step)) for _ in range(2)
+            )
+            if saved and states == generators.get_states():
+                return bool(saved.find_changed_fields(first) - first.find_changed_fields(second))
+        return False
 
     def _compute_crcs(self, step: int, is_reseeded: bool = False) -> tuple[int, ...]:
         states = (generators := GeneratorSet()).get_states()
