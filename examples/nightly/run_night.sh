@@ -15,16 +15,19 @@ elif [ -e nights/current ]; then
     echo "nights/current must be a symbolic link to the last good night" >&2
     exit 2
 fi
-ungated=nights/$night/ungated  # Exists from the end of the training until the gate has decided.
-case " $* " in *" --restart "* | *" --resume "*) rm -f "$ungated" ;; esac
-if [ ! -e "$ungated" ]; then
-    ltps run job.toml --output-directory "nights/$night" --set "job.arguments=['$night']" "$@" &
-    # The job saves a checkpoint before it exits, unless it has just finished.
-    trap 'kill $! || :; wait $! && touch "$ungated"; exit 143' TERM INT
-    wait $!
-    touch "$ungated"
-    trap - TERM INT
-fi
-ltps report "nights/$night" --check && ln -sfnT "$night" nights/current || exit_code=$?
-[ "${exit_code:=0}" -gt 128 ] || rm "$ungated"
-exit "$exit_code"
+linked=nights/$night/linked  # Keeps a night that was rolled back from passing again untrained.
+ltps run job.toml --output-directory "nights/$night" --set "job.arguments=['$night']" "$@" &
+trap 'kill $! || :; wait $! || :; exit 143' TERM INT  # The job saves a checkpoint first.
+wait $! || exit_code=$?
+trap - TERM INT
+# A finished night exits with 2. Unless it was to be trained again, its gate may be outstanding.
+case "${exit_code:=0} $* " in
+    "0 "*) rm -f "$linked" ;;
+    *" --restart "* | *" --resume "*) exit "$exit_code" ;;
+    "2 "*) [ -e "nights/$night/model.safetensors" ] && [ ! -e "$linked" ] || exit 2 ;;
+    *) exit "$exit_code" ;;
+esac
+ltps report "nights/$night" --check
+ln -sfnT "$night" nights/current
+sync nights
+touch "$linked"

@@ -223,3 +223,19 @@ def test_backup_resumes_although_etcd_has_the_run_that_discarded_it(jobs, tmp_pa
         (tmp_path / "backup").rename(host.output_directory)
         nights.finish_night(1, host := nights.start_host("a", 1, COORDINATOR | STORAGE, "--resume"))
     assert host.read_events("generation_started")[-1]["first_step"] >= STEP_COUNT
+
+
+def test_preempted_night_that_was_moved_aside_is_trained_again_despite_etcd(jobs, tmp_path):
+    with EtcdCluster(tmp_path / "etcd") as etcd:
+        nights = Nights(
+            jobs, {"cluster.worker_count": 1, "metadata.etcd_endpoints": etcd.endpoints}
+        )
+        nights.hold_night(1)
+        (host := nights.start_host("a", 1, COORDINATOR | STORAGE)).wait_for_event(
+            "checkpoint_saved"
+        )
+        host.process.terminate()
+        host.wait_for_exit(ExitCode.TERMINATED)
+        (tmp_path / "a/nights/1").rename(tmp_path / "a/nights/1.old")
+        nights.finish_night(1, host := nights.start_host("a", 1, COORDINATOR | STORAGE))
+    assert [event["first_step"] for event in host.read_events("generation_started")] == [0]

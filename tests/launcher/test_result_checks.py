@@ -134,3 +134,32 @@ def test_night_whose_gate_was_interrupted_is_linked_by_the_same_command(jobs, tm
         subprocess.run(command, cwd=tmp_path, env=environment, timeout=TIMEOUT_S)
     run_ltps("report", tmp_path / "nights/1", "--check")
     assert (tmp_path / "nights/current").resolve() == tmp_path / "nights/1"
+
+
+def test_finished_night_is_linked_once_although_its_report_cannot_be_written(jobs, tmp_path):
+    """The job has ended, but a crash has left no trace of the script that ran it."""
+    job_file = jobs.write_job(create_script(), SINGLE_WORKER | {"job.step_count": 3})
+    jobs.run_job(job_file, output_name="nights/1", overrides={"job.arguments": ["1"]})
+    (tmp_path / "nights/1/report.html").symlink_to("/dev/full")
+    command = [Path(__file__).parents[2] / "examples/nightly/run_night.sh", "1"]
+    environment = os.environ | {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
+    options = {"cwd": tmp_path, "env": environment, "timeout": TIMEOUT_S}
+    assert subprocess.run(command, **options).returncode == 0
+    assert (tmp_path / "nights/current").resolve() == tmp_path / "nights/1"
+    (tmp_path / "nights/current").unlink()
+    assert subprocess.run(command, **options).returncode == ExitCode.INVALID_INPUT
+    assert not (tmp_path / "nights/current").exists()
+
+
+def test_damaged_part_of_the_best_directory_is_read_from_the_other_replica(jobs, tmp_path):
+    script = create_script(in_step="if batch == 2: trainer.average_metrics({'score': 1.0})")
+    job = jobs.run_job(jobs.write_job(script, SINGLE_WORKER | BEST_SCORE | {"job.step_count": 5}))
+    best = job.output_directory / "best"
+    [shard_path] = best.glob("checkpoints/*/shard-0.safetensors")
+    shard_path.write_bytes(bytes(shard_path.stat().st_size))  # And the store's hard link with it.
+    shard_path.with_name("workers.safetensors").unlink()
+    run_ltps("export", best, tmp_path / "export")
+    np.testing.assert_array_equal(load_file(tmp_path / "export")["weight"], 2)
+    settings = SINGLE_WORKER | {"job.step_count": 1, "job.initial_checkpoint": best}
+    job = jobs.run_job(jobs.write_job(create_script(), settings), output_name="next")
+    np.testing.assert_array_equal(job.load_model()["weight"], 3)

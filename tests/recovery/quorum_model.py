@@ -86,12 +86,13 @@ class MemoryStore:
 
 
 class Server:
-    def __init__(self, index: int, store: MemoryStore, host_count: int) -> None:
-        local_index, host_index = divmod(index, host_count)
+    def __init__(self, index: int, store: MemoryStore, host_count: int = 0) -> None:
+        local_index, host_index = divmod(index, host_count) if host_count else (0, index)
         self.slot = Slot(f"host-{host_index}", "server", local_index)
         self.peer = SimpleNamespace(name=f"server:{index}", peer_id=index)
         self.stores = [read_store_report(store)]
         self.corrupt_replicas = set()
+        self.registration = SimpleNamespace(server_status=None)
 
 
 class Leader:
@@ -181,7 +182,7 @@ class Model:
         self._subsets = list_subsets(range(bounds.server_count))
         self._run_leader = functools.cache(self._run_leader)
         self._apply_update = functools.cache(self._apply_update)
-        host_count = bounds.host_count or bounds.server_count
+        host_count = bounds.host_count
         self._get_server = functools.cache(lambda i, key: Server(i, self.objects[key], host_count))
 
     def explore_states(self) -> int:

@@ -55,6 +55,7 @@ IMPORT = Bounds(voter_count=2, import_count=1, leader_count=0, generation_count=
     [
         (Bounds(), "elect"),
         (Bounds(server_count=2, voter_count=2, erasure_count=2), "erase"),
+        (Bounds(host_count=2), "elect"),
         (VOTER_CHANGE, "change_voters"),
         (IMPORT, "import"),
     ],

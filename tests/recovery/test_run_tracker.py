@@ -9,7 +9,7 @@ from ltps.checkpoint.store import CheckpointStore
 from ltps.control.script_messages import FinishRequested
 from ltps.coordinator.errors import JobError, MetadataPendingError
 from ltps.coordinator.leadership import JobMetadata
-from ltps.coordinator.run_request import RunRequest
+from ltps.coordinator.run_request import WARM_START_CONTENT_KEY, WARM_START_KEY, RunRequest
 from ltps.coordinator.run_tracker import RunTracker
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.server.store_service import apply_store_update
@@ -262,3 +262,29 @@ def test_restart_on_another_host_alone_is_refused(hosts):
     hosts.tracker.restarting_hosts.add("main-2")
     with pytest.raises(JobError, match="--restart is set on host main-2"):
         hosts.tracker.follow_job(None, 10)
+
+
+@pytest.mark.parametrize("exit_code", [ExitCode.FAILED, ExitCode.DIVERGED])
+def test_launch_that_trains_nothing_keeps_the_failure(hosts, exit_code):
+    hosts.run_job(exit_code)
+    stop = Outcome(ExitCode.STOP_TIME, "reached job.stop_time")
+    for later_code in ExitCode.TERMINATED, ExitCode.STALLED:
+        hosts.launch()
+        assert hosts.tracker.resolve_outcome(stop).exit_code == exit_code
+        hosts.end_job(later_code)
+        assert hosts.catalog.run.ending.outcome.exit_code == exit_code
+    hosts.launch()
+    hosts.save_checkpoint(11)
+    assert hosts.tracker.resolve_outcome(stop) == stop
+    hosts.tracker.record_ending(Outcome(ExitCode.FAILED, "evaluation"), False, provisional=stop)
+    assert hosts.tracker.resolve_outcome(stop) == stop
+
+
+def test_resume_may_name_another_copy_of_the_warm_start(hosts):
+    identity = {WARM_START_KEY: "sunday", WARM_START_CONTENT_KEY: "100"}
+    hosts.launch(identity)
+    hosts.save_checkpoint(10)
+    other_path = identity | {"job.initial_checkpoint": "/standby/sunday"}
+    with pytest.raises(JobError, match=r"job\.initial_checkpoint"):
+        hosts.launch(other_path | {WARM_START_CONTENT_KEY: "90"})
+    assert hosts.launch(other_path) == 10

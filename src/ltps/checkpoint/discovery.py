@@ -67,6 +67,13 @@ def _is_best_directory(path: Path) -> bool:
     return path.name == BEST_DIRECTORY_NAME and (path / SCORE_FILE_NAME).exists()
 
 
+def find_stores_beside_best(directory: Path) -> list[StoreReader]:
+    """`DIR/best` has one replica of each part, and the stores in DIR may have the other."""
+    if not _is_best_directory(directory := directory.resolve()):
+        return []
+    return find_stores(directory.with_name(name) for name in ("hosts", COLLECTED_STORE_NAME))
+
+
 def is_best_reference(directory: Path) -> bool:
     """Return whether `directory` only names the best checkpoint in the stores of its parent."""
     return _is_best_directory(directory.resolve()) and not any(

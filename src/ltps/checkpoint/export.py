@@ -14,6 +14,7 @@ import numpy as np
 
 from ltps.checkpoint.discovery import (
     find_stores,
+    find_stores_beside_best,
     get_output_directory,
     is_best_reference,
     select_run,
@@ -58,6 +59,8 @@ class SavedCheckpoint:
     record: GenerationRecord | None = None
     is_newest: bool = True
     """The outcome of the job does not apply to an older checkpoint, such as the best one."""
+    part_stores: Sequence[StoreReader] = ()
+    """Further sources of replicas, whose records and manifests do not count."""
 
     def find_outcome(self) -> Outcome | None:
         """Return how the job ended at this checkpoint. If its records differ, a failure counts."""
@@ -138,7 +141,7 @@ class SavedCheckpoint:
         """Return a replica of `part` that matches the manifest's checksum."""
         checkpoint_id = self.manifest.checkpoint_id
         corrupt_paths = []
-        for store in self.stores:
+        for store in (*self.stores, *self.part_stores):
             path = store.get_part_path(checkpoint_id, part)
             if store.verify_part(checkpoint_id, part, self.manifest.parts[part]):
                 return path
@@ -208,7 +211,8 @@ def find_newest_local_checkpoint(directories: Iterable[Path]) -> SavedCheckpoint
         raise CorruptDataError(
             f"every manifest of the checkpoint at {newest_id} is corrupt or missing"
         )
-    return SavedCheckpoint(manifest, stores, record)
+    part_stores = [store for path in directories for store in find_stores_beside_best(path)]
+    return SavedCheckpoint(manifest, stores, record, part_stores=part_stores)
 
 
 def export_checkpoint(

@@ -47,6 +47,8 @@ class RunEnding(msgspec.Struct, frozen=True):
     checkpoint_id: CheckpointId
     is_exported: bool = False
     """Whether a coordinator's host has written the model."""
+    has_reached_stop_time: bool = False
+    """Whether `job.stop_time` ended the training, so that any failure came after it."""
 
 
 class ThresholdResult(msgspec.Struct, frozen=True):
@@ -74,6 +76,8 @@ class RunRecord(msgspec.Struct, frozen=True):
     partition_arguments: dict[int, str] = {}
     """Their prefixes by partition, if they differ and not every worker can read every partition."""
     output_directory: str = ""
+    coordinator_index: int | None = None
+    """Of the coordinator that has `output_directory`."""
     step_count: int | None = None
     parent: ParentRun | None = None
     restart_id: str | None = None

@@ -47,9 +47,13 @@ def write_report(
             problems = ["the job has not finished", *problems]
         for problem in truncate_items(problems) if check else ():
             print_line(f"  {problem}")
-        # A gate must not depend on the optional packages.
-        if not check or output_file or find_spec("plotly"):
+        if not check or output_file:
             _write_html(output_directory, output_file, summary, report, verification)
+        elif find_spec("plotly"):  # A gate depends on neither optional packages nor a free disk.
+            try:
+                _write_html(output_directory, None, summary, report, verification)
+            except OSError as error:
+                print_line(f"warning: cannot write the HTML report: {error}")
     if check and (report.verdict.level, report.state) != ("good", "finished"):
         raise typer.Exit(1)
 

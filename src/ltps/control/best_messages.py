@@ -1,5 +1,6 @@
 """The messages that select the best checkpoint; see coordinator/best_checkpoint.py."""
 
+from ltps.checkpoint.format import CheckpointId
 from ltps.checkpoint.score import Score
 from ltps.link.interfaces import Message
 
@@ -35,6 +36,7 @@ class BestChanged(Message, frozen=True):
     history_id: str
     is_abandoned: bool = False
     """Whether a restore has preceded it, so that another checkpoint may have the same step."""
+    checkpoint_id: CheckpointId | None = None
 
 
 BestMessage = SnapshotAccepted | CheckpointsPinned | CheckpointScored

@@ -104,11 +104,11 @@ class BestCheckpointSelector:
         best, record = self._catalog.run.best, self._catalog.record
         if best is None or record is None or self._catalog.is_awaiting_stores:
             return
-        if self._catalog.is_restart_pending and not self._cluster.membership.has_job_started:
-            return  # The record may be that of the run to discard.
+        if not (self._cluster.run.is_accepted or self._cluster.membership.has_job_started):
+            return  # The launch may yet discard the run, or its scores.
         key = best.manifest.checkpoint_id
         score = Score(key.step, best.metrics)
-        change = messages.BestChanged(score, record.history_id, record.is_abandoned(key))
+        change = messages.BestChanged(score, record.history_id, record.is_abandoned(key), key)
         for member in self._cluster.membership.get_members("launcher"):
             if self._announced_changes.get(member) != change:
                 self._announced_changes[member] = change

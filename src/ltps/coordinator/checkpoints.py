@@ -367,7 +367,9 @@ class CheckpointScheduler:
         is_newest = checkpoint_id == max(self._pending)
         if len(replicas.parts) < len(self._part_names) and (is_newest or not pending.recipients):
             self._send_announcement(pending)
-        replicas.request_copies(self._cluster.connectivity.usable_servers)
+        # Until its first step, a `--restart` holds the parts in memory, and so erases nothing.
+        if checkpoint_id.step or not self._catalog.run.is_tentative:
+            replicas.request_copies(self._cluster.connectivity.usable_servers)
         if (
             pending.manifest is None
             and self._cluster.model

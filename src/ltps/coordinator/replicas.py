@@ -1,4 +1,7 @@
-"""Keeps two verified replicas of each part of one checkpoint, on two hosts if the job has them."""
+"""Keeps two verified replicas of each part of one checkpoint.
+
+They are on two hosts if the job has them, and in two sites while two can store them.
+"""
 
 import itertools
 import math
@@ -14,6 +17,8 @@ from ltps.coordinator.member import Member
 from ltps.coordinator.membership import Membership
 
 REPLICA_COUNT = 2
+_MAX_AWAITED_FAILURE_COUNT = 2
+"""After this many failed copies, a checkpoint no longer waits for a store in another site."""
 
 Stores = dict[str, Member]
 """Servers by store id."""
@@ -89,6 +94,9 @@ class ReplicaSet:
         """By part and destination store: the destination, then the first source."""
         self._copied_bytes: Counter[str] = Counter()
         self._failure_times: dict[str, float] = {}
+        self._failure_counts: Counter[str] = Counter()
+        self._awaited_sites: set[str] = set()
+        """Those with a store that can be expected to accept a copy."""
         self._rechecked: set[tuple[str, str]] = set()
         """The parts and stores that were asked to verify a replica which a reader had rejected."""
 
@@ -109,6 +117,7 @@ class ReplicaSet:
             self._rechecked.discard((result.part, result.store_id))
         elif was_planned:
             self._failure_times[result.store_id] = self._clock.now
+            self._failure_counts[result.store_id] += 1
             self.last_error = f"{member.peer.name}: {result.error}"
 
     def get_holders(self, part: str) -> Stores:
@@ -123,7 +132,12 @@ class ReplicaSet:
         }
 
     def find_incomplete_parts(self) -> list[str]:
-        return [part for part in self.parts if not self._is_redundant(self.get_holders(part))]
+        return [
+            part
+            for part in self.parts
+            if not self._is_redundant(holders := self.get_holders(part))
+            or _lacks_second_site(holders, self._awaited_sites)
+        ]
 
     def find_lost_parts(self) -> list[str]:
         """Return the parts whose every replica is deleted or has failed a second verification."""
@@ -158,19 +172,23 @@ class ReplicaSet:
                 for store_id, members in copies.items()
                 if all(member.is_responsive for member in members)
             }
-        parts = [
-            part for part in self.parts if not self._is_redundant(self._get_planned_stores(part))
-        ]
+        keepers = [member for member in servers if member.keeps_replicas]
+        stores = {key: m for key, m in get_active_stores(keepers).items() if not m.has_hung_store}
+        self._awaited_sites = {
+            member.peer.site
+            for store_id, member in stores.items()
+            if self._failure_counts[store_id] < _MAX_AWAITED_FAILURE_COUNT
+        }
+        candidates = {
+            store_id: member
+            for store_id, member in stores.items()
+            if self._clock.has_elapsed(self._failure_times.get(store_id, -math.inf))
+        }
+        sites = _get_sites(candidates)
+        parts = [p for p in self.parts if self._needs_copy(self._get_planned_stores(p), sites)]
         if not parts:
             return
         listed = list_replicas(self._membership.get_members("server"), self.checkpoint_id)
-        keepers = [member for member in servers if member.keeps_replicas]
-        candidates = {
-            store_id: member
-            for store_id, member in get_active_stores(keepers).items()
-            if not member.has_hung_store
-            and self._clock.has_elapsed(self._failure_times.get(store_id, -math.inf))
-        }
         for part in parts:
             if part in listed or part in self._memory_holders:
                 self._copy_part(part, listed.get(part, {}), candidates)
@@ -180,6 +198,9 @@ class ReplicaSet:
     def _is_redundant(self, stores: Stores) -> bool:
         host_count = len(get_host_ids(stores.values()))
         return len(stores) >= REPLICA_COUNT and host_count >= self._get_host_count()
+
+    def _needs_copy(self, planned: Stores, sites: set[str]) -> bool:
+        return not self._is_redundant(planned) or _lacks_second_site(planned, sites)
 
     def _recheck_part(self, part: str, servers: list[Member]) -> None:
         """Have the holders of rejected replicas verify them: a read error may be transient."""
@@ -223,12 +244,18 @@ class ReplicaSet:
             )
 
         holder = self._memory_holders.get(part)
-        while not self._is_redundant(planned) and (sources or (holder and holder.is_responsive)):
-            used_hosts = get_host_ids(planned.values()) if len(planned) >= REPLICA_COUNT else ()
+        has_source, sites = sources or (holder and holder.is_responsive), _get_sites(candidates)
+        while has_source and self._needs_copy(planned, sites):
+            used_sites: set[str] = set()
+            used_hosts = get_host_ids(planned.values()) if len(planned) >= REPLICA_COUNT else set()
+            if self._is_redundant(planned):  # The sites of `ltps run` share one host.
+                used_sites, used_hosts = _get_sites(planned), set()
             unused = (
                 key
                 for key, server in candidates.items()
-                if key not in planned and server.slot.host_id not in used_hosts
+                if key not in planned
+                and server.slot.host_id not in used_hosts
+                and server.peer.site not in used_sites
             )
             store_id = min(unused, key=get_cost, default=None)
             if store_id is None:
@@ -243,6 +270,15 @@ class ReplicaSet:
             self._copies.setdefault(part, {})[store_id] = [member, source or member]
             location = PartLocation(self.checkpoint_id, part, self.parts[part], replicas)
             self._membership.send_message(member, messages.CopyPart(location, store_id))
+
+
+def _get_sites(stores: Stores) -> set[str]:
+    return {member.peer.site for member in stores.values()}
+
+
+def _lacks_second_site(stores: Stores, available_sites: set[str]) -> bool:
+    sites = _get_sites(stores)
+    return len(sites) < REPLICA_COUNT and not available_sites <= sites
 
 
 def _get_proximity(first: Member, second: Member) -> int:

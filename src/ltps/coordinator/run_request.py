@@ -7,7 +7,8 @@ import msgspec
 from ltps.checkpoint.records import RunRecord
 from ltps.control.run_identity import HostRun
 
-JOB_KEYS = ("job.arguments", "job.seed", "job.initial_state", "job.initial_checkpoint")
+WARM_START_PATH_KEYS = ("job.initial_state", "job.initial_checkpoint")
+JOB_KEYS = ("job.arguments", "job.seed", *WARM_START_PATH_KEYS)
 WARM_START_KEY = "the model at the path of the warm start"
 WARM_START_CONTENT_KEY = "the step or the content of the warm start"
 DATA_KEYS = (*JOB_KEYS, WARM_START_KEY, WARM_START_CONTENT_KEY)
@@ -33,6 +34,10 @@ class RunRequest(msgspec.Struct, frozen=True):
     """The history ids in this coordinator's other output directories, by path."""
     host_run: HostRun | None = None
     """None without a launcher, as in the simulator."""
+
+    @property
+    def coordinator_index(self) -> int | None:
+        return self.host_run.description.coordinator_index if self.host_run else None
 
     def would_discard_run(self, restart_id: str | None) -> bool:
         """Return whether this launch has a `--restart` other than the one with `restart_id`.

@@ -20,12 +20,14 @@ from ltps.coordinator.run_request import (
     DATA_KEYS,
     WARM_START_CONTENT_KEY,
     WARM_START_KEY,
+    WARM_START_PATH_KEYS,
     RunRequest,
 )
 from ltps.exchange.assignment import EXPORTING_EXIT_CODES, ExitCode, Outcome
 from ltps.logs.control_events import JobEnded
 
 _NO_DATA = "no worker had a batch"
+_SCRIPT_FAILURE_CODES = (ExitCode.FAILED, ExitCode.DIVERGED)
 
 
 class RunTracker:
@@ -98,6 +100,8 @@ class RunTracker:
                 self._match_partitions(run.partition_arguments)
             else:
                 catalog.update_run(argument_digests=[], partition_arguments={})
+            if any(key.startswith("job.evaluation_script") for key in changed_keys):
+                self._discard_evaluated_scores(run)
             stop = run.stop_request
             if self.request.is_resume_forced or (stop and stop.step > manifest.checkpoint_id.step):
                 stop = None
@@ -110,6 +114,7 @@ class RunTracker:
                 self.repeated_request = FinishRequested(stop.step, stop.reason)
         request = self.request
         catalog.update_run(output_directory=request.output_directory, step_count=request.step_count)
+        catalog.update_run(coordinator_index=request.coordinator_index)
         self.is_accepted = True
 
     def follow_job(self, request: FinishRequested | None, step: int | None) -> None:
@@ -140,6 +145,11 @@ class RunTracker:
             return Outcome(ExitCode.FAILED, f"nothing was trained: {outcome.reason}")
         if self.is_delivered:
             return self.create_finished_outcome(manifest.checkpoint_id.step)
+        ending = self._catalog.run.get_ending(manifest.checkpoint_id)
+        if ending and _has_failed(ending) and not ending.has_reached_stop_time:
+            prefix = f"nothing was trained ({outcome.reason}) since the job failed: "
+            reason = prefix + ending.outcome.reason.removeprefix(prefix)
+            return Outcome(ending.outcome.exit_code, reason)
         return outcome
 
     def create_finished_outcome(self, step: int) -> Outcome:
@@ -172,8 +182,10 @@ class RunTracker:
         is_provisional = outcome.exit_code in EXPORTING_EXIT_CODES
         return JobEnded(outcome.exit_code, outcome.reason, saved_step, is_provisional, refusal)
 
-    def record_ending(self, outcome: Outcome, is_exported: bool, is_result: bool = False) -> None:
-        """`is_result` is set if this launch has reached the export, and so judged the model."""
+    def record_ending(
+        self, outcome: Outcome, is_exported: bool, provisional: Outcome | None = None
+    ) -> None:
+        """`provisional` is set if this launch has reached the export, and so judged the model."""
         manifest = self._catalog.manifest
         if manifest is None or not (self.is_accepted or self._membership.has_job_started):
             return
@@ -183,12 +195,22 @@ class RunTracker:
         ):
             return
         previous = self._catalog.run.get_ending(manifest.checkpoint_id)
-        is_rejected = is_result and outcome.exit_code == ExitCode.FAILED
+        has_failed = outcome.exit_code in _SCRIPT_FAILURE_CODES
+        if previous and _has_failed(previous) and not (provisional or has_failed):
+            return  # An interruption does not make that checkpoint usable.
+        is_rejected = provisional and outcome.exit_code == ExitCode.FAILED
         if previous and previous.outcome.exit_code in EXPORTING_EXIT_CODES and not is_rejected:
             # A launch that has saved nothing does not undo an earlier one's result.
             outcome = outcome if outcome.exit_code == ExitCode.FINISHED else previous.outcome
             is_exported |= previous.is_exported
-        self._catalog.update_run(ending=RunEnding(outcome, manifest.checkpoint_id, is_exported))
+        is_stop_time = provisional is not None and provisional.exit_code == ExitCode.STOP_TIME
+        ending = RunEnding(outcome, manifest.checkpoint_id, is_exported, is_stop_time)
+        self._catalog.update_run(ending=ending)
+
+    def _discard_evaluated_scores(self, run: RunRecord) -> None:
+        """Those of another evaluation script are not comparable with the new ones."""
+        if run.best is None or run.best.manifest.metrics is None:
+            self._catalog.update_run(best=None, threshold_result=None)
 
     def _record_arguments(self) -> None:
         """Hosts may have their own `job.arguments`, and may join after the start."""
@@ -237,6 +259,8 @@ class RunTracker:
 
     def _apply_restart(self, servers: list[Member]) -> None:
         catalog, restart_id = self._catalog, self.request.restart_id
+        if not self.request.would_discard_run(catalog.run.restart_id):
+            self._check_discarded_stores(servers)
         if restart_id is None:
             self._refuse_restarting_hosts()
         elif self.request.would_discard_run(catalog.run.restart_id):
@@ -245,6 +269,25 @@ class RunTracker:
             catalog.update_run(is_tentative=bool(catalog.run.discarded_history_ids))
         catalog.is_restart_pending = False
         catalog.merge_reports(servers)
+
+    def _check_discarded_stores(self, servers: list[Member]) -> None:
+        """A `--restart` that no store knows of took place elsewhere, and erases nothing here."""
+        if (record := self._catalog.record) is None or record.run.is_tentative:
+            return
+        statuses = (member.registration.server_status for member in servers)
+        reports = [report for status in statuses if status for report in status.stores]
+        reports += [report for member in servers for report in member.stores]
+        if any(record.history_id in report.get_history_ids() for report in reports):
+            return
+        stored_ids = {manifest.history_id for report in reports for manifest in report.manifests}
+        if discarded_ids := stored_ids.intersection(record.run.discarded_history_ids):
+            self._is_known = False  # The metadata's saved step must not enter these logs.
+            reason = (
+                f"the stores hold run {format_names(sorted(discarded_ids))}, which according to "
+                "the metadata store a --restart has discarded on other stores; start those, or "
+                "pass --resume with that run's output directory to continue from these"
+            )
+            raise JobError.from_outcome(Outcome(ExitCode.INVALID_INPUT, reason, is_refusal=True))
 
     def _refuse_restarting_hosts(self) -> None:
         if self.restarting_hosts:
@@ -332,12 +375,16 @@ def is_own_record(request: RunRequest, record: GenerationRecord) -> bool:
     identity, host, run = request.host_run.read_identity(), request.host_run.description, record.run
     if identity and identity.history_id:
         return identity.history_id == record.history_id
+    is_moved = run.output_directory != request.output_directory
+    if is_moved and request.is_resume_forced and run.coordinator_index == host.coordinator_index:
+        return False  # The record may be that of a copy which was launched later.
     if own_ids := host.history_ids - host.unowned_history_ids:
         is_discarded = not own_ids.isdisjoint(run.discarded_history_ids)
         return record.history_id in own_ids or (is_discarded and not request.is_resume_forced)
     if not run.inputs:  # Of a release up to 0.2.
         return request.logged_saved_step is not None
-    if run.output_directory != request.output_directory:
+    was_moved_aside = record.history_id in request.sibling_runs.values()
+    if is_moved or was_moved_aside:
         return False
     is_lost = _may_lose_directory(run.ending) and not _list_changed_keys(run.inputs, request.inputs)
     return is_lost or request.logged_saved_step is not None
@@ -362,11 +409,18 @@ def _may_lose_directory(ending: RunEnding | None) -> bool:
     return ending is None or ending.outcome.exit_code == ExitCode.STALLED
 
 
+def _has_failed(ending: RunEnding) -> bool:
+    return ending.outcome.exit_code in _SCRIPT_FAILURE_CODES
+
+
 def _is_delivered(ending: RunEnding) -> bool:
     return ending.is_exported and ending.outcome.exit_code == ExitCode.FINISHED
 
 
 def _list_changed_keys(recorded: dict[str, Any], inputs: dict[str, Any]) -> list[str]:
-    """A resume may omit the warm start, which it does not read."""
+    """A resume may omit the warm start, which it does not read, or name another copy of it."""
     keys = [key for key, value in inputs.items() if value not in (None, recorded.get(key, value))]
+    identity_keys = WARM_START_KEY, WARM_START_CONTENT_KEY
+    if all(key in inputs and inputs[key] == recorded.get(key) for key in identity_keys):
+        keys = [key for key in keys if key not in WARM_START_PATH_KEYS or not recorded[key]]
     return [key for key in keys if key != WARM_START_CONTENT_KEY or WARM_START_KEY not in keys]

@@ -120,14 +120,17 @@ class Shutdown:
         return outcome
 
     def _send_result(self, outcome: Outcome, clients: list[Member]) -> None:
+        """The other hosts get it after the collectors, whose writes may still fail."""
         catalog = self._cluster.catalog
-        for member in clients:
+        collectors = [m for m in clients if m.registration.is_collector and m.is_responsive]
+        for member in collectors or clients:
             if member in self.acknowledgments and member not in self._result_recipients:
                 self._result_recipients.add(member)
                 result, run = self._confirmed or self._decide_result(outcome), catalog.run
                 if manifest := catalog.manifest:
                     is_exported = result.exit_code in EXPORTING_EXIT_CODES
-                    ending = RunEnding(result, manifest.checkpoint_id, is_exported)
+                    is_stop_time = outcome.exit_code == ExitCode.STOP_TIME
+                    ending = RunEnding(result, manifest.checkpoint_id, is_exported, is_stop_time)
                     run = msgspec.structs.replace(run, ending=ending)
                 self._cluster.membership.send_message(member, messages.ResultDecided(result, run))
 
@@ -150,7 +153,7 @@ class Shutdown:
             if self._confirmed:
                 items = self.acknowledgments.values()
                 has_exported = any(item.has_exported and not item.awaits_result for item in items)
-                self._cluster.run.record_ending(self._confirmed, has_exported, is_result=True)
+                self._cluster.run.record_ending(self._confirmed, has_exported, provisional=outcome)
             elif outcome.exit_code not in EXPORTING_EXIT_CODES:
                 self._cluster.run.record_ending(outcome, is_exported=False)
             if catalog.has_base and catalog.has_majority(servers):

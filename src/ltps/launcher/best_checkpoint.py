@@ -11,7 +11,7 @@ from pathlib import Path
 
 import msgspec
 
-from ltps.checkpoint.discovery import BEST_DIRECTORY_PREFIX, read_history_ids
+from ltps.checkpoint.discovery import BEST_DIRECTORY_PREFIX, find_stores, read_history_ids
 from ltps.checkpoint.export import (
     export_checkpoint,
     find_checkpoint_at_step,
@@ -36,6 +36,7 @@ from ltps.launcher.launch import Launch
 from ltps.launcher.model_export import link_checkpoint, start_download
 from ltps.launcher.output import print_error
 from ltps.launcher.result_files import list_best_copies, remove_checkpoint_copy
+from ltps.launcher.run_trace import COORDINATOR_DIRECTORY_NAME, read_trace, update_trace
 from ltps.link.transport.event_loop import EventLoop
 
 
@@ -54,7 +55,12 @@ class BestDirectory:
         self._change: BestChanged | None = None
         self._reported_score: Score | None = None
         self._is_evaluated_step_unknown = False
-        self.score = self._read_score() if self._is_enabled else None
+        self._trace_directory = launch.output_directory / COORDINATOR_DIRECTORY_NAME
+        sources = launch.evaluation_sources
+        self._digests = sources.compute_digests() if sources else {}
+        self._is_score_outdated = self._is_enabled and self._has_score_of_another_script()
+        is_valid = self._is_enabled and not self._is_score_outdated
+        self.score = self._read_score() if is_valid else None
         if self.score and (history_id := self._read_history_id()):
             self._report_score(self.score, history_id)  # A final evaluation follows the job's end.
 
@@ -63,6 +69,9 @@ class BestDirectory:
         self.score = self._reported_score = self._change = None
 
     def follow_record(self) -> None:
+        if self._is_score_outdated:
+            self._is_score_outdated = False
+            self._remove_copy()
         if self._is_evaluated_step_unknown and (score := read_score(self._evaluation_directory)):
             self._is_evaluated_step_unknown = False
             self._pin_checkpoints(score.step, score.step + 1)
@@ -107,6 +116,8 @@ class BestDirectory:
         is_local = self._launch.is_whole_cluster or self._read_history_id()
         is_abandoned = self._change and self._change.is_abandoned
         if score and (is_abandoned or score.step != self._client.saved_step) and not is_local:
+            if self._has_download(score.step):
+                return None  # An interrupted launch may have left the only copy.
             shutil.rmtree(self._download_path, ignore_errors=True)
             return start_download(self._loop, self._client, self._download_path, score.step)
         return None
@@ -136,6 +147,17 @@ class BestDirectory:
             export_checkpoint(checkpoint, model_path, missed)
         shutil.rmtree(self._download_path, ignore_errors=True)
 
+    def _has_download(self, step: int) -> bool:
+        change, manifests = self._change, _list_manifests(self._download_path)
+        return (
+            change is not None
+            and change.score.step == step
+            and any(
+                (item.history_id, item.checkpoint_id) == (change.history_id, change.checkpoint_id)
+                for item in manifests
+            )
+        )
+
     def _record_failure(self, manifest: Manifest, reason: str | None) -> None:
         """Keep every copy of the directory from starting a job, unless `reason` is None."""
         key = manifest.checkpoint_id
@@ -156,6 +178,12 @@ class BestDirectory:
         run_ids = read_history_ids([self._launch.store_root])
         return bool(run_ids) and history_id not in run_ids
 
+    def _has_score_of_another_script(self) -> bool:
+        """A manifest has the metrics only if they come from the training script."""
+        recorded = read_trace(self._trace_directory).evaluation_digests
+        is_changed = any(recorded.get(key, value) != value for key, value in self._digests.items())
+        return is_changed and not any(item.metrics for item in _list_manifests(self._path))
+
     def _read_score(self) -> Score | None:
         with contextlib.suppress(CorruptDataError):  # The run's record has the score too.
             return read_score(self._path)
@@ -170,6 +198,7 @@ class BestDirectory:
         try:
             self._remove_copy()
             write_score(self._path, score)
+            update_trace(self._trace_directory, evaluation_digests=self._digests)
         except (CheckpointError, OSError) as error:
             print_error(f"warning: cannot name step {score.step} in {self._path}: {error}")
 
@@ -188,3 +217,7 @@ class BestDirectory:
 
     def _pin_checkpoints(self, first_step: int, stop_step: int | None) -> None:
         self._loop.call_soon(lambda _: self._client.pin_checkpoints(first_step, stop_step))
+
+
+def _list_manifests(directory: Path) -> list[Manifest]:
+    return [manifest for store in find_stores([directory]) for manifest in store.list_manifests()]

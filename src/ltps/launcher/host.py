@@ -507,11 +507,9 @@ class HostLauncher:
             is_refused = outcome.exit_code == ExitCode.INVALID_INPUT
             is_collected = is_refused or self._collected.step == self._client.saved_step
             if launch.is_collector and (has_model or (has_checkpoint and not is_collected)):
+                self._download_best()  # A later launch may resume from the newest one alone.
                 self._download_checkpoint()
-                if download := self._call_file_task(self._best.start_download):
-                    self._wait_for_disk(download.done)
-                    if cause := download.exception():
-                        print_error(f"warning: cannot download the best checkpoint: {cause}")
+                self._download_best()  # A new leader may have named it only meanwhile.
             if has_model:
                 step = self._call_file_task(self._export_model)
                 self._has_exported = True
@@ -523,6 +521,12 @@ class HostLauncher:
                 return Outcome(ExitCode.FAILED, reason)
             print_error(f"warning: {reason}")
         return None
+
+    def _download_best(self) -> None:
+        if download := self._call_file_task(self._best.start_download):
+            self._wait_for_disk(download.done)
+            if error := download.exception():
+                print_error(f"warning: cannot download the best checkpoint: {error}")
 
     def _export_model(self) -> int:
         checkpoint = find_newest_checkpoint([self._launch.store_root])

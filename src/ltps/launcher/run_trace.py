@@ -28,6 +28,8 @@ class RunTrace(msgspec.Struct, frozen=True):
     locations: list[str] = []
     """Of a host directory. A copy of it has none of them."""
     host_id: str | None = None
+    evaluation_digests: dict[str, str] = {}
+    """Of the evaluation script with which the score in `DIR/best` was last compared."""
 
 
 def write_durably(path: Path, data: bytes) -> None:

@@ -72,7 +72,7 @@ class StoreService:
         self._stores = {store.store_id: store for store in stores}
         self._send_to_leader = send_to_leader
         self._unwritten_parts: dict[str, tuple[CheckpointId, bytearray]] = {}
-        """Parts that the local disk refused. Other servers copy them from memory."""
+        """Parts that the local disk refused, or of an untrained `--restart`. Copies read them."""
         self._deferred_updates: dict[str, messages.UpdateStores] = {}
         """By store id: the grant of a tentative run, which is held only in memory."""
         self._copies: dict[tuple[CheckpointId, str, str], Download] = {}
@@ -143,20 +143,25 @@ class StoreService:
                 yield piece
                 self._created_byte_count += len(piece)
 
+        def hold_part() -> messages.PartCreated:
+            data = bytearray()
+            for piece in encode():
+                data += piece
+            self._unwritten_parts[part] = (checkpoint_id, data)
+            info = PartInfo(len(data), compute_checksum([memoryview(data)]))
+            return messages.PartCreated(checkpoint_id, part, info, None)
+
         def write_part() -> messages.PartCreated:
             store_id = self._primary.store_id
             self._unwritten_parts.pop(part, None)
+            if self._deferred_updates and checkpoint_id.step == 0:
+                return hold_part()
             self._apply_deferred_updates()
             try:
                 info = self._primary.write_part(checkpoint_id, part, count_pieces())
             except OSError as error:
                 self._events.emit(StoreFailed(store_id, f"cannot write {part}: {error}"))
-                data = bytearray()
-                for piece in encode():
-                    data += piece
-                self._unwritten_parts[part] = (checkpoint_id, data)
-                info = PartInfo(len(data), compute_checksum([memoryview(data)]))
-                return messages.PartCreated(checkpoint_id, part, info, None)
+                return hold_part()
             self._log_part(checkpoint_id, part, store_id, info)
             return messages.PartCreated(checkpoint_id, part, info, store_id)
 

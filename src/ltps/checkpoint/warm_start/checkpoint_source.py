@@ -56,7 +56,8 @@ class CheckpointSource:
         if self._failure:
             return f"{self._failure}; correct and rerun that job, or start from an earlier one"
         key = self._manifest.checkpoint_id
-        stored_parts = (store.list_parts().get(key, ()) for store in self._checkpoint.stores)
+        stores = *self._checkpoint.stores, *self._checkpoint.part_stores
+        stored_parts = (store.list_parts().get(key, ()) for store in stores)
         if missing := set(self._manifest.parts).difference(*stored_parts):
             return (
                 f"the checkpoint at {key} lacks the parts {format_keys(missing)}; use the "

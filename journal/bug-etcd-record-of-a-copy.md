@@ -1,0 +1,16 @@
+# etcd's record was applied to a backup, a copy or a replacement of its run
+
+**Found by** an independent model tester of the operator's tools.
+
+**Symptom.** After a `--restart`, a plain launch on an earlier backup erased it and trained from step 0, with exit code 0. A preempted night that was moved aside could not be trained again, and a
+launch on a copy made the original exit with 6.
+
+**Cause.** etcd outlives directories, and a leader took its record as its own on the evidence of a run id or a path alone.
+
+**Fix.** A discard that no store confirms erases nothing: the launch exits with 2. A record whose run is in a sibling directory belongs to that directory. With `--resume`, a record
+that this coordinator wrote for another output directory is ignored.
+
+**Cost.** The original of a copy that was launched later needs `--resume`: without it, that directory cannot be told from an outdated copy. A night that was deleted, or moved to another parent
+directory, still exits with 6 until it gets another path or `--restart`, since that looks like the loss of all disks.
+
+**Tests.** The first two in tests/launcher/test_reruns.py, and `test_preempted_night_that_was_moved_aside_is_trained_again_despite_etcd` in tests/launcher/test_nights.py.

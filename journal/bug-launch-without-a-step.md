@@ -1,0 +1,15 @@
+# A launch that trained no step erased a run, or cleared its failure
+
+**Found by** an independent model tester of the operator's tools.
+
+**Symptom.** A `--restart` that validated before its loop and then failed replaced the finished run by step 0. A diverged job that was requeued after `job.stop_time` exited with 3, and its model
+started the next night.
+
+**Cause.** The best checkpoint of step 0 was written like any other, and the first write erases the discarded run. A stop replaced the ending of the same checkpoint. By reading, SIGTERM and a stall did too.
+
+**Fix.** Until the first step of a `--restart`, servers hold parts of step 0 in memory. A failure stays with its checkpoint until a launch judges that model again, and `job.stop_time` repeats it,
+unless the failure itself came after a stop time, as in the last evaluation.
+
+**Cost.** One more copy of each shard in memory during that first step.
+
+**Tests.** `test_restart_that_only_validates_erases_nothing` in tests/launcher/test_reruns.py, and `test_launch_that_trains_nothing_keeps_the_failure` in tests/recovery/test_run_tracker.py.

@@ -1,0 +1,113 @@
+"""A further launch on a run's directories, or on a copy, loses and falsifies nothing of it."""
+
+import shutil
+
+import pytest
+from safetensors.numpy import load_file
+
+from ltps.checkpoint.score import read_score
+from ltps.exchange.assignment import ExitCode
+from tests.launcher.scripts import create_script
+from tests.support.etcd import EtcdCluster
+from tests.support.jobs import run_ltps
+from tests.support.scripts import BEST_SCORE, SINGLE_WORKER
+
+ALL_ROLES = {"run_coordinator": True, "worker_count": 1, "server_count": 2}
+EVALUATION_SCRIPT = """
+from ltps.evaluation import open_checkpoint
+
+checkpoint = open_checkpoint()
+assert checkpoint.step != {failing_step}
+checkpoint.log_metrics({{"score": {score}}})
+"""
+PEAK_AT_STEP_2 = "if batch == 2: trainer.average_metrics({'score': 1.0})"
+
+
+@pytest.fixture
+def run_with_etcd(jobs, tmp_path):
+    def run_job(directory, step_count, *flags, expected_exit_code=0):
+        overrides = {"job.step_count": step_count}
+        job = jobs.start_node(job_file, directory, *flags, overrides=overrides, **ALL_ROLES)
+        job.wait_for_exit(expected_exit_code)
+        return job
+
+    with EtcdCluster(tmp_path / "etcd") as etcd:
+        settings = SINGLE_WORKER | {"metadata.etcd_endpoints": etcd.endpoints}
+        job_file = jobs.write_job(
+            create_script(in_step="assert batch < 6"), settings | {"cluster.stall_timeout_s": 60}
+        )
+        yield run_job
+
+
+def test_restart_that_only_etcd_knows_of_does_not_erase_a_backup(run_with_etcd, tmp_path):
+    run_with_etcd("output", 3)
+    shutil.copytree(tmp_path / "output", tmp_path / "backup")
+    run_with_etcd("output", 7, "--restart", expected_exit_code=ExitCode.FAILED)
+    job = run_with_etcd("backup", 5, expected_exit_code=ExitCode.INVALID_INPUT)
+    assert "pass --resume" in job.read_output()
+    job = run_with_etcd("backup", 5, "--resume")
+    assert [event["first_step"] for event in job.read_events("generation_started")] == [0, 3]
+    assert job.get_status()["saved_step"] == 5
+
+
+def test_original_resumes_after_a_launch_on_its_copy(run_with_etcd, tmp_path):
+    run_with_etcd("output", 2)
+    shutil.copytree(tmp_path / "output", tmp_path / "copy")
+    run_with_etcd("copy", 4)
+    job = run_with_etcd("output", 5, "--resume")
+    assert [event["first_step"] for event in job.read_events("generation_started")] == [0, 2]
+
+
+def test_restart_that_only_validates_erases_nothing(jobs, tmp_path):
+    script = create_script(in_step="time.sleep(2 * (batch == 0)); assert 'FAILS' not in os.environ")
+    script = script.replace(
+        "    for batch", "    trainer.average_metrics({'score': 1.0})\n    for batch"
+    )
+    job_file = jobs.write_job(script, SINGLE_WORKER | BEST_SCORE | {"job.step_count": 3})
+    job = jobs.run_job(job_file)
+    jobs.start_job(job_file, "--restart", environment={"FAILS": "1"}).wait_for_exit(ExitCode.FAILED)
+    run_ltps("export", job.output_directory, tmp_path / "export")
+    for model in job.load_model(), load_file(tmp_path / "export"):
+        assert (model["weight"] == 3).all()
+
+    jobs.start_job(job_file, "--restart", overrides={"job.step_count": 2}).wait_for_exit()
+    assert (job.load_model()["weight"] == 2).all()
+    assert (load_file(job.output_directory / "best/model.safetensors")["weight"] == 0).all()
+
+
+def test_corrected_evaluation_script_selects_the_best_checkpoint_anew(jobs, tmp_path):
+    settings = SINGLE_WORKER | BEST_SCORE | {"job.evaluation_script": "evaluate.py"}
+    job_file = jobs.write_job(create_script(), settings)
+    for step_count, failing_step, score in (2, 4, 1000), (4, 4, 1000), (4, -1, 5):
+        source = EVALUATION_SCRIPT.format(failing_step=failing_step, score=score)
+        (tmp_path / "evaluate.py").write_text(source)
+        exit_code = ExitCode.FAILED if step_count == failing_step else 0
+        job = jobs.run_job(job_file, exit_code, overrides={"job.step_count": step_count})
+    score = read_score(job.output_directory / "best")
+    assert (score.step, score.metrics) == (4, {"score": 5})
+    assert (load_file(job.output_directory / "best/model.safetensors")["weight"] == 4).all()
+
+
+def test_best_checkpoint_survives_an_interrupted_collection_and_empty_stores(jobs, tmp_path):
+    """The first launch cannot complete `best`, as if it were killed after its downloads."""
+    job_file = jobs.write_job(create_script(in_step=PEAK_AT_STEP_2), SINGLE_WORKER | BEST_SCORE)
+    (obstacle := tmp_path / "output/best/store.json").mkdir(parents=True)
+
+    def start_hosts(data_directory, step_count):
+        options = {"overrides": {"job.step_count": step_count}}
+        arguments = "--data-directory", tmp_path / data_directory
+        return [
+            jobs.start_node(
+                job_file, "output", *arguments, run_coordinator=True, server_count=2, **options
+            ),
+            jobs.start_node(job_file, "worker", worker_count=1, **options),
+        ]
+
+    for host in start_hosts("first", 5):
+        host.wait_for_exit(ExitCode.FAILED)
+        assert "cannot write the best checkpoint" in host.read_output()
+    obstacle.rmdir()
+    job, _ = start_hosts("second", 7)
+    job.wait_for_exit()
+    assert (job.load_model()["weight"] == 7).all()
+    assert (load_file(job.output_directory / "best/model.safetensors")["weight"] == 2).all()
