@@ -96,9 +96,10 @@ def test_loss_within_the_limit_waits_for_a_silent_node_only_at_the_bound(silent_
     delays = result.get_records("step_delayed")
     bound_steps = {item["step"] for item in delays if item["cause"] == "computing_workers"}
     slow_steps = {item["step"] for item in steps[1:-1] if item["interval_ms"] > 300}
-    assert slow_steps <= bound_steps and len(slow_steps) == 1  # The last waits for everyone.
-    outage_ms = 10_300 if silent_node == "restarting_leader" else 2000  # It must detect the loss.
-    assert max(item["interval_ms"] for item in steps[1:-1]) <= outage_ms + 300
+    # The last step waits for everyone.
+    assert slow_steps <= bound_steps and len(slow_steps) == (silent_node == "reader")
+    # The paused reader is omitted from `sync.staleness_bound` steps of at least 200 ms.
+    assert max(item["interval_ms"] for item in steps[1:-1]) <= 2000 - 2 * 200
 
 
 def test_worker_that_is_lost_before_its_first_push_counts_until_its_eviction_is_announced():

@@ -9,13 +9,13 @@ from ltps.coordinator.readers import ReaderTracker
 from ltps.simulation import create_config
 
 
-def create_tracker():
+def create_tracker(worker_count=3, scope="worker"):
     cluster = Mock(config=create_config({"job.step_count": 40}))
-    cluster.membership.data_scope = "worker"
+    cluster.membership.data_scope = scope
     cluster.sequential_steps.is_required = False
-    placement = SimpleNamespace(generation=1, first_step=0, partition_sites=["a"] * 3)
+    placement = SimpleNamespace(generation=1, first_step=0, partition_sites=["a"] * worker_count)
     tracker = ReaderTracker(cluster, placement, finished=())
-    tracker.start_generation([0, 1])
+    tracker.start_generation(range(max(2, worker_count - 2)))
     return tracker, cluster.membership.send_message
 
 
@@ -52,4 +52,31 @@ def test_eviction_during_a_wait_needs_an_acknowledgment_of_the_stricter_wait():
     tracker.update_readers(workers, 10)
     assert not tracker.may_announce_evictions()
     assert acknowledge_orders() == (True, None)
+    assert tracker.may_announce_evictions()
+
+
+def test_eviction_during_a_partial_wait_needs_an_acknowledgment_of_the_substitutions():
+    """Worker 3 rejoins in step 12, and the steps before it rely on a substitute for worker 4."""
+    tracker, send_message = create_tracker(worker_count=5, scope="global")
+    workers = {index: Mock() for index in range(4)}
+
+    def acknowledge_orders():
+        orders = send_message.call_args.args[1]
+        for index, member in workers.items():
+            is_loading, first_step = (True, 12) if index == 3 else (False, None)
+            status = ReaderStatus(1, orders.number, {}, is_loading, first_step)
+            tracker.handle_status(member, status)
+        return orders
+
+    tracker.set_acknowledgments([AssignmentApplied(1, 0, 10, {})])
+    assert tracker.reclaim_partition(3, lowest_step=10)
+    for _ in range(3):
+        tracker.update_readers(workers, 10)
+        orders = acknowledge_orders()
+    assert (orders.is_waiting, orders.stop_step, list(orders.substitutions)) == (True, 12, [4])
+    del workers[2]
+    tracker.update_readers(workers, 10)  # Worker 2 gets a substitute, so the wait is unchanged.
+    assert send_message.call_args.args[1].stop_step == 12
+    assert not tracker.may_announce_evictions()
+    acknowledge_orders()
     assert tracker.may_announce_evictions()

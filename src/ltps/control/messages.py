@@ -283,15 +283,18 @@ class AssignmentChanged(Message, frozen=True):
     """Adds to the earlier ones; see `Assignment`."""
     min_version: int = 0
     """Shards reach it with empty steps, since an admission needs it and no worker is left."""
+    lost_workers: list[Peer] = msgspec.field(default_factory=list)
+    substitutes: dict[str, int] = msgspec.field(default_factory=dict)
+    """Both accompany `unread_count`; see `Assignment`."""
 
 
 class UnreadCountChanged(Message, frozen=True):
-    """Precedes an eviction. A server changes nothing else, and answers with AssignmentApplied."""
+    """Precedes an eviction beyond the loss limit. A server answers with AssignmentApplied."""
 
     generation: int
     number: int
     unread_count: int
-    lost_workers: list[str]
+    lost_workers: list[Peer]
     """See `Assignment`."""
 
 

@@ -44,24 +44,32 @@ class AssignmentDecoder:
         self.workers: PeerList = {}
         self.initial_workers: list[PeerId] = []
         self._unread_count = 0
-        self._lost_workers: frozenset[str] = frozenset()
+        self._lost_workers: list[Peer] = []
+        self._substitutes: dict[str, int] = {}
         self._fence_steps: dict[int, int] = {}
 
     def apply_unread_count(self, change: UnreadCountChanged, assignment: Assignment) -> Assignment:
-        self._unread_count, self._lost_workers = change.unread_count, frozenset(change.lost_workers)
+        self._set_unread_count(change.unread_count, change.lost_workers, {})
         return msgspec.structs.replace(
-            assignment, unread_count=self._unread_count, lost_workers=self._lost_workers
+            assignment,
+            unread_count=self._unread_count,
+            lost_workers=self._lost_workers,
+            substitutes=self._substitutes,
         )
+
+    def _set_unread_count(self, count: int, lost: list[Peer], substitutes: dict[str, int]) -> None:
+        self._unread_count, self._lost_workers, self._substitutes = count, lost, substitutes
 
     def apply_change(self, change: AssignmentChanged) -> Assignment:
         self.workers = apply_delta(self.workers, change.workers)
         if change.placement:
             if self.placement is None or self.placement.generation != change.placement.generation:
                 self.initial_workers = list(self.workers) if change.is_initial else []
-                self._unread_count, self._lost_workers, self._fence_steps = 0, frozenset(), {}
+                self._set_unread_count(0, [], {})
+                self._fence_steps = {}
             self.placement = change.placement
         if change.unread_count is not None:
-            self._unread_count, self._lost_workers = change.unread_count, frozenset()
+            self._set_unread_count(change.unread_count, change.lost_workers, change.substitutes)
         self._fence_steps = self._fence_steps | (change.fence_steps or {})
         if self.placement is None:
             raise ValueError("the first AssignmentChanged message has no placement")
@@ -82,5 +90,6 @@ class AssignmentDecoder:
             },
             unread_count=self._unread_count,
             lost_workers=self._lost_workers,
+            substitutes=self._substitutes,
             fence_steps=self._fence_steps,
         )

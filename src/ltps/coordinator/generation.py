@@ -1,5 +1,7 @@
 """A running generation: its workers, and the failures that end it."""
 
+from collections import Counter
+
 from ltps.control import messages
 from ltps.control.peer_list import DeltaEncoder, PeerList
 from ltps.coordinator.cluster import Cluster
@@ -9,6 +11,7 @@ from ltps.coordinator.lost_relays import LostRelayDetector
 from ltps.coordinator.member import Member
 from ltps.coordinator.readers import ReaderTracker
 from ltps.coordinator.unread_partitions import UnreadPartitionMonitor
+from ltps.exchange.push.loss_limit import compute_absence_limit
 from ltps.link.interfaces import Peer, PeerId
 from ltps.logs.control_events import NodeLost
 
@@ -244,16 +247,19 @@ class RunningGeneration:
             encoder = DeltaEncoder(workers)
             self._change_number += 1
         self._workers = encoder
-        previous = self.readers.unread_count, self.readers.min_version
+        previous = self._get_reader_fields()
         self.readers.update_readers(
             {peer.index: members.get(peer.peer_id) for peer in self._list_live_workers()},
             self.get_step_range()[0] if self.has_step_reports() or not self.is_adopted else None,
         )
-        self._change_number += previous != (self.readers.unread_count, self.readers.min_version)
+        self._change_number += previous != self._get_reader_fields()
         if is_sequential:
             self._confirm_sequential_steps()
         if self._unannounced_evictions:
-            self._send_unread_count()
+            if self._are_evictions_within_limit():
+                self._send_changes(self.servers, encoder)
+            else:
+                self._send_unread_count()
             if self._list_acknowledgments() and self.readers.may_announce_evictions():
                 self._unannounced_evictions.clear()
                 self._change_number += 1
@@ -263,6 +269,9 @@ class RunningGeneration:
             self._send_changes(self.get_worker_members() + self.get_server_members(), encoder)
         self._evict_hung_workers()
         self._check_partitions()
+
+    def _get_reader_fields(self) -> tuple[int | None, int, dict[str, int]]:
+        return self.readers.unread_count, self.readers.min_version, self.readers.substitutes
 
     def _confirm_sequential_steps(self) -> None:
         workers = self.get_worker_members()
@@ -420,14 +429,29 @@ class RunningGeneration:
                 workers[member.peer.peer_id] = member.peer
                 self._finish_steps.pop(member.peer.index, None)
 
+    def _list_lost_workers(self) -> list[Peer]:
+        return [
+            peer for peer in self._unannounced_evictions if peer.index not in self._finish_steps
+        ]
+
+    def _are_evictions_within_limit(self) -> bool:
+        """If so, one message lets training continue, although the leader may fail after it."""
+        if self.readers.unread_count is None or not self.readers.may_announce_evictions():
+            return False
+        lost, sites = self._list_lost_workers(), self.placement.partition_sites
+        limit = compute_absence_limit(
+            self._cluster.config.sync.loss_limit, self.readers.unread_count - len(lost), len(sites)
+        )
+        readers = [peer for peer in self.workers.values() if peer.index not in self._finish_steps]
+        site_counts = Counter(peer.site for peer in readers + lost)
+        lost_counts = Counter(peer.site for peer in lost)
+        return all(count <= limit * site_counts[site] for site, count in lost_counts.items())
+
     def _send_unread_count(self) -> None:
         if (count := self.readers.unread_count) is None:
             return
-        lost = (
-            peer for peer in self._unannounced_evictions if peer.index not in self._finish_steps
-        )
-        names = sorted(peer.name for peer in lost)
-        change = messages.UnreadCountChanged(self.number, self._change_number, count, names)
+        lost = self._list_lost_workers()
+        change = messages.UnreadCountChanged(self.number, self._change_number, count, lost)
         for member in self.servers:
             if self._sent_numbers.get(member) != change.number:
                 self._sent_numbers[member] = change.number
@@ -452,6 +476,8 @@ class RunningGeneration:
                 unread_count=self.readers.unread_count if peer.role == "server" else None,
                 fence_steps=fence_steps,
                 min_version=self.readers.min_version,
+                lost_workers=self._list_lost_workers(),
+                substitutes=self.readers.substitutes if peer.role == "server" else {},
             )
             member.known_workers, member.known_placement = workers.peers, self.placement
             member.generation = self.number

@@ -45,6 +45,8 @@ class ReaderTracker:
         """Whether training would have to wait without the other substitutions."""
         self.unread_count: int | None = None
         """For the servers; None until a new leader knows it."""
+        self.substitutes: dict[str, int] = {}
+        """For the servers; see `Assignment`."""
         self.min_version = 0
         """For the servers; see `AssignmentChanged`."""
         self._rejoined: set[int] = set()
@@ -108,6 +110,12 @@ class ReaderTracker:
     def _end_substitution(self, partition: int, lowest_step: int) -> bool:
         if partition not in self._substituted or self._cluster.membership.data_scope == "worker":
             return bool(self._acknowledgments)  # They contain its fence step.
+        if partition in self._assigned.substitutions.keys() - self._counted and not all(
+            self._get_status(member, self._assigned.number)
+            for index, member in self._readers.items()
+            if self._get_scope(index) == self._get_scope(partition)
+        ):  # It would be unread until every reader has answered, which the admission needs.
+            return False
         self._returning.add(partition)
         admission_step = self._find_admission_step(partition) if self._has_updated else None
         return admission_step is not None and lowest_step >= admission_step
@@ -141,8 +149,9 @@ class ReaderTracker:
         self._released = returning & (self._counted if is_known else self._released)
         substitutions = self._select_substitutions(returning)
         self._substituted = self._substituted.difference(workers).union(substitutions)
+        self.substitutes = {}
         if substitutions.keys() - self._confirmed:
-            self._confirm_substitutions()
+            self._confirm_substitutions(substitutions.keys() - returning)
         self._confirmed.intersection_update(substitutions)
 
         # Nobody substitutes for a rejoining worker, and no hop waits for it before its first push.
@@ -195,23 +204,35 @@ class ReaderTracker:
             return False
         if not self._assigned.is_waiting:
             return self._assigned.is_waiting is not None and not self._needs_confirmation
-        return all(self._get_status(item, self._wait_number) for item in self._readers.values())
+        # The steps before `stop_step` rely on the substitutions.
+        needs_latest = self._needs_confirmation and self._assigned.stop_step is not None
+        number = self._assigned.number if needs_latest else self._wait_number
+        return all(self._get_status(item, number) for item in self._readers.values())
 
     def _get_status(self, member: Member | None, min_number: int = 0) -> ReaderStatus | None:
         """Return it if `member` has acknowledged PartitionsAssigned `min_number` or a later one."""
         status = self._statuses.get(member) if member else None
         return status if status and status.number >= min_number else None
 
-    def _confirm_substitutions(self) -> None:
-        """A step may omit the readers that lack the order, and cannot omit all that have it."""
+    def _confirm_substitutions(self, continuing: Collection[int]) -> None:
+        """A step may omit the readers that lack the order, and cannot omit all that have it.
+
+        If it can, as at a limit of 0.5, hops look for one of `substitutes` in each step.
+        """
         by_scope, limit = defaultdict(list), self._cluster.config.sync.loss_limit
         for index, member in self._readers.items():
             status = self._get_status(member, self._assigned.number)
-            by_scope[self._get_scope(index)].append(status is not None)
-        for partition in self._assigned.substitutions:
+            by_scope[self._get_scope(index)].append((member, status))
+        for partition in self._assigned.substitutions.keys() - self._confirmed:
             answers = by_scope[self._get_scope(partition)]
-            if all(answers) or answers.count(False) <= limit * len(answers) < answers.count(True):
+            informed = [(member, status) for member, status in answers if member and status]
+            if len(answers) - len(informed) > limit * len(answers):
+                continue
+            if len(informed) == len(answers) or len(informed) > limit * len(answers):
                 self._confirmed.add(partition)
+            elif partition in continuing:
+                for name in (item.peer.name for item, status in informed if not status.is_loading):
+                    self.substitutes[name] = self.substitutes.get(name, 0) + 1
 
     def _find_rejoining_workers(
         self, returning: set[int], lowest_step: int | None

@@ -38,8 +38,13 @@ class Assignment(msgspec.Struct, frozen=True):
     """
     unread_count: int = 0
     """Partitions without a reader, for which no hop waits. Only servers are told."""
-    lost_workers: frozenset[str] = frozenset()
-    """The names of those that `unread_count` includes before their eviction is announced."""
+    lost_workers: list[Peer] = []
+    """Those in `unread_count` of which another server may not know, even if `workers` lacks them.
+
+    They count as absent workers of their own site instead.
+    """
+    substitutes: dict[str, int] = {}
+    """By worker name: the partitions in `unread_count` that have a reader in its steps."""
     fence_steps: dict[int, int] = {}
     """By worker index: follows the last step that its evicted processes may have delivered."""
 

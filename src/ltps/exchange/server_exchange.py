@@ -71,6 +71,7 @@ class ServerExchange:
     def update_assignment(self, assignment: Assignment) -> None:
         """Follow a change of the workers or of the placement, and fence the workers that left."""
         context, previous = self._context, self.assignment
+        self._forget_rerouted_relays()
         context.set_assignment(assignment)
         known_ids, self._worker_ids = (
             self._worker_ids,
@@ -95,6 +96,24 @@ class ServerExchange:
         self._update_hops(self._worker_ids - known_ids)
         for source, bundle in context.take_held_bundles():
             self.handle_message(source, bundle, self._now)
+
+    def _forget_rerouted_relays(self) -> None:
+        """A relay announces its workers only to its next hops, so any other's list gets stale."""
+        context, shards = self._context, range(self._context.layout.shard_count)
+        served_sites = {
+            site
+            for site in set(self.assignment.partition_sites)
+            if any(context.get_route(site, shard) == context.identity for shard in shards)
+        }
+        sites = {worker.peer_id: worker.site for worker in self.assignment.workers}
+        services = [hop.service for hop in self._hops if hop.service]
+        for relay_id, worker_ids in list(self._relayed_workers.items()):
+            relay_sites = {sites[peer_id] for peer_id in worker_ids if peer_id in sites}
+            if relay_sites - served_sites and not any(
+                relay_id in service.receiver.senders for service in services
+            ):
+                del self._relayed_workers[relay_id]
+                context.stale_relay_ids.discard(relay_id)
 
     def _check_relay(self, relay_id: PeerId) -> None:
         """Withhold versions from a relay until it has confirmed the removal of evicted workers."""

@@ -53,6 +53,9 @@ class MessageStream:
         return step < stop_step and step not in self.messages
 
     def record_marker(self, message: "IncomingMessage", chunk_count: int) -> None:
+        if (previous := self.last_marked) and previous.reported_lost_count is not None:
+            overstated_count = previous.reported_lost_count - previous.unreceived_count
+            message.reordered_count = previous.reordered_count + overstated_count
         self.last_marked = message
         if chunk_count:
             counts = (chunk_count, *self.recent_chunk_counts)
@@ -147,6 +150,20 @@ class IncomingMessage:
     """A missing chunk could not be carried into a later step."""
     has_residual: bool = False
     """Whether it was sealed with missing chunks, which the sender's next message will carry."""
+    reported_lost_count: int | None = None
+    """`lost_count` when it was sealed."""
+    reordered_count: int = 0
+    """The chunks of its sender's earlier messages that were reported as lost, and then arrived."""
+
+    @property
+    def unreceived_count(self) -> int:
+        """The chunks whose first transmission has not arrived."""
+        return self.marker.chunk_count - self.collector.first_transmission_count
+
+    @property
+    def lost_count(self) -> int:
+        """Parity can overtake a chunk and close its step, so the next message corrects this."""
+        return max(self.unreceived_count - self.reordered_count, self.missing_count)
 
     @property
     def oldest_step(self) -> int:
@@ -303,9 +320,10 @@ class Inbox:
                 self.refused_count += int(is_stale.sum())
                 batches = [] if is_stale.all() else [chunks[~is_stale]]
             missing_indices = (~is_accepted).nonzero()[0].tolist()
-        peer, first_count = message.sender.peer, collector.first_transmission_count
+        peer, lost_count = message.sender.peer, message.lost_count
+        message.reported_lost_count = lost_count
         accepted_count = marker.chunk_count - len(missing_indices)
-        repaired_count = max(accepted_count - first_count, 0)
+        repaired_count = max(lost_count - len(missing_indices), 0)
         receipt = Receipt(
             self._shard,
             message.step,
@@ -317,9 +335,7 @@ class Inbox:
             marker.carried_chunk_count,
         )
         context.outbox.add_message(peer.peer_id, receipt)
-        return SealedMessage(
-            peer, marker, batches, accepted_count, marker.chunk_count - first_count
-        )
+        return SealedMessage(peer, marker, batches, accepted_count, lost_count)
 
     def start_step(self) -> None:
         self.duplicate_count = self.refused_count = 0

@@ -90,7 +90,7 @@ def measure_site(
         site,
         expected=announced + absent,
         absent=absent,
-        lost=announced - sum(message.collector.first_transmission_count for message in messages),
+        lost=sum(message.lost_count for message in messages),
         missing=absent + sum(message.missing_count for message in messages),
         absent_senders=absent_names,
         carried=carried,
@@ -113,11 +113,25 @@ def has_enough_relayed_workers(status: SiteStatus, sync: SyncSection) -> bool:
     return not status.absent_senders or status.absent_count <= max_count
 
 
-def compute_absence_limit(loss_limit: float, assignment: Assignment, absent: list[str]) -> float:
-    """Return the fraction of workers that may be `absent`. Other unread partitions reduce it."""
-    unread_count = assignment.unread_count - len(assignment.lost_workers.intersection(absent))
-    read_count = max(len(assignment.partition_sites) - unread_count, 1)
+def compute_absence_limit(loss_limit: float, unread_count: int, partition_count: int) -> float:
+    """Return the fraction of workers that may be absent besides the unread partitions."""
+    read_count = max(partition_count - unread_count, 1)
     return max(loss_limit - unread_count * (1 - loss_limit) / read_count, 0)
+
+
+def _exceeds_absence_limit(status: SiteStatus, loss_limit: float, assignment: Assignment) -> bool:
+    site, absent = status.counts.site, status.counts.absent_senders
+    lost = [peer for peer in assignment.lost_workers if peer.site == site]
+    evicted_count = sum(peer not in assignment.workers for peer in lost)
+    counted_count = sum(peer not in assignment.workers or peer.name in absent for peer in lost)
+    # The name of an absent relay does not tell which workers it has.
+    if assignment.substitutes and all(item.peer.role == "worker" for item in status.absent_senders):
+        present = (p.name for p in assignment.workers if p.site == site and p.name not in absent)
+        counted_count += max((assignment.substitutes.get(name, 0) for name in present), default=0)
+    unread_count = assignment.unread_count - counted_count
+    limit = compute_absence_limit(loss_limit, unread_count, len(assignment.partition_sites))
+    worker_count = max(1, status.worker_count + evicted_count)
+    return (status.absent_count + evicted_count) / worker_count > limit
 
 
 def enforce_loss_limit(
@@ -127,11 +141,10 @@ def enforce_loss_limit(
     allowed_count = math.floor(
         sync.loss_limit * status.counts.own - status.downstream_count + ROUNDING_TOLERANCE
     )
-    absence_limit = compute_absence_limit(sync.loss_limit, assignment, status.counts.absent_senders)
     lacks_workers = (
-        status.absent_count / max(1, status.worker_count) > absence_limit
-        and status.absent_count > status.accepted_absent_count  # The limit may have fallen since.
+        status.absent_count > status.accepted_absent_count  # The limit may have fallen since.
         and status.stage != Stage.PRIVATE  # Late private rows count only by their size.
+        and _exceeds_absence_limit(status, sync.loss_limit, assignment)
     )
     if lacks_workers or status.counts.absent > allowed_count:
         return "absent_senders"
