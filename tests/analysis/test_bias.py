@@ -153,3 +153,21 @@ def test_reordering_does_not_make_the_last_workers_of_a_step_lossy():
     summary = summarize_records(run_scenario(scenario).records)
     findings = find_bias(summary, summary.delivery)
     assert [(item.subject, item.cause) for item in findings] == [("worker:4", "network_loss")]
+
+
+@pytest.mark.parametrize(("lossy_worker_drop", "expected"), [(0, []), (0.15, ["worker:3"])])
+def test_traffic_within_a_host_is_no_reference_for_the_network(lossy_worker_drop, expected):
+    """Workers 0 and 2 share a host with one server each, and workers 1 and 3 with none."""
+    settings = {"cluster.sites": ["a"], "cluster.worker_count": 4, "cluster.shard_count": 2}
+    config = create_config(settings | {"job.step_count": 150, "transport.mtu": 576})
+    rules = [
+        FaultRule(source=f"worker:{worker}", destination=f"server:{server}", drop=0.1)
+        for worker in range(4)
+        for server in range(2)
+        if worker != 2 * server
+    ]
+    rules.append(FaultRule(source="worker:3", drop=lossy_worker_drop))
+    workload = WorkloadOptions(counter_rows_per_step=24, counter_width=256, compute_s=0.01)
+    result = run_scenario(Scenario(0, config, workload, rules, hosts_per_site=4))
+    summary = summarize_records(result.records)
+    assert [finding.subject for finding in find_bias(summary, summary.delivery)] == expected

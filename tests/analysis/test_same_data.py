@@ -164,3 +164,23 @@ def test_job_that_mostly_recomputed_steps_is_not_good(generation_count, level):
     verdict = get_verdict(log)
     assert verdict.level == level
     assert level == "good" or verdict.problems == ["rollbacks undid 12 of 18 executed steps"]
+
+
+@pytest.mark.parametrize(
+    ("second_worker", "is_reassigned", "is_unread"),
+    [(9, False, False), (8, False, True), (8, True, False)],
+)
+def test_rotation_begins_with_each_absence_or_substitution(second_worker, is_reassigned, is_unread):
+    """Site c has 4 workers, and none of them substitutes in two runs of 5 steps."""
+    log = EditableLog(
+        is_absent=lambda worker, step: (
+            (worker == 8 and 20 <= step < 26) or (worker == second_worker and 25 <= step < 31)
+        ),
+        loss_limit=0.05,
+    )
+    log.find_record("job_started")["config"]["data"]["scope"] = "site"
+    absent = {"c": [8]}
+    for unread in (absent, {}) if is_reassigned else ():
+        event = ReadersChanged(1, 25, absent, unread, bool(unread))
+        log.insert_event(log.find_record("job_ended"), event)
+    assert any("no reader" in item for item in log.verify_promises().violations) == is_unread

@@ -21,6 +21,7 @@ class Recorder:
         self.sources: list[PeerId] = []
         self.chunks: list[bytes] = []
         self.recovered_count = 0
+        self.recovered_chunks: list[bytes] = []
         self.events: list[Event] = []
 
     def handle_message(self, source: PeerId, message: Message, now: float) -> None:
@@ -30,6 +31,7 @@ class Recorder:
     def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
         self.chunks += list_chunks(chunks)
         self.recovered_count += chunks.is_recovered * len(chunks)
+        self.recovered_chunks += list_chunks(chunks) if chunks.is_recovered else []
 
     def poll(self, now: float) -> float:
         return math.inf

@@ -1,5 +1,7 @@
 """Forward error correction of transfers with `protect`."""
 
+from collections import Counter
+
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -142,7 +144,7 @@ def test_a_critical_retransmission_survives_the_start_of_a_burst_of_loss(mtu):
 
 
 @pytest.mark.parametrize("delay_s", [0.02, 0.2, 2])
-def test_a_late_datagram_does_not_repeat_a_recovered_chunk(delay_s):
+def test_a_chunk_arrives_at_most_once_as_an_original_and_once_from_parity(delay_s):
     network, sender, receiver = create_pair(0.2, duplication=0.5, duplicate_delay_s=delay_s)
     chunks = create_chunks(1500)
     for start in range(0, len(chunks), 5):
@@ -151,7 +153,10 @@ def test_a_late_datagram_does_not_repeat_a_recovered_chunk(delay_s):
         network.run_for(0.01)
     network.run_for(delay_s)
     assert receiver.node.recovered_count > 100
-    assert len(receiver.node.chunks) == len(set(receiver.node.chunks))
+    recovered = Counter(receiver.node.recovered_chunks)
+    originals = Counter(receiver.node.chunks) - recovered
+    assert set(recovered.values()) == set(originals.values()) == {1}
+    assert recovered.keys() & originals.keys()
 
 
 def test_group_numbers_wrap_around():

@@ -106,6 +106,9 @@ def test_every_step_meets_the_deadline_under_sustained_loss(jobs, settings):
         assert len(intervals_ms) == 98
         for step, interval_ms in enumerate(intervals_ms, 1):
             assert interval_ms < DEADLINE_MS + 1500 * (step in delayed_steps), (step, delayed_steps)
+        for straggle_step in 15, 45, 75:  # Each straggle is waited for once.
+            waits_ms = intervals_ms[straggle_step - 1 : straggle_step + 10]
+            assert sum(max(wait_ms - DEADLINE_MS, 0) for wait_ms in waits_ms) < 1500
         assert first_interval_ms < 10_000  # The first step waits for every worker to start.
 
 

@@ -83,18 +83,32 @@ def test_returning_voter_forms_a_majority_after_a_second_server_is_lost():
     assert servers == [{0, 1, 2}, {0, 1}, {0, 2}]
 
 
-@pytest.mark.parametrize("kind", ["kill", "pause"])
-def test_one_lost_worker_of_48_causes_no_deadline_miss(kind):
+@pytest.mark.parametrize(
+    ("kind", "staleness_bound", "encoding"),
+    [
+        ("kill", 4, "compact"),
+        ("kill", 4, "fp32"),
+        ("pause", 4, "compact"),
+        ("pause", 32, "compact"),
+    ],
+)
+def test_one_lost_worker_of_48_causes_a_miss_only_at_the_bound(kind, staleness_bound, encoding):
     settings = {"cluster.worker_count": 48, "job.step_count": 60, "sync.step_deadline_ms": 200}
+    settings |= {"sync.staleness_bound": staleness_bound, "transport.encoding": encoding}
+    if staleness_bound == 32:  # The eviction precedes the bound, and no checkpoint waits.
+        settings["checkpoint.interval_s"] = 60
     fault = Fault(kind, "worker:20", duration_s=5, delay_s=0.5)
     result = simulate_job(settings, 0.1, drop=0.02, faults=[fault], receive_capacity=4096)
     steps = result.get_records("worker_step") + result.get_records("step_closed")
     assert [record["name"] for record in result.get_records("node_lost")] == ["worker:20"]
     steps = [item for item in steps if item["node"] != "worker:20" and item["interval_ms"]]
-    if kind == "pause":  # One step waits for the eviction; the workers' next push shows that.
+    if (kind, staleness_bound) == ("pause", 4):  # The workers' next push shows the wait too.
         step = min(item["step"] for item in steps if item["interval_ms"] > 200)
         delays = [item for item in result.get_records("step_delayed") if item["step"] == step]
         assert any("worker:20" in item["absent_senders"] for item in delays)
-        assert max(item["interval_ms"] for item in steps) <= 3000 + 1000  # T, and its detection.
+        [lost] = result.get_records("node_lost")
+        assert lost["inactive_ms"] <= 1.2 * 3000 + 2 * 600  # Workers report every 600 ms.
+        closed = [item for item in steps if (item["event"], item["step"]) == ("step_closed", step)]
+        assert all(item["time"] < lost["time"] + 0.02 for item in closed)
         steps = [item for item in steps if item["step"] not in (step, step + 1)]
     assert max(item["interval_ms"] for item in steps) <= 200

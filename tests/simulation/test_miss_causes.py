@@ -248,7 +248,11 @@ def test_step_waits_at_the_staleness_bound_for_a_worker_of_a_relay():
     result = run_scenario(generate_scenario(1303646, has_relays=True))
     assert not result.violations
     assert_cause(result, "step 8 took")
+    assert_cause(result, "worker:2")
     for record in result.get_records("worker_step"):
         if record["step"] == 7:  # The gradient of worker 1 was not late.
             record["script_ms"] = 600.0 if record["node"] == "worker:1" else 100.0
+    for record in result.get_records("step_delayed"):
+        if record["hop"] == "relay" and record["step"] == 8:
+            record["absent_senders"] = ["worker:1", "worker:2"]
     assert_unexplained_miss(8, result.records)

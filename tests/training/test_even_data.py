@@ -92,7 +92,9 @@ def test_job_waits_for_a_site_that_alone_can_read_its_data(jobs):
     closed = job.read_events("step_closed", hop="shard", shard=0)
     assert sum(event["time"] > change["time"] for event in closed) <= 2
     # A checkpoint of a later step would lack the lost worker's data position.
-    assert saved_step <= job.read_events("job_ended")[-1]["saved_step"] <= closed[-1]["step"] + 1
+    last_saved_step = job.read_events("checkpoint_saved")[-1]["step"]
+    assert job.read_events("job_ended")[-1]["saved_step"] == last_saved_step
+    assert saved_step <= last_saved_step <= closed[-1]["step"] + 1
 
 
 @pytest.mark.parametrize(

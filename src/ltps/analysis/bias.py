@@ -16,7 +16,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from ltps.analysis.delivery import DeliverySeries, format_link, parse_link
+from ltps.analysis.delivery import DeliverySeries, compute_network_shares, format_link, parse_link
 from ltps.analysis.series import StepSeries, divide_or_zero
 from ltps.analysis.text import format_clock_time
 
@@ -81,7 +81,11 @@ class _Outlier:
 
 
 def detect_bias(
-    series: DeliverySeries, node_sites: Mapping[str, str], senders: Collection[str], step_count: int
+    series: DeliverySeries,
+    node_sites: Mapping[str, str],
+    node_hosts: Mapping[str, str],
+    senders: Collection[str],
+    step_count: int,
 ) -> list[BiasFinding]:
     """Return the findings, worst first. Each names the narrowest subject that explains the loss.
 
@@ -89,9 +93,10 @@ def detect_bias(
     """
     slow_workers = _find_outliers(series.worker_steps)
     slow_names = {worker.name for worker in slow_workers}
-    lossy_workers = _find_outliers(series.worker_chunks, senders)
     link_names = series.links.get_names()
-    links = _find_link_outliers(series.links, link_names, node_sites)
+    shares = compute_network_shares(node_sites, node_hosts, senders, link_names)
+    lossy_workers = _find_loss_outliers(series.worker_chunks, senders, shares)
+    links = _find_link_outliers(series.links, link_names, node_sites, shares)
     groups: dict[tuple[str, BiasCause], list[_Outlier]] = defaultdict(list)
 
     site_sizes = Counter(site for name, site in node_sites.items() if name.startswith("worker:"))
@@ -236,10 +241,10 @@ def _merge_outliers(
 
 
 def _find_link_outliers(
-    series: StepSeries, names: list[str], node_sites: Mapping[str, str]
+    series: StepSeries, names: list[str], node_sites: Mapping[str, str], shares: Mapping[str, float]
 ) -> list[_Outlier]:
     """If every site sends to other sites, loss that all those links share favors no site."""
-    outliers = _find_outliers(series)
+    outliers = _find_loss_outliers(series, names, shares)
     ends = {name: parse_link(name) for name in names}
     inter_site = {n for n in names if ends[n][0] != f"site:{node_sites.get(ends[n][1])}"}
     if not outliers or {ends[n][0] for n in inter_site} != {ends[n][0] for n in names}:
@@ -248,11 +253,26 @@ def _find_link_outliers(
     return local_outliers + _find_outliers(series, inter_site)
 
 
-def _find_outliers(series: StepSeries, selection: Collection[str] | None = None) -> list[_Outlier]:
+def _find_loss_outliers(
+    series: StepSeries, names: Collection[str], shares: Mapping[str, float]
+) -> list[_Outlier]:
+    """Traffic within a host is no reference for the network's loss, so both are compared apart."""
+    local = {name for name in names if shares.get(name) == 0}
+    return _find_outliers(series, local) + _find_outliers(series, set(names) - local, shares)
+
+
+def _find_outliers(
+    series: StepSeries,
+    selection: Collection[str] | None = None,
+    shares: Mapping[str, float] | None = None,
+) -> list[_Outlier]:
+    """`shares` are the parts of each row's total that can fail."""
     names, array = series.to_array(selection)
     if len(names) < 2 or not array[..., 0].any():
         return []
     failed, total = array[..., 0], array[..., 1]
+    if shares:
+        total = np.maximum(total * np.array([[shares.get(name, 1.0)] for name in names]), failed)
     is_flagged = np.zeros(failed.shape, bool)
     peer_failed = np.zeros(failed.shape)
     for window in _iterate_windows(failed.shape[1]):

@@ -1,5 +1,8 @@
 """How much of each link's and each worker's gradient arrived, over the steps."""
 
+import statistics
+from collections.abc import Collection, Mapping
+
 import msgspec
 
 from ltps.analysis.series import StepSeries
@@ -16,6 +19,31 @@ def format_link(source: str, destination: str) -> str:
 def parse_link(name: str) -> tuple[str, str]:
     source, _, destination = name.rpartition(_LINK_SEPARATOR)
     return source, destination
+
+
+def compute_network_shares(
+    node_sites: Mapping[str, str],
+    node_hosts: Mapping[str, str],
+    senders: Collection[str],
+    links: Collection[str],
+) -> dict[str, float]:
+    """Return the part of each sender's and link's traffic that goes to another host.
+
+    Senders divide theirs evenly among their site's servers. Those without any are omitted.
+    """
+    hosts = {name: node_hosts.get(name.replace("relay:", "worker:")) for name in node_sites}
+    shares: dict[str, float] = {}
+    crossings: dict[str, list[bool]] = {sender: [] for sender in senders}
+    for link in links:
+        source, server = parse_link(link)
+        site_senders = [name for name in senders if f"site:{node_sites[name]}" == source]
+        if site_senders and source == f"site:{node_sites.get(server)}":
+            for name in site_senders:
+                crossings[name].append(hosts[name] != hosts[server])
+            shares[link] = statistics.fmean(crossings[name][-1] for name in site_senders)
+        elif site_senders:
+            shares[link] = float(any(hosts[name] != hosts.get(server) for name in site_senders))
+    return shares | {name: statistics.fmean(items) for name, items in crossings.items() if items}
 
 
 def count_overflows(counters: TransportCounters) -> tuple[int, int]:

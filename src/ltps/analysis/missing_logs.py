@@ -1,15 +1,35 @@
 """Finds the steps that were trained, but are in no log, as after the loss of a host."""
 
+import itertools
+
 from ltps.analysis.status import count_batches, count_recomputed_steps
 from ltps.analysis.summary import JobSummary
 from ltps.analysis.text import format_names
+
+
+def _count_steps_without_worker(summary: JobSummary, index: int) -> int:
+    """Return the model's steps that a launch with fewer workers trained."""
+    sizes = [size for _, size in sorted(summary.generation_sizes.items())]
+    return sum(
+        following.first_step - size.first_step
+        for size, following in itertools.pairwise(sizes)
+        if size.worker_count is not None and size.worker_count <= index
+    )
+
+
+def _count_steps_without_shard(summary: JobSummary, index: int) -> int:
+    """Return the steps that a launch with fewer shards closed, including recomputed ones."""
+    return sum(
+        span.stop_step - span.first_step
+        for generation, span in summary.step_history.generations.items()
+        if (size := summary.generation_sizes.get(generation)) and size.shard_count <= index
+    )
 
 
 def describe_missing_steps(summary: JobSummary, max_fraction: float) -> str | None:
     """Name the workers and shards of whose steps more than `max_fraction` are missing."""
     processes = sorted(summary.processes.values(), key=lambda item: (item.generation, item.step))
     last_processes = {process.header.node: process for process in processes}
-    # Complete logs also lack steps, such as those before a resume with more workers.
     damaged_nodes = {process.header.node for process in processes if not process.is_complete}
     offset = -(summary.initial_step or 0)
     logged_counts = {
@@ -23,11 +43,13 @@ def describe_missing_steps(summary: JobSummary, max_fraction: float) -> str | No
             step_count = offset + (
                 last.step + 1 if last and last.is_flushed else summary.get_step()
             )
+            step_count -= _count_steps_without_worker(summary, index)
             fractions[name] = 1 - logged_counts.get(name, 0) / step_count if step_count > 0 else 0
     has_damaged_server = any(name.startswith("server") for name in damaged_nodes)
-    step_count = offset + summary.get_step() + count_recomputed_steps(summary)
+    total_count = offset + summary.get_step() + count_recomputed_steps(summary)
     for index in range(summary.get_setting("cluster", "shard_count") or 0):
         shard = summary.shards.get(index)
+        step_count = total_count - _count_steps_without_shard(summary, index)
         if step_count > 0 and (shard is None or has_damaged_server):
             fractions[f"shard {index}"] = 1 - (shard.closed_step_count if shard else 0) / step_count
     if not (names := [name for name, fraction in fractions.items() if fraction > max_fraction]):

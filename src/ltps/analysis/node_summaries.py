@@ -51,3 +51,9 @@ class ShardSummary(msgspec.Struct):
     """Before retransmission."""
     end_to_end_missing_sum: float = 0.0
     delayed_steps: StepSet = field(default_factory=StepSet)
+
+
+class GenerationSize(msgspec.Struct):
+    first_step: int
+    shard_count: int
+    worker_count: int | None

@@ -24,7 +24,7 @@ from ltps.analysis.delivery import (
 )
 from ltps.analysis.incidents import StepHistory, describe_incident
 from ltps.analysis.launches import LaunchSummary
-from ltps.analysis.node_summaries import ProcessSummary, ShardSummary
+from ltps.analysis.node_summaries import GenerationSize, ProcessSummary, ShardSummary
 from ltps.analysis.overlap import OverlapSummary
 from ltps.analysis.pauses import Pauses, SlowStep
 from ltps.analysis.records import Header, get_script_ms, parse_node_index, parse_record
@@ -64,6 +64,7 @@ class JobSummary(LaunchSummary, msgspec.Struct):
     first_step: int = 0
     initial_step: int | None = None
     """The first step of the oldest logged generation."""
+    generation_sizes: dict[int, GenerationSize] = {}
     saved_step: int | None = None
     saved_time: float | None = None
     checkpoint_count: int = 0
@@ -71,6 +72,7 @@ class JobSummary(LaunchSummary, msgspec.Struct):
     earlier_problems: list[str] = []
     """`list_script_problems` before the current launch."""
     lost_nodes: set[str] = set()
+    node_hosts: dict[str, str] = {}
     relayed_ranges: set[tuple[int, int]] = set()
     """Inclusive index ranges of the workers that push through a relay."""
     shards: dict[int, ShardSummary] = {}
@@ -296,9 +298,11 @@ class JobSummary(LaunchSummary, msgspec.Struct):
                 self._add_generation(header, event)
             case control_events.NodeLost():
                 self.lost_nodes.add(event.name)
-            case control_events.NodeJoined() if event.name in self.lost_nodes:
-                self.lost_nodes.remove(event.name)
-                self.add_incident(header.time, f"{event.name} rejoined")
+            case control_events.NodeJoined():
+                self.node_hosts[event.name] = event.node_host
+                if event.name in self.lost_nodes:
+                    self.lost_nodes.remove(event.name)
+                    self.add_incident(header.time, f"{event.name} rejoined")
             case ReadersChanged():
                 was_waiting = self.describe_wait()
                 self.data.add_readers(event)
@@ -318,6 +322,9 @@ class JobSummary(LaunchSummary, msgspec.Struct):
             self.initial_step = 0 if self.generation_count else event.first_step
         self.initial_step = min(self.initial_step, event.first_step)
         self.generation_count += 1
+        self.generation_sizes[event.generation] = GenerationSize(
+            event.first_step, len(event.shard_servers), self.get_setting("cluster", "worker_count")
+        )
         if event.restored_generation is not None or self.generation_count > 1:
             self.restore_steps.append(event.first_step)
             self.add_incident(

@@ -15,6 +15,7 @@ from ltps.control.reachability import ReachabilityMonitor
 from ltps.control.run_identity import HostRun, RunIdentity
 from ltps.exchange.assignment import EXPORTING_EXIT_CODES, ExitCode, Outcome
 from ltps.link.interfaces import ChunkBatch, Message, NodeContext, Peer, PeerId, Role
+from ltps.logs.control_events import LeaderRegained
 
 MAX_FENCED_COUNT = 4096
 _DISCOVERY_THRESHOLD = 3
@@ -227,6 +228,7 @@ class SessionNode:
         is_new_term = (source, reply.term) != (self._leader, self._reply.term)
         if is_new_term and self._sequence - reply.sequence > HEARTBEATS_PER_TIMEOUT:
             return
+        self._log_leader_absence(is_new_term)
         self._leader, self._reply, self._reply_time = source, reply, self._clock.now
         self._metadata_error = None
         if self._is_registered and not is_new_term:
@@ -241,6 +243,13 @@ class SessionNode:
         if reply.version != __version__:
             reason = f"this host has ltps {__version__}, but the coordinator has {reply.version}"
             self._set_outcome(Outcome(ExitCode.INVALID_INPUT, reason))
+
+    def _log_leader_absence(self, is_new_term: bool) -> None:
+        duration_s = self._clock.now - self._reply_time
+        period_s = self._clock.get_heartbeat_period(self._slot.role)
+        is_late = duration_s > period_s + _DISCOVERY_THRESHOLD * self._clock.tick_interval_s
+        if self._generation and (is_new_term or is_late):
+            self._context.events.emit(LeaderRegained(round(1000 * duration_s, 3), is_new_term))
 
     def _copy_job_progress(self) -> None:
         """Until the leader has accepted the registration, its replies may describe another run."""

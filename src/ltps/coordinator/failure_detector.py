@@ -37,6 +37,11 @@ class FailureDetector:
             or self._clock.has_elapsed(member.last_echo, _ECHO_TIMEOUT_COUNT / 2)
         )
 
+    def measure_inactivity_ms(self, member: Member) -> float:
+        """Return for how long the job may have waited for `member`."""
+        time = max(min(member.progress_time, member.last_echo), member.registration_time)
+        return round(1000 * (self._clock.now - time), 3)
+
     def handle_heartbeat(self, source: PeerId, heartbeat: messages.Heartbeat, term: int) -> None:
         now = self._clock.now
         member = self._members.get(source)
@@ -46,6 +51,9 @@ class FailureDetector:
         due_time = member.last_heard + period_s - self._clock.tick_interval_s
         if self._clock.has_elapsed(due_time, _SILENCE_TIMEOUT_COUNT / 2):
             member.responsive_since = now
+        has_advanced = member.heartbeat is None or heartbeat.steps != member.heartbeat.steps
+        if has_advanced or heartbeat.is_script_waiting or member.peer.role != "worker":
+            member.progress_time = now
         member.heartbeat, member.last_heard = heartbeat, now
         member.chunk_size = heartbeat.chunk_size
         if heartbeat.load:

@@ -27,6 +27,8 @@ class Member:
     report_time: float = -math.inf
     """`heartbeat` was sent after this time."""
     round_trip_s: float = 0
+    progress_time: float = -math.inf
+    """When a heartbeat last showed a new step, or a wait for one."""
     is_script_waiting: bool = False
     script_activity_time: float = -math.inf
     """When a worker last reported forward passes without a new step, as in a validation."""

@@ -168,7 +168,7 @@ class Membership:
             self._network.remove_peer(oldest)
         if member := self.members.get(peer_id):
             if member.is_responsive and member.peer.role != "launcher":
-                self._context.events.emit(NodeLost(member.peer.name, reason))
+                self._log_loss(member, reason)
             self._fenced_slots[member.slot] = peer_id
             self._remove_member(member)
 
@@ -188,7 +188,7 @@ class Membership:
             if reason is None:
                 self._log_join(member)
             elif should_log and member.peer.role != "launcher":
-                self._context.events.emit(NodeLost(member.peer.name, reason))
+                self._log_loss(member, reason)
         self._waiting = {
             peer_id: registration
             for peer_id, registration in self._waiting.items()
@@ -292,6 +292,10 @@ class Membership:
         member.is_responsive = False
         del self.members[member.peer.peer_id], self._by_slot[member.slot]
         del self._by_role[member.peer.role][member.peer.index]
+
+    def _log_loss(self, member: Member, reason: str) -> None:
+        inactive_ms = self.detector.measure_inactivity_ms(member)
+        self._context.events.emit(NodeLost(member.peer.name, reason, inactive_ms))
 
     def _log_join(self, member: Member) -> None:
         peer = member.peer

@@ -300,13 +300,19 @@ class WorkerExchange:
         )
         self._push_time, self.wait_s, self.script_s, self._last_shard = now, 0.0, None, None
 
+    def record_script_end(self, now: float) -> None:
+        """The script has ended its loop without another push."""
+        if self.script_s is None and self._push_time is not None:
+            self.script_s = max(now - self._push_time - self.wait_s, 0)
+
     def leave(self) -> None:
         """Tell every hop that this worker pushes no further step."""
         if self._upstream.next_step is not None and self._upstream.stop_step is None:
             if self._first_marker:
                 self._send_dense_message([])
             self._stop_step = self.step
-            self.context.events.emit(DataEnded(self.context.generation, self.step))
+            script_ms = round(1000 * (self.script_s or 0), 3)
+            self.context.events.emit(DataEnded(self.context.generation, self.step, script_ms))
             self._send_private_message()
             self._upstream.announce_leave(self.step)
 

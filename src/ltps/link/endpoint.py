@@ -40,7 +40,12 @@ from ltps.link.remotes import Remote, SenderCounter
 from ltps.link.stream import encode_record
 from ltps.link.transfers import TransferTable
 from ltps.logs.base import EventSink
-from ltps.logs.link_events import PathMtuReduced, PeerUnresponsive, TransportCounters
+from ltps.logs.link_events import (
+    PathMtuReduced,
+    PeerResponsive,
+    PeerUnresponsive,
+    TransportCounters,
+)
 
 STOCK_RECEIVE_CAPACITY = 184
 """Datagrams of 1,500 bytes that a socket holds with Linux's default `net.core.rmem_max`."""
@@ -379,6 +384,8 @@ class Endpoint:
             self._probed_indices.discard(index)
         elif kind == state.PEER_UNRESPONSIVE:
             self._events.emit(PeerUnresponsive(self._remotes[index].get_name(), start / 1e3, stop))
+        elif kind == state.PEER_RESPONSIVE:
+            self._events.emit(PeerResponsive(self._remotes[index].get_name(), start / 1e3, stop))
         else:
             self._events.emit(PathMtuReduced(self._remotes[index].get_name(), start))
 

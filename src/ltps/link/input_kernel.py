@@ -26,6 +26,7 @@ from ltps.link.frames import (
 from ltps.link.grants import schedule_grant
 from ltps.link.parity_receiver import receive_protected
 from ltps.link.path_mtu import finish_probing, start_probing, update_path_mtu
+from ltps.link.probe_timer import is_unresponsive
 from ltps.link.receive_history import ReplayWindow, accept_packet, record_arrival
 from ltps.link.recovery import apply_bitmap, count_received_packets
 from ltps.link.state import (
@@ -35,6 +36,7 @@ from ltps.link.state import (
     MESSAGE_RECEIVED,
     MTU_REDUCED,
     PATH_PROBED,
+    PEER_RESPONSIVE,
     Connection,
     Link,
     Path,
@@ -152,6 +154,10 @@ def _handle_status(
         if account.advertised_limit < min(account.demand_count, get_limit(shared.pool, account)):
             request_status(connection)
         if status.received_count > connection.acknowledged_count:
+            if is_unresponsive(connection.probe):
+                duration_us = int((now - connection.probe.wait_start_time) * 1e6)
+                count = connection.last_number - connection.acknowledged_largest
+                add_notification(link, PEER_RESPONSIVE, connection.index, duration_us, count)
             record_feedback(connection, path, status, burst, now)
             apply_bitmap(link, connection, status, data, offset, now)
             mtu = connection.path_mtu

@@ -140,7 +140,8 @@ class Network(Protocol):
 
         With `repair`, a chunk that acknowledgments show as lost is sent again until the peer
         is removed. `on_sent` is called once every chunk has been sent for the first time; a
-        message that it sends leaves after those chunks. Only repaired chunks may arrive twice.
+        message that it sends leaves after those chunks. A repaired chunk may arrive twice, and
+        any other after its copy with `is_recovered`.
 
         With `protect`, parity datagrams follow the chunks on a lossy path, and `on_sent` is called
         after them. The receiver recovers lost chunks from them without a round trip.

@@ -48,7 +48,10 @@ def _recover_chunks(link: Link, group: ReceivedGroup) -> bool:
 
 @jitable
 def _add_symbol(link: Link, connection: Connection, pointer: int, size: int) -> bool:
-    """Handle the `size` bytes before a trailer. Return whether they are an undelivered chunk."""
+    """Handle the `size` bytes before a trailer. Return whether they are a chunk to deliver.
+
+    A chunk that is sent once is delivered even after its recovery, to show that it was not lost.
+    """
     trailer = read_word(link, pointer + size, TRAILER_SIZE) if size >= 0 else 0
     number, length, point, is_repaired, chunk_count = unpack_trailer(trailer)
     is_chunk = point < MAX_GROUP_SIZE
@@ -57,9 +60,9 @@ def _add_symbol(link: Link, connection: Connection, pointer: int, size: int) -> 
         return False
     age = subtract_group_numbers(connection.largest_group_number, number)
     if age >= _MASK_SIZE:
-        return is_chunk and is_repaired  # It may have been recovered, and others arrive only once.
+        return is_chunk  # It may have been recovered.
     if age >= GROUP_WINDOW_SIZE:
-        return is_chunk and not connection.complete_group_mask >> age & 1
+        return is_chunk and not (is_repaired and connection.complete_group_mask >> age & 1)
     if age < 0:
         mask = connection.complete_group_mask
         connection.complete_group_mask = mask << -age if -age < _MASK_SIZE else 0
@@ -72,7 +75,7 @@ def _add_symbol(link: Link, connection: Connection, pointer: int, size: int) -> 
     if connection.complete_group_mask >> age & 1 or (
         is_chunk and group.delivered_mask >> point & 1
     ):
-        return False
+        return is_chunk and not is_repaired
     if is_chunk:
         group.delivered_mask |= 1 << point
     row = allocate_row(link)

@@ -80,15 +80,15 @@ def record_acknowledgment(
 @jitable
 def record_timeout(timer: ProbeTimer, now: float) -> bool:
     """Return whether this timeout is the one that makes the peer count as unresponsive."""
-    was_unresponsive = _is_unresponsive(timer)
+    was_unresponsive = is_unresponsive(timer)
     timer.expiry_time = math.inf
     timer.probe_count += 1
     timer.last_probe_time = now
-    return _is_unresponsive(timer) and not was_unresponsive
+    return is_unresponsive(timer) and not was_unresponsive
 
 
 @jitable
-def _is_unresponsive(timer: ProbeTimer) -> bool:
+def is_unresponsive(timer: ProbeTimer) -> bool:
     return (
         timer.probe_count >= _UNRESPONSIVE_PROBE_COUNT
         and timer.last_probe_time - timer.wait_start_time >= _UNRESPONSIVE_DURATION_S

@@ -32,6 +32,8 @@ PATH_PROBED = 8
 TRANSFER_SENT, TRANSFER_RELEASED, CHUNKS_OVERSIZED = range(9, 12)
 SYMBOLS_EXHAUSTED, SPANS_EXHAUSTED = range(12, 14)
 """A table should grow. The index is the number of its used entries."""
+PEER_RESPONSIVE = 14
+"""Has the fields of PEER_UNRESPONSIVE, for the whole outage."""
 MIN_FREE_SPAN_COUNT = 512
 NOTIFICATION_SIZE = 6
 _LOSS_MEMORY_COUNT = 300

@@ -79,7 +79,7 @@ class LinkTables:
     def _update_arrays(self) -> None:
         # The most notifications that can accumulate until the end of one input or output kernel.
         count = (MAX_SEGMENT_COUNT + 2) * MAX_BATCH_SIZE
-        count += len(self.connections) + 2 * len(self._transfers) + len(self._spans)
+        count += 2 * len(self.connections) + 2 * len(self._transfers) + len(self._spans)
         if count > len(self._notifications):
             pending = self._notifications[: self.shared.notification_count]
             self._notifications = np.empty((count * 5 // 4, NOTIFICATION_SIZE), np.int64)

@@ -53,6 +53,15 @@ class HostRefused(Event, tag="host_refused"):
 class NodeLost(Event, tag="node_lost"):
     name: str
     reason: str
+    inactive_ms: float | None = None
+    """Since the leader last saw it advance or wait for a step. None if it never registered."""
+
+
+class LeaderRegained(Event, tag="leader_regained"):
+    """A server or worker got a reply from a leader, after none for `duration_ms`."""
+
+    duration_ms: float
+    is_new_term: bool
 
 
 class GenerationStarted(Event, tag="generation_started"):

@@ -31,6 +31,8 @@ class MessageGroup(msgspec.Struct, omit_defaults=True):
     """
     is_dense: bool = False
     """Whether these are late messages of a dense stage."""
+    relay_ids: list[str] = []
+    """Of `senders`, in order. Two relays share an index once its worker has changed hosts."""
 
 
 class SiteCounts(msgspec.Struct):
@@ -42,7 +44,7 @@ class SiteCounts(msgspec.Struct):
     absent: int
     """The usual message sizes of `absent_senders`."""
     lost: int
-    """Announced chunks whose first transmission did not arrive."""
+    """Announced chunks whose first transmission did not arrive, less earlier reordered ones."""
     missing: int
     """`absent` plus the announced chunks that were not accepted, after retransmission."""
     absent_senders: list[str]

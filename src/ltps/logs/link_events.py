@@ -49,6 +49,14 @@ class PeerUnresponsive(Event, tag="peer_unresponsive"):
     """Consecutive unacknowledged datagrams: at least one status and its probes."""
 
 
+class PeerResponsive(Event, tag="peer_responsive"):
+    """Ends a `peer_unresponsive`. Both amounts are those of the whole outage."""
+
+    peer: str
+    duration_ms: float
+    datagram_count: int
+
+
 class PathMtuReduced(Event, tag="path_mtu_reduced"):
     """The path to `peer` drops large datagrams, so IP packets are now at most `mtu` bytes."""
 

@@ -34,6 +34,8 @@ _PER_STEP_PREFIXES = tuple(
         b"process_stalled",
         b"account_closed",
         b"peer_unresponsive",
+        b"peer_responsive",
+        b"leader_regained",
         b"metrics",
     )
 )

@@ -69,6 +69,8 @@ class DataEnded(Event, tag="data_ended"):
 
     generation: int
     step: int
+    script_ms: float = 0.0
+    """The time since its last push, less its waits, during which the shards expected `step`."""
 
 
 class ReadersChanged(Event, tag="readers_changed"):

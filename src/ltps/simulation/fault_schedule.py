@@ -30,6 +30,8 @@ class FaultSchedule:
         log_line: Callable[[str], None],
     ) -> None:
         self.injected_faults: list[Fault] = []
+        self._end_times: list[float] = []
+        """Of `injected_faults`."""
         self.damaged_disks: set[SimulatedDisk] = set()
         self.end_time = -math.inf
         """When the faults injected so far end."""
@@ -45,6 +47,11 @@ class FaultSchedule:
             slot.disk: deque([Directory()], MAX_BACKUP_COUNT) for slot in cluster.slots
         }
         self._metadata_backups = deque([cluster.metadata.value], MAX_BACKUP_COUNT)
+
+    def list_faults_since(self, time: float) -> list[Fault]:
+        """Return the injected faults that had not ended at `time`."""
+        pairs = zip(self.injected_faults, self._end_times, strict=True)
+        return [fault for fault, end_time in pairs if end_time >= time]
 
     def schedule_next_fault(self) -> None:
         if self._pending:
@@ -75,6 +82,7 @@ class FaultSchedule:
             raise ValueError(f"target {fault.target!r} matches no process")
         self._log_line(f"start of {fault}")
         self.injected_faults.append(fault)
+        self._end_times.append(self._scheduler.now + fault.duration_s)
         self.end_time = max(self.end_time, self._scheduler.now + fault.duration_s)
         phases = {
             "pause": self._inject_pause,

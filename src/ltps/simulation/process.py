@@ -128,7 +128,7 @@ class SimulatedProcess:
 
     def set_node_name(self, name: str) -> None:
         self.name = name
-        if name.startswith("worker"):  # A worker that never pushes has no other event.
+        if name.startswith(("worker", "relay", "server")):  # It may be lost before any other event.
             self.emit(ProcessStarted(0, self._socket.owner.address[0], ""))
         if identity := self.endpoint.identity:
             self._socket.owner = msgspec.structs.replace(self._socket.owner, index=identity.index)

@@ -2,6 +2,7 @@
 
 import math
 import random
+import re
 import traceback
 from collections import Counter
 from collections.abc import Callable
@@ -9,11 +10,12 @@ from dataclasses import dataclass
 from typing import Any
 
 from ltps.analysis.verification import VerificationResult, Verifier
+from ltps.control.clock import get_pre_stall_timeout
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.link.transport.faults import FaultInjector
 from ltps.link.transport.faults_file import FaultFile
 from ltps.logs.base import Event
-from ltps.logs.control_events import GenerationStarted, JobEnded, PartStored
+from ltps.logs.control_events import GenerationStarted, JobEnded, PartStored, RecoveryBlocked
 from ltps.logs.exchange_events import StepClosed, WorkerStep
 from ltps.simulation.cluster import Cluster
 from ltps.simulation.fault_schedule import FaultSchedule
@@ -29,6 +31,8 @@ PROGRESS_TIMEOUT_COUNT = 45
 """In failure timeouts: how long a job may go without a new step once the faults have ended."""
 EXIT_TIMEOUT_COUNT = 8
 RECOVERY_TIMEOUT_COUNT = 2
+DETECTION_TIMEOUT_COUNT = 4
+"""In failure timeouts: how long after its end a fault can still affect a new generation."""
 STEP_NEUTRAL_FAULT_KINDS = ("clock_step", "full_disk", "metadata_outage", "metadata_loss")
 
 
@@ -66,6 +70,8 @@ class Simulation:
         self.outcome: Outcome | None = None
         self.highest_version = 0
         self._progress_time = 0.0
+        self._generation_time = -math.inf
+        self._store_wait_end_time = -math.inf
         self._final_saved_step = 0
         self._keeps_records = keeps_records
         self._write_trace = write_trace
@@ -104,7 +110,7 @@ class Simulation:
         log_violations = verification.violations
         if not self.scenario.meets_network_assumptions():
             # The logs of a short run cannot distinguish 12% loss from 10%.
-            misses = [item for item in log_violations if "step_deadline_ms =" in item]
+            misses = list(filter(self._is_short_miss, log_violations))
             self.oracle.counts["unattributed_miss_runs"] = bool(misses)
             log_violations = [item for item in log_violations if item not in misses]
         return SimulationResult(
@@ -118,6 +124,12 @@ class Simulation:
             self.scheduler.now,
         )
 
+    def _is_short_miss(self, violation: str) -> bool:
+        """Return whether a step took at most one failure timeout longer than its deadline."""
+        match = re.search(r"took (\d+) ms .*step_deadline_ms = ([\d.]+)", violation)
+        timeout_ms = 1000 * self.scenario.config.cluster.failure_timeout_s
+        return match is not None and float(match[1]) - float(match[2]) <= timeout_ms
+
     def run_until_version(self, version: float) -> None:
         """Run until some shard reaches `version`, the job ends, or it stops making progress."""
         failure_timeout_s = self.scenario.config.cluster.failure_timeout_s
@@ -125,7 +137,7 @@ class Simulation:
         while not self.scheduler.run_until(
             lambda: self.outcome is not None or self.highest_version >= version, failure_timeout_s
         ):
-            if self.scheduler.now - self._progress_time > timeout_s:
+            if self.scheduler.now - max(self._progress_time, self._store_wait_end_time) > timeout_s:
                 self._report_violation(
                     f"no progress beyond step {self.highest_version} for {timeout_s:g} s"
                 )
@@ -147,6 +159,7 @@ class Simulation:
             lambda: not any(process.is_alive for process in running),
             EXIT_TIMEOUT_COUNT * failure_timeout_s,
         )
+        self._wait_for_unregistered_launchers(running)
         if is_healthy and (names := [process.name for process in running if process.is_alive]):
             self._report_violation(f"{names} did not exit after the job ended")
         if outcome.exit_code == ExitCode.FINISHED:
@@ -154,6 +167,21 @@ class Simulation:
         elif not self._is_expected_stop(outcome.exit_code):
             self._report_violation(f"the job ended with {outcome.exit_code.name}: {outcome.reason}")
         return outcome
+
+    def _wait_for_unregistered_launchers(self, processes: list[SimulatedProcess]) -> None:
+        """One without children cannot tell an ended job from one that has not started."""
+        slots = self.cluster.slots
+        hosts = {slot.host for slot in slots if slot.role in ("server", "worker", "coordinator")}
+        launchers = [
+            slot.process
+            for slot in slots
+            if slot.host not in hosts and slot.process and not slot.process.endpoint.identity
+        ]
+        if launchers and set(launchers) == {item for item in processes if item.is_alive}:
+            self.scheduler.run_until(
+                lambda: not any(process.is_alive for process in launchers),
+                self.scenario.config.cluster.stall_timeout_s,
+            )
 
     def _is_expected_stop(self, exit_code: ExitCode) -> bool:
         if exit_code != ExitCode.CHECKPOINT_LOST:
@@ -194,16 +222,34 @@ class Simulation:
                 self.outcome = self.outcome or Outcome(ExitCode(event.exit_code), event.reason)
                 self._final_saved_step = event.saved_step or 0
                 self.cluster.record_job_end(process)
-            case GenerationStarted() if self.highest_version and not self._may_roll_back():
-                self._report_violation(f"no fault so far justifies a rollback: {event.reason}")
+            case RecoveryBlocked() if "may hold the newest checkpoint" in event.reason:
+                self._allow_wait_for_stores()
+            case GenerationStarted():
+                if self.highest_version and not self._may_roll_back():
+                    self._report_violation(f"no fault so far justifies a rollback: {event.reason}")
+                self._generation_time = self.scheduler.now
+                self._store_wait_end_time = min(self._store_wait_end_time, self.scheduler.now)
+
+    def _allow_wait_for_stores(self) -> None:
+        """A cold start waits for a server that never returns, until shortly before a stall."""
+        faults, now = self.faults.list_faults_since(math.inf), self.scheduler.now
+        slots = (slot for fault in faults for slot in self.cluster.select_slots(fault.target))
+        if any(slot.role == "server" for slot in slots):
+            self._store_wait_end_time = now + get_pre_stall_timeout(self.scenario.config)
 
     def _may_roll_back(self) -> bool:
-        """A lost coordinator or stateless worker causes none by itself, nor does a short outage."""
+        """A lost coordinator or stateless worker causes none by itself, nor does a short outage.
+
+        Faults that ended well before the previous generation started do not count.
+        """
+        failure_timeout_s = self.scenario.config.cluster.failure_timeout_s
+        start_time = self._generation_time - DETECTION_TIMEOUT_COUNT * failure_timeout_s
+        faults = self.faults.list_faults_since(start_time)
         outage_s, is_sequential = 0.0, self.scenario.workload.sequential_step is not None
         roles = ("server", "worker", "relay") if is_sequential else ("server",)
-        if self._may_have_lost_relay():
+        if self._may_have_lost_relay(faults):
             return True
-        for fault in self.faults.injected_faults:
+        for fault in faults:
             has_state = any(s.role in roles for s in self.cluster.select_slots(fault.target))
             if fault.kind.endswith("partition") or fault.kind in ("pause", "loss_burst"):
                 outage_s += fault.duration_s
@@ -211,16 +257,15 @@ class Simulation:
                 continue
             elif has_state and fault.kind not in STEP_NEUTRAL_FAULT_KINDS:
                 return True
-        failure_timeout_s = self.scenario.config.cluster.failure_timeout_s
         if outage_s and any(
             rule.drop or rule.reorder or rule.corrupt for rule in self.scenario.rules
         ):
             outage_s += failure_timeout_s / 2  # Heartbeats before and after it may be lost.
         return outage_s >= failure_timeout_s or self.scenario.inter_site_mtu is not None
 
-    def _may_have_lost_relay(self) -> bool:
+    def _may_have_lost_relay(self, faults: list[Fault]) -> bool:
         """It exits with its last worker. A new leader must assume that of any two on a host."""
-        faults = [item for item in self.faults.injected_faults if item.kind != "drain"]
+        faults = [item for item in faults if item.kind != "drain"]
         slots = {
             slot
             for fault in faults

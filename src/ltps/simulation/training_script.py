@@ -34,6 +34,7 @@ class TrainingScript:
         self._next_step = 0
         self._is_sequential = False
         self._prefetched_step = -1
+        self._pushed_generation = 0
         self._substituted: dict[int, list[int]] = defaultdict(list)
         """By step: the partitions for which this worker took turns when it chose or began it."""
         node.await_identity(self._declare_model)
@@ -131,7 +132,7 @@ class TrainingScript:
         max_factor = 10 if self._rng.random() < options.straggler_probability else 1.1
         lag_factor = options.lag_factors.get(self._identity.index, 1)
         duration_s = options.compute_s * lag_factor * self._rng.uniform(0.9, max_factor)
-        self._weight_s = 0.0
+        self._script_s, self._weight_s = duration_s, 0.0
         # As in `Trainer.minimize_loss`. In a quarter of the steps, every second worker splits.
         if options.weight_gradient_fraction and start.step % 4 < 2 + self._identity.index % 2:
             self._weight_s = duration_s * self._rng.uniform(0, 2 * options.weight_gradient_fraction)
@@ -167,7 +168,13 @@ class TrainingScript:
         self._oracle.record_due_worker(self._identity, start.generation, self._next_step)
         is_last = self._next_step >= self._stop_step and not workload.options.breaks_loop
         encoded = self._node.encode_gradient(gradient)
-        self._node.push_gradient(encoded, workload.hyperparameters, is_last, is_flush, now)
+        # A first step has no interval from which `ltps verify` could subtract the waits.
+        is_first = start.generation != self._pushed_generation
+        script_s = self._script_s if is_first or self._node.is_step_interrupted() else None
+        self._pushed_generation = start.generation
+        self._node.push_gradient(
+            encoded, workload.hyperparameters, is_last, is_flush, now, script_s=script_s
+        )
         self._begin_step()
 
     def _pull_final_rows(self) -> None:

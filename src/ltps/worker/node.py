@@ -68,6 +68,7 @@ class WorkerNode:
         self._is_idle = False
         """Whether the caller waits for readers or for the end of the job."""
         self._reader_wait_start_time: float | None = None
+        self._interrupted_script_s = 0.0
         self._inherited_wait_count = 0
         self._inherited_wait_end_time = -math.inf
         self.control.is_script_waiting = lambda: self._operation is not None
@@ -308,7 +309,11 @@ class WorkerNode:
         awaits_all_workers: bool = False,
         script_s: float | None = None,
     ) -> None:
-        if plane := self._get_caller_data_plane():
+        plane = self._get_caller_data_plane()
+        if script_s is not None:  # The new generation has waited for an interrupted step too.
+            script_s += self._interrupted_script_s
+            self._interrupted_script_s = 0.0 if plane else script_s
+        if plane:
             self.control.enter_generation()
             plane.script_s, plane.idle_step_count = script_s, self.control.idle_step_count
             partition = self.get_partition(plane.step)
@@ -398,6 +403,7 @@ class WorkerNode:
                 plane.read_dense(self.dense)
                 on_finished()
                 return None
+            plane.record_script_end(now)
             if not self.control.may_leave(plane.step):
                 return math.inf
             plane.leave()

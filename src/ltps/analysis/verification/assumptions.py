@@ -1,12 +1,13 @@
 """Decides whether a failed assumption explains one deadline miss.
 
 The promise assumes live servers, at most 10% loss, enough bandwidth, and slow or absent workers
-within the loss limit. A pause or a slow script explains only as much time as it took. Time in the
-code of ltps explains nothing, and neither does a receiver's own account of a delay.
+within the loss limit. Each cause explains only as much time as it took, and a pause or a slow
+script explains it once per shard or worker. Time in the code of ltps explains nothing, and neither
+does a receiver's own account of a delay.
 """
 
-import math
 from collections import Counter, defaultdict
+from collections.abc import Container, Iterator, Mapping
 from typing import Literal, NamedTuple
 
 from ltps.analysis.records import parse_node_index
@@ -19,6 +20,7 @@ from ltps.analysis.verification.loss_statistics import (
     describe_excess_loss,
 )
 from ltps.analysis.verification.masks import create_mask
+from ltps.analysis.verification.required_senders import is_required_sender
 from ltps.logs.exchange_events import MessageGroup
 
 MAX_WORKER_WEIGHT = 2
@@ -26,12 +28,27 @@ MAX_WORKER_WEIGHT = 2
 SLOW_WORKERS = "slow, starting or absent workers"
 MAX_SERVER_HOP_COUNT = 3
 MIN_BUSY_DEADLINE_FRACTION = 0.25
+MAX_LOSS_FRACTION = 0.8
+"""Higher loss is an outage, whose duration is measured."""
 
 
 class Diagnosis(NamedTuple):
     result: Literal["explained", "violation", "not checkable"]
     description: str
     """For an explained miss, "KIND: details"."""
+    spent_ms: Mapping[str, float] = {}
+    """By node: the part of its pauses and slow scripts that this miss has used."""
+
+
+class LateWorkers(NamedTuple):
+    duration_ms: float = 0.0
+    description: str = ""
+    nodes: tuple[str, ...] = ()
+
+
+class EarlierMiss(NamedTuple):
+    excess_ms: float
+    spent_ms: Mapping[str, float]
 
 
 class DeadlineMiss:
@@ -43,10 +60,10 @@ class DeadlineMiss:
         evidence: GenerationEvidence,
         version: tuple[int, int],
         excess_ms: float,
-        earlier_excess_ms: float,
+        earlier_misses: Mapping[int, EarlierMiss],
     ) -> None:
-        """`earlier_excess_ms` is that of the preceding steps of the same shard or worker."""
-        self._earlier_excess_ms = earlier_excess_ms
+        """`earlier_misses` are those of the same shard or worker, by step."""
+        self._earlier_misses = earlier_misses
         self._history = history
         self._evidence = evidence
         self._generation, self._step = version
@@ -63,6 +80,7 @@ class DeadlineMiss:
         self._min_ratio = MIN_LOG_LIKELIHOOD_RATIO * evidence.dispersion.estimate_dispersion()
         self._external_ms: dict[str, float] = defaultdict(float)
         self._busy_ms: dict[str, float] = defaultdict(float)
+        self._paused_ms: dict[str, float] = defaultdict(float)
         self._finished_nodes = {
             log.node
             for log, participation in evidence.participations.items()
@@ -70,7 +88,9 @@ class DeadlineMiss:
             and participation.spans[-1][1] < self._step
             and self._is_last_incarnation(log)
         }
+        self._leader_absence_ms = evidence.outages.sum_leader_absences(self._generation, steps)
         self._sum_delays()
+        self._subtract_spent_delays()
         self._add_backlogs()
 
     def _list_required_nodes(self) -> set[str]:
@@ -79,10 +99,31 @@ class DeadlineMiss:
         for step, evidence in self._window.items():
             if 0 <= self._step - step <= 1 + self._evidence.max_staleness:
                 senders = evidence.computing_nodes
-                nodes |= senders | {
-                    name for key, name in evidence.relayed_workers if key in senders
-                }
+                relayed = (name for key, name in evidence.relayed_workers if key in senders)
+                nodes |= self._select_required_senders(senders.union(relayed), step)
         return nodes
+
+    def _select_required_senders(self, nodes: frozenset[str], step: int) -> frozenset[str]:
+        evidence, settings = self._evidence, self._settings
+        return frozenset(n for n in nodes if is_required_sender(evidence, settings, n, step))
+
+    def _sum_spent_ms(self, node: str, first_step: int) -> float:
+        """Return how much of the delays of `node` has explained the misses from `first_step` on."""
+        misses = filter(None, map(self._earlier_misses.get, range(first_step, self._step)))
+        return sum(min(miss.excess_ms, miss.spent_ms.get(node, 0.0)) for miss in misses)
+
+    def _subtract_spent_delays(self) -> None:
+        """Compare the delays with the earlier misses, over all steps that could share one."""
+        distance = 2 + self._evidence.max_staleness
+        first_step = self._step - 2 * distance
+        totals_ms: dict[str, float] = defaultdict(float)
+        for step in range(first_step - max(distance, self._max_distance), self._step + distance):
+            for delay in self._evidence.steps[step].delays if step in self._evidence.steps else ():
+                script_ms = max(delay.script_ms, delay.whole_script_ms)
+                totals_ms[delay.node] += script_ms + delay.paused_ms + delay.lag_ms
+        for node, delay_ms in self._external_ms.items():
+            remaining_ms = max(totals_ms[node], delay_ms) - self._sum_spent_ms(node, first_step)
+            self._external_ms[node] = max(min(delay_ms, remaining_ms), 0)
 
     def _sum_delays(self) -> None:
         """A pause can be logged in parts on either side of a step, so pairs of steps are summed."""
@@ -96,9 +137,10 @@ class DeadlineMiss:
             busy_ms: dict[str, float] = defaultdict(float)
             for delay in evidence.delays + following:
                 paused_ms[delay.node] += delay.paused_ms
-            for node, script_ms, _, duration_ms, lag_ms, preceding_ms in evidence.delays:
+            for node, script_ms, _, duration_ms, lag_ms, preceding_ms, _ in evidence.delays:
                 busy_ms[node] += duration_ms
                 self._busy_ms[node] = max(self._busy_ms[node], busy_ms[node])
+                self._paused_ms[node] = max(self._paused_ms[node], paused_ms[node])
                 if node in self._awaited_nodes:
                     # A lagging worker finishes its old step before it starts the awaited one.
                     script_ms += max(next_script_ms.get(node, 0.0), preceding_ms)
@@ -121,6 +163,7 @@ class DeadlineMiss:
                     delays_ms += [
                         participation.script_history.sum_uninterrupted_ms(group.step, step)
                         - allowed_ms
+                        - self._sum_spent_ms(log.node, group.step)
                         for group in self._list_undelivered_messages(step)
                         if any(first <= index <= last for first, last in group.senders)
                     ]
@@ -148,56 +191,87 @@ class DeadlineMiss:
 
     def find_cause(self) -> Diagnosis:
         sites, absent_nodes, unknown_nodes = self._find_participants()
-        if servers := [node for node in absent_nodes if _is_server(node)]:
-            return Diagnosis("explained", f"lost server: the log of {format_names(servers)} ends")
+        outages, generation = self._evidence.outages, self._generation
+        eviction_times_ms = {
+            node: outages.get_detection_ms(generation, node) + self._leader_absence_ms
+            for node in absent_nodes
+        }
         pauses = sorted((ms, node) for node, ms in self._external_ms.items() if _is_server(node))
-        server_ms = sum(duration_ms for duration_ms, _ in pauses[-MAX_SERVER_HOP_COUNT:])
-        worker_ms, workers = self._find_late_workers(sites, absent_nodes, self._external_ms)
-        if server_ms + worker_ms < self._excess_ms:
-            worker_ms, workers = max((worker_ms, workers), self._sum_consecutive_stragglers(sites))
-        external_ms = server_ms + worker_ms
+        pauses = pauses[-MAX_SERVER_HOP_COUNT:]
+        server_ms = sum(duration_ms for duration_ms, _ in pauses)
+        workers = self._find_late_workers(sites, self._external_ms, eviction_times_ms)
+        if server_ms + workers.duration_ms < self._excess_ms:
+            workers = max(workers, self._sum_consecutive_stragglers(sites))
+        external_ms = server_ms + workers.duration_ms
         busy_ms, busy_node = max(((ms, n) for n, ms in self._busy_ms.items()), default=(0.0, ""))
         min_busy_ms = MIN_BUSY_DEADLINE_FRACTION * (self._settings.step_deadline_ms or 0)
         if busy_ms > max(external_ms, self._excess_ms - external_ms, min_busy_ms):
             return Diagnosis("violation", f"ltps blocked {busy_node} for {busy_ms:.0f} ms")
-        if external_ms >= self._excess_ms:
-            if worker_ms >= server_ms:
-                return Diagnosis("explained", f"{SLOW_WORKERS}: {workers}")
-            paused_ms, node = pauses[-1]
-            return Diagnosis(
-                "explained", f"paused server: {node} did not run for {paused_ms:.0f} ms nearby"
-            )
-        if external_ms + self._sum_reader_waits() >= self._excess_ms:
-            return Diagnosis("explained", f"{SLOW_WORKERS}: training waited for readers")
-        computing_ms, node = self._find_computing_worker()
-        if computing_ms + server_ms >= self._excess_ms:
-            return Diagnosis(
-                "explained", f"{SLOW_WORKERS}: {node} was still computing at the staleness bound"
-            )
-        if self._has_only_absent_workers():
-            return Diagnosis("explained", f"{SLOW_WORKERS}: no worker was left for this step")
-        cause = self._find_outage(sites, absent_nodes, external_ms) or self._find_network_fault()
-        if cause:
-            return Diagnosis("explained", cause)
+        if external_ms < self._excess_ms:
+            workers = max(workers, self._find_computing_worker())
+        explained_ms = server_ms + workers.duration_ms
+        spent_ms = {node: duration_ms for duration_ms, node in pauses}
+        worker_ms = max(min(workers.duration_ms, self._excess_ms - server_ms), 0)
+        spent_ms |= dict.fromkeys(workers.nodes, worker_ms)
+        if explained_ms >= self._excess_ms:
+            cause = f"{SLOW_WORKERS}: {workers.description}"
+            if workers.duration_ms < server_ms:
+                paused_ms, node = pauses[-1]
+                cause = f"paused server: {node} did not run for {paused_ms:.0f} ms nearby"
+            return Diagnosis("explained", cause, spent_ms)
+        for duration_ms, cause in self._iterate_other_causes(sites, eviction_times_ms, workers):
+            explained_ms += duration_ms
+            if explained_ms >= self._excess_ms:
+                return Diagnosis("explained", cause, spent_ms)
         if unknown_nodes:
             return Diagnosis("not checkable", f"the logs of {format_names(unknown_nodes)} lack it")
         return Diagnosis(
-            "violation", "no loss above 10%, slow path, paused server or slow workers explain it"
+            "violation",
+            "no loss above 10%, slow path, paused server or slow workers explain it"
+            + (f" beyond {explained_ms:.0f} ms" if explained_ms else ""),
         )
 
-    def _find_computing_worker(self) -> tuple[float, str]:
+    def _iterate_other_causes(
+        self, sites: dict[str, str], eviction_times_ms: dict[str, float], workers: LateWorkers
+    ) -> Iterator[tuple[float, str]]:
+        """Yield each cause with the milliseconds that it adds to pauses and to `workers`."""
+        if servers := [node for node in eviction_times_ms if _is_server(node)]:
+            eviction_ms = max(eviction_times_ms[node] for node in servers)
+            yield eviction_ms, f"lost server: the log of {format_names(servers)} ends"
+        yield self._sum_reader_waits(), f"{SLOW_WORKERS}: training waited for readers"
+        if self._has_only_absent_workers():
+            absence_ms = sum(evidence.absence_ms for evidence in self._window.values())
+            cause = f"{SLOW_WORKERS}: no worker was left for this step"
+            yield absence_ms + self._leader_absence_ms, cause
+        outage_times_ms = self._sum_outages(eviction_times_ms.keys())
+        if servers := [node for node in outage_times_ms if _is_server(node)]:
+            outage_ms = sum(outage_times_ms[node] for node in servers)
+            yield outage_ms, f"outage: {format_names(servers)} did not answer"
+        steps = range(self._step - self._max_distance, self._step + 1)
+        if (paused_ms := self._evidence.handovers.find_paused_ms(steps)) is not None:
+            cause = "lost coordinator: it was unavailable during a placement change"
+            yield max(paused_ms, self._leader_absence_ms), cause
+        absent_ms = Counter(eviction_times_ms) + Counter(outage_times_ms)
+        silent = self._find_late_workers(sites, self._external_ms, absent_ms)
+        added_ms = max(silent.duration_ms - workers.duration_ms, 0)
+        yield added_ms, f"outage: {silent.description} did not answer"
+        yield from self._iterate_network_faults()
+
+    def _find_computing_worker(self) -> LateWorkers:
         """Return the longest script time of a gradient that this step was the last to wait for.
 
         A worker's interval ends with its push, which follows the previous step's close.
         """
-        result = (0.0, "")
+        result = LateWorkers()
         for step in self._step - 1, self._step:
             origin_step = step - self._settings.staleness_bound
             if (origin := self._evidence.steps.get(origin_step)) and step in self._window:
                 workers = self._list_computing_workers(step, origin_step)
-                for delay in origin.delays:
-                    if delay.node in workers:
-                        result = max(result, (delay.script_ms, delay.node))
+                workers = self._select_required_senders(workers, step)
+                for delay in (item for item in origin.delays if item.node in workers):
+                    script_ms = delay.script_ms - self._sum_spent_ms(delay.node, origin_step)
+                    text = f"{delay.node} was still computing at the staleness bound"
+                    result = max(result, LateWorkers(script_ms, text, (delay.node,)))
         return result
 
     def _list_computing_workers(self, step: int, origin_step: int) -> frozenset[str]:
@@ -214,13 +288,15 @@ class DeadlineMiss:
         )
 
     def _has_only_absent_workers(self) -> bool:
+        """Return whether no worker pushed this step, except those that rejoined for it."""
         evidence, step = self._evidence, self._step
-        is_pushed = any(
-            not _is_server(log.node) and item.spans[0][0] <= step <= item.spans[-1][1]
+        first_steps = [
+            item.spans[0][0]
             for log, item in evidence.participations.items()
-        )
+            if not _is_server(log.node) and item.spans[0][0] <= step <= item.spans[-1][1]
+        ]
         is_empty = step in self._window and self._window[step].has_no_workers
-        return is_empty and not is_pushed and evidence.first_absence_step <= step
+        return min(first_steps) == step if first_steps else is_empty
 
     def _sum_reader_waits(self) -> float:
         """In milliseconds. Only a leader times a wait in which no worker is left.
@@ -263,10 +339,29 @@ class DeadlineMiss:
                 unknown_nodes.add(log.node)
             elif is_awaited and not is_server and first_step - step <= self._max_distance:
                 absent_sites[log.node] = log.header.site
+        absent_sites |= self._find_workers_lost_before_their_push()
         for log in self._history.logs.values():
             if log.missing_event_count and min(log.generations, default=-1) > self._generation:
                 unknown_nodes.add(log.node)
         return sites | absent_sites, set(absent_sites), unknown_nodes - sites.keys()
+
+    def _find_workers_lost_before_their_push(self) -> dict[str, str]:
+        """Return their sites. They have no step, so only a wait or a first step dates the loss."""
+        evidence, first_step = self._evidence, self._history.get_first_step(self._generation)
+        lost_nodes = set(self._awaited_nodes)
+        if self._step - first_step <= 1 + evidence.max_staleness:
+            lost_nodes = {log.node for log in self._history.list_logs("worker:")} - {
+                log.node
+                for log, participation in evidence.participations.items()
+                if participation.spans[0][0] == first_step
+            }
+        return {
+            log.node: log.header.site
+            for log in self._history.list_logs("worker:")
+            if log.node in lost_nodes
+            and max(log.generations, default=-1) < self._generation
+            and evidence.outages.was_lost(log.node)
+        }
 
     def _needs_all_workers(self) -> bool:
         """A generation's first step and a worker's or an epoch's last wait for every worker.
@@ -285,34 +380,35 @@ class DeadlineMiss:
             )
         )
 
-    def _sum_consecutive_stragglers(self, sites: dict[str, str]) -> tuple[float, str]:
+    def _sum_consecutive_stragglers(self, sites: dict[str, str]) -> LateWorkers:
         """A shard that is ahead of another also waits for the stragglers of that one's steps."""
-        results = []
-        for step in range(self._step - self._evidence.max_staleness - 1, self._step + 1):
-            if evidence := self._window.get(step):
-                delays_ms = {
-                    delay.node: delay.script_ms
-                    for delay in evidence.delays
-                    if delay.script_ms and delay.node in evidence.awaited_nodes
-                }
-                results.append(self._find_late_workers(sites, set(), delays_ms))
-        descriptions = (workers for delay_ms, workers in results if delay_ms)
-        total_ms = sum(delay_ms for delay_ms, _ in results) - self._earlier_excess_ms
-        return total_ms, ", then ".join(descriptions)
+        results, steps = [], range(self._step - self._evidence.max_staleness - 1, self._step + 1)
+        for evidence in filter(None, map(self._window.get, steps)):
+            delays_ms = {
+                delay.node: delay.script_ms
+                for delay in evidence.delays
+                if delay.script_ms and delay.node in evidence.awaited_nodes
+            }
+            results.append(self._find_late_workers(sites, delays_ms, {}))
+        earlier_ms = sum(item.excess_ms for item in map(self._earlier_misses.get, steps) if item)
+        return LateWorkers(
+            sum(item.duration_ms for item in results) - earlier_ms,
+            ", then ".join(item.description for item in results if item.duration_ms),
+        )
 
     def _find_late_workers(
-        self, sites: dict[str, str], absent: set[str], delays_ms: dict[str, float]
-    ) -> tuple[float, str]:
+        self, sites: dict[str, str], delays_ms: Mapping[str, float], absent_ms: Mapping[str, float]
+    ) -> LateWorkers:
         """Return the longest time by which over `loss_limit` of a site was late, and who was."""
         limit = 0 if self._needs_all_workers() else self._settings.loss_limit
         site_delays = defaultdict(list)
         for node, site in sites.items():
             if not _is_server(node):
-                delay_ms = math.inf if node in absent else delays_ms.get(node, 0.0)
+                delay_ms = delays_ms.get(node, 0.0) + absent_ms.get(node, 0.0)
                 # A site is measured both before and after its finished workers have left it.
                 for is_after in (False,) if node in self._finished_nodes else (False, True):
                     site_delays[site, is_after].append((delay_ms, node))
-        result = (0.0, "")
+        result = LateWorkers()
         for (site, _), delays in site_delays.items():
             workers, weight = [], 0
             for delay_ms, node in sorted(delays, reverse=True):
@@ -320,47 +416,49 @@ class DeadlineMiss:
                 weight += MAX_WORKER_WEIGHT if node in self._awaited_nodes else 1
                 is_required = node in self._required_nodes or len(workers) == len(delays)
                 if is_required or weight > limit * len(delays):
-                    share = f"{len(workers)} of {len(delays)} in site {site}"
-                    result = max(result, (delay_ms, f"{format_names(workers)} ({share})"))
+                    text = (
+                        f"{format_names(workers)} ({len(workers)} of {len(delays)} in site {site})"
+                    )
+                    result = max(result, LateWorkers(delay_ms, text, (node,)))
                     break
         return result
 
-    def _find_outage(
-        self, sites: dict[str, str], absent_nodes: set[str], external_ms: float
-    ) -> str | None:
+    def _sum_outages(self, lost_nodes: Container[str]) -> dict[str, float]:
+        """Return the milliseconds for which each peer did not answer although it was running."""
+        outages = [
+            outage
+            for evidence in self._window.values()
+            for outage in evidence.outages
+            if outage.duration_ms is not None or outage.peer not in lost_nodes
+        ]
         unanswered_counts: Counter[str] = Counter()
-        for evidence in self._window.values():
-            for event in evidence.unresponsive_peers:
-                unanswered_counts[event.peer] += event.datagram_count
-        unreachable_nodes = {
-            node
+        for outage in outages:
+            unanswered_counts[outage.peer] += outage.datagram_count
+        unended_peers = {outage.peer for outage in outages if outage.duration_ms is None}
+        times_ms = self._evidence.outages.sum_outages(self._generation, outages)
+        return {
+            node: max(times_ms[node] - self._busy_ms[node] - self._paused_ms[node], 0)
+            + self._leader_absence_ms * (node in unended_peers)
             for node, count in unanswered_counts.items()
             if compute_log_likelihood_ratio(count, count) > self._min_ratio
-            and self._busy_ms[node] + self._external_ms[node] < self._excess_ms
         }
-        if servers := [node for node in unreachable_nodes if _is_server(node)]:
-            return f"outage: {format_names(servers)} did not answer"
-        steps = range(self._step - self._max_distance, self._step + 1)
-        unavailable_ms = self._evidence.handovers.find_unavailable_ms(steps)
-        if unavailable_ms is not None and (
-            external_ms + unavailable_ms >= self._excess_ms
-            or any(node.startswith("coordinator") for node in unreachable_nodes)
-        ):
-            return "lost coordinator: it was unavailable during a placement change"
-        delay_ms, workers = self._find_late_workers(
-            sites, absent_nodes | unreachable_nodes, self._external_ms
-        )
-        return f"outage: {workers} did not answer" if delay_ms >= self._excess_ms else None
 
-    def _find_network_fault(self) -> str | None:
+    def _iterate_network_faults(self) -> Iterator[tuple[float, str]]:
+        """With loss, a step needs 1 / (1 - loss)^2 attempts at what takes one failure timeout."""
         window = self._window.values()
         lost_count = sum(evidence.lost_count for evidence in window)
         sent_count = sum(evidence.sent_count for evidence in window)
         total_loss = describe_excess_loss(lost_count, sent_count, "over all links")
-        for ratio, description in (*(evidence.excess_loss for evidence in window), total_loss):
-            if ratio > self._min_ratio:
-                return description
-        return next((evidence.path_fault for evidence in window if evidence.path_fault), None)
+        losses = (*(evidence.excess_loss for evidence in window), total_loss)
+        if significant := [item for item in losses if item.log_likelihood_ratio > self._min_ratio]:
+            fraction = min(max(item.fraction for item in significant), MAX_LOSS_FRACTION)
+            timeout_ms = self._evidence.outages.get_timeout_ms(self._generation)
+            yield timeout_ms / (1 - fraction) ** 2, significant[0].description
+        if faults := list(dict.fromkeys(item for step in window for item in step.path_faults)):
+            totals_ms: dict[str, float] = defaultdict(float)
+            for fault in faults:
+                totals_ms[fault.observer] += fault.duration_ms
+            yield sum(sorted(totals_ms.values())[-MAX_SERVER_HOP_COUNT:]), faults[0].description
 
 
 def _is_server(node: str) -> bool:

@@ -8,7 +8,7 @@ from itertools import combinations
 from ltps.analysis.text import format_names
 from ltps.analysis.verification.check import PromiseCheck, describe_step, get_account_key
 from ltps.analysis.verification.history import History, ProcessLog
-from ltps.analysis.verification.masks import create_mask, list_indices
+from ltps.analysis.verification.masks import list_indices
 from ltps.logs.base import Event
 from ltps.logs.exchange_events import (
     AccountClosed,
@@ -48,8 +48,11 @@ class _Receiver:
             else:
                 spans.append([step, step, mask])
 
-    def iterate_shared_messages(self, other: "_Receiver") -> Iterator[tuple[str, int]]:
-        """Yield the sender and step of each message that both accepted. All must be archived."""
+    def iterate_shared_messages(self, other: "_Receiver") -> Iterator[tuple[str, int, int]]:
+        """Yield the sender's role and number, and the step, of each message that both accepted.
+
+        All steps must be archived.
+        """
         for kind in sorted(self.spans.keys() & other.spans.keys()):
             role = kind.partition(" ")[0]
             if not self.all_senders[role] & other.all_senders[role]:
@@ -59,7 +62,7 @@ class _Receiver:
                 step, shared = max(ours[-1][0], theirs[-1][0]), ours[-1][2] & theirs[-1][2]
                 for index in list_indices(shared):
                     for shared_step in range(step, min(ours[-1][1], theirs[-1][1]) + 1):
-                        yield f"{role}:{index}", shared_step
+                        yield role, index, shared_step
                 (ours if ours[-1][0] == step else theirs).pop()
         return None
 
@@ -136,7 +139,7 @@ class AtMostOnceCheck(PromiseCheck):
             receiver.shard_steps = range(first_step, event.step + 1)
         groups = [group for group in event.messages if group.accepted_chunk_count]
         for group in groups:
-            if problem := self._add_group(receiver, group, event.step):
+            if problem := self._add_group(receiver, group, event):
                 self.add_violation(f"{describe_step(log, event)}: {problem}")
         receiver.archive_steps(event.step - bound)
 
@@ -155,16 +158,16 @@ class AtMostOnceCheck(PromiseCheck):
                 f"older than staleness_bound = {bound} allows"
             )
 
-    def _add_group(self, receiver: _Receiver, group: MessageGroup, step: int) -> str | None:
+    def _add_group(self, receiver: _Receiver, group: MessageGroup, event: StepClosed) -> str | None:
         """Record the group's senders, and describe what is wrong with it, if anything."""
         role, problem = group.sender_role, None
         stage = " private" if group.is_private else " dense" if group.is_dense else ""
         key = group.step, role + stage
         accepted = receiver.accepted_senders.get(key, 0)
-        for senders in group.senders:
-            mask = create_mask([senders])
+        forwarding = self.history.forwarding[event.generation]
+        for mask in forwarding.create_sender_masks(group):
             if repeated := accepted & mask:
-                sender = f"{role}:{repeated.bit_length() - 1}"
+                sender = forwarding.get_sender_name(role, repeated.bit_length() - 1)
                 problem = f"accepted the message of {sender} for step {group.step} a second time"
             accepted |= mask
         receiver.accepted_senders[key] = accepted
@@ -172,7 +175,7 @@ class AtMostOnceCheck(PromiseCheck):
         receiver.accepted_counts[role, group.site] += group.accepted_chunk_count
         if group.accepted_chunk_count > group.sent_chunk_count:
             return f"accepted {group.accepted_chunk_count} of {group.sent_chunk_count} sent chunks"
-        if group.step > step:
+        if group.step > event.step:
             return f"accepted a message of the later step {group.step}"
         return problem
 
@@ -214,9 +217,13 @@ class AtMostOnceCheck(PromiseCheck):
             if shard != other_shard and -1 not in (shard, other_shard):
                 continue
             key, other = (generation, max(shard, other_shard)), receivers[other_log, other_shard]
+            messages = (
+                (self.history.forwarding[generation].get_sender_name(role, number), step)
+                for role, number, step in receivers[log, shard].iterate_shared_messages(other)
+            )
             descriptions = (
                 f"the message of {sender} for step {step}"
-                for sender, step in receivers[log, shard].iterate_shared_messages(other)
+                for sender, step in messages
                 if (*key, sender, step) not in self._abandoned_messages
                 and self._is_passed_on(generation, log, shard, step)
                 and self._is_passed_on(generation, other_log, other_shard, step)
@@ -244,11 +251,13 @@ class AtMostOnceCheck(PromiseCheck):
         ):
             return False
         receiver_counts: Counter[tuple[str, str]] = Counter()
-        sender_nodes = set()
+        sender_nodes, forwarding = set(), self.history.forwarding[generation]
         for receiver in receivers.values():
             receiver_counts += receiver.accepted_counts
             for role, mask in receiver.all_senders.items():
-                sender_nodes |= {f"{role}:{index}" for index in list_indices(mask)}
+                sender_nodes |= {
+                    forwarding.get_sender_name(role, item) for item in list_indices(mask)
+                }
         if sender_nodes - {log.node for log, _ in senders}:
             return False
 

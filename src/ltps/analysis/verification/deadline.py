@@ -2,10 +2,16 @@
 
 import math
 from collections import Counter, defaultdict
+from typing import NamedTuple
 
 from ltps.analysis.restore_discards import RestoreDiscards
 from ltps.analysis.text import format_names
-from ltps.analysis.verification.assumptions import SLOW_WORKERS, DeadlineMiss, Diagnosis
+from ltps.analysis.verification.assumptions import (
+    SLOW_WORKERS,
+    DeadlineMiss,
+    Diagnosis,
+    EarlierMiss,
+)
 from ltps.analysis.verification.check import (
     FRACTION_TOLERANCE,
     PromiseCheck,
@@ -29,6 +35,15 @@ from ltps.logs.exchange_events import (
 
 MAX_LISTED_MISS_COUNT = 5
 """For each kind of cause."""
+_Source = tuple[ProcessLog, int | None, int]
+"""A log, its shard unless it is a worker's, and a generation."""
+
+
+class _Miss(NamedTuple):
+    excess_ms: float
+    """Beyond the deadline and the node's own delay."""
+    interval_ms: float
+    source: _Source
 
 
 class DeadlineCheck(PromiseCheck):
@@ -41,11 +56,9 @@ class DeadlineCheck(PromiseCheck):
         self._miss_status: PromiseStatus | None = None
         self._restore_discards = RestoreDiscards()
         self._has_deadline = False
-        self._misses: dict[tuple[int, int], tuple[float, float, str, float]] = {}
-        """By generation and step: the largest excess beyond a node's own delay, its step time,
-        that node, and the excess of its preceding steps."""
-        self._excesses_ms: dict[tuple[ProcessLog, int | None, int, int], float] = {}
-        """By log, shard, generation and step."""
+        self._misses: dict[tuple[int, int], list[_Miss]] = defaultdict(list)
+        """By generation and step."""
+        self._earlier_misses: dict[_Source, dict[int, EarlierMiss]] = defaultdict(dict)
         self._unhealthy_miss_counts: Counter[str] = Counter()
         self._last_steps: dict[tuple[ProcessLog, int, str, int], tuple[int, int]] = {}
         """The last closed step and the missing event count, by log, generation, hop and shard."""
@@ -102,15 +115,8 @@ class DeadlineCheck(PromiseCheck):
         if math.isfinite(own_delay_ms):
             excess_ms = event.interval_ms - deadline_ms - own_delay_ms
             source = log, event.shard if isinstance(event, StepClosed) else None, event.generation
-            self._excesses_ms[*source, event.step] = max(excess_ms, 0)
-            distance = self._evidence.generations[event.generation].max_staleness + 1
-            earlier_ms = sum(
-                self._excesses_ms.get((*source, step), 0.0)
-                for step in range(event.step - distance, event.step)
-            )
-            key = event.generation, event.step
-            miss = excess_ms, event.interval_ms, log.node, earlier_ms
-            self._misses[key] = max(self._misses.get(key, miss), miss)
+            miss = _Miss(max(excess_ms, 0), event.interval_ms, source)
+            self._misses[event.generation, event.step].append(miss)
         else:
             self._unhealthy_miss_counts[log.node] += 1
 
@@ -154,18 +160,36 @@ class DeadlineCheck(PromiseCheck):
                 f"but logged a reason for {logged_count}"
             )
 
+    def _diagnose_step(self, version: tuple[int, int]) -> tuple[_Miss, Diagnosis]:
+        """Judge the longest miss, and the longest of a source that also missed just before."""
+        (generation, step), misses = version, self._misses[version]
+        evidence = self._evidence.generations[generation]
+        steps = range(step - 2 * evidence.max_staleness - 4, step)
+        repeated = [item for item in misses if self._earlier_misses[item.source].keys() & steps]
+        results = []
+        for miss in dict.fromkeys(
+            max(items, key=lambda item: item[:2]) for items in (misses, repeated) if items
+        ):
+            diagnosis = Diagnosis("explained", f"{SLOW_WORKERS}: {miss.source[0].node} itself")
+            if miss.excess_ms:
+                earlier_misses = self._earlier_misses[miss.source]
+                diagnosis = DeadlineMiss(
+                    self.history, evidence, version, miss.excess_ms, earlier_misses
+                ).find_cause()
+            results.append((miss, diagnosis))
+        for miss in misses:
+            spent_ms = results[0][1].spent_ms
+            self._earlier_misses[miss.source][step] = EarlierMiss(miss.excess_ms, spent_ms)
+        return next((item for item in results if item[1].result == "violation"), results[0])
+
     def check_across_logs(self) -> None:
         miss_counts: Counter[str] = Counter()
         examples = defaultdict(list)
-        for (generation, step), values in sorted(self._misses.items()):
-            excess_ms, interval_ms, node, earlier_ms = values
-            miss = f"generation {generation}, step {step} took {interval_ms:.0f} ms on {node}"
-            result, cause = Diagnosis("explained", f"{SLOW_WORKERS}: {node} itself")
-            if excess_ms > 0:
-                evidence, version = self._evidence.generations[generation], (generation, step)
-                result, cause = DeadlineMiss(
-                    self.history, evidence, version, excess_ms, earlier_ms
-                ).find_cause()
+        for generation, step in sorted(self._misses):
+            (_, interval_ms, (log, *_)), (result, cause, _) = self._diagnose_step(
+                (generation, step)
+            )
+            miss = f"generation {generation}, step {step} took {interval_ms:.0f} ms on {log.node}"
             if result == "violation":
                 deadline_ms = self.history.get_settings(generation).sync.step_deadline_ms
                 self.add_violation(f"{miss} (step_deadline_ms = {deadline_ms:g}): {cause}")

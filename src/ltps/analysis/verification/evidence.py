@@ -5,7 +5,7 @@ Evidence is indexed by generation and step, never by wall-clock time.
 
 import math
 import statistics
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -16,15 +16,20 @@ from ltps.analysis.verification.backlog import ScriptTimes
 from ltps.analysis.verification.handovers import HandoverEvidence
 from ltps.analysis.verification.history import History, ProcessLog
 from ltps.analysis.verification.loss_statistics import (
+    NO_EXCESS_LOSS,
     PROMISED_LOSS_FRACTION,
     DispersionEstimator,
+    ExcessLoss,
     describe_excess_loss,
 )
+from ltps.analysis.verification.masks import create_mask
+from ltps.analysis.verification.outages import Outage, OutageEvidence
 from ltps.logs.base import Event
 from ltps.logs.control_events import (
     HandoverCancelled,
     HandoverStarted,
-    JobStarted,
+    LeaderRegained,
+    NodeLost,
     PlacementChanged,
     ShardFrozen,
 )
@@ -36,12 +41,19 @@ from ltps.logs.exchange_events import (
     StepDelayed,
     WorkerStep,
 )
-from ltps.logs.link_events import PeerUnresponsive, ProcessStalled, TransportCounters
-from ltps.logs.training_events import ReadersAwaited, ReadersChanged
+from ltps.logs.link_events import (
+    PeerResponsive,
+    PeerUnresponsive,
+    ProcessStalled,
+    TransportCounters,
+)
+from ltps.logs.training_events import DataEnded, ReadersAwaited, ReadersChanged
 
 LINK_WINDOW_DECAY = 0.98
 MAX_RTT_DEADLINE_FRACTION = 0.125
 """A step that repairs loss on two hops needs about eight round trips."""
+MAX_ROUND_TRIP_COUNT = 16
+"""Of a step on a slow path."""
 MAX_RATE_LIMITED_FRACTION = 0.8
 """Of the elapsed time."""
 MAX_RATE_LIMITED_DEADLINE_FRACTION = 0.5
@@ -62,6 +74,14 @@ class Delay(NamedTuple):
     """The delay of another step, because of which a worker skipped this one."""
     preceding_ms: float = 0.0
     """The whole script time of the step that the worker computed before, if that was slow."""
+    whole_script_ms: float = 0.0
+
+
+class PathFault(NamedTuple):
+    observer: str
+    description: str
+    duration_ms: float
+    """The longest delay that it explains."""
 
 
 @dataclass(slots=True)
@@ -77,20 +97,24 @@ class StepEvidence:
     """Each relay and worker of `awaited_nodes` that it named."""
     late_messages: tuple[MessageGroup, ...] = ()
     """Of workers, for earlier steps."""
+    oldest_residual_step: float = math.inf
+    """The lowest origin step of a chunk that was older than all messages of its hop."""
     has_no_workers: bool = False
     """Whether a shard closed the step although it expected no worker."""
     is_flush: bool = False
     """Whether the step waits for every worker."""
     reader_wait_ms: float = 0.0
     """Of the waits for readers that ended at this step."""
+    absence_ms: float = 0.0
+    """Of the absences of workers that ended or changed at this step, with or without a wait."""
     worker_waits: tuple[tuple[str, ReadersAwaited], ...] = ()
     """The waits for readers that blocked each named worker before this step."""
     leader_pause_ms: float = 0.0
     """Of a leader that had logged a change of readers at this step, and was not timing a wait."""
-    path_fault: str | None = None
-    excess_loss: tuple[float, str] = (0.0, "")
-    """The highest log-likelihood ratio of any link, and its description."""
-    unresponsive_peers: tuple[PeerUnresponsive, ...] = ()
+    path_faults: tuple[PathFault, ...] = ()
+    excess_loss: ExcessLoss = NO_EXCESS_LOSS
+    """That with the highest log-likelihood ratio of any link."""
+    outages: tuple[Outage, ...] = ()
 
 
 @dataclass
@@ -116,38 +140,44 @@ class Participation:
 
 
 class GenerationEvidence:
-    def __init__(self) -> None:
+    def __init__(self, outages: OutageEvidence) -> None:
+        self.outages = outages
+        self.omitted_steps: dict[str, set[int]] = defaultdict(set)
+        """By sender: the steps that any hop closed without it."""
+        self.new_route_steps: set[int] = set()
+        """Those in which a hop may have had a sender that another hop served before."""
         self.steps: dict[int, StepEvidence] = defaultdict(StepEvidence)
         self.participations: dict[ProcessLog, Participation] = defaultdict(Participation)
         self.dispersion = DispersionEstimator()
         self.max_staleness = 0
         """Of dense parameters: how far a worker has run ahead of a shard."""
         self.handovers = HandoverEvidence()
-        self.reader_waits: dict[ProcessLog, tuple[int, float]] = {}
-        """The step and the time since which a coordinator has been waiting for readers."""
-        self.first_absence_step = math.inf
-        """The first step at which a coordinator logged an absent worker."""
-        self._reader_change_steps: dict[ProcessLog, int] = {}
-        """The step of each coordinator's last `readers_changed`."""
+        self._reader_changes: dict[ProcessLog, tuple[ReadersChanged, float]] = {}
+        """Each coordinator's last one, and its time."""
 
     def add_leader_pause(self, log: ProcessLog, duration_ms: float) -> None:
-        if log in self._reader_change_steps and log not in self.reader_waits:
-            self.steps[self._reader_change_steps[log]].leader_pause_ms += duration_ms
+        if (change := self._reader_changes.get(log)) and not change[0].is_waiting:
+            self.steps[change[0].step].leader_pause_ms += duration_ms
 
     def add_readers(self, log: ProcessLog, event: ReadersChanged) -> None:
-        self._reader_change_steps[log] = event.step
-        if wait := self.reader_waits.pop(log, None):
-            self.steps[event.step].reader_wait_ms += (log.header.monotonic - wait[1]) * 1000
-        if event.absent:
-            self.first_absence_step = min(self.first_absence_step, event.step)
-        if event.is_waiting:
-            self.reader_waits[log] = event.step, log.header.monotonic
+        if change := self._reader_changes.get(log):
+            previous, duration_ms = change[0], (log.header.monotonic - change[1]) * 1000
+            self.steps[event.step].reader_wait_ms += duration_ms * previous.is_waiting
+            self.steps[event.step].absence_ms += duration_ms * bool(previous.absent)
+        self._reader_changes[log] = event, log.header.monotonic
 
 
 class EvidenceCollector:
     def __init__(self, history: History) -> None:
         self._history = history
-        self.generations: dict[int, GenerationEvidence] = defaultdict(GenerationEvidence)
+        self._outages = outages = OutageEvidence(history)
+        self.generations: dict[int, GenerationEvidence] = defaultdict(
+            lambda: GenerationEvidence(outages)
+        )
+        self._outage_loss_counts: dict[ProcessLog, Counter[str]] = defaultdict(Counter)
+        """By log and peer: the datagrams that were sent during outages since the last counters."""
+        self._hop_senders: dict[tuple[ProcessLog, int, str, int], int] = {}
+        """By log, generation, hop and shard: the mask of the workers that have sent to it."""
         self._counters: dict[ProcessLog, tuple[float, TransportCounters]] = {}
         self._worker_waits: dict[tuple[ProcessLog, int], list[ReadersAwaited]] = defaultdict(list)
         """By log and generation: those since the worker's last step."""
@@ -158,8 +188,10 @@ class EvidenceCollector:
         participation = self.generations[generation].participations[log]
         stalls = self._recent_stalls.pop(log, ())
         participation.final_pause_ms = sum(delay.paused_ms for delay in stalls)
+        outages = self._outages.pop_recent_outages(log, generation, step, not participation.spans)
         if not participation.spans:
             self.generations[generation].steps[step].delays += tuple(stalls)
+            self.generations[generation].steps[step].outages += outages
         if participation.missing_event_count != log.missing_event_count:
             participation.missing_event_count = log.missing_event_count
             participation.spans.append([step, step])
@@ -199,7 +231,8 @@ class EvidenceCollector:
             )
             excess_ms = script_ms - min(usual_ms, deadline_ms / 2) if script_ms > limit_ms else 0.0
         if excess_ms:
-            delay = Delay(log.node, excess_ms, preceding_ms=participation.previous_slow_script_ms)
+            preceding_ms = participation.previous_slow_script_ms
+            delay = Delay(log.node, excess_ms, preceding_ms=preceding_ms, whole_script_ms=script_ms)
             generation.steps[event.step].delays += (delay,)
         participation.previous_slow_script_ms = script_ms if 0 < excess_ms < math.inf else 0.0
         # The worker was as late for the steps that it skipped just before or after a delay.
@@ -222,7 +255,15 @@ class EvidenceCollector:
                 key = group.step, group.senders
                 if all((item.step, item.senders) != key for item in evidence.late_messages):
                     evidence.late_messages += (group,)
+        oldest_step = min((group.step for group in event.messages), default=event.step)
+        if event.oldest_origin_step is not None and event.oldest_origin_step < oldest_step:
+            evidence.oldest_residual_step = min(
+                evidence.oldest_residual_step, event.oldest_origin_step
+            )
+        self._add_routes(log, event)
         for site in event.sites:
+            for name in site.absent_senders:
+                generation.omitted_steps[name].add(event.step)
             sent_count = site.expected - site.absent
             evidence.lost_count += site.lost
             evidence.sent_count += sent_count
@@ -235,11 +276,25 @@ class EvidenceCollector:
                     loss = describe_excess_loss(lost, sent, f"from site:{site.site} to {log.node}")
                     evidence.excess_loss = max(evidence.excess_loss, loss)
 
+    def _add_routes(self, log: ProcessLog, event: StepClosed) -> None:
+        groups = (group for group in event.messages if group.sender_role == "worker")
+        workers = create_mask(span for group in groups for span in group.senders)
+        key = log, event.generation, event.hop, event.shard
+        if workers & ~self._hop_senders.get(key, 0):
+            self.generations[event.generation].new_route_steps.add(event.step)
+        self._hop_senders[key] = self._hop_senders.get(key, 0) | workers
+
     def add_other_event(self, log: ProcessLog, event: Event) -> None:
-        if isinstance(event, TransportCounters):
+        if isinstance(event, PeerResponsive | NodeLost | LeaderRegained):
+            self._outages.add_event(log, event)
+            if isinstance(event, PeerResponsive):
+                self._outage_loss_counts[log][event.peer] += event.datagram_count
+        elif isinstance(event, TransportCounters):
             self._add_counters(log, event)
         elif isinstance(event, ReadersChanged):
             self.generations[event.generation].add_readers(log, event)
+        elif isinstance(event, DataEnded) and event.script_ms:
+            self._add_final_script(log, event)
         elif isinstance(event, ReadersAwaited):
             self._worker_waits[log, event.generation].append(event)
         elif isinstance(event, StepDelayed):
@@ -254,11 +309,10 @@ class EvidenceCollector:
             HandoverStarted | HandoverCancelled | PlacementChanged | ShardFrozen | PlacementAwaited,
         ):
             self.generations[event.generation].handovers.add_event(log, event)
-        elif isinstance(event, ProcessStalled | JobStarted) and log.node.startswith("coordinator"):
+        elif isinstance(event, ProcessStalled) and log.node.startswith("coordinator"):
             for generation in self.generations.values():
                 generation.handovers.add_event(log, event)
-                if isinstance(event, ProcessStalled):
-                    generation.add_leader_pause(log, event.duration_ms)
+                generation.add_leader_pause(log, event.duration_ms)
         elif isinstance(event, ProcessStalled):
             delay = Delay(log.node, paused_ms=event.duration_ms, busy_ms=event.busy_ms)
             self._recent_stalls[log].append(delay)
@@ -268,7 +322,7 @@ class EvidenceCollector:
                     log
                 ].final_pause_ms += delay.paused_ms
         elif isinstance(event, PeerUnresponsive):
-            self._get_open_step(log).unresponsive_peers += (event,)
+            self._get_open_step(log).outages += (self._outages.begin_outage(log, event),)
         elif isinstance(event, AccountClosed) and log.node.startswith("worker"):
             participations = self.generations[event.generation].participations
             if log in participations:
@@ -280,12 +334,31 @@ class EvidenceCollector:
             return StepEvidence()
         return self.generations[log.version[0]].steps[log.version[1] + 1]
 
+    def _add_final_script(self, log: ProcessLog, event: DataEnded) -> None:
+        if not self._history.has_settings(event.generation):
+            return
+        deadline_ms = self._history.get_settings(event.generation).sync.step_deadline_ms or math.inf
+        if event.script_ms > deadline_ms / 2:
+            excess_ms = event.script_ms - deadline_ms / 2
+            delay = Delay(log.node, excess_ms, whole_script_ms=event.script_ms)
+            self.generations[event.generation].steps[event.step].delays += (delay,)
+
+    def _count_outage_losses(self, log: ProcessLog) -> Counter[str | None]:
+        """Return them by the peer's site, or by None while no log has shown that."""
+        counts: Counter[str | None] = Counter()
+        if peer_counts := self._outage_loss_counts.pop(log, None):
+            sites = {item.node: item.header.site for item in self._history.logs.values()}
+            for peer, count in peer_counts.items():
+                counts[sites.get(peer)] += count
+        return counts
+
     def _add_counters(self, log: ProcessLog, counters: TransportCounters) -> None:
         zeros = msgspec.structs.replace(
             counters, rate_limited_s=0, lost_datagrams_by_site={}, acknowledged_datagrams_by_site={}
         )
         previous = self._counters.get(log, (-math.inf, zeros))
         self._counters[log] = (log.header.monotonic, counters)
+        outage_counts = self._count_outage_losses(log)
         if log.version is None:
             return
         generation, last_step = log.version
@@ -295,21 +368,28 @@ class EvidenceCollector:
         deadline_ms = self._history.get_settings(generation).sync.step_deadline_ms or math.inf
         step_count, participation.recent_step_count = participation.recent_step_count, 0
         fault = _find_path_fault(log, *previous, counters, deadline_ms, step_count)
-        loss = _find_excess_loss(log, previous[1], counters)
+        loss = _find_excess_loss(log, previous[1], counters, outage_counts)
         if fault or loss[0]:
             for step in range(first_step, last_step + 1):
                 evidence = self.generations[generation].steps[step]
-                evidence.path_fault = evidence.path_fault or fault
+                evidence.path_faults += (fault,) if fault else ()
                 evidence.excess_loss = max(evidence.excess_loss, loss)
 
 
 def _find_excess_loss(
-    log: ProcessLog, previous: TransportCounters, counters: TransportCounters
-) -> tuple[float, str]:
-    """Compare two consecutive counter events. Unlike `step_closed`, they cover the pull side."""
-    loss = (0.0, "")
+    log: ProcessLog,
+    previous: TransportCounters,
+    counters: TransportCounters,
+    outage_counts: Counter[str | None],
+) -> ExcessLoss:
+    """Compare two consecutive counter events. Unlike `step_closed`, they cover the pull side.
+
+    The probes of an outage are no evidence of loss at any other time.
+    """
+    loss = NO_EXCESS_LOSS
     for site, total_lost in counters.lost_datagrams_by_site.items():
         lost = total_lost - previous.lost_datagrams_by_site.get(site, 0)
+        lost = max(lost - outage_counts[site] - outage_counts[None], 0)
         sent = lost + counters.acknowledged_datagrams_by_site.get(site, 0)
         sent -= previous.acknowledged_datagrams_by_site.get(site, 0)
         loss = max(loss, describe_excess_loss(lost, sent, f"from {log.node} to site:{site}"))
@@ -323,14 +403,17 @@ def _find_path_fault(
     counters: TransportCounters,
     deadline_ms: float,
     step_count: int,
-) -> str | None:
-    if counters.max_rtt_ms > MAX_RTT_DEADLINE_FRACTION * deadline_ms:
-        return f"slow path: {log.node} measured a round trip of {counters.max_rtt_ms:.0f} ms"
+) -> PathFault | None:
     limited_s = counters.rate_limited_s - previous.rate_limited_s
+    duration_ms = MAX_ROUND_TRIP_COUNT * counters.max_rtt_ms + 1000 * limited_s
+    if counters.max_rtt_ms > MAX_RTT_DEADLINE_FRACTION * deadline_ms:
+        text = f"slow path: {log.node} measured a round trip of {counters.max_rtt_ms:.0f} ms"
+        return PathFault(log.node, text, duration_ms)
     max_limited_s = min(
         MAX_RATE_LIMITED_FRACTION * (log.header.monotonic - previous_time),
         MAX_RATE_LIMITED_DEADLINE_FRACTION * step_count * deadline_ms / 1000,
     )
     if limited_s > max(max_limited_s, deadline_ms / 1000):
-        return f"insufficient bandwidth: {log.node} waited {limited_s:.1f} s for a full link"
+        text = f"insufficient bandwidth: {log.node} waited {limited_s:.1f} s for a full link"
+        return PathFault(log.node, text, duration_ms)
     return None

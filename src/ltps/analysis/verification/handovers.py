@@ -8,7 +8,6 @@ from ltps.logs.base import Event
 from ltps.logs.control_events import (
     HandoverCancelled,
     HandoverStarted,
-    JobStarted,
     PlacementChanged,
     ShardFrozen,
 )
@@ -27,10 +26,6 @@ class _Handover:
     end_time: float = math.inf
     """On the coordinator's monotonic clock."""
     paused_ms: float = 0.0
-
-    def get_unavailable_ms(self) -> float:
-        has_exited = self.coordinator.header.monotonic < self.end_time
-        return math.inf if has_exited and not self.coordinator.has_outcome else self.paused_ms
 
 
 class HandoverEvidence:
@@ -56,17 +51,14 @@ class HandoverEvidence:
                 if now - event.duration_ms / 1000 < handover.end_time:
                     handover.paused_ms += event.duration_ms
                     handover.end_time += event.duration_ms / 1000
-            elif isinstance(event, JobStarted):  # It lost its leadership, and was elected again.
-                if now < handover.end_time:
-                    handover.paused_ms = math.inf
             elif isinstance(handover.subject, tuple) and _is_decided(*handover.subject, event):
                 handover.end_time = min(handover.end_time, now + PLACEMENT_DELIVERY_S)
 
-    def find_unavailable_ms(self, steps: range) -> float | None:
-        """Return for how long the waits of `steps` lacked it; None if no process waited."""
+    def find_paused_ms(self, steps: range) -> float | None:
+        """Return the leader's pauses during the waits of `steps`; None if no process waited."""
         subjects = {subject for step, subject in self._waits if step in steps}
-        times = [item.get_unavailable_ms() for item in self._handovers if item.subject in subjects]
-        return max(times, default=None)
+        times = [item.paused_ms for item in self._handovers if item.subject in subjects]
+        return max(times, default=0.0) if subjects else None
 
 
 def _is_decided(shard: int, source: str, event: Event) -> bool:

@@ -29,6 +29,7 @@ class SyncSettings(msgspec.Struct):
 class ClusterSettings(msgspec.Struct):
     worker_count: int
     shard_count: int
+    failure_timeout_s: float = 3.0
 
 
 class DataSettings(msgspec.Struct, frozen=True):

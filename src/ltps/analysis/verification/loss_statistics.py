@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Hashable
+from typing import NamedTuple
 
 PROMISED_LOSS_FRACTION = 0.1
 MIN_LOG_LIKELIHOOD_RATIO = 14.0
@@ -62,9 +63,19 @@ class DispersionEstimator:
         return median / _CHI_SQUARED_MEDIAN if median > _MAX_INDEPENDENT_MEDIAN else 1.0
 
 
-def describe_excess_loss(lost_count: float, sent_count: float, path: str) -> tuple[float, str]:
-    """Return the log-likelihood ratio and the cause, or (0, "") for insignificant loss."""
+class ExcessLoss(NamedTuple):
+    log_likelihood_ratio: float = 0.0
+    description: str = ""
+    fraction: float = 0.0
+
+
+NO_EXCESS_LOSS = ExcessLoss()
+
+
+def describe_excess_loss(lost_count: float, sent_count: float, path: str) -> ExcessLoss:
+    """Return NO_EXCESS_LOSS for insignificant loss."""
     ratio = compute_log_likelihood_ratio(lost_count, sent_count)
     if ratio <= MIN_LOG_LIKELIHOOD_RATIO:
-        return 0.0, ""
-    return ratio, f"loss above 10%: {lost_count / sent_count:.0%} {path}"
+        return NO_EXCESS_LOSS
+    fraction = lost_count / sent_count
+    return ExcessLoss(ratio, f"loss above 10%: {fraction:.0%} {path}", fraction)

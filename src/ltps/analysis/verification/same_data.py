@@ -42,8 +42,14 @@ class _Generation:
     stop_steps: dict[int, int] = field(default_factory=dict)
     """By worker: the first step for which it had no data."""
     readers: ReadersChanged | None = None
+    substitution_starts: dict[int, int] = field(default_factory=lambda: defaultdict(int))
+    """By step: the unread partitions that the leader assigned to other workers then."""
     divisors: dict[int, str] = field(default_factory=dict)
     """A step that used each divisor."""
+
+
+def _mask_partitions(by_site: dict[str, list[int]]) -> int:
+    return create_mask((index, index) for index in itertools.chain(*by_site.values()))
 
 
 class SameDataCheck(PromiseCheck):
@@ -113,7 +119,13 @@ class SameDataCheck(PromiseCheck):
                 generation.divisors[event.divisor] = describe_step(log, event)
 
     def _check_readers(self, event: ReadersChanged) -> None:
-        self._generations[event.generation].readers = event
+        generation = self._generations[event.generation]
+        previous, generation.readers = generation.readers, event
+        if previous:
+            substituted = _mask_partitions(event.absent) & ~_mask_partitions(event.unread)
+            generation.substitution_starts[event.step] |= substituted & _mask_partitions(
+                previous.unread
+            )
         settings = self.history.get_settings(event.generation)
         unread_count, count = sum(map(len, event.unread.values())), settings.cluster.worker_count
         if unread_count > settings.sync.loss_limit * count and not event.is_waiting:
@@ -168,7 +180,7 @@ class SameDataCheck(PromiseCheck):
         count, limit = settings.cluster.worker_count, settings.sync.loss_limit
         scope = (generation.readers and generation.readers.scope) or settings.data.scope
         scopes = {"global": [(1 << count) - 1], "site": list(self._site_masks.values())}
-        missed_counts = dict.fromkeys(scopes.get(scope, ()), 0)
+        missed_counts: Counter[int] = Counter()
         # No log shows the step for which a process was admitted if it was lost before its push.
         lost_counts = Counter(
             parse_node_index(log.node)
@@ -185,9 +197,13 @@ class SameDataCheck(PromiseCheck):
             has_logs = forwarding.has_all_logs(index) and forwarding.has_all_logs(index - 1)
             is_checkable = has_logs and step.is_trained and index > first_step
             if not is_checkable or count - mask.bit_count() <= limit * count:
-                missed_counts = dict.fromkeys(missed_counts, 0)
+                missed_counts.clear()
                 continue
-            mask |= self._find_substituted(step, mask, missed_counts, settings.sync.prefetch_depth)
+            for partition in list_indices(generation.substitution_starts.get(index, 0)):
+                del missed_counts[partition]
+            mask |= self._find_substituted(
+                step, mask, scopes.get(scope, []), missed_counts, settings.sync.prefetch_depth
+            )
             unread = list_indices(self._find_unfinished(generation, index) & ~mask)
             admitted = [partition for partition in unread if lost_counts[partition] > 0]
             if len(unread) - len(admitted) > limit * count:
@@ -216,21 +232,25 @@ class SameDataCheck(PromiseCheck):
         return create_mask((index, index) for index in workers)
 
     def _find_substituted(
-        self, step: _Step, readers: int, missed_counts: dict[int, int], depth: int
+        self, step: _Step, readers: int, scopes: list[int], missed_counts: Counter[int], depth: int
     ) -> int:
-        """Return the scopes whose workers have not missed a whole rotation of the absent ones.
+        """Return the partitions for which the workers of their scope have missed no rotation.
 
-        `missed_counts` has each scope's consecutive steps without a substitute. Workers choose
-        their partition `depth` steps ahead.
+        `missed_counts` has each partition's consecutive steps of absence without a substitute in
+        its scope. Workers choose their partition `depth` steps ahead.
         """
         substitutes = create_mask((parse_node_index(log.node),) * 2 for _, log in step.substitutes)
         substitutes |= step.accepted_workers & ~step.own_readers  # Also those without a log.
         workers, mask = readers | substitutes, 0
-        for scope, count in missed_counts.items():
-            is_missed = readers & scope not in (0, scope) and not substitutes & scope
-            missed_counts[scope] = count + 1 if is_missed else 0
-            if workers & scope and missed_counts[scope] <= scope.bit_count() + depth:
-                mask |= scope
+        for scope in scopes:
+            is_missed = readers & scope != 0 and not substitutes & scope
+            for partition in list_indices(scope):
+                is_absent = not readers >> partition & 1
+                missed_counts[partition] = (
+                    missed_counts[partition] + 1 if is_missed and is_absent else 0
+                )
+                if workers & scope and missed_counts[partition] <= scope.bit_count() + depth:
+                    mask |= 1 << partition
         return mask
 
     def _check_weights(self) -> None:

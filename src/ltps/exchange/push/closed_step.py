@@ -109,7 +109,7 @@ def summarize_messages(event: StepClosed, messages: list[SealedMessage]) -> None
 
 def group_messages(messages: list[SealedMessage]) -> list[MessageGroup]:
     groups = defaultdict(list)
-    for message in messages:
+    for message in sorted(messages, key=lambda message: message.peer.index):
         peer, marker = message.peer, message.marker
         # A restarted relay's empty message has the index and step of its predecessor's message.
         is_empty = not (marker.worker_count or marker.chunk_count)
@@ -117,11 +117,12 @@ def group_messages(messages: list[SealedMessage]) -> list[MessageGroup]:
     return [
         MessageGroup(
             *key[:3],
-            _compress_indices(sorted(message.peer.index for message in members)),
+            _compress_indices([message.peer.index for message in members]),
             sum(message.marker.chunk_count for message in members),
             sum(message.accepted_count for message in members),
             is_private=key[3] == Stage.PRIVATE,
             is_dense=key[3] == Stage.DENSE,
+            relay_ids=[item.peer.peer_id[:4].hex() for item in members if key[2] == "relay"],
         )
         for key, members in groups.items()
     ]
