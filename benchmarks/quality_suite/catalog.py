@@ -10,6 +10,7 @@ from benchmarks.quality_suite import held_out_recipes as recipes
 from benchmarks.quality_suite import held_out_tasks as held_out
 from benchmarks.quality_suite import partitioned_tasks as partitioned
 from benchmarks.quality_suite import probe_tasks as probe
+from benchmarks.quality_suite import regression_tasks as regression
 from benchmarks.quality_suite import sensor_tasks as sensor
 from benchmarks.quality_suite import table_tasks as table
 from benchmarks.quality_suite.lateness import LateWorkers
@@ -77,8 +78,14 @@ TUNING_WORKLOADS = {
     "boilers:momentum": Workload(sensor.Boilers, 300, tables=("momentum", 1.28)),
     "boilers:sparse_adam": Workload(sensor.Boilers, 300, tables=("sparse_adam", 0.08)),
     "dense_boilers:momentum": _build_sorted(sensor.DenseBoilers, 300, ("momentum", 0.064)),
+    "dense_boilers:adam": _build_sorted(sensor.DenseBoilers, 300, ("adam", 0.512)),
+    "unfrozen_boilers:momentum": _build_sorted(
+        regression.UnfrozenBoilers, 300, ("momentum", 0.032)
+    ),
+    "regions:sparse_adam": Workload(regression.Regions, 306, tables=("sparse_adam", 0.16)),
+    "segments:adam": Workload(regression.Segments, 400, ("adam", 0.032), rate_decay="cosine"),
     "shifts:sparse_adam": Workload(sensor.Shifts, 300, tables=("sparse_adam", 0.32)),
-    "few_shifts:sparse_adam": Workload(sensor.FewShifts, 300, tables=("sparse_adam", 0.32)),
+    "few_shifts:sparse_adam": Workload(sensor.FewShifts, 300, tables=("sparse_adam", 0.64)),
     "dense_shifts:momentum": Workload(sensor.DenseShifts, 300, ("momentum", 0.001)),
     "shift_heads:momentum": Workload(sensor.ShiftHeads, 300, ("momentum", 0.002)),
     "round_robin:adam": Workload(probe.RoundRobin, 400, ("adam", 0.064)),
@@ -190,6 +197,8 @@ CONDITIONS = {
             "outlier_linear:*",
             "claims:*",
             "boilers:*",
+            "regions:*",
+            "few_shifts:*",
             "round_robin:momentum",
             "lstm:*",
             "meters:*",
@@ -209,6 +218,7 @@ CONDITIONS = {
             "stores:*",
             "kilns:momentum",
             "dense_boilers:*",
+            "unfrozen_boilers:*",
             "tenants:*",
             "species:momentum",
         ),

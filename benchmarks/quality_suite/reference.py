@@ -54,7 +54,7 @@ def train_reference(
         model.load_state_dict(load_file(initial_state))
     if perturbation_seed is not None:
         torch.manual_seed(perturbation_seed)
-        for parameter in model.parameters():
+        for parameter in (item for item in model.parameters() if item.requires_grad):
             parameter.data *= 1 + PERTURBATION_STD * torch.randn_like(parameter)
     optimizers, schedulers = workload.build_optimizers(model)
     with torch.sparse.check_sparse_tensor_invariants(False):

@@ -67,7 +67,8 @@ class Workload:
         dense, tables = [], []
         for name, parameter in model.named_parameters():
             is_table = name.removesuffix(".weight") in self.task.table_names
-            (tables if is_table else dense).append(parameter)
+            if parameter.requires_grad:
+                (tables if is_table else dense).append(parameter)
         optimizers = [
             OPTIMIZERS[choice[0]](parameters, lr=choice[1])
             for choice, parameters in ((self.dense, dense), (self.tables, tables))

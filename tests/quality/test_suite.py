@@ -19,6 +19,8 @@ from benchmarks.quality_suite.tune import MIN_IMPROVEMENT, tune_workload
 from benchmarks.quality_suite.workload import Workload
 from ltps.tensors.model import OptimizerKind
 
+FROZEN_TABLE = "segments:adam", "nodes.weight"
+
 
 def test_catalog_covers_every_optimizer_and_holds_out_a_third():
     choices = [
@@ -41,7 +43,8 @@ def test_every_workload_trains_and_has_finite_metrics(tmp_path):
         workload = dataclasses.replace(workload, step_count=step_count, pretraining=None)
         path = train_reference(tmp_path, workload, seed=0, worker_count=3)
         initial_state = workload.build_model(seed=0).state_dict()
-        assert not any(value.equal(initial_state[key]) for key, value in load_file(path).items())
+        for key, value in load_file(path).items():
+            assert value.equal(initial_state[key]) == ((name, key) == FROZEN_TABLE), (name, key)
         assert all(map(math.isfinite, evaluate_model_file(workload, path).values())), name
         for condition in catalog.CONDITIONS.values():
             assert workload.task.batch_size % condition.worker_count == 0, name
