@@ -9,6 +9,9 @@
 **Fix.** While no version arrives, a relay probes its next hops and reports failed paths to its workers. A worker that reaches such a server
 for a whole failure timeout leaves, so the host gets a new relay, with another port.
 
+**Failed attempt.** It first probed the next hops of the newest assignment, which it does not know while its aggregator retires.
+A drain in a slow step then crashed it, as an independent model tester showed. It probes the servers of its connections.
+
 **Rejected.** Adding the relay's paths to its workers' heartbeats: the coordinator would remove the server, which then has the most failed paths.
 A relay that exits by itself would restart every worker whenever a server and the coordinator are paused together.
 

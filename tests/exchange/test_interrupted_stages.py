@@ -65,13 +65,13 @@ def test_batch_that_was_applied_in_part_counts_as_skipped(jobs, has_relay):
     assert sum(item["skipped_count"] for item in counts) == 80 - complete_count
 
 
-@pytest.mark.parametrize("is_killed", [False, True])
-def test_drained_aggregator_waits_for_a_live_workers_dense_gradient(jobs, is_killed):
+@pytest.mark.parametrize(("has_relay", "is_killed"), [(False, False), (False, True), (True, False)])
+def test_drained_aggregator_waits_for_a_live_workers_dense_gradient(jobs, has_relay, is_killed):
     settings = {
         "cluster.shard_count": 1,
         "cluster.server_count": 3,
         "cluster.sites": ["a", "b"],
-        "transport.host_relay": False,
+        "transport.host_relay": has_relay,
     }
     job = jobs.start_job(write_job(jobs, SCRIPT, SETTINGS | settings))
     wait_for_script(jobs, job)

@@ -69,5 +69,6 @@ class RelayPathChecker:
             times = self._reply_times[peer.peer_id]
             if times and times[-1] - times[0] > self._timeout_s:
                 return f"its relay cannot reach {peer.name}"
+            self._network.add_peer(peer)
             self._network.send_unreliable(peer.peer_id, ReachabilityProbe(is_reply=False))
         return None

@@ -198,10 +198,11 @@ class RelayNode:
             self._close_aggregator("shutdown")
             self.outcome = Outcome(ExitCode.FAILED, str(error))
             return math.inf
-        context = self._context
-        context.outbox.send_pending()
+        self._context.outbox.send_pending()
         if now >= self._prober.next_tick:
-            hops = map(context.get_next_hop, range(context.layout.shard_count))
-            servers, version = {peer.peer_id: peer for peer in hops}, self._aggregator.dense_version
+            servers, version = (
+                self._aggregator.upstream.list_servers(),
+                self._aggregator.dense_version,
+            )
             self._prober.probe_paths(servers, version, self._workers, now)
         return min(timer, self._prober.next_tick)

@@ -6,7 +6,7 @@ its unanswered requests and the messages that the old server cannot have accepte
 
 import itertools
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 
@@ -31,7 +31,7 @@ from ltps.exchange.wire.messages import (
     Subscribed,
     WorkersRelayed,
 )
-from ltps.link.interfaces import ChunkBatch, PeerId
+from ltps.link.interfaces import ChunkBatch, Peer, PeerId
 from ltps.logs.exchange_events import AccountClosed, DiscardReason, GradientAccount
 
 
@@ -39,8 +39,12 @@ from ltps.logs.exchange_events import AccountClosed, DiscardReason, GradientAcco
 class _Connection:
     shard: int
     sender: GradientSender
-    server_id: PeerId = b""
+    server: Peer = field(init=False)
     subscription: Subscribed | None = None
+
+    @property
+    def server_id(self) -> PeerId:
+        return self.server.peer_id
 
 
 class Upstream:
@@ -86,7 +90,7 @@ class Upstream:
         server = context.get_next_hop(shard)
         if server.peer_id != context.identity.peer_id:
             context.network.add_peer(server)
-        connection.server_id, connection.subscription = server.peer_id, None
+        connection.server, connection.subscription = server, None
         markers = connection.sender.list_pending_markers()
         pending_step = next(
             (marker.step for marker in markers if marker.stage == Stage.FIRST), None
@@ -100,6 +104,10 @@ class Upstream:
             self._relayed_workers,
         )
         context.outbox.add_message(server.peer_id, message)
+
+    def list_servers(self) -> dict[PeerId, Peer]:
+        """Return the next hops. After a change of route, they lag behind the assignment."""
+        return {item.server_id: item.server for item in self._connections.values()}
 
     def _get_server(self, shard: int) -> PeerId | None:
         connection = self._connections[shard]
