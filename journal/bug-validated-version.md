@@ -14,6 +14,9 @@
 | After `epoch_count`, a worker with a shorter partition validated with its own buffers | It asked the others for those of its own last step | Once the job has finished, the server of shard 0 provides the export's. Without a reply within the stall timeout, the mean selects nothing |
 | A rerun's final `average_metrics` returned the means of the last validation | Restored means went to whichever call came next | The end of the job discards them |
 | A rerun's final `average_metrics` had no effect | `is_skipping` stayed set after a loop of a job without steps left | It ends with that loop |
+| A NaN in an epoch's last batch lost its best checkpoint | That checkpoint needed the withdrawn state | A checkpoint with a score takes it, since the metric shows that the model has not diverged |
+| With gradients left over, worker 0 validated other buffers than the checkpoint had | The checkpoint's precede the open step | It asks itself for those too |
+| After a higher `job.step_count`, a mean was split | The earlier limit had ended the wait of a shorter partition, whose final state then followed the call | That final state is the one from before the call |
 
 A `break` cannot wait: it reaches the loop as a finalizer's `GeneratorExit`, exactly as an exception does, and a failed script must not
 let the others train on. Neither can the last `step`, since a mean of that step would then miss the other workers' values. In both places

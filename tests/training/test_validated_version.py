@@ -232,3 +232,47 @@ def test_rerun_averages_the_metrics_of_the_final_code(jobs, step_count):
     job_file = write_job(jobs, script, EXACT_MODE | settings)
     jobs.run_job(job_file, ExitCode.FAILED, environment={"FAILS": "1"})
     assert jobs.run_job(job_file).load_model()["counts"] == 2 * (step_count or 9)
+
+
+def test_best_checkpoint_follows_a_discarded_batch_and_has_the_validated_buffers(jobs):
+    script = """
+    model = UseCounts(1)
+    model.register_buffer("batch_count", torch.zeros(()))
+    with Trainer(model, SGD(model.parameters(), 2.0)) as trainer:
+        for epoch in range(2):
+            for index in trainer.iterate_batches(range(5)):
+                model.batch_count += 1
+                is_bad = (epoch, index, trainer.worker_index) == (0, 3, 1)
+                (model(0) * (math.nan if is_bad else 1)).backward()
+                if index % 2:
+                    trainer.step()
+            model.eval()
+            trainer.average_metrics({"score": 1 - epoch, "batch_count": model.batch_count})
+    """
+    settings = EXACT_MODE | BEST_SCORE | {"checkpoint.best_threshold": 1}
+    job = jobs.run_job(write_job(jobs, script, settings))
+    means = job.read_events("metrics", source="evaluation")[0]["values"]
+    assert means["batch_count"] == job.load_model()["batch_count"] == 4
+
+
+@pytest.mark.parametrize("settings", [{}, BEST_SCORE])
+def test_extended_job_repeats_a_mean_whose_wait_the_step_count_has_ended(jobs, settings):
+    script = """
+    model = UseCounts(1)
+    with Trainer(model, SGD(model.parameters(), 2.0)) as trainer:
+        for epoch in range(3):
+            for _ in trainer.iterate_batches(range(5 - 3 * trainer.worker_index)):
+                trainer.minimize_loss(model(0))
+            if trainer.is_finished:
+                trainer.step()  # As for an accumulated remainder.
+                break
+            if not trainer.is_skipping:
+                trainer.average_metrics({"score": trainer.worker_index})
+    """
+    job_file = write_job(jobs, script, EXACT_MODE | settings)
+    jobs.run_job(job_file, overrides={"job.step_count": 9})
+    job = jobs.run_job(job_file, overrides={"job.step_count": 99})
+    events = job.read_events("metrics", source="evaluation")
+    means = [(item["step"], item["values"]["score"]) for item in events if item["step"] != 9]
+    assert means == [(5, 0.5), (10, 0.5), (15, 0.5)]
+    assert job.load_model()["counts"] == 21

@@ -96,8 +96,8 @@ class MetricAverager:
     def _is_between_steps(self) -> bool:
         steps = self._steps
         is_in_step = steps.is_step_open and not steps.loop_end_state
-        has_others = self._client.config.cluster.worker_count > 1
-        return has_others and steps.is_entered and not (is_in_step or self._state.is_skipping)
+        may_differ = self._client.config.cluster.worker_count > 1 or steps.is_step_open
+        return may_differ and steps.is_entered and not (is_in_step or self._state.is_skipping)
 
     def _await_epoch_end(self, min_batch_count: float) -> None:
         """Take part in the steps that the other workers need to reach this worker's position."""
@@ -117,6 +117,8 @@ class MetricAverager:
         if steps.is_finished:
             return self._client.fetch_buffers(0)  # The final checkpoint's, whatever the index.
         has_trained = steps.start and steps.start.step == self._state.trained_version
-        count = steps.worker_index if has_trained else self._client.config.cluster.worker_count
+        # The checkpoint's buffers precede this worker's batches of an open step too.
+        own_count = steps.worker_index + steps.is_step_open
+        count = own_count if has_trained else self._client.config.cluster.worker_count
         replies = map(self._client.fetch_buffers, range(count))
         return next(filter(None, replies), None)

@@ -66,6 +66,8 @@ class WorkerSteps:
         self.loop_end_state: Callable[[], WorkerState] | None = None
         """Set between two loops if the first ended within a step."""
         self.last_norm_limit: tuple[float, float] | None = None
+        self._waiting_state: WorkerState | None = None
+        """From before a call whose wait `job.step_count` has ended, which a resume must repeat."""
         self._estimated_step_count = 0
         self.is_step_open = False
         self.data_end: DataEnd | None = None
@@ -133,7 +135,8 @@ class WorkerSteps:
 
     def push_step(self, loss: float | None) -> None:
         state = self.state
-        if self._may_repeat_last_step:
+        # The end of the job may have cut short a loop that a `trainer.step()` follows.
+        if self._may_repeat_last_step or (self.is_finished and not self.is_last_loop):
             self._may_repeat_last_step, self.norm_limit = False, None
             return
         if not self.is_step_open or state.source is None:
@@ -184,6 +187,7 @@ class WorkerSteps:
             start = self.begin_step()
         if start is None:
             self.is_step_open = False
+            self._waiting_state = self._offered_state() if self._offered_state else None
         elif self.is_step_open and not self.is_interrupted():
             self.step_index = start.step
             self._schedule.seek_step(start.step)
@@ -248,7 +252,7 @@ class WorkerSteps:
     def begin_generation(self, start: StepStart) -> None:
         if isinstance(self.state.source, LoaderSource):
             self.awaits_all_workers = True
-        self.step_index = start.step
+        self.step_index, self._waiting_state = start.step, None
         self._pending_states, self._may_repeat_last_step = [], start.step > 0
         self.state.restore_generation(start)
 
@@ -332,6 +336,8 @@ class WorkerSteps:
             earlier = msgspec.structs.replace(self._offered_state(), changed_buffer_names=())
             names = list_changed_buffers(state.buffers, earlier)
             state = msgspec.structs.replace(state, recomputed_buffer_names=names)
+        if self._waiting_state:
+            state = msgspec.structs.replace(state, trainer_state=self._waiting_state.trainer_state)
         retains_shards = self.is_entered or self._replica.has_readable_tables
         self.is_finished = self._client.finish(state, retain_shards=retains_shards)
         if self.is_finished:

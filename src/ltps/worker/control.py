@@ -82,6 +82,8 @@ class WorkerControl(ScriptSession):
         """Set by the owner; see `SequentialStepsRequired`."""
         self._announcement_time = 0.0
         self._is_immediate = False
+        self._is_validated = False
+        """Whether the announced checkpoint has the best metric, so that it has not diverged."""
         self._sent_states: deque[tuple[WorkerState, bool]] = deque(maxlen=3)
         """Sent again when shard 0 moves, since its old server may have received them too late."""
         self._next_assignment: Assignment | None = None
@@ -256,7 +258,7 @@ class WorkerControl(ScriptSession):
         is_late = self._clock.now - self._announcement_time > delay_s
         if not (self._is_immediate or (is_stopping and is_late and (self.job_step or 0) > step)):
             return
-        if state := self.offers.encode_state(self._generation, step):
+        if state := self.offers.encode_state(self._generation, step, self._is_validated):
             self.checkpoint_step = None
             self._send_state(state, is_final=False)
 
@@ -327,6 +329,7 @@ class WorkerControl(ScriptSession):
             case messages.CheckpointAnnounced():
                 self.checkpoint_step = message.checkpoint_id.step
                 self._announcement_time, self._is_immediate = self._clock.now, message.is_immediate
+                self._is_validated = message.score is not None
                 # All workers must answer before the means that follow the announcement.
                 self._submit_offered_state(self.checkpoint_step)
             case PartitionsAssigned():
@@ -372,7 +375,7 @@ class WorkerControl(ScriptSession):
                 self.enter_generation()
             self._unconfirmed_states.clear()
             self._sent_states.clear()
-            self._has_finished = self._is_immediate = False
+            self._has_finished = self._is_immediate = self._is_validated = False
             self._is_loading, self.first_step = not self.is_initial_worker, None
             self._create_rotation()
 

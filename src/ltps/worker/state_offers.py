@@ -15,7 +15,7 @@ class StateOffers:
     def __init__(self) -> None:
         self._offers: _Offers = {}
         self._validation_offers: _Offers = {}
-        """Also those that no checkpoint may have."""
+        """Also those after a bad step, which only a validated checkpoint may have."""
 
     def add_offer(
         self, generation: int, step: int, encode: Callable[[], WorkerState] | None
