@@ -103,10 +103,11 @@ class LocalState:
         self._snapshot_buffers, restored = buffers, self._restored_state
         encode_user_values = snapshot_value(self._get_user_values(), "state")
         edits, object_names = self._schedule.save_edits(), self._list_object_names()
+        non_persistent = self._non_persistent.get_saved_values()
 
         def encode_state() -> WorkerState:
             values: dict[str, Any] = {
-                "non_persistent_buffers": self._non_persistent.get_saved_values(restored is None),
+                "non_persistent_buffers": non_persistent,
                 "trainer": dataclasses.asdict(trainer_values),
                 "state": encode_user_values(),
                 "hyperparameters": edits,

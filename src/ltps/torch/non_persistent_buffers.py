@@ -14,15 +14,17 @@ class NonPersistentBuffers:
         self._model = model
         self._adopted: dict[str, Tensor] | None = None
         """Worker 0's values of those that this worker has built differently; None until known."""
+        self._has_saved = False
 
     @property
     def is_loaded(self) -> bool:
         return self._adopted is not None
 
-    def get_saved_values(self, is_initial: bool) -> dict[str, Tensor]:
-        """A job's initial state has all. A checkpoint has only what a resume cannot rebuild."""
-        if not is_initial:
+    def get_saved_values(self) -> dict[str, Tensor]:
+        """The first state, a job's initial one, has all. Others have what a resume cannot build."""
+        if self._has_saved:
             return self._adopted or {}
+        self._has_saved = True
         values, byte_count = {}, 0
         for name, buffer in sorted(self._list_buffers().items(), key=lambda item: item[1].nbytes):
             if (byte_count := byte_count + buffer.nbytes) <= MAX_BYTES:
