@@ -27,6 +27,7 @@ Replaying all earlier epochs at every restore is exact for any hidden state, but
 
 **Cost.** A restore loads the trained part of the epoch, and twice with an unseeded augmentation; without loader processes, such a dataset replays all epochs.
 A map-style loader's batches are digested like a stream's. `state` is copied once more per step.
+With 256 x 84 values per batch and a generator that the dataset shares with the script, the Trainer's CPU time without a network rose from 1.1 to 2.0 ms per step (three runs each, on a loaded machine).
 
 **Not fixed.** Skipped code that draws after its last metric call or DataLoader cannot be made up for, so that resume is refused (`test_exact_restores.py`). A result of the model other than the step's loss
 is recomputed in a repeated iteration, since the earlier weights are gone. Variables outside `state` that no assignment in the loop names are neither restored nor reported:

@@ -110,8 +110,9 @@ def test_loader_process_keeps_its_random_numbers_late_in_an_epoch():
 def test_hidden_state_beyond_the_history_is_refused(step, monkeypatch):
     monkeypatch.setattr(loader_history, "_MAX_PASS_COUNT", 4)
     assert_exact_restores(loop_over(lambda: 12 * [Stream(lambda: [1, 2])]), [step])
+    faults = {step: "checkpoint", 23: "rollback"}
     with pytest.raises(ConfigError, match="the loader now yields other batches"):
-        run_job(loop_over(lambda: 12 * [build_continued_stream()]), {step: "preemption"})
+        run_job(loop_over(lambda: 12 * [build_continued_stream()]), faults)
 
 
 def swap_rows(rows):
