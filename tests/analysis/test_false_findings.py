@@ -105,3 +105,11 @@ def test_relay_that_is_killed_before_its_first_step_leaves_the_totals_unchecked(
     assert not result.violations
     relay_logs = {item["incarnation"] for item in result.records if item["node"] == "relay:0"}
     assert len(relay_logs) == 2
+
+
+def test_worker_whose_log_is_gone_leaves_the_totals_unchecked():
+    result = run_scenario(Scenario(faults=[Fault("kill", "worker:0", delay_s=0.3)]))
+    lost = next(item for item in result.get_records("worker_step") if item["node"] == "worker:0")
+    records = [item for item in result.records if item["incarnation"] != lost["incarnation"]]
+    assert len(result.get_records("generation_started")) == 1
+    assert not verify_records(records).promises[0].violations

@@ -1,16 +1,20 @@
 """Chunks that are still in flight when a server changes from aggregator to shard, or back."""
 
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 
+from ltps.exchange.client_table import ClientTable
 from ltps.exchange.pull.dense_copy import DenseCopy
+from ltps.exchange.push.closed_step import group_messages
 from ltps.exchange.push.gradient_sender import GradientSender
+from ltps.exchange.push.inbox import SealedMessage, Sender
 from ltps.exchange.service import Service
 from ltps.exchange.wire.chunk_writer import Bucket, ChunkWriter
 from ltps.exchange.wire.chunks import ChunkKind, Stage
 from ltps.exchange.wire.messages import Bundle, EndMarker, Receipt, Subscribe
-from ltps.link.interfaces import ChunkBatch
+from ltps.link.interfaces import ChunkBatch, Peer
 from ltps.logs.exchange_events import GradientAccount
 from ltps.tensors.codec import FP32
 from tests.exchange.support import create_context
@@ -123,3 +127,41 @@ def test_late_workers_private_rows_stay_in_their_step_after_an_early_private_mes
     sender.queue_message(EndMarker(0, 0, stage=Stage.PRIVATE), [connection.encode_row(11, 0)])
     sender.amend_message(marker, [connection.encode_row(12, 0)])
     assert connection.close_step(0, []) == {10: 1, 12: 1}
+
+
+def test_repeated_first_message_announces_no_stage_that_has_a_receipt():
+    connection = Connection()
+    sender, marker = connection.sender, EndMarker(0, 0, later_stages=[Stage.PRIVATE])
+    sender.queue_message(marker, [connection.encode_row(10, 0)])
+    sender.queue_message(EndMarker(0, 0, stage=Stage.PRIVATE), [connection.encode_row(11, 0)])
+    connection.take_traffic()
+    sender.handle_receipt(Receipt(0, 0, 1, [], 0, 0, Stage.PRIVATE))
+    connection.reconnect_sender()
+    assert [item.later_stages for item in connection.take_traffic()[1]] == [[]]
+
+
+def test_late_message_requests_no_step_that_a_worker_will_push():
+    """A request would close that step at an aggregator whose workers are about to rejoin."""
+    context = Connection().context
+    worker = Sender(Peer(b"w" * 16, ("", 0), "worker", 0, "a"), 5, True)
+    receiver = Mock(open_step=5, has_joined_messages=True, senders={worker.peer.peer_id: worker})
+    clients = ClientTable(context, 0, receiver, Mock(), Mock())
+    clients.request_steps = Mock()
+    clients.request_step_for_late_messages()
+    clients.request_steps.assert_not_called()
+    worker.stop_step = 5
+    clients.request_step_for_late_messages()
+    clients.request_steps.assert_called_once_with(6)
+
+
+def test_empty_message_of_a_restarted_relay_is_logged_apart_from_its_predecessor():
+    messages = [
+        SealedMessage(Peer(bytes([count] * 16), ("", 0), "relay", 0, "a"), marker, [], count, 0)
+        for count in (0, 2)
+        for marker in [EndMarker(0, 3, chunk_count=count, worker_count=count)]
+    ]
+    groups = group_messages(messages)
+    assert [(item.senders, item.sent_chunk_count) for item in groups] == [
+        ([(0, 0)], 0),
+        ([(0, 0)], 2),
+    ]

@@ -171,3 +171,20 @@ def test_first_step_of_a_generation_is_explained_by_events_before_the_first_push
     record["interval_ms"] += 10_000
     record["wait_ms"] += 10_000
     assert_unexplained_miss(record["step"], result.records)
+
+
+def test_miss_that_another_straggler_explains_leaves_a_delay_unspent(monkeypatch):
+    """The other workers wait for worker 1 in the step in which the shard waits for worker 3."""
+    delay_pushes(monkeypatch, [(1, 5)], 0.65)
+    delay_pushes(monkeypatch, [(3, 6)], 1.05)
+    assert_cause(run_job(SMALL_SITE, lag_factors={1: 1.1}), "worker:3")
+
+
+def test_new_process_starts_one_step_after_the_older_ones():
+    faults = [Fault("kill", "worker:5", delay_s=0.2)]
+    result = run_job({"job.step_count": 4}, faults, compute_s=0.17, sequential_step=-1)
+    assert_cause(result, "a new process waited")
+    record = max(result.get_records("worker_step"), key=lambda item: item["interval_ms"] or 0)
+    record["interval_ms"] += 5000
+    record["wait_ms"] += 5000
+    assert_unexplained_miss(record["step"], result.records)

@@ -80,3 +80,17 @@ def test_eviction_during_a_partial_wait_needs_an_acknowledgment_of_the_substitut
     assert not tracker.may_announce_evictions()
     acknowledge_orders()
     assert tracker.may_announce_evictions()
+
+
+def test_eviction_needs_an_acknowledgment_of_the_substitutions_that_replace_a_wait():
+    tracker, send_message = create_tracker(worker_count=5, scope="global")
+    workers = {index: Mock() for index in range(3)}
+    tracker.set_acknowledgments([AssignmentApplied(1, 0, 10, {})])
+    tracker.update_readers(workers, 10)
+    orders = send_message.call_args.args[1]
+    assert (orders.is_waiting, list(orders.substitutions)) == (False, [3, 4])
+    assert not tracker.may_announce_evictions()
+    for member in workers.values():
+        tracker.handle_status(member, ReaderStatus(1, orders.number, {}, False))
+    tracker.update_readers(workers, 10)
+    assert tracker.may_announce_evictions()

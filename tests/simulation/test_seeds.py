@@ -1,4 +1,3 @@
-import dataclasses
 import os
 import subprocess
 import sys
@@ -21,16 +20,6 @@ def test_seed_keeps_the_promises(seed):
     assert not result.violations, f"python -m ltps.simulation {seed} --trace"
 
 
-def test_repeated_first_message_announces_no_stage_that_a_lost_aggregator_sealed():
-    assert not Simulation(generate_handover_scenario(1105240), keeps_records=False).run().violations
-
-
-@pytest.mark.parametrize("seed", [1105004, 133])
-def test_late_message_closes_no_step_at_an_aggregator_whose_worker_is_rejoining(seed):
-    scenario = dataclasses.replace(generate_restart_scenario(1105004), seed=seed)
-    assert not Simulation(scenario, keeps_records=False).run().violations
-
-
 def test_relay_serves_an_evicted_worker_that_a_later_generation_admits_again():
     assert not Simulation(generate_scenario(1203285, True), keeps_records=False).run().violations
 
@@ -41,26 +30,9 @@ def test_wait_for_readers_counts_until_a_paused_leader_has_told_the_workers(seed
     assert not Simulation(scenario, keeps_records=False).run().violations
 
 
-def test_eviction_is_announced_only_once_the_readers_know_of_a_stricter_wait():
-    assert not Simulation(generate_restart_scenario(1308257), keeps_records=False).run().violations
-
-
-def test_eviction_is_announced_only_once_the_readers_know_of_the_earlier_substitutions():
-    scenario = generate_restart_scenario(1601377, True)
-    assert not Simulation(scenario, keeps_records=False).run().violations
-
-
 def test_workers_rejoin_after_a_relayed_worker_was_lost_at_the_final_version():
     scenario = generate_restart_scenario(1311610, True)
     assert not Simulation(scenario, keeps_records=False).run().violations
-
-
-def test_empty_message_of_a_restarted_relay_is_logged_apart_from_its_predecessor():
-    assert not Simulation(generate_scenario(1302438, True), keeps_records=False).run().violations
-
-
-def test_restarted_server_logs_a_replica_that_its_predecessor_had_only_renamed():
-    assert not Simulation(generate_handover_scenario(1405421), keeps_records=False).run().violations
 
 
 def test_seeds_cover_every_fault_kind_and_vary_every_data_plane_setting():

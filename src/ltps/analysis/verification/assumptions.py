@@ -36,8 +36,8 @@ class Diagnosis(NamedTuple):
     result: Literal["explained", "violation", "not checkable"]
     description: str
     """For an explained miss, "KIND: details"."""
-    spent_ms: Mapping[str, float] = {}
-    """By node: the part of its pauses and slow scripts that this miss has used."""
+    alternatives_ms: Mapping[str, float] = {}
+    """By node whose pause or slow script is a cause: what all other causes could explain."""
 
 
 class LateWorkers(NamedTuple):
@@ -48,7 +48,7 @@ class LateWorkers(NamedTuple):
 
 class EarlierMiss(NamedTuple):
     excess_ms: float
-    spent_ms: Mapping[str, float]
+    alternatives_ms: Mapping[str, float]
 
 
 class DeadlineMiss:
@@ -108,9 +108,12 @@ class DeadlineMiss:
         return frozenset(n for n in nodes if is_required_sender(evidence, settings, n, step))
 
     def _sum_spent_ms(self, node: str, first_step: int) -> float:
-        """Return how much of the delays of `node` has explained the misses from `first_step` on."""
+        """Return how much of the misses from `first_step` on only the delays of `node` explain."""
         misses = filter(None, map(self._earlier_misses.get, range(first_step, self._step)))
-        return sum(min(miss.excess_ms, miss.spent_ms.get(node, 0.0)) for miss in misses)
+        return sum(
+            max(excess_ms - alternatives_ms.get(node, excess_ms), 0)
+            for excess_ms, alternatives_ms in misses
+        )
 
     def _subtract_spent_delays(self) -> None:
         """Compare the delays with the earlier misses, over all steps that could share one."""
@@ -210,19 +213,24 @@ class DeadlineMiss:
         if external_ms < self._excess_ms:
             workers = max(workers, self._find_computing_worker())
         explained_ms = server_ms + workers.duration_ms
-        spent_ms = {node: duration_ms for duration_ms, node in pauses}
-        worker_ms = max(min(workers.duration_ms, self._excess_ms - server_ms), 0)
-        spent_ms |= dict.fromkeys(workers.nodes, worker_ms)
+        other_causes = list(self._iterate_other_causes(sites, eviction_times_ms, workers))
+        other_ms = sum(duration_ms for duration_ms, _ in other_causes)
+        alternatives_ms = {node: explained_ms + other_ms - ms for ms, node in pauses if ms}
+        for node in workers.nodes:
+            others = self._find_late_workers(
+                sites, self._external_ms | {node: 0}, eviction_times_ms
+            )
+            alternatives_ms[node] = server_ms + other_ms + others.duration_ms
         if explained_ms >= self._excess_ms:
             cause = f"{SLOW_WORKERS}: {workers.description}"
             if workers.duration_ms < server_ms:
                 paused_ms, node = pauses[-1]
                 cause = f"paused server: {node} did not run for {paused_ms:.0f} ms nearby"
-            return Diagnosis("explained", cause, spent_ms)
-        for duration_ms, cause in self._iterate_other_causes(sites, eviction_times_ms, workers):
+            return Diagnosis("explained", cause, alternatives_ms)
+        for duration_ms, cause in other_causes:
             explained_ms += duration_ms
             if explained_ms >= self._excess_ms:
-                return Diagnosis("explained", cause, spent_ms)
+                return Diagnosis("explained", cause, alternatives_ms)
         if unknown_nodes:
             return Diagnosis("not checkable", f"the logs of {format_names(unknown_nodes)} lack it")
         return Diagnosis(
@@ -243,6 +251,9 @@ class DeadlineMiss:
             absence_ms = sum(evidence.absence_ms for evidence in self._window.values())
             cause = f"{SLOW_WORKERS}: no worker was left for this step"
             yield absence_ms + self._leader_absence_ms, cause
+        if self._follows_first_step():
+            cause = f"{SLOW_WORKERS}: a new process waited for the older ones or for a leader"
+            yield self._measure_confirmation_ms(), cause
         outage_times_ms = self._sum_outages(eviction_times_ms.keys())
         if servers := [node for node in outage_times_ms if _is_server(node)]:
             outage_ms = sum(outage_times_ms[node] for node in servers)
@@ -256,6 +267,20 @@ class DeadlineMiss:
         added_ms = max(silent.duration_ms - workers.duration_ms, 0)
         yield added_ms, f"outage: {silent.description} did not answer"
         yield from self._iterate_network_faults()
+
+    def _follows_first_step(self) -> bool:
+        first_step = self._history.get_first_step(self._generation)
+        return self._step - first_step <= 1 + self._evidence.max_staleness
+
+    def _measure_confirmation_ms(self) -> float:
+        """A new process starts once a leader has seen the older ones push in the generation."""
+        times_ms: dict[bool, list[float]] = {False: [], True: []}
+        for log, participation in self._evidence.participations.items():
+            if not _is_server(log.node):
+                is_older = min(log.generations) < self._generation
+                times_ms[is_older].append(participation.first_script_ms)
+        script_ms = max(times_ms[True], default=0.0) if times_ms[False] else 0.0
+        return script_ms + self._leader_absence_ms
 
     def _find_computing_worker(self) -> LateWorkers:
         """Return the longest script time of a gradient that this step was the last to wait for.
@@ -349,7 +374,7 @@ class DeadlineMiss:
         """Return their sites. They have no step, so only a wait or a first step dates the loss."""
         evidence, first_step = self._evidence, self._history.get_first_step(self._generation)
         lost_nodes = set(self._awaited_nodes)
-        if self._step - first_step <= 1 + evidence.max_staleness:
+        if self._follows_first_step():
             lost_nodes = {log.node for log in self._history.list_logs("worker:")} - {
                 log.node
                 for log, participation in evidence.participations.items()

@@ -18,6 +18,8 @@ from ltps.logs.exchange_events import (
     MessageAbandoned,
     MessageGroup,
     StepClosed,
+    WorkerConnected,
+    WorkerDropped,
     WorkerStep,
 )
 
@@ -87,6 +89,9 @@ class AtMostOnceCheck(PromiseCheck):
         """Those in which a receiver sent receipts for a step that it never closed."""
         self._abandoned_messages: set[tuple[int, int, str, int]] = set()
         """Generation, shard, sender and step."""
+        self._logged_worker_ids: set[str] = set()
+        self._dropped_worker_ids: dict[int, set[str]] = defaultdict(set)
+        """By generation."""
         # Both are indexed by generation, then by log and shard.
         self._receivers: dict[int, dict[tuple[ProcessLog, int], _Receiver]] = defaultdict(
             lambda: defaultdict(_Receiver)
@@ -103,6 +108,10 @@ class AtMostOnceCheck(PromiseCheck):
         elif isinstance(event, GradientForwarded | AccountClosed):
             sender = self._check_account(log, event.generation, event.shard, event.account)
             sender.is_closed = isinstance(event, AccountClosed)
+        elif isinstance(event, WorkerConnected):
+            self._logged_worker_ids.add(event.peer_id)
+        elif isinstance(event, WorkerDropped):
+            self._dropped_worker_ids[event.generation].add(event.peer_id)
         elif isinstance(event, MessageAbandoned):
             self._abandoned_messages.add((event.generation, event.shard, log.node, event.step))
         elif isinstance(event, GradientDiscarded) and event.reason not in _SETTLED_DISCARD_REASONS:
@@ -243,6 +252,9 @@ class AtMostOnceCheck(PromiseCheck):
         if self.history.get_servers(generation) - {log.node for log, _ in receivers} or any(
             log.missing_event_count or not log.has_end_of(generation) for log, _ in receivers
         ):
+            return False
+        # The log of an evicted worker can be gone with its disk, although its successor has one.
+        if self._dropped_worker_ids[generation] - self._logged_worker_ids:
             return False
         # A killed server or relay may have sent receipts without logging any step.
         if any(

@@ -178,8 +178,8 @@ class DeadlineCheck(PromiseCheck):
                 ).find_cause()
             results.append((miss, diagnosis))
         for miss in misses:
-            spent_ms = results[0][1].spent_ms
-            self._earlier_misses[miss.source][step] = EarlierMiss(miss.excess_ms, spent_ms)
+            alternatives_ms = results[0][1].alternatives_ms
+            self._earlier_misses[miss.source][step] = EarlierMiss(miss.excess_ms, alternatives_ms)
         return next((item for item in results if item[1].result == "violation"), results[0])
 
     def check_across_logs(self) -> None:

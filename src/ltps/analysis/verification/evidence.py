@@ -127,6 +127,7 @@ class Participation:
     has_closed_account: bool = False
     dense_version: int = -1
     """That of a worker's last step."""
+    first_script_ms: float = 0.0
     previous_delay_ms: float = 0.0
     previous_slow_script_ms: float = 0.0
     script_times_ms: deque[float] = field(default_factory=lambda: deque(maxlen=9))
@@ -217,6 +218,8 @@ class EvidenceCollector:
         if script_ms is None:  # A first step in a log without script times: the worker is starting.
             excess_ms = script_ms = math.inf
         else:
+            if not participation.script_times_ms:
+                participation.first_script_ms = script_ms
             participation.script_times_ms.append(script_ms)
             usual_ms = statistics.median_low(participation.script_times_ms)
             # A worker that is behind waits for no version, although it may wait for rows.
