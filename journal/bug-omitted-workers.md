@@ -28,3 +28,6 @@ miss a 300 ms deadline when one uplink failed for 0.3 s in every 3 s, and 10 SGD
 **Tests.** `test_step_waits_for_the_only_writer_of_a_row_despite_a_deadline` in tests/exchange/test_step_description.py;
 `test_paused_process_loses_no_batch`, `test_delayed_link_to_one_shard_loses_no_batch` and `test_step_closes_once_a_later_stage_has_its_retransmission` in tests/exchange/test_late_workers.py;
 `test_step_after_a_restart_of_all_workers_keeps_the_loss_limit` in tests/exchange/test_loss_accounting.py.
+
+An outage as long as the deadline cannot meet it unless the step omits that worker. A server cannot tell the outage from a pause, and omitting
+one worker in a tenth of the steps is the harm above, so the wait stays, with an expected-to-fail test.

@@ -12,11 +12,12 @@ In the simulator, a worker's first step had an infinite script time.
 Three durations are new in the logs, each from one process's clock: `node_lost.inactive_ms`, `peer_responsive` and `leader_regained`.
 A pause or a slow script is spent by the misses that it explains. A worker that `step_delayed` names as required must be so by the logs of the closed steps.
 
-The infinite script time had hidden five causes that real logs lacked too, and that would have failed a good night: a worker that is lost or cut off
-before its first push of a generation; the script time of a step that a rollback interrupted; that between a last push and `break`; and a step
-that only a rejoining worker was left to train. Each is now measured.
+The infinite script time had hidden seven causes that real logs lacked too, and that would have failed a good night: a worker that is lost or cut off
+before its first push of a generation; the script time of a step that a rollback interrupted; that between a last push and `break`; a step
+that only a rejoining worker was left to train; and a new process's wait for the older ones, or for a leader, in a first step. Each is now measured.
 
-**Failed attempts.** A constant for the detection of a lost process would have to be 3.5 failure timeouts, for a worker that cannot receive, and
+**Failed attempts.** Charging each miss to the straggler that explains the longest one of its step was wrong where two overlap (`10002730 --handovers --relays`);
+only what no other cause explains is spent. A constant for the detection of a lost process would have to be 3.5 failure timeouts, for a worker that cannot receive, and
 would hide a withheld eviction. It remains only where no leader measured the time.
 Subtracting the datagrams that the first acknowledgment shows as lost missed those that a paused server's socket had dropped.
 
@@ -46,3 +47,17 @@ Subtracting the datagrams that the first acknowledgment shows as lost missed tho
 | The generator never loses a majority | Kept: such a job must stop, which tests/recovery checks |
 | Deadline tests at `nice -20`, with a first interval of 10 s | Kept: promise 3 assumes a CPU, and the first step waits for the imports |
 | The allowances of tests/promises, the quality suite's late cases, and the twelve tests that changed before 0.3.0 | Not reviewed |
+
+## Verdicts on the tests that 0.4.0 made less strict
+
+| Test | Verdict |
+|---|---|
+| The straggler of tests/promises; one paused worker of 48 | Each straggle is now waited for once, and the wait ends with the eviction. The old assertion, no miss at all, is back with a staleness bound that outlasts the fault |
+| A staleness bound of 1; the paused worker of a relay; tests without periodic checkpoints | tests/simulation/test_deadline_waits.py checks which one step waits, and for how long |
+| The wrong worker in a relay's `step_delayed` | Restored |
+| A site that alone can read its data | The job must end with its last saved checkpoint |
+| `--sequential` shortens a site's loss | Kept, since no simulated host replaces workers. A direct test covers the permanent loss |
+| `stop_job` for `break`; averaging with a worker that has moved on; the slow worker of test_lossy_links | Kept. The behavior changed on purpose, and each asserts the new result exactly |
+| Moved stores with `server_count`; arguments with one directory | Kept. They follow the upgrade steps of the changelog |
+| Four tests without the detection of lost relays | Kept. With it they would test the rollback, not the fences. Sweeps run with it |
+| Few tests with fp32 | Added to two simulated deadline tests, a lossy job, and half of the `--restarts` seeds from 10,000,000. Other seeds had a third already |

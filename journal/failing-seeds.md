@@ -1,43 +1,37 @@
 # Simulator seeds that fail
 
-The target is 10,000 new seeds without a failure. Six sweeps of 10,200, with fixes between them, had 5, 7, 8, 2, 3 and 5.
-The seeds below failed on abeddbf. Since the fixes of 0.4.0 changed the timing, only 1103520, 1302698, 1601190 and 1505246 do.
-That does not show that the other causes are gone, so their seeds remain in `tests/known_issues/test_failing_seeds.py`.
-"Oracle" marks those that the oracle reports; only `ltps verify` reports the others.
+Six sweeps of 10,200 seeds before 0.3.0, with fixes between them, had 5, 7, 8, 2, 3 and 5 failures. The causes below come from traces on abeddbf,
+since a change of timing moves a seed off its fault. Those that are open are in `tests/known_issues/test_failing_seeds.py`.
 
-## One step without enough readers
-
-Only a stateless job can have these, since a [sequential one](bug-guessed-rejoin.md) admits no worker. Since hops wait for a rejoining worker,
-1105004 and 1700737 pass, possibly only because their timing has changed. The other three failed, each after at least three overlapping faults.
+## Open
 
 | Seed | Cause |
 |---|---|
-| `1601803 --restarts --relays` (oracle) | A rejoining worker had chosen a returning worker's partition for a step, and was then lost. The admission needs that step closed, and the others trained it. Making them wait is the deadlock of seed 211372; closing it empty was not tried |
-| `1105004 --restarts` with `Scenario.seed = 11` (oracle) | Not found. All workers restart under changing leaders, and an aggregator without workers closes the step before its worker has rejoined |
-| `1208698 --restarts` | A substitution ended and began again, so a whole rotation passed without a substitute |
-| `1700737 --restarts`, `1803540 --restarts --relays` | Not found. Both workers of a site were returning, and the leader had ordered a wait |
+| `1601803 --restarts --relays` (oracle) | One step without readers. A rejoining worker had chosen a returning worker's partition for it, and was then lost. The admission needs that step closed, and the others trained it. Making them wait is the deadlock of seed 211372, and closing it empty would skip every other worker's batch too. The seed no longer reaches it |
+| `1400674` (oracle) | 17 workers start behind one 100 Mbit/s link with a 64 KiB queue, and get their first parameters up to 1.5 s apart. This needs bandwidth, not another timer |
+| `1304937 --handovers`, `1810071 --handovers --relays`, `1302698 --relays` | A worker pushed one step early, since its batch was short, and the next after a step that waited for a lagging worker. Each shard's interval met the deadline; the worker's is longer by the difference of its two script times |
+| `1103520`, `1706837 --relays` | A worker that needs 75% of the deadline in every step is waited for, and a pull with loss or a handover follows. The misses are 3-13 ms. `ltps verify` compares that worker with its own median, and so finds no straggler |
+| `1400842`, `1707296 --relays` | Misses of 14 and 1 ms at a worker. Steps closed by their timer with a site running a step behind, and then a 36 ms partition or a straggler's backlog added to the pull |
 
-## Deadline misses
+No wrong timer was found in these misses. They were not excused, since the promise covers such a worker.
 
-| Seed | Cause |
-|---|---|
-| `1400674` (oracle) | 17 workers start behind one 100 Mbit/s link with a 64 KiB queue, and get their first parameters up to 1.5 s apart |
-| `1305550 --handovers`, `1407373 --handovers --relays` | A partition or a relay's pause began many steps before the miss, outside the checker's window |
-| `1410681 --restarts --relays` | The last step waits for a lost worker, and the shard names only its relay |
-| `1201504`, `1811473 --handovers --relays` | A step waits for a lagging worker for longer than the checker attributes to its script |
-| `1302698 --relays` | A slow worker's interval follows a step that it had finished early |
-| `1103520`, `1304937 --handovers`, `1400842` | Misses of 5-14 ms beside a lagging worker or a 36 ms partition |
-| `1601190 --restarts --relays`, `1706837 --relays`, `1707296 --relays`, `1807173 --relays`, `1810071 --handovers --relays` | Not examined: misses of 1-136 ms at a worker |
-
-## Others
+## Fixed
 
 | Seed | Cause |
 |---|---|
-| `1806385 --relays` | A false duplicate. The checker takes a relay's sum for applied once an aggregator has accepted it, although that aggregator was lost with it |
-| `1506571 --relays` | Chunk totals differ, since a relay was killed before it had logged a step, and the checker takes the logs for complete |
-| `1505246` | A launcher received no datagram during a job of 0.4 s, and keeps trying to register |
+| `8100056 --restarts --relays` | [A server fenced a live relay](bug-fenced-live-relay.md) |
+| `1806385 --relays`, `1506571 --relays`, `1700737 --restarts`, `1803540 --restarts --relays`, `1208698 --restarts` | [False findings](bug-false-findings.md) |
+| `1505246` | A launcher without children received no datagram during a job of 0.4 s. It cannot tell that from a job that has not started, and exits after `cluster.stall_timeout_s`. The oracle waited for 8 s; it now waits that long for such a launcher only |
+| `9200127 --relays`, `10000347 --relays` | A cold start waits for a server that never returns. The oracle now allows that wait, while such a fault lasts |
+| `1601190 --restarts --relays` | The leader dated a wait for readers by heartbeats that were four steps old, outside the checker's window |
+| `1305550 --handovers`, `1407373 --handovers --relays`, `1410681 --restarts --relays` | Steps went on without a silent worker or relay, so its fault lay many steps before the miss. Since 0.4.0 they wait at the staleness bound |
+| `1201504`, `1811473 --handovers --relays` | A lagging worker that had skipped steps was waited for. Since 0.4.0 none skips |
+| `1807173 --relays` | A worker was killed in a long batch, whose script time no log had. `node_lost` now has it |
+
+`1105004 --restarts` with `Scenario.seed = 11` lacked readers in one step, when an aggregator without workers closed it before its worker had rejoined.
+Hops now wait for a rejoining worker's first step. It was not traced again.
 
 ## Tests that pin a seed
 
-One more round trip per eviction moved three pinned seeds off their faults, and their tests passed without the fixes. Another network seed
-restored one. For the other two, 900 network seeds and over 800 shifted fault times each found nothing, so they also have direct tests of `ReaderTracker`.
+Each fix of the nine pinned tests in `tests/simulation/test_seeds.py` was undone in turn. Three tests failed. The other six passed without
+their fix, so direct tests replace them, and each of those fails without it. The pinned seeds of the other test files were not checked.

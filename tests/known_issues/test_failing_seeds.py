@@ -7,15 +7,10 @@ from tests.known_issues.support import mark_known_issue
 
 SEEDS = {
     "deadline": [
-        *("1400674", "1201504", "1103520", "1400842", "1302698 --relays", "1706837 --relays"),
-        *("1707296 --relays", "1807173 --relays", "1305550 --handovers", "1304937 --handovers"),
-        *("1407373 --handovers --relays", "1811473 --handovers --relays"),
-        *("1810071 --handovers --relays", "1410681 --restarts --relays"),
-        "1601190 --restarts --relays",
+        *("1400674", "1103520", "1400842", "1302698 --relays", "1706837 --relays"),
+        *("1707296 --relays", "1304937 --handovers", "1810071 --handovers --relays"),
     ],
-    "readers": ["1601803 --restarts --relays", "1208698 --restarts", "1803540 --restarts --relays"],
-    "false_finding": ["1806385 --relays", "1506571 --relays"],
-    "hang": ["1505246", "8100056 --restarts --relays"],
+    "readers": ["1601803 --restarts --relays"],
 }
 """Arguments of `python -m ltps.simulation`, by the kind of failure."""
 

@@ -6,6 +6,7 @@ from ltps.analysis.verification.verifier import verify_records
 from ltps.coordinator.readers import ReaderTracker
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
+from ltps.simulation.handover_generator import generate_handover_scenario
 from tests.simulation.test_miss_causes import (
     NO_CHECKPOINTS,
     SETTINGS,
@@ -173,11 +174,11 @@ def test_first_step_of_a_generation_is_explained_by_events_before_the_first_push
     assert_unexplained_miss(record["step"], result.records)
 
 
-def test_miss_that_another_straggler_explains_leaves_a_delay_unspent(monkeypatch):
-    """The other workers wait for worker 1 in the step in which the shard waits for worker 3."""
-    delay_pushes(monkeypatch, [(1, 5)], 0.65)
-    delay_pushes(monkeypatch, [(3, 6)], 1.05)
-    assert_cause(run_job(SMALL_SITE, lag_factors={1: 1.1}), "worker:3")
+def test_miss_that_another_straggler_explains_leaves_a_delay_unspent():
+    """In step 2, the shard waits for worker 4, while the workers still wait for worker 7."""
+    result = run_scenario(generate_handover_scenario(10002730, has_relays=True))
+    assert not result.violations
+    assert_cause(result, "worker:4")
 
 
 def test_new_process_starts_one_step_after_the_older_ones():
@@ -188,3 +189,11 @@ def test_new_process_starts_one_step_after_the_older_ones():
     record["interval_ms"] += 5000
     record["wait_ms"] += 5000
     assert_unexplained_miss(record["step"], result.records)
+
+
+@pytest.mark.parametrize("staleness_bound", [2, 8])
+def test_consecutive_expensive_batches_explain_one_miss_each(monkeypatch, staleness_bound):
+    delay_pushes(monkeypatch, [(1, 3)], 4.0)
+    delay_pushes(monkeypatch, [(1, 4)], 1.0)
+    settings = {"job.step_count": 24, "sync.staleness_bound": staleness_bound}
+    assert_cause(run_job(settings, lag_factors={1: 1.1}), "worker:1")

@@ -12,16 +12,12 @@ from typing import Literal, NamedTuple
 
 from ltps.analysis.records import parse_node_index
 from ltps.analysis.text import format_names
-from ltps.analysis.verification.evidence import MAX_SCRIPT_DEADLINE_FRACTION, GenerationEvidence
-from ltps.analysis.verification.history import History, ProcessLog
 from ltps.analysis.verification.loss_statistics import (
-    MIN_LOG_LIKELIHOOD_RATIO,
     compute_log_likelihood_ratio,
     describe_excess_loss,
 )
 from ltps.analysis.verification.masks import create_mask
-from ltps.analysis.verification.required_senders import is_required_sender
-from ltps.logs.exchange_events import MessageGroup
+from ltps.analysis.verification.miss_window import MissWindow, is_server
 
 MAX_WORKER_WEIGHT = 2
 """The loss limit counts chunks, so a worker that delayed a step may weigh more than others."""
@@ -46,151 +42,8 @@ class LateWorkers(NamedTuple):
     nodes: tuple[str, ...] = ()
 
 
-class EarlierMiss(NamedTuple):
-    excess_ms: float
-    alternatives_ms: Mapping[str, float]
-
-
-class DeadlineMiss:
-    """A step that exceeded the deadline by `excess_ms`, and the evidence of the steps near it."""
-
-    def __init__(
-        self,
-        history: History,
-        evidence: GenerationEvidence,
-        version: tuple[int, int],
-        excess_ms: float,
-        earlier_misses: Mapping[int, EarlierMiss],
-    ) -> None:
-        """`earlier_misses` are those of the same shard or worker, by step."""
-        self._earlier_misses = earlier_misses
-        self._history = history
-        self._evidence = evidence
-        self._generation, self._step = version
-        self._excess_ms = excess_ms
-        self._settings = history.get_settings(self._generation).sync
-        # A process can be ahead of its peers by the staleness bound.
-        self._max_distance = max(2, self._settings.staleness_bound + 1)
-        offsets = sorted(range(-self._max_distance, self._max_distance + 1), key=abs)
-        steps = [self._step + offset for offset in offsets]
-        self._window = {step: evidence.steps[step] for step in steps if step in evidence.steps}
-        self._awaited_nodes = {n for step in self._window.values() for n in step.awaited_nodes}
-        self._required_nodes = self._list_required_nodes()
-        # Where loss comes in bursts, long runs of lost datagrams occur at a mean of 10% too.
-        self._min_ratio = MIN_LOG_LIKELIHOOD_RATIO * evidence.dispersion.estimate_dispersion()
-        self._external_ms: dict[str, float] = defaultdict(float)
-        self._busy_ms: dict[str, float] = defaultdict(float)
-        self._paused_ms: dict[str, float] = defaultdict(float)
-        self._finished_nodes = {
-            log.node
-            for log, participation in evidence.participations.items()
-            if participation.has_closed_account
-            and participation.spans[-1][1] < self._step
-            and self._is_last_incarnation(log)
-        }
-        self._leader_absence_ms = evidence.outages.sum_leader_absences(self._generation, steps)
-        self._sum_delays()
-        self._subtract_spent_delays()
-        self._add_backlogs()
-
-    def _list_required_nodes(self) -> set[str]:
-        """Return the senders that this step could not omit, and the workers that blocked those."""
-        nodes: set[str] = set()
-        for step, evidence in self._window.items():
-            if 0 <= self._step - step <= 1 + self._evidence.max_staleness:
-                senders = evidence.computing_nodes
-                relayed = (name for key, name in evidence.relayed_workers if key in senders)
-                nodes |= self._select_required_senders(senders.union(relayed), step)
-        return nodes
-
-    def _select_required_senders(self, nodes: frozenset[str], step: int) -> frozenset[str]:
-        evidence, settings = self._evidence, self._settings
-        return frozenset(n for n in nodes if is_required_sender(evidence, settings, n, step))
-
-    def _sum_spent_ms(self, node: str, first_step: int) -> float:
-        """Return how much of the misses from `first_step` on only the delays of `node` explain."""
-        misses = filter(None, map(self._earlier_misses.get, range(first_step, self._step)))
-        return sum(
-            max(excess_ms - alternatives_ms.get(node, excess_ms), 0)
-            for excess_ms, alternatives_ms in misses
-        )
-
-    def _subtract_spent_delays(self) -> None:
-        """Compare the delays with the earlier misses, over all steps that could share one."""
-        distance = 2 + self._evidence.max_staleness
-        first_step = self._step - 2 * distance
-        totals_ms: dict[str, float] = defaultdict(float)
-        for step in range(first_step - max(distance, self._max_distance), self._step + distance):
-            for delay in self._evidence.steps[step].delays if step in self._evidence.steps else ():
-                script_ms = max(delay.script_ms, delay.whole_script_ms)
-                totals_ms[delay.node] += script_ms + delay.paused_ms + delay.lag_ms
-        for node, delay_ms in self._external_ms.items():
-            remaining_ms = max(totals_ms[node], delay_ms) - self._sum_spent_ms(node, first_step)
-            self._external_ms[node] = max(min(delay_ms, remaining_ms), 0)
-
-    def _sum_delays(self) -> None:
-        """A pause can be logged in parts on either side of a step, so pairs of steps are summed."""
-        distance = 1 + self._evidence.max_staleness
-        steps = range(self._step - distance - 1, self._step + distance + 1)
-        window = {step: evidence for step, evidence in self._window.items() if step in steps}
-        for step, evidence in window.items():
-            following = window[step + 1].delays if step + 1 in window else ()
-            next_script_ms = {delay.node: delay.script_ms for delay in following if delay.script_ms}
-            paused_ms: dict[str, float] = defaultdict(float)
-            busy_ms: dict[str, float] = defaultdict(float)
-            for delay in evidence.delays + following:
-                paused_ms[delay.node] += delay.paused_ms
-            for node, script_ms, _, duration_ms, lag_ms, preceding_ms, _ in evidence.delays:
-                busy_ms[node] += duration_ms
-                self._busy_ms[node] = max(self._busy_ms[node], busy_ms[node])
-                self._paused_ms[node] = max(self._paused_ms[node], paused_ms[node])
-                if node in self._awaited_nodes:
-                    # A lagging worker finishes its old step before it starts the awaited one.
-                    script_ms += max(next_script_ms.get(node, 0.0), preceding_ms)
-                self._external_ms[node] = max(
-                    self._external_ms[node], script_ms, lag_ms, paused_ms[node]
-                )
-
-    def _add_backlogs(self) -> None:
-        """An awaited worker can be behind since long before the window, while steps omitted it."""
-        allowed_ms = MAX_SCRIPT_DEADLINE_FRACTION * (self._settings.step_deadline_ms or 0)
-        for log, participation in self._evidence.participations.items():
-            if log.node not in self._awaited_nodes or _is_server(log.node):
-                continue
-            delays_ms, index = [self._external_ms[log.node]], parse_node_index(log.node)
-            for step, evidence in self._window.items():
-                if (
-                    log.node in evidence.awaited_nodes
-                    and 0 <= self._step - step <= 1 + self._evidence.max_staleness
-                ):
-                    delays_ms += [
-                        participation.script_history.sum_uninterrupted_ms(group.step, step)
-                        - allowed_ms
-                        - self._sum_spent_ms(log.node, group.step)
-                        for group in self._list_undelivered_messages(step)
-                        if any(first <= index <= last for first, last in group.senders)
-                    ]
-            if self._is_last_incarnation(log) and participation.spans[-1][1] < self._step:
-                delays_ms.append(participation.final_pause_ms)
-            self._external_ms[log.node] = max(delays_ms)
-
-    def _list_undelivered_messages(self, step: int) -> list[MessageGroup]:
-        """Return the messages of earlier steps that had not arrived when `step` opened."""
-        return [
-            group
-            for joined_step, evidence in self._window.items()
-            for group in evidence.late_messages
-            if group.step < step <= joined_step
-        ]
-
-    def _is_last_incarnation(self, log: ProcessLog) -> bool:
-        """Return whether no successor of the worker had pushed before this step."""
-        participations = self._evidence.participations
-        last_step = participations[log].spans[-1][1]
-        return not any(
-            other.node == log.node and last_step < participation.spans[0][0] < self._step
-            for other, participation in participations.items()
-        )
+class DeadlineMiss(MissWindow):
+    """Weighs the causes of a miss against its length."""
 
     def find_cause(self) -> Diagnosis:
         sites, absent_nodes, unknown_nodes = self._find_participants()
@@ -199,7 +52,7 @@ class DeadlineMiss:
             node: outages.get_detection_ms(generation, node) + self._leader_absence_ms
             for node in absent_nodes
         }
-        pauses = sorted((ms, node) for node, ms in self._external_ms.items() if _is_server(node))
+        pauses = sorted((ms, node) for node, ms in self._external_ms.items() if is_server(node))
         pauses = pauses[-MAX_SERVER_HOP_COUNT:]
         server_ms = sum(duration_ms for duration_ms, _ in pauses)
         workers = self._find_late_workers(sites, self._external_ms, eviction_times_ms)
@@ -243,7 +96,7 @@ class DeadlineMiss:
         self, sites: dict[str, str], eviction_times_ms: dict[str, float], workers: LateWorkers
     ) -> Iterator[tuple[float, str]]:
         """Yield each cause with the milliseconds that it adds to pauses and to `workers`."""
-        if servers := [node for node in eviction_times_ms if _is_server(node)]:
+        if servers := [node for node in eviction_times_ms if is_server(node)]:
             eviction_ms = max(eviction_times_ms[node] for node in servers)
             yield eviction_ms, f"lost server: the log of {format_names(servers)} ends"
         yield self._sum_reader_waits(), f"{SLOW_WORKERS}: training waited for readers"
@@ -255,7 +108,7 @@ class DeadlineMiss:
             cause = f"{SLOW_WORKERS}: a new process waited for the older ones or for a leader"
             yield self._measure_confirmation_ms(), cause
         outage_times_ms = self._sum_outages(eviction_times_ms.keys())
-        if servers := [node for node in outage_times_ms if _is_server(node)]:
+        if servers := [node for node in outage_times_ms if is_server(node)]:
             outage_ms = sum(outage_times_ms[node] for node in servers)
             yield outage_ms, f"outage: {format_names(servers)} did not answer"
         steps = range(self._step - self._max_distance, self._step + 1)
@@ -276,7 +129,7 @@ class DeadlineMiss:
         """A new process starts once a leader has seen the older ones push in the generation."""
         times_ms: dict[bool, list[float]] = {False: [], True: []}
         for log, participation in self._evidence.participations.items():
-            if not _is_server(log.node):
+            if not is_server(log.node):
                 is_older = min(log.generations) < self._generation
                 times_ms[is_older].append(participation.first_script_ms)
         script_ms = max(times_ms[True], default=0.0) if times_ms[False] else 0.0
@@ -294,7 +147,7 @@ class DeadlineMiss:
                 workers = self._list_computing_workers(step, origin_step)
                 workers = self._select_required_senders(workers, step)
                 for delay in (item for item in origin.delays if item.node in workers):
-                    script_ms = delay.script_ms - self._sum_spent_ms(delay.node, origin_step)
+                    script_ms = delay.script_ms - self._sum_spent_script_ms(delay.node, origin_step)
                     text = f"{delay.node} was still computing at the staleness bound"
                     result = max(result, LateWorkers(script_ms, text, (delay.node,)))
         return result
@@ -318,7 +171,7 @@ class DeadlineMiss:
         first_steps = [
             item.spans[0][0]
             for log, item in evidence.participations.items()
-            if not _is_server(log.node) and item.spans[0][0] <= step <= item.spans[-1][1]
+            if not is_server(log.node) and item.spans[0][0] <= step <= item.spans[-1][1]
         ]
         is_empty = step in self._window and self._window[step].has_no_workers
         return min(first_steps) == step if first_steps else is_empty
@@ -337,6 +190,12 @@ class DeadlineMiss:
                 inherited_ms[node] += wait.inherited_ms
         timed_ms = sum(evidence.reader_wait_ms for evidence in window)
         leader_ms = timed_ms + sum(evidence.leader_pause_ms for evidence in window)
+        first_step = self._step - self._max_distance
+        # The leader dates a wait by heartbeats, which can be many short steps old.
+        steps = (step for step in self._evidence.reader_change_steps if step < first_step)
+        if blocked_ms and (step := max(steps, default=None)) is not None:
+            earlier = self._evidence.steps[step]
+            leader_ms += earlier.reader_wait_ms + earlier.leader_pause_ms
         waits_ms = (min(ms, leader_ms + inherited_ms[node]) for node, ms in blocked_ms.items())
         return max([timed_ms, *waits_ms])
 
@@ -346,9 +205,9 @@ class DeadlineMiss:
         sites, absent_sites, unknown_nodes, step = {}, {}, set(), self._step
         for log, participation in self._evidence.participations.items():
             first_step, last_step = participation.spans[0][0], participation.spans[-1][1]
-            is_server = _is_server(log.node)
+            is_hop = is_server(log.node)
             has_left = participation.has_closed_account or (
-                is_server and log.has_end_of(self._generation)
+                is_hop and log.has_end_of(self._generation)
             )
             is_awaited = log.node in self._awaited_nodes
             if step >= last_step and not has_left:
@@ -362,7 +221,7 @@ class DeadlineMiss:
                     sites[log.node] = log.header.site
             elif log.missing_event_count:
                 unknown_nodes.add(log.node)
-            elif is_awaited and not is_server and first_step - step <= self._max_distance:
+            elif is_awaited and not is_hop and first_step - step <= self._max_distance:
                 absent_sites[log.node] = log.header.site
         absent_sites |= self._find_workers_lost_before_their_push()
         for log in self._history.logs.values():
@@ -428,7 +287,7 @@ class DeadlineMiss:
         limit = 0 if self._needs_all_workers() else self._settings.loss_limit
         site_delays = defaultdict(list)
         for node, site in sites.items():
-            if not _is_server(node):
+            if not is_server(node):
                 delay_ms = delays_ms.get(node, 0.0) + absent_ms.get(node, 0.0)
                 # A site is measured both before and after its finished workers have left it.
                 for is_after in (False,) if node in self._finished_nodes else (False, True):
@@ -484,7 +343,3 @@ class DeadlineMiss:
             for fault in faults:
                 totals_ms[fault.observer] += fault.duration_ms
             yield sum(sorted(totals_ms.values())[-MAX_SERVER_HOP_COUNT:]), faults[0].description
-
-
-def _is_server(node: str) -> bool:
-    return node.startswith(("server", "relay"))

@@ -10,7 +10,6 @@ from ltps.analysis.verification.assumptions import (
     SLOW_WORKERS,
     DeadlineMiss,
     Diagnosis,
-    EarlierMiss,
 )
 from ltps.analysis.verification.check import (
     FRACTION_TOLERANCE,
@@ -21,6 +20,7 @@ from ltps.analysis.verification.check import (
 )
 from ltps.analysis.verification.evidence import EvidenceCollector
 from ltps.analysis.verification.history import History, ProcessLog
+from ltps.analysis.verification.miss_window import EarlierMiss
 from ltps.logs.base import Event
 from ltps.logs.control_events import GenerationStarted, ShardActivated
 from ltps.logs.exchange_events import (

@@ -24,6 +24,7 @@ from ltps.analysis.verification.loss_statistics import (
 )
 from ltps.analysis.verification.masks import create_mask
 from ltps.analysis.verification.outages import Outage, OutageEvidence
+from ltps.analysis.verification.path_faults import PathFault, find_excess_loss, find_path_fault
 from ltps.logs.base import Event
 from ltps.logs.control_events import (
     HandoverCancelled,
@@ -50,14 +51,6 @@ from ltps.logs.link_events import (
 from ltps.logs.training_events import DataEnded, ReadersAwaited, ReadersChanged
 
 LINK_WINDOW_DECAY = 0.98
-MAX_RTT_DEADLINE_FRACTION = 0.125
-"""A step that repairs loss on two hops needs about eight round trips."""
-MAX_ROUND_TRIP_COUNT = 16
-"""Of a step on a slow path."""
-MAX_RATE_LIMITED_FRACTION = 0.8
-"""Of the elapsed time."""
-MAX_RATE_LIMITED_DEADLINE_FRACTION = 0.5
-"""Of the deadline, in a mean step."""
 MAX_SCRIPT_DEADLINE_FRACTION = 0.9
 MAX_SCRIPT_INCREASE_FRACTION = 0.15
 """Of the deadline: what a step that closes by its longest timer leaves for a slower script."""
@@ -75,13 +68,6 @@ class Delay(NamedTuple):
     preceding_ms: float = 0.0
     """The whole script time of the step that the worker computed before, if that was slow."""
     whole_script_ms: float = 0.0
-
-
-class PathFault(NamedTuple):
-    observer: str
-    description: str
-    duration_ms: float
-    """The longest delay that it explains."""
 
 
 @dataclass(slots=True)
@@ -153,6 +139,7 @@ class GenerationEvidence:
         self.max_staleness = 0
         """Of dense parameters: how far a worker has run ahead of a shard."""
         self.handovers = HandoverEvidence()
+        self.reader_change_steps: set[int] = set()
         self._reader_changes: dict[ProcessLog, tuple[ReadersChanged, float]] = {}
         """Each coordinator's last one, and its time."""
 
@@ -165,6 +152,7 @@ class GenerationEvidence:
             previous, duration_ms = change[0], (log.header.monotonic - change[1]) * 1000
             self.steps[event.step].reader_wait_ms += duration_ms * previous.is_waiting
             self.steps[event.step].absence_ms += duration_ms * bool(previous.absent)
+        self.reader_change_steps.add(event.step)
         self._reader_changes[log] = event, log.header.monotonic
 
 
@@ -370,53 +358,10 @@ class EvidenceCollector:
         first_step, participation.counters_step = participation.counters_step, last_step
         deadline_ms = self._history.get_settings(generation).sync.step_deadline_ms or math.inf
         step_count, participation.recent_step_count = participation.recent_step_count, 0
-        fault = _find_path_fault(log, *previous, counters, deadline_ms, step_count)
-        loss = _find_excess_loss(log, previous[1], counters, outage_counts)
+        fault = find_path_fault(log, *previous, counters, deadline_ms, step_count)
+        loss = find_excess_loss(log, previous[1], counters, outage_counts)
         if fault or loss[0]:
             for step in range(first_step, last_step + 1):
                 evidence = self.generations[generation].steps[step]
                 evidence.path_faults += (fault,) if fault else ()
                 evidence.excess_loss = max(evidence.excess_loss, loss)
-
-
-def _find_excess_loss(
-    log: ProcessLog,
-    previous: TransportCounters,
-    counters: TransportCounters,
-    outage_counts: Counter[str | None],
-) -> ExcessLoss:
-    """Compare two consecutive counter events. Unlike `step_closed`, they cover the pull side.
-
-    The probes of an outage are no evidence of loss at any other time.
-    """
-    loss = NO_EXCESS_LOSS
-    for site, total_lost in counters.lost_datagrams_by_site.items():
-        lost = total_lost - previous.lost_datagrams_by_site.get(site, 0)
-        lost = max(lost - outage_counts[site] - outage_counts[None], 0)
-        sent = lost + counters.acknowledged_datagrams_by_site.get(site, 0)
-        sent -= previous.acknowledged_datagrams_by_site.get(site, 0)
-        loss = max(loss, describe_excess_loss(lost, sent, f"from {log.node} to site:{site}"))
-    return loss
-
-
-def _find_path_fault(
-    log: ProcessLog,
-    previous_time: float,
-    previous: TransportCounters,
-    counters: TransportCounters,
-    deadline_ms: float,
-    step_count: int,
-) -> PathFault | None:
-    limited_s = counters.rate_limited_s - previous.rate_limited_s
-    duration_ms = MAX_ROUND_TRIP_COUNT * counters.max_rtt_ms + 1000 * limited_s
-    if counters.max_rtt_ms > MAX_RTT_DEADLINE_FRACTION * deadline_ms:
-        text = f"slow path: {log.node} measured a round trip of {counters.max_rtt_ms:.0f} ms"
-        return PathFault(log.node, text, duration_ms)
-    max_limited_s = min(
-        MAX_RATE_LIMITED_FRACTION * (log.header.monotonic - previous_time),
-        MAX_RATE_LIMITED_DEADLINE_FRACTION * step_count * deadline_ms / 1000,
-    )
-    if limited_s > max(max_limited_s, deadline_ms / 1000):
-        text = f"insufficient bandwidth: {log.node} waited {limited_s:.1f} s for a full link"
-        return PathFault(log.node, text, duration_ms)
-    return None

@@ -1,0 +1,71 @@
+"""Excess loss, slow paths and full links, from two consecutive `transport_counters`."""
+
+from collections import Counter
+from typing import NamedTuple
+
+from ltps.analysis.verification.history import ProcessLog
+from ltps.analysis.verification.loss_statistics import (
+    NO_EXCESS_LOSS,
+    ExcessLoss,
+    describe_excess_loss,
+)
+from ltps.logs.link_events import TransportCounters
+
+MAX_RTT_DEADLINE_FRACTION = 0.125
+"""A step that repairs loss on two hops needs about eight round trips."""
+MAX_ROUND_TRIP_COUNT = 16
+"""Of a step on a slow path."""
+MAX_RATE_LIMITED_FRACTION = 0.8
+"""Of the elapsed time."""
+MAX_RATE_LIMITED_DEADLINE_FRACTION = 0.5
+"""Of the deadline, in a mean step."""
+
+
+class PathFault(NamedTuple):
+    observer: str
+    description: str
+    duration_ms: float
+    """The longest delay that it explains."""
+
+
+def find_excess_loss(
+    log: ProcessLog,
+    previous: TransportCounters,
+    counters: TransportCounters,
+    outage_counts: Counter[str | None],
+) -> ExcessLoss:
+    """Compare two consecutive counter events. Unlike `step_closed`, they cover the pull side.
+
+    The probes of an outage are no evidence of loss at any other time.
+    """
+    loss = NO_EXCESS_LOSS
+    for site, total_lost in counters.lost_datagrams_by_site.items():
+        lost = total_lost - previous.lost_datagrams_by_site.get(site, 0)
+        lost = max(lost - outage_counts[site] - outage_counts[None], 0)
+        sent = lost + counters.acknowledged_datagrams_by_site.get(site, 0)
+        sent -= previous.acknowledged_datagrams_by_site.get(site, 0)
+        loss = max(loss, describe_excess_loss(lost, sent, f"from {log.node} to site:{site}"))
+    return loss
+
+
+def find_path_fault(
+    log: ProcessLog,
+    previous_time: float,
+    previous: TransportCounters,
+    counters: TransportCounters,
+    deadline_ms: float,
+    step_count: int,
+) -> PathFault | None:
+    limited_s = counters.rate_limited_s - previous.rate_limited_s
+    duration_ms = MAX_ROUND_TRIP_COUNT * counters.max_rtt_ms + 1000 * limited_s
+    if counters.max_rtt_ms > MAX_RTT_DEADLINE_FRACTION * deadline_ms:
+        text = f"slow path: {log.node} measured a round trip of {counters.max_rtt_ms:.0f} ms"
+        return PathFault(log.node, text, duration_ms)
+    max_limited_s = min(
+        MAX_RATE_LIMITED_FRACTION * (log.header.monotonic - previous_time),
+        MAX_RATE_LIMITED_DEADLINE_FRACTION * step_count * deadline_ms / 1000,
+    )
+    if limited_s > max(max_limited_s, deadline_ms / 1000):
+        text = f"insufficient bandwidth: {log.node} waited {limited_s:.1f} s for a full link"
+        return PathFault(log.node, text, duration_ms)
+    return None
