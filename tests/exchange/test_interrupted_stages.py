@@ -86,4 +86,6 @@ def test_drained_aggregator_waits_for_a_live_workers_dense_gradient(jobs, has_re
     drain.wait_for_exit()
     job.wait_for_exit()
     assert load_applying_steps(job)[1][20:24].tolist() == [5, 5, 5, -1 if is_killed else 5]
-    assert len(job.read_events("generation_started")) == 1
+    # A worker that restarts after the last step gets a generation for its final code.
+    first_steps = [event["first_step"] for event in job.read_events("generation_started")]
+    assert first_steps == [0] or (is_killed and first_steps == [0, 20])
