@@ -14,7 +14,7 @@ end. A worker that dies after the job's end fails the job.
 A second model tester showed that a worker which was absent at the end, or whose host was lost in that code, still skipped it.
 Nothing counted the scripts that had ended: the coordinator only collected failures. Now each launcher reports the indexes whose scripts
 returned, and a success needs all of them. No record is needed for a rerun, since it has to collect all of them itself. `JobEndedError` with
-code 0, which unwinds a script that starts too late, had passed for `sys.exit(0)`.
+code 0, which unwinds a script that starts too late, had passed for `sys.exit(0)`. A tester of this fix found that a script which ends with `os._exit(0)` sent no report; that exit code now counts.
 
 For a worker that is absent at the last step, the job saves its final checkpoint, has some host start that index, and restores. Letting
 the worker rejoin the ended generation would avoid the restore, but a rejoin can close further steps, and the checkpoint would have to wait for it.

@@ -9,7 +9,7 @@
 | `weight_decay` for a table in a later step | Only step 0's options were checked | Refused in every step |
 | A NumPy view of a table | It kept the initial rows | Refused at the start. An array that the weight was built from is not, since scripts commonly keep it unused |
 | Versioned buffers | They were loaded without `_metadata` | They are loaded with it |
-| Non-persistent buffers | Only `state_dict()` was broadcast | Worker 0's initial state has them. A worker that had built other values saves the adopted ones |
+| Non-persistent buffers | Only `state_dict()` was broadcast | Worker 0's initial state has them. A worker that had built other values saves the adopted ones. They travel as bytes, since the first fix crashed on complex128 |
 | A buffer that is registered as None | The keys of a checkpoint differed from the new model's | A restore sets or clears it |
 | A table's attributes under `torch.compile` | Dynamo inspected the weight | The weight ends the graph. The first attempt let Dynamo trace a functional lookup, which then lost its gradient |
 | A dynamic table without a Trainer | It had no code for jagged ids, and made Nesterov's buffer dense | Both work. A converted table refuses jagged ids, since its graph cannot branch |

@@ -11,6 +11,7 @@
 | A `SequentialLR` never left a `OneCycleLR` | An exhausted member stopped its parent | The same |
 
 With the step visible, no rule can tell the two kinds of script apart: both reach their loop with another rate than the saved initial one.
+A tester of this fix found that a warm-up wrapper was refused when it stepped its inner scheduler. Members of the known objects now count as known.
 
 **Cost.** A script cannot read the resumed step before its first loop. A scheduler that is built under the Trainer is refused, although it worked without a restore.
 

@@ -91,3 +91,10 @@ def test_worker_that_is_absent_at_the_end_is_replaced_or_fails_the_job(jobs, sco
         job.wait_for_exit(ExitCode.STALLED)
         assert "final script code" in job.read_output().splitlines()[-1]
         assert not (job.output_directory / "model.safetensors").exists()
+
+
+def test_script_may_end_its_process_with_exit_code_0(jobs):
+    job = jobs.run_job(
+        write_job(jobs, create_script(epilogue="os._exit(0)"), {"job.step_count": 2})
+    )
+    assert (job.load_model()["weight"] == 2).all()

@@ -21,6 +21,28 @@ with Trainer(model, optimizer, lr_scheduler.SequentialLR(optimizer, cycles, [8])
     for index in trainer.iterate_batches(range(20)):
         trainer.minimize_loss(model(index))
 """
+WRAPPED_SCHEDULER = """
+class Warmup(lr_scheduler.LRScheduler):
+    def __init__(self, optimizer, after_scheduler):
+        self.after_scheduler = after_scheduler
+        super().__init__(optimizer)
+
+    def step(self):
+        self.last_epoch += 1
+        if self.last_epoch > 2:
+            self.after_scheduler.step()
+
+    def state_dict(self):
+        return dict(last_epoch=self.last_epoch, after=self.after_scheduler.state_dict())
+
+model = UseCounts(6)
+optimizer = SGD(model.parameters(), 1.0)
+scheduler = Warmup(optimizer, lr_scheduler.ExponentialLR(optimizer, 0.5))
+with Trainer(model, optimizer, {argument}) as trainer:
+    for index in trainer.iterate_batches(range(6)):
+        trainer.minimize_loss(model(index))
+        {statement}
+"""
 VERSIONED_BUFFERS = """
 from torch.ao.quantization import MinMaxObserver
 
@@ -52,6 +74,11 @@ with Trainer(model, SGD(model.parameters(), 0.1)) as trainer:
     "script",
     [
         pytest.param(SEQUENTIAL_CYCLES, id="sequential_lr"),
+        pytest.param(WRAPPED_SCHEDULER.format(argument="scheduler", statement=""), id="wrapper"),
+        pytest.param(
+            WRAPPED_SCHEDULER.format(argument="state=scheduler", statement="scheduler.step()"),
+            id="wrapper_in_state",
+        ),
         pytest.param(VERSIONED_BUFFERS, id="buffer_versions"),
         pytest.param(
             COMPILED_LOOKUP.format(lookup="self.items(ids.to(self.items.weight.device))"),
@@ -145,9 +172,10 @@ def test_workers_start_from_the_non_persistent_buffers_of_worker_0(jobs):
     script = """
     model = UseCounts(2)
     model.register_buffer("index", torch.tensor(ltps.torch.get_worker_index()), persistent=False)
+    model.register_buffer("angles", model.index.to(torch.complex128).conj(), persistent=False)
     with Trainer(model, SGD(model.parameters(), 2.0)) as trainer:
         for _ in trainer.iterate_batches(range(3)):
-            trainer.minimize_loss(model(model.index))
+            trainer.minimize_loss(model(model.index + model.angles.real.long()))
     """
     job_file = write_job(jobs, script, EXACT_MODE)
     run_until_interruption(jobs, job_file, 2)

@@ -38,6 +38,7 @@ from ltps.launcher.process_messages import (
     ProcessSpec,
     RestartRequested,
     ScriptCompleted,
+    TrainingFinished,
 )
 from ltps.launcher.scripts import (
     describe_exception,
@@ -151,6 +152,9 @@ class ProcessMain:
         if process.host_network:
             process.host_network.on_exit = lambda _: node.control.leave_job("its relay has exited")
         client = WorkerClient(node, process.loop)
+        client.on_finished = lambda: self._launch.reports.send_report(
+            TrainingFinished(self._spec.name, client.wait_for_identity().index)
+        )
         set_current_client(client)
         node_outcome: Future[Outcome] = Future()
 
@@ -176,7 +180,7 @@ class ProcessMain:
             return Outcome(ExitCode.EVICTED, "a restore requires a restart of the script")
         if client.is_restarting:
             error = None
-        is_completed = error is None and client.has_finished
+        is_completed = error is None
         if node.control.is_retaining_shards:
             client.release_shards()
         # A scheduler's signal also ends the script's subprocesses; the launcher stops the job.
@@ -206,8 +210,7 @@ class ProcessMain:
             wait([node_outcome], self._config.cluster.stall_timeout_s)
         finalize_script()
         if is_completed:
-            report = ScriptCompleted(self._spec.name, client.wait_for_identity().index)
-            self._launch.reports.send_report(report)
+            self._launch.reports.send_report(ScriptCompleted(self._spec.name))
         return outcome
 
     def _run_training_script(self, client: WorkerClient) -> BaseException | None:

@@ -78,11 +78,17 @@ class JobStopRequested(msgspec.Struct, tag=True):
     reason: str
 
 
-class ScriptCompleted(msgspec.Struct, tag=True):
-    """The job has finished, and this worker's script has run to its end without an error."""
+class TrainingFinished(msgspec.Struct, tag=True):
+    """The job has finished. Only the final code of this worker's script has yet to run."""
 
     name: str
     worker_index: int
+
+
+class ScriptCompleted(msgspec.Struct, tag=True):
+    """The script has run to its end without an error."""
+
+    name: str
 
 
 class OutcomeReached(msgspec.Struct, tag=True):
@@ -107,6 +113,7 @@ Report = (
     | ExceptionRaised
     | RestartRequested
     | JobStopRequested
+    | TrainingFinished
     | ScriptCompleted
     | OutcomeReached
     | ProcessExited

@@ -27,6 +27,7 @@ from ltps.launcher.process_messages import (
     ProcessSpec,
     RestartRequested,
     ScriptCompleted,
+    TrainingFinished,
 )
 from ltps.link.interfaces import PeerId
 from ltps.link.transport.process_state import is_process_stopped
@@ -57,6 +58,9 @@ class Process:
     has_identity: bool = False
     has_stepped: bool = False
     has_job_ended: bool = False
+    finished_index: int | None = None
+    """Of a worker whose script has reached its final code."""
+    has_completed_script: bool = False
     poll_time: float | None = None
     """When the event loop last ran; None before its start."""
     cpu_sample: tuple[float, float] | None = None
@@ -189,18 +193,26 @@ class Supervisor:
             elif isinstance(report, IdentityAssigned):
                 self.running[report.name].has_identity = True
             elif isinstance(report, ScriptCompleted):
-                self.completed_indexes |= {report.worker_index}
+                self.running[report.name].has_completed_script = True
+            elif isinstance(report, TrainingFinished):
+                self.running[report.name].finished_index = report.worker_index
             elif isinstance(report, OutcomeReached):
                 self.running[report.name].outcome = report.outcome
             else:
                 exited.append(self.running.pop(report.name))
                 exited[-1].return_code = report.return_code
+                self._record_completion(exited[-1])
         for name, process in self.running.items():
             if not process.kill_reason and (reason := self._diagnose_hang(process)):
                 process.kill_reason = f"killed because {reason}"
                 print_error(f"warning: {name} is {process.kill_reason}")
                 self._fork_servers[process.spec.role].kill_process(name)
         return exited
+
+    def _record_completion(self, process: Process) -> None:
+        has_called_exit = process.outcome is None and process.return_code == 0  # `os._exit(0)`.
+        if process.finished_index is not None and (process.has_completed_script or has_called_exit):
+            self.completed_indexes |= {process.finished_index}
 
     def find_blocked_processes(self) -> list[PeerId]:
         """Return the processes that are running, but cannot send heartbeats."""

@@ -28,22 +28,34 @@ class NonPersistentBuffers:
         values, byte_count = {}, 0
         for name, buffer in sorted(self._list_buffers().items(), key=lambda item: item[1].nbytes):
             if (byte_count := byte_count + buffer.nbytes) <= MAX_BYTES:
-                values[name] = buffer
+                values[name] = _copy_bytes(buffer)
         return values
 
     def load_values(self, values: dict[str, Tensor]) -> None:
         self._adopted = {}
         for name, buffer in self._list_buffers().items():
-            value = values.get(name, buffer)
-            is_compatible = (value.shape, value.dtype) == (buffer.shape, buffer.dtype)
-            if name in values and is_compatible and not value.equal(buffer):
+            value = values.get(name)
+            if value is None or len(value) != buffer.nbytes:
+                continue
+            if not value.equal(_copy_bytes(buffer)):
                 self._adopted[name] = value
-                buffer.data.copy_(value)
+                buffer.data.copy_(value.clone().view(buffer.dtype).view(buffer.shape))
 
     def _list_buffers(self) -> dict[str, Tensor]:
         return {
             get_plain_name(f"{prefix}.{name}".lstrip(".")): buffer
             for prefix, module in self._model.named_modules()
             for name, buffer in module.named_buffers(recurse=False)
-            if name in module._non_persistent_buffers_set and buffer.layout == torch.strided
+            if name in module._non_persistent_buffers_set and _is_plain(buffer)
         }
+
+
+def _is_plain(buffer: Tensor) -> bool:
+    is_dense = buffer.layout == torch.strided and not (buffer.is_nested or buffer.is_quantized)
+    return type(buffer) is Tensor and is_dense and buffer.numel() > 0
+
+
+def _copy_bytes(buffer: Tensor) -> Tensor:
+    """A checkpoint cannot hold every dtype, such as complex128."""
+    copy = buffer.new_empty(buffer.shape).copy_(buffer.detach())
+    return copy.view(-1).view(torch.uint8)

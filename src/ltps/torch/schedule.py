@@ -96,12 +96,7 @@ class Schedule:
             for name in ("base_lrs", "max_lrs")
             if name in vars(member)
         ]
-        self._members = {
-            id(member): scheduler in schedulers
-            for scheduler in (*schedulers, *self._script_schedulers)
-            for member in _list_members(scheduler)
-        }
-        """By the id of each known scheduler: whether the Trainer steps it."""
+        self._is_advancing = False
         self._table_names: dict[int, str] = {}
         """By group index: one of the group's tables."""
         self._remote_optimizers: list[RemoteOptimizer] = []
@@ -143,10 +138,12 @@ class Schedule:
         """OneCycleLR holds its last value, since a job or a skipped epoch can outlast it."""
         if scheduler.optimizer not in self.optimizers:
             return True
-        if (is_automatic := self._members.get(id(scheduler))) is None:
+        if not (self._is_advancing or _holds_scheduler(self.saved_objects, scheduler)):
+            if _holds_scheduler(self.schedulers, scheduler):
+                return True  # `_check_scheduler_attributes` refuses it.
             self._refuse_unknown_scheduler(type(scheduler).__name__, scheduler.optimizer)
         if isinstance(scheduler, OneCycleLR):
-            return scheduler.last_epoch < scheduler.total_steps - is_automatic
+            return scheduler.last_epoch < scheduler.total_steps - self._is_advancing
         return True
 
     def begin_loop(self) -> None:
@@ -298,7 +295,9 @@ class Schedule:
     def _advance_schedulers(self, step: int) -> None:
         for current_step in range(self._step, step) if self.schedulers else ():
             for scheduler in self.schedulers:
+                self._is_advancing = True
                 scheduler.step()
+                self._is_advancing = False
             if not (self._has_warned or self._edited_keys):
                 self._detect_early_decay(current_step + 1)
         self._step, self._options = step, self._read_options()
@@ -407,6 +406,20 @@ class Schedule:
 def _list_members(scheduler: LRScheduler) -> list[LRScheduler]:
     children = getattr(scheduler, "_schedulers", ())
     return [scheduler, *(member for child in children for member in _list_members(child))]
+
+
+def _holds_scheduler(objects: Sequence[object], scheduler: LRScheduler) -> bool:
+    """Return whether `scheduler` is among `objects`, or is a member of a wrapper among them."""
+    items, visited_ids = list(objects), set()
+    for item in items:
+        if item is scheduler:
+            return True
+        if id(item) not in visited_ids and hasattr(item, "state_dict"):
+            visited_ids.add(id(item))
+            for value in getattr(item, "__dict__", {}).values():
+                members = value.values() if isinstance(value, dict) else value
+                items += members if isinstance(value, dict | list | tuple) else [value]
+    return False
 
 
 def _encode_options(kind: OptimizerKind, group: Mapping[str, Any]) -> dict[str, Any]:

@@ -70,6 +70,7 @@ class WorkerClient:
         self._start: StepStart | None = None
         self._early_rows: EncodedGradient | None = None
         self._requested_rows: dict[str, Lookup | None] = {}
+        self.on_finished: Callable[[], None] = lambda: None
         self.config = node.context.config
         self.events = node.context.events
 
@@ -339,6 +340,8 @@ class WorkerClient:
             if error.outcome.exit_code != ExitCode.FINISHED:
                 raise
             self.has_finished = True
+        if self.has_finished:
+            self.on_finished()
         return self.has_finished
 
     def release_shards(self) -> None:
