@@ -77,7 +77,11 @@ def test_job_waits_for_a_site_that_alone_can_read_its_data(jobs):
                 trainer.step()
     """
     settings = {"cluster.worker_count": 3, "cluster.sites": ["a", "b"], "sync.loss_limit": 0.4}
-    settings |= {"data.max_partition_absence_s": 6, "checkpoint.interval_s": 1}
+    settings |= {
+        "data.scope": "site",
+        "data.max_partition_absence_s": 6,
+        "checkpoint.interval_s": 1,
+    }
     job_file = jobs.write_job(script, settings)
     job = jobs.start_node(
         job_file, "output", site="a", worker_count=2, server_count=2, run_coordinator=True
