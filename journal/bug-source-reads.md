@@ -11,6 +11,8 @@
 | A batch with a set was overwritten in its reused buffer | `load_batch` was called ahead although the copy had failed | It is not called ahead after such a batch |
 | Two open loops shared one source; a caught loader error ended the epoch | Neither was checked | Both are refused when the older iterator is asked for a batch |
 
+**Failed attempt.** The calls were first recorded in an attribute of the object, which broke a `state_dict` built from `vars(self)`. They are now kept by id.
+
 **Rejected.** Keeping the unused batches for the next loop is wrong for every stream that starts again, and cannot tell the two kinds apart.
 `__init_subclass__` of `Dataset` and `Sampler` misses plain classes, so `builtins.__build_class__` is wrapped.
 

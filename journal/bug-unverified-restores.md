@@ -20,7 +20,9 @@
 Loading everything would make persistent processes reload all earlier epochs for their random streams. Each batch of a map-style loader therefore carries its process's
 generator states, and a restore starts from those of the last complete pass.
 
-**Failed attempt.** A repeated iteration that did not reach `trainer.step()` was refused, which ended every preempted script with `if trainer.is_skipping: continue`. It gets a warning.
+**Failed attempts.** Refusing every repeatable difference ended each restore of a dataset that reads `state`, as a reviewing model found. The first batch is now also loaded
+with the initial `state` and step, and the fields that change are ignored. A changed field beside an unchanged one cannot be told from a curriculum in a global variable, so it gets a warning, not a refusal.
+A repeated iteration that did not reach `trainer.step()` was refused, which ended every preempted script with `if trainer.is_skipping: continue`. It gets a warning.
 
 **Rejected.** Comparing the last batch as well as the first is still a sample, and cannot restore a process's random stream.
 Replaying all earlier epochs at every restore is exact for any hidden state, but reads the data once per finished epoch.

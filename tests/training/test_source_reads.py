@@ -240,3 +240,22 @@ def test_metaclass_still_sees_the_variables_around_its_class():
             train_batch((index, Options.model_fields["size"].annotation is size_type))
 
     assert_same_records(run_loops)
+
+
+def test_other_object_with_set_epoch_keeps_its_attributes_and_compiles():
+    def run_loops(iterate_batches, train_batch):
+        class Annealer:
+            def set_epoch(self, epoch):
+                self.weight = 0.5**epoch
+
+        def scale_loss(loss):
+            annealer.set_epoch(2)
+            return loss * annealer.weight
+
+        (annealer := Annealer()).set_epoch(1)
+        compiled = torch.compile(scale_loss, backend="eager", fullgraph=True)
+        for _ in iterate_batches(range(2)):
+            train_batch((list(vars(annealer)), compiled(torch.ones(())).item()))
+        assert vars(annealer) == {"weight": 0.25}
+
+    assert_same_records(run_loops)

@@ -18,7 +18,7 @@ from tests.training.test_replay_digest import UNSEEDED, Samples, Stream
 pytestmark = pytest.mark.usefixtures("frozen_heap")
 
 
-def run_job(run_loops, faults):
+def run_job(run_loops, faults, has_warning=False):
     """Return the records that `run_loops(trainer, train_batch, state)` trains, by step."""
     client = ScriptedClient(faults)
     client.get_partition = lambda step: 0
@@ -29,11 +29,13 @@ def run_job(run_loops, faults):
             trainer.step()
 
         Case().seed_generators(0)
-        state = {"average": None}
+        state = {"average": None, "level": 0}
         with open_trainer(state=state) as trainer:
             run_loops(trainer, train_batch, state)
 
-    return client.run_script(run_script)
+    steps = client.run_script(run_script)
+    assert ("with other values" in str(client.events.emit.call_args_list)) == has_warning
+    return steps
 
 
 def assert_exact_restores(run_loops, steps):
@@ -119,34 +121,78 @@ def swap_rows(rows):
     return rows[[0, 1, 9, *range(3, 9), 2]]
 
 
+def negate_labels(rows):
+    return rows * torch.tensor([1, -1])
+
+
 def change_one_label(rows):
     rows[2, 1] *= -1
     return rows
 
 
-@pytest.mark.parametrize("change_rows", [swap_rows, change_one_label])
-@pytest.mark.parametrize(
-    "build_loader",
-    [
-        lambda samples: DataLoader(samples),
-        lambda samples: DataLoader(samples, num_workers=1),
-        lambda samples: Stream(lambda: samples),
-        lambda samples: Stream(lambda: [(*item, UNSEEDED.random()) for item in samples]),
-    ],
-)
-def test_changed_sample_is_refused_but_not_another_rounding(build_loader, change_rows):
-    def resume_job(change_rows):
+@pytest.mark.parametrize("change_rows", [swap_rows, negate_labels, change_one_label])
+@pytest.mark.parametrize("kind", ["map_style", "process", "stream", "augmented_stream"])
+def test_changed_samples_are_refused_or_reported_but_not_another_rounding(kind, change_rows):
+    def build_loader(samples):
+        return {
+            "map_style": DataLoader(samples),
+            "process": DataLoader(samples, num_workers=1),
+            "stream": Stream(lambda: samples),
+            "augmented_stream": Stream(lambda: [(*item, UNSEEDED.random()) for item in samples]),
+        }[kind]
+
+    def resume_job(change_rows, has_warning=False):
         changes = itertools.chain([lambda rows: rows], itertools.repeat(change_rows))
 
         def build_loaders():
             rows = next(changes)(torch.arange(20.0).view(10, 2))
             return [build_loader([(index.round().long(), label) for index, label in rows])]
 
-        return run_job(loop_over(build_loaders), {5: "step_count"})
+        return run_job(loop_over(build_loaders), {5: "step_count"}, has_warning)
 
     assert len(resume_job(lambda rows: rows * (1 + 2e-7))) == 10
-    with pytest.raises(ConfigError, match="the loader now yields other batches"):
-        resume_job(change_rows)
+    is_refused = {swap_rows: True, negate_labels: "stream" in kind}
+    if is_refused.get(change_rows, kind == "augmented_stream"):
+        with pytest.raises(ConfigError, match="the loader now yields other batches"):
+            resume_job(change_rows)
+    else:
+        assert len(resume_job(change_rows, has_warning=True)) == 10
+
+
+def train_curriculum(variable, is_stream=False):
+    def run_loops(trainer, train_batch, state):
+        def load_sample(index):
+            levels = {
+                "state": state["level"],
+                "step": trainer.step_index,
+                "attribute": dataset.level,
+            }
+            value = index + levels[variable] / 100
+            return (index, value) if is_stream else value
+
+        dataset = Stream(lambda: map(load_sample, range(23))) if is_stream else Samples(load_sample)
+        dataset.level = 0
+        for batch in trainer.iterate_batches(DataLoader(dataset, 6), 3):
+            state["level"] += 1
+            dataset.level = state["level"]
+            train_batch(batch)
+
+    return run_loops
+
+
+@pytest.mark.parametrize("is_stream", [False, True])
+def test_dataset_that_reads_state_is_restored(is_stream):
+    assert_exact_restores(train_curriculum("state", is_stream), [2, 6])
+
+
+@pytest.mark.parametrize("variable", ["step", "attribute"])
+def test_dataset_that_reads_another_variable_continues(variable):
+    run_loops = train_curriculum(variable)
+    steps, expected = (
+        run_job(run_loops, {6: "step_count"}, variable != "step"),
+        run_job(run_loops, {}),
+    )
+    assert steps == expected | ({} if variable == "step" else {6: steps[6]})
 
 
 def test_function_with_other_labels_is_refused():

@@ -51,6 +51,8 @@ class EpochReader:
         self.is_complete = False
         """Whether the script has asked for a batch beyond the last."""
         self._last_states: States = {}
+        self._scalars: list[Any] | None = None
+        """Of the loader's components, after the latest read."""
         self._loader_generators = set(cursor.drawn_generators)
         self._script_generators: set[str] | None = None
         """Those that the script draws from between reads; None until it has had the chance."""
@@ -161,6 +163,8 @@ class EpochReader:
         if self._signals.is_data_suspect():
             self._is_interrupted = True
             return
+        if self._scalars is not None and self._scalars != adapter.components.list_scalars():
+            self._cursor = dataclasses.replace(self._cursor, has_script_edits=True)
         before = opened = adapter.generators.get_states()
         if self._last_states:
             if self._script_generators is None:
@@ -178,6 +182,7 @@ class EpochReader:
         if isinstance(result, Exception):
             self._is_exhausted, self._iterator = True, iter(())
         self._last_states = adapter.generators.get_states()
+        self._scalars = adapter.components.list_scalars() if adapter.may_hide_state else None
         self._loader_generators.update(select_changed(opened, self._last_states))
         previous_states = select_changed(before, self._last_states)
         source_read = self._describe_read(result, select_changed(opened, self._last_states))

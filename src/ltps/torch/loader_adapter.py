@@ -20,6 +20,7 @@ from torch.utils.data import (
 )
 
 from ltps.config.loading import ConfigError
+from ltps.logs.table_events import ModelNotice
 from ltps.torch.batch_digest import REPLAY_ADVICE, Digest, compute_field_crcs, has_other_samples
 from ltps.torch.loader_components import LoaderComponents, find_generators, list_components
 from ltps.torch.loader_epochs import prepare_components, prepare_nested_loaders
@@ -28,10 +29,13 @@ from ltps.torch.local_state import Stateful
 from ltps.torch.random_log import Offsets, RandomLog
 from ltps.torch.random_state import GeneratorSet, States
 from ltps.worker.child_processes import StopSignalMonitor
-from ltps.worker.client import WorkerClient
+from ltps.worker.client import WorkerClient, get_current_client
 
 _MAX_EARLIER_PASS_COUNT = 64
 """Of a map-style loader's passes that end with `break`, whose cursors take 10 kB each."""
+
+StateSubstitution = Callable[[], contextlib.AbstractContextManager[None]]
+"""Gives the script its initial `state` and step index for the duration of a block."""
 
 _persistent_clones: weakref.WeakKeyDictionary[Any, Any] = weakref.WeakKeyDictionary()
 """Keeps the processes of a loader with `persistent_workers` while another loader is in use."""
@@ -72,6 +76,8 @@ class Cursor:
     """That of the batch before `batch_index`."""
     random_offsets: Offsets = ()
     """With `random_log`, the contents of the pass's RandomLog."""
+    has_script_edits: bool = False
+    """Whether the script has changed an attribute of the loader's components between two reads."""
 
     def count_samples(self, batch_size: int) -> int:
         resized_count = sum(count for _, count in self.batch_sizes)
@@ -135,13 +141,14 @@ class _LoggedSampler:
 
 
 class LoaderAdapter:
-    def __init__(self, loader: Any) -> None:
+    def __init__(self, loader: Any, substitute_initial_state: StateSubstitution) -> None:
         if isinstance(loader, Iterator) and not isinstance(loader, Stateful):
             raise TypeError(
                 f"a {type(loader).__name__} cannot be read again after a rollback; pass a "
                 "DataLoader, another iterable, or a load_batch function"
             )
         self.loader: Any = loader
+        self._substitute_initial_state = substitute_initial_state
         self.components = LoaderComponents(loader)
         self.generators = self.components.generators
         self.log = RandomLog(self.generators)
@@ -317,16 +324,60 @@ class LoaderAdapter:
                 raise ReplayMismatchError(cursor.epoch)
             self.verify_first_batch(cursor)
         elif saved and (fields := saved.find_changed_fields(actual)):
-            # Only a field that no replay repeats may differ, such as an unseeded augmentation.
             is_unverified = self.may_hide_state and not is_continued
-            if is_unverified and (self.can_rebuild_state or fields >= saved.find_fields()):
+            has_no_field = fields >= saved.find_fields() and not cursor.has_script_edits
+            if is_unverified and (self.can_rebuild_state or has_no_field):
                 raise ReplayMismatchError(cursor.epoch)
             del result
-            result = self._reload_passes(cursor, is_continued and not self.is_persistent)
+            is_continued &= not self.is_persistent
+            state_fields = self._find_state_dependent_fields(cursor, is_continued)
+            result = self._reload_passes(cursor, is_continued)
             self._verify_digest(cursor)
-            if actual.find_changed_fields(self.digest) != fields:
-                raise ReplayMismatchError(cursor.epoch)
+            random_fields = actual.find_changed_fields(self.digest)
+            self._judge_fields(cursor, fields, random_fields, state_fields, has_no_field)
         return result
+
+    def _find_state_dependent_fields(self, cursor: Cursor, is_continued: bool) -> set[int]:
+        """Return those of the first batch that follow `state` or the step, as in a curriculum."""
+        cursor = dataclasses.replace(cursor, batch_index=1)
+        with self._substitute_initial_state():
+            self._reload_passes(cursor, is_continued)
+        initial_digest = self.digest
+        self._reload_passes(cursor, is_continued)
+        return initial_digest.find_changed_fields(self.digest)
+
+    def _judge_fields(
+        self,
+        cursor: Cursor,
+        changed: set[int],
+        random: set[int],
+        state_dependent: set[int],
+        has_no_field: bool,
+    ) -> None:
+        """Accept, report or refuse a replay whose fields `changed` differ from the trained ones.
+
+        Args:
+            random: Differ between two replays too, as an unseeded augmentation does.
+            has_no_field: Whether nothing shows that the samples are the same.
+        """
+        unexplained = changed - random - state_dependent
+        has_other_start = not self.is_map_style and (
+            cursor.first_batch_crcs != self.first_batch_crcs and not cursor.has_script_edits
+        )
+        is_fatal = has_no_field or has_other_start or self.can_rebuild_state
+        if random - changed or (unexplained and is_fatal):
+            raise ReplayMismatchError(cursor.epoch)
+        if unexplained and self.is_map_style and not cursor.has_script_edits:
+            self.verify_first_batch(cursor)  # The unchanged fields may be constant or random.
+        # Loader processes keep the script's variables as they were at their start.
+        if unexplained or (self.process_count and changed - random):
+            message = (
+                f"the restore of epoch {cursor.epoch} loaded the trained samples with other values "
+                f"in the fields {sorted(changed - random)}: the data has changed, or the dataset "
+                "reads a variable that is not in `state`, or reads one in a loader process"
+            )
+            notice = ModelNotice(message, is_warning=True, may_harm_model=True)
+            get_current_client().events.emit(notice)
 
     def _verify_digest(self, cursor: Cursor) -> None:
         if cursor.digest and not cursor.digest.has_same_samples(self.digest):

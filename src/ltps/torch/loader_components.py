@@ -13,6 +13,7 @@ from ltps.torch.random_state import GLOBAL_GENERATORS, GeneratorSet, is_generato
 MAX_SHUFFLED_LENGTH = 250_000
 """The order of a longer list would take too much of a worker's state."""
 _MAX_GENERATOR_COUNT = 256
+_MAX_COMPARED_COMPONENT_COUNT = 16
 _CHILD_NAMES = ("dataset", "sampler", "batch_sampler", "collate_fn", "transform")
 _COUNTER_NAME = re.compile("epoch|seed")
 
@@ -61,6 +62,15 @@ class LoaderComponents:
             for name, value in _get_attributes(component).items()
             if _is_tracked(name, value)
         }
+
+    def list_scalars(self) -> list[Any]:
+        """Return the numbers and strings among the attributes of the outermost components."""
+        return [
+            value
+            for component in self.objects[:_MAX_COMPARED_COMPONENT_COUNT]
+            for value in list(_get_attributes(component).values())
+            if type(value) in (bool, int, float, str)
+        ]
 
     def get_attributes(self) -> dict[str, Any]:
         """Return the counters that have changed, and the permutation of each shuffled list."""

@@ -7,7 +7,7 @@ from typing import Any
 
 from ltps.torch.batches import Batch, DataEnd
 from ltps.torch.epoch_reader import EpochReader
-from ltps.torch.loader_adapter import Cursor, LoaderAdapter, ReplayMismatchError
+from ltps.torch.loader_adapter import Cursor, LoaderAdapter, ReplayMismatchError, StateSubstitution
 from ltps.torch.loader_epochs import record_script_epochs
 from ltps.torch.loader_history import (
     History,
@@ -35,13 +35,16 @@ class LoaderSource:
 
     _adapter: LoaderAdapter
 
-    def __init__(self, worker_index: int, worker_count: int) -> None:
+    def __init__(
+        self, worker_index: int, worker_count: int, substitute_initial_state: StateSubstitution
+    ) -> None:
         self.loop_batch_count = 0
         """The batches that the open loop has yielded or skipped."""
         self.owed_batch_count = 0
         """The batches to skip after a position of release 0.3 or earlier, which may be outdated."""
         self.pending_position: Position | None = None
         """A restored position that `seek_position` has not applied yet."""
+        self._substitute_initial_state = substitute_initial_state
         self._partition = (worker_index, worker_count)
         # An entry takes up to 5 kB in each worker's state.
         self._max_log_entry_count = min(max(4096 // worker_count, 16), 256)
@@ -97,7 +100,7 @@ class LoaderSource:
         self.close_loop()
         self._rebuild_lost_state()
         if not self._stop_epoch or loader is not self._adapter.loader:
-            self._adapter = LoaderAdapter(loader)
+            self._adapter = LoaderAdapter(loader, self._substitute_initial_state)
             self._has_several_loaders, self._is_loader_tested = bool(self._stop_epoch), False
         self._first_epoch = self._next_epoch = int(self._stop_epoch)
         self._stop_epoch += epoch_count

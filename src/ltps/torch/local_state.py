@@ -1,7 +1,8 @@
 """The state that a worker adds to a checkpoint: buffers, hyperparameter edits and `state`."""
 
+import contextlib
 import dataclasses
-from collections.abc import Callable, MutableMapping
+from collections.abc import Callable, Iterator, MutableMapping
 from typing import Any, Protocol, runtime_checkable
 
 import safetensors.torch
@@ -143,6 +144,17 @@ class LocalState:
         """Copy `state`. Return a function that encodes the arguments of `restore_user_values`."""
         encode, names = snapshot_value(self._get_user_values(), "state"), self._list_object_names()
         return lambda: (encode(), names)
+
+    @contextlib.contextmanager
+    def substitute_user_values(self, state: WorkerState | None) -> Iterator[None]:
+        """Load the script's `state` from `state` for a block, unless that would drop an object."""
+        data, names = self.copy_user_values()()
+        if state and (values := decode_value(state.trainer_state))["object_names"] == names:
+            self.restore_user_values(values["state"], names)
+        try:
+            yield
+        finally:
+            self.restore_user_values(data, names)
 
     def restore_user_values(self, data: bytes, object_names: list[Any] | None) -> None:
         if self.unloaded_objects or data != encode_value(self._get_user_values(), "state"):

@@ -97,7 +97,7 @@ class LoopState:
         self._reset_step = reset_step
         self._worker_index = client.wait_for_identity().index
         self._generators = GeneratorSet()
-        self._initial_state: WorkerState | None = None
+        self.initial_state: WorkerState | None = None
         """As of the start of the first loop."""
         self._state_before_skipping: WorkerState | None = None
         self._was_single_loop = True
@@ -168,7 +168,7 @@ class LoopState:
         )
 
     def record_initial_state(self) -> None:
-        self._initial_state = self._initial_state or self.take_snapshot()()
+        self.initial_state = self.initial_state or self.take_snapshot()()
 
     def restore_buffers(self, states: Mapping[int, WorkerState]) -> None:
         """As in DistributedDataParallel, a new job's buffers start from worker 0's."""
@@ -209,9 +209,9 @@ class LoopState:
         self.pending_counts, self._iterations = (), _Iterations()
         self._reset_step()
         if state is None or not (state.step or (is_own and _has_position(state))):
-            if not (self.generation and self._initial_state):
+            if not (self.generation and self.initial_state):
                 return
-            is_own, state = True, self._initial_state
+            is_own, state = True, self.initial_state
         values = self._local_state.restore_state(state)
         self.divergence = DivergenceMonitor(values["divergence"])
         record = VariableRecord(**values.get("variable_record", {}))

@@ -1,7 +1,8 @@
 """The script's loops over `iterate_batches`: yields their batches, and follows rollbacks."""
 
+import contextlib
 import itertools
-from collections.abc import Generator, Iterable
+from collections.abc import Generator, Iterable, Iterator
 from typing import Any
 
 from ltps.control.sequential_messages import BEFORE_FIRST_STEP
@@ -69,7 +70,9 @@ class TrainingLoop:
             state.source = FunctionSource(source, self._client, steps.worker_index)
             return state.source
         if not isinstance(state.source, LoaderSource):
-            state.source = LoaderSource(steps.worker_index, config.cluster.worker_count)
+            state.source = LoaderSource(
+                steps.worker_index, config.cluster.worker_count, self._substitute_initial_state
+            )
         if not steps.is_finished:
             # Under loss, a step is delivered completely only if it is known to be the last.
             needs_end = config.sync.loss_limit > 0 and not estimate_length(source)
@@ -202,6 +205,15 @@ class TrainingLoop:
                 steps.leave_steps()
             else:
                 return
+
+    @contextlib.contextmanager
+    def _substitute_initial_state(self) -> Iterator[None]:
+        step_index, self._steps.step_index = self._steps.step_index, 0
+        try:
+            with self._local_state.substitute_user_values(self._state.initial_state):
+                yield
+        finally:
+            self._steps.step_index = step_index
 
     def _set_step_index(self, step_index: int) -> None:
         self._steps.step_index = step_index

@@ -5,14 +5,18 @@ defined, since a call may precede the first loop over the object, or the Trainer
 """
 
 import builtins
+import contextlib
 import contextvars
 import dataclasses
 import functools
 import inspect
 import sys
+import weakref
 from typing import Any
 
-_RECORD_NAME = "_ltps_set_epoch_calls"
+import torch
+
+_WRAPPER_MARK = "_ltps_records_calls"
 _CLASS_STATEMENT = compile("_ltps_build_class()", "<class statement>", "eval")
 trainer_epoch = contextvars.ContextVar[int | None]("trainer_epoch", default=None)
 """Set during the Trainer's calls, which a component may delegate to others."""
@@ -32,8 +36,18 @@ class EpochCalls:
     """By the first epoch of a loop: the argument of the script's call."""
 
 
+_records: dict[int, EpochCalls] = {}
+"""By the id of the object, whose attributes belong to the script."""
+
+
 def get_epoch_calls(component: object) -> EpochCalls:
-    return getattr(component, "__dict__", {}).setdefault(_RECORD_NAME, EpochCalls())
+    calls = _records.get(key := id(component))
+    if calls is None:
+        calls = EpochCalls()
+        with contextlib.suppress(TypeError):  # Its `__slots__` allow no weak reference.
+            weakref.finalize(component, _records.pop, key).atexit = False
+            _records[key] = calls
+    return calls
 
 
 @functools.cache
@@ -65,11 +79,13 @@ def watch_classes() -> None:
 def wrap_set_epoch(owner: Any) -> None:
     """Wrap the method if `owner` defines it."""
     method = vars(owner).get("set_epoch")
-    if not inspect.isfunction(method) or hasattr(method, _RECORD_NAME):
+    if not inspect.isfunction(method) or hasattr(method, _WRAPPER_MARK):
         return
 
     @functools.wraps(method)
     def call_method(self: Any, *arguments: Any, **keywords: Any) -> Any:
+        if torch.compiler.is_compiling():
+            return method(self, *arguments, **keywords)
         if inspect.getattr_static(type(self), "set_epoch", None) is not call_method:
             return method(self, *arguments, **keywords)  # A subclass's method has recorded it.
         calls = get_epoch_calls(self)
@@ -96,5 +112,5 @@ def wrap_set_epoch(owner: Any) -> None:
             argument += epoch - start
         return method(self, argument)
 
-    setattr(call_method, _RECORD_NAME, True)
+    setattr(call_method, _WRAPPER_MARK, True)
     owner.set_epoch = call_method
