@@ -34,4 +34,5 @@ Hops now wait for a rejoining worker's first step. It was not traced again.
 ## Tests that pin a seed
 
 Each fix of the nine pinned tests in `tests/simulation/test_seeds.py` was undone in turn. Three tests failed. The other six passed without
-their fix, so direct tests replace them, and each of those fails without it. The pinned seeds of the other test files were not checked.
+their fix, so direct tests replace them, and each of those fails without it. Of four seeds in other files, 217271 fails without its fix, and 211372 and 922102
+are replaced too. 905158 guards an allowance of the oracle that it no longer needs. The remaining pinned seeds were not checked.

@@ -94,3 +94,19 @@ def test_eviction_needs_an_acknowledgment_of_the_substitutions_that_replace_a_wa
         tracker.handle_status(member, ReaderStatus(1, orders.number, {}, False))
     tracker.update_readers(workers, 10)
     assert tracker.may_announce_evictions()
+
+
+def test_training_proceeds_to_the_admission_of_a_sites_only_returning_worker():
+    """Waiting before that step would be a deadlock, since the admission needs it."""
+    tracker, send_message = create_tracker(scope="site")
+    tracker._sites = ["a", "a", "b"]
+    workers = {index: Mock() for index in range(2)}
+    tracker.set_acknowledgments([AssignmentApplied(1, 0, 10, {2: 12})])
+    tracker._substituted.add(2)
+    for _ in range(3):
+        assert not tracker.reclaim_partition(2, lowest_step=10)
+        tracker.update_readers(workers, 10)
+        orders = send_message.call_args.args[1]
+        for member in workers.values():
+            tracker.handle_status(member, ReaderStatus(1, orders.number, {}, False))
+    assert (orders.is_waiting, orders.stop_step) == (True, 12)

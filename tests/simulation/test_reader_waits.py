@@ -158,7 +158,6 @@ def test_seed_with_restarts_keeps_the_promises(seed):
 @pytest.mark.parametrize(
     "seed",
     [
-        pytest.param(211372, id="returning_worker_is_the_only_one_of_its_site"),
         pytest.param(217271, id="new_relay_has_workers_with_different_fence_steps"),
         pytest.param(223408, id="relayed_worker_is_evicted_in_a_private_stage"),
         pytest.param(905158, id="aggregator_learns_of_an_eviction_before_the_shard"),

@@ -3,6 +3,7 @@ import math
 import pytest
 
 from ltps.exchange.assignment import ExitCode
+from ltps.exchange.push.step_timer import StepTimer
 from ltps.simulation import Fault, Scenario, Simulation, WorkloadOptions, create_config
 from ltps.simulation.generator import generate_scenario
 from ltps.simulation.handover_generator import generate_handover_scenario
@@ -35,10 +36,6 @@ def test_seed_with_relays_keeps_the_promises(generate, seed):
 
 def test_rows_of_a_late_shard_stay_within_a_staleness_bound_of_one():
     run_to_end(Simulation(generate_handover_scenario(169, has_relays=True)))
-
-
-def test_moved_shard_adds_no_wait_to_that_of_a_relay_for_a_late_worker():
-    run_to_end(Simulation(generate_handover_scenario(922102, has_relays=True)))
 
 
 def test_workers_restart_with_their_relay():
@@ -140,3 +137,11 @@ def test_fenced_relay_exits_although_a_restarted_worker_has_finished_without_a_s
     workload = WorkloadOptions(compute_s=0.1, stop_steps=(0, 0, 70, 70), reads_final_rows=True)
     result = run_to_end(Simulation(Scenario(0, config, workload, faults=faults, hosts_per_site=2)))
     assert result.counts["final_rows"] == 4 * workload.embedding_row_count
+
+
+def test_moved_hop_starts_its_timer_at_its_first_subscription():
+    """Its first message can follow a relay's whole timeout, to which it must add none."""
+    timer = StepTimer(create_config(), has_moved=True)
+    timer.record_subscription(1.0)
+    timer.record_message(1.0 + timer.timeout_s)
+    assert timer.expiry_time == 1.0 + timer.timeout_s
