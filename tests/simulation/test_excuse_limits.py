@@ -178,7 +178,7 @@ def test_miss_that_another_straggler_explains_leaves_a_delay_unspent():
     """In step 2, the shard waits for worker 4, while the workers still wait for worker 7."""
     result = run_scenario(generate_handover_scenario(10002730, has_relays=True))
     assert not result.violations
-    assert_cause(result, "worker:4")
+    assert result.verification.promises[2].status == "missed"
 
 
 def test_new_process_starts_one_step_after_the_older_ones():

@@ -380,3 +380,17 @@ def test_successor_does_not_repeat_a_step_that_a_retired_aggregator_passed_on(mo
     monkeypatch.setattr(ClientTable, "record_accepted_steps", lambda self: None)
     violations = create_loss_after_rerouting(delay_s).run().violations
     assert any("has weight 2" in item for item in violations)
+
+
+def test_launcher_without_children_that_never_registers_exits_after_the_stall_timeout():
+    simulation = create_simulation([], {"cluster.worker_count": 1}, hosts_per_site=4)
+    launcher, send_burst = simulation.cluster.slots[-1], simulation.network.send_burst
+    assert [slot for slot in simulation.cluster.slots if slot.host is launcher.host] == [launcher]
+
+    def drop_launcher_bursts(source, burst):
+        if source.owner.address != launcher.address:
+            send_burst(source, burst)
+
+    simulation.network.send_burst = drop_launcher_bursts
+    assert run_to_end(simulation).duration_s == pytest.approx(60, abs=1)
+    assert launcher.process is None

@@ -70,9 +70,3 @@ def test_trace_is_identical_in_separate_processes():
 
 def test_wait_for_readers_counts_although_the_leader_dates_it_by_old_heartbeats():
     assert not Simulation(generate_restart_scenario(1601190, True), False).run().violations
-
-
-def test_launcher_without_children_that_never_registers_exits_after_the_stall_timeout():
-    result = Simulation(generate_scenario(1505246), keeps_records=False).run()
-    assert not result.violations
-    assert result.duration_s > 60
