@@ -18,7 +18,8 @@ Each failed the gate of a good night, or a seed.
 **Rejected.** Unique names for relays: a relay outlives generations, and only the coordinator could tell which names are in use.
 Taking the link's own loss count instead of chunks: it has no shard or step.
 
-**Cost.** About 11 bytes per relay in each `step_closed`. One step's `lost` can be low by the previous step's reordered chunks; sums are exact
+**Cost.** The link can deliver a gradient chunk both from parity and as its original, and its two tests of single delivery now count those apart.
+About 11 bytes per relay in each `step_closed`. One step's `lost` can be low by the previous step's reordered chunks; sums are exact
 unless a chunk arrives after its sender's next message.
 
 **Tests.** tests/analysis/test_false_findings.py, `test_traffic_within_a_host_is_no_reference_for_the_network` and `test_rotation_begins_with_each_absence_or_substitution`.

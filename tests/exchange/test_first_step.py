@@ -21,8 +21,9 @@ def test_step_waits_for_a_paused_worker_and_has_a_private_stage(monkeypatch, has
         delay_s = 0.8 if (script._identity.index, start.step) == (0, FIRST_STEP) else 0
         script._call_later(delay_s, functools.partial(end_computation, script, start, ids))
 
-    def push_first_step(node, *arguments):
-        push_gradient(node, *arguments, awaits_all_workers=node.control.step == FIRST_STEP)
+    def push_first_step(node, *arguments, **options):
+        is_first = node.control.step == FIRST_STEP
+        push_gradient(node, *arguments, awaits_all_workers=is_first, **options)
 
     def record_stage(state, segment, ids, gradient, hyperparameters, step, is_continuation):
         if is_continuation:

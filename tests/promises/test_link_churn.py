@@ -33,7 +33,9 @@ class ChurningNode(Recorder):
         self._cluster.run_nested_operation(self._process)
 
     def handle_chunks(self, source, chunks, now):
-        self.chunk_counts.update((source, chunk) for chunk in list_chunks(chunks))
+        self.chunk_counts.update(
+            (source, item, chunks.is_recovered) for item in list_chunks(chunks)
+        )
 
 
 class ChurningCluster:
@@ -132,13 +134,16 @@ def test_churn_loses_and_repeats_nothing(seed, process_count):
         is_complete = {source, destination} <= survivors
         assert received == (expected if is_complete else expected[: len(received)])
     for transfer, (source, destination, chunks, repair) in cluster.sent_chunks.items():
+        # An original may follow its copy from parity, and neither arrives twice.
+        pop_count = destination.node.chunk_counts.pop
         counts = [
-            destination.node.chunk_counts.pop((source.peer.peer_id, chunk), 0) for chunk in chunks
+            [pop_count((source.peer.peer_id, chunk, is_copy), 0) for is_copy in (False, True)]
+            for chunk in chunks
         ]
-        assert repair or max(counts, default=0) <= 1
+        assert repair or max(map(max, counts), default=0) <= 1
         if {source, destination} <= survivors:
             assert transfer not in cluster.unsent_transfers
-            assert not repair or all(counts)
+            assert not repair or all(map(any, counts))
     sent_count = network.sent_count
     network.run_for(10)
     assert network.sent_count == sent_count
