@@ -11,7 +11,8 @@ reported as lacking 0.3%. Steps were applied without 23% of a site's gradient, a
 and logs the least complete site. The verdict's headline has any skipped count.
 
 **Failed attempt.** A later stage could lower the allowance below what an earlier one had used, and then waited forever. It now waits only for chunks that can still arrive.
-A new leader missed a lost relay if it evicted the workers one at a time, as a model reviewer found; it now counts them together.
+A new leader missed a lost relay if it evicted the workers one at a time, as a model reviewer found. Counting the lost workers of one address
+missed a relay with one live worker. Each worker's entry in the member list, which servers repeat to a new leader, now names its relay.
 Sending lost sums again was not tried: it needs deduplication across hops.
 
 **Cost.** Up to one checkpoint interval for each lost or leaving host, also in a job without state.

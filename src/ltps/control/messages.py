@@ -193,6 +193,7 @@ class Register(Message, frozen=True):
     """What a leader has last announced to the sender, or else to its launcher."""
     saved_step: int | None = None
     """The newest that an earlier leader of this run has reported to the sender."""
+    relay_id: PeerId | None = None
 
 
 class Registered(Message, frozen=True):
@@ -226,7 +227,6 @@ class ChildExited(Message, frozen=True):
 class ModelDeclared(Message, frozen=True):
     model: ModelSpec
     data_scope: DataScope
-    relay_id: PeerId | None = None
 
 
 class Retention(msgspec.Struct, frozen=True):

@@ -175,6 +175,7 @@ class SessionNode:
             job_outcome=self.job_outcome,
             is_collector=self._is_collector,
             server_status=server_status,
+            relay_id=self._context.relay.peer_id if self._context.relay else None,
             source_digests=self.source_digests,
             argument_digest=compute_checksum([repr(self._context.config.job.arguments).encode()]),
             host=self.host_run.description if self.host_run else None,

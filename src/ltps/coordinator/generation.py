@@ -47,7 +47,7 @@ class RunningGeneration:
         self._finish_steps: dict[int, int] = {}
         self.readers = ReaderTracker(cluster, placement, self._finish_steps)
         self._hung_scripts = HungScriptDetector(cluster.config, cluster.clock, self.number)
-        self._lost_relays = LostRelayDetector(cluster.config.transport.host_relay is not False)
+        self._lost_relays = LostRelayDetector()
         self._unread_partitions = UnreadPartitionMonitor(cluster)
         self._missing_scripts = UnreadPartitionMonitor(cluster, has_training_ended=True)
         self._membership.has_job_started = True
@@ -232,7 +232,7 @@ class RunningGeneration:
         if is_sequential := self._sequential_steps.is_required:
             workers = encoder.peers
         members = self._membership.members
-        self._lost_relays.record_workers(encoder.peers, workers, members, self._finish_steps)
+        self._lost_relays.record_workers(encoder.peers, workers, self._finish_steps)
         if self._lost_relays.failure and not is_sequential:
             return
         self._unannounced_evictions += [

@@ -231,7 +231,8 @@ class Membership:
                 self.evict_process(source, f"another process is now {holder.peer.name}")
             return registration.index is not None
         self._replace_members(source, slot, holder)
-        peer = Peer(source, self._network.get_address(source), slot.role, index, registration.site)
+        address = self._network.get_address(source)
+        peer = Peer(source, address, slot.role, index, registration.site, registration.relay_id)
         member = Member(peer, registration, now, now, now, now, registration.chunk_size)
         if status := registration.server_status:
             member.stores, member.exclusion = status.stores, status.exclusion

@@ -29,6 +29,8 @@ class Peer(msgspec.Struct, frozen=True, array_like=True):
     role: Role
     index: int
     site: str
+    relay_id: PeerId | None = None
+    """Of a worker that pushes through a relay."""
 
     @property
     def name(self) -> str:

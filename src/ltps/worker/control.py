@@ -114,8 +114,7 @@ class WorkerControl(ScriptSession):
 
     def restrict_data_scope(self, model: ModelSpec, data_scope: DataScope) -> None:
         self._data_scope = data_scope
-        relay_id = self._context.relay.peer_id if self._context.relay else None
-        self._send_persistent(messages.ModelDeclared(model, data_scope, relay_id))
+        self._send_persistent(messages.ModelDeclared(model, data_scope))
         self._create_rotation()
 
     def require_sequential_steps(self, step: int) -> None:
