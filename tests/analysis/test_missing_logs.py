@@ -74,3 +74,14 @@ def test_verify_reports_an_empty_coordinator_log_as_incomplete(jobs):
         path.write_bytes(b"")
     run_ltps("verify", job.output_directory, expected_exit_code=2)
     run_ltps("report", job.output_directory)
+
+
+def test_steps_of_processes_without_any_log_are_named(jobs):
+    """The logs are as after the loss of the disk of the coordinator and worker 0."""
+    job_file = jobs.write_job(create_script())
+    job = jobs.run_job(job_file, overrides={"job.step_count": 10})
+    lost = [job.get_process(node)["incarnation"] for node in ("coordinator:0", "worker:0")]
+    jobs.run_job(job_file, overrides={"job.step_count": 20})
+    records = [record for record in job.read_events() if record["incarnation"] not in lost]
+    assert get_verdict(job.read_events()).level == "good"
+    assert "50.0% of the steps of worker:0," in " ".join(get_verdict(records).problems)

@@ -83,14 +83,14 @@ class PartitionCounts(msgspec.Struct, array_like=True):
         displaced_count = self.displaced_steps.count_steps_from(restored_steps)
         displaced_count -= self.substituted_steps.count_steps_from(restored_steps)
         self.displaced_count -= displaced_count
-        self.trained_count -= _count_steps_from(self._list_pushes(), restored_steps)
+        self.trained_count -= _count_steps_from(self.list_pushes(), restored_steps)
         self.trained_count += displaced_count + self.idle_steps.count_steps_from(restored_steps)
         self.absences = [
             (generation, first, max(first, min(stop, restored_steps.get(generation, stop))))
             for generation, first, stop in self.absences
         ]
 
-    def _list_pushes(self) -> list[tuple[int, int, int]]:
+    def list_pushes(self) -> list[tuple[int, int, int]]:
         return [*self.earlier_pushes, *self.last_pushes.values()]
 
     def count_absent_steps(self) -> int:
@@ -98,7 +98,7 @@ class PartitionCounts(msgspec.Struct, array_like=True):
         pushed_count = sum(
             max(0, min(stop, pushes[2]) - max(first, pushes[1]))
             for generation, first, stop in self.absences
-            for pushes in self._list_pushes()
+            for pushes in self.list_pushes()
             if pushes[0] == generation
         )
         return sum(stop - first for _, first, stop in self.absences) - pushed_count

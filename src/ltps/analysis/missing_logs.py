@@ -1,6 +1,7 @@
 """Finds the steps that were trained, but are in no log, as after the loss of a host."""
 
 import itertools
+from collections import Counter
 
 from ltps.analysis.status import count_batches, count_recomputed_steps
 from ltps.analysis.summary import JobSummary
@@ -26,26 +27,40 @@ def _count_steps_without_shard(summary: JobSummary, index: int) -> int:
     )
 
 
+def _find_unlogged_workers(summary: JobSummary) -> set[int]:
+    """Return those without any logged step in a generation that has steps."""
+    generations = summary.step_history.generations.keys()
+    return {
+        index
+        for index, partition in summary.data.partitions.items()
+        if generations - {generation for generation, *_ in partition.list_pushes()}
+    }
+
+
 def describe_missing_steps(summary: JobSummary, max_fraction: float) -> str | None:
     """Name the workers and shards of whose steps more than `max_fraction` are missing."""
     processes = sorted(summary.processes.values(), key=lambda item: (item.generation, item.step))
     last_processes = {process.header.node: process for process in processes}
     damaged_nodes = {process.header.node for process in processes if not process.is_complete}
-    offset = -(summary.initial_step or 0)
-    logged_counts = {
-        f"worker:{item.partition}": item.trained_count + item.skipped_count
-        for item in count_batches(summary)
-    }
+    unlogged_workers = _find_unlogged_workers(summary)
+    offset = -summary.get_initial_step()
+    logged_counts = Counter(
+        {item.partition: item.trained_count + item.skipped_count for item in count_batches(summary)}
+    )
+    logged_counts.update({key: p.idle_steps.count for key, p in summary.data.partitions.items()})
     fractions = {}
     for index in range(summary.get_setting("cluster", "worker_count") or 0):
         last = last_processes.get(name := f"worker:{index}")
-        if last is None or name in damaged_nodes:
+        if last is None or name in damaged_nodes or index in unlogged_workers:
             step_count = offset + (
                 last.step + 1 if last and last.is_flushed else summary.get_step()
             )
             step_count -= _count_steps_without_worker(summary, index)
-            fractions[name] = 1 - logged_counts.get(name, 0) / step_count if step_count > 0 else 0
+            fractions[name] = 1 - logged_counts[index] / step_count if step_count > 0 else 0
     has_damaged_server = any(name.startswith("server") for name in damaged_nodes)
+    has_damaged_server |= (
+        not summary.step_history.generations.keys() <= summary.generation_sizes.keys()
+    )
     total_count = offset + summary.get_step() + count_recomputed_steps(summary)
     for index in range(summary.get_setting("cluster", "shard_count") or 0):
         shard = summary.shards.get(index)

@@ -137,7 +137,7 @@ def _find_restored_steps(summary: JobSummary) -> dict[int, int]:
     spans = summary.step_history.generations
     return {
         key: min(span.first_step for later, span in spans.items() if later > key)
-        for key in sorted(spans)[:-1]
+        for key in range(max(spans, default=0))  # Also those that closed no step.
     }
 
 
@@ -145,7 +145,7 @@ def count_recomputed_steps(summary: JobSummary) -> int:
     """Return the number of executed steps that rollbacks undid."""
     span = summary.step_history.generations.get(summary.generation)
     stop_step = span.stop_step if span else summary.get_step()
-    return max(0, summary.closed_steps.count - (stop_step - (summary.initial_step or 0)))
+    return max(0, summary.closed_steps.count - (stop_step - summary.get_initial_step()))
 
 
 def compute_breakdown(summary: JobSummary, samples: list[StepSample]) -> StepBreakdown | None:

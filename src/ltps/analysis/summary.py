@@ -130,6 +130,11 @@ class JobSummary(LaunchSummary, msgspec.Struct):
         step = min(steps, default=self.first_step)
         return max(step, self.saved_step or 0)
 
+    def get_initial_step(self) -> int:
+        """Return the first step of any log. Those of the shards can outlive the coordinator's."""
+        steps = [span.first_step for span in self.step_history.generations.values()]
+        return min([*steps, self.initial_step or 0])
+
     def count_discarded_blocks(self) -> dict[str, int]:
         """Return the counts by reason."""
         counts = {
