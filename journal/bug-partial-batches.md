@@ -15,4 +15,4 @@ half a checkpoint interval, to remove a part of one batch. The applied part is c
 
 **Cost.** One event per hop and eviction.
 
-**Tests.** tests/exchange/test_interrupted_stages.py, tests/exchange/test_loss_accounting.py
+**Tests.** tests/exchange/test_loss_accounting.py

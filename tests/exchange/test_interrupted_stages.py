@@ -1,8 +1,7 @@
-"""Faults between a step's rows and its dense gradient, which `minimize_loss` sends apart."""
+"""A drain between a step's rows and its dense gradient, which `minimize_loss` sends apart."""
 
 import time
 
-import numpy as np
 import pytest
 
 from tests.support.scripts import continue_script, wait_for_script, write_job
@@ -43,28 +42,6 @@ with Trainer(model, optimizer, scheduler) as trainer:
 """
 
 
-def load_applying_steps(job):
-    """Return the steps that applied each batch's row and its dense gradient, or -1."""
-    model = job.load_model()
-    return model["rows.weight"][:80, 0].round() - 1, model["dense.weight"][:, 0].round() - 1
-
-
-@pytest.mark.parametrize("has_relay", [False, True])
-def test_batch_that_was_applied_in_part_counts_as_skipped(jobs, has_relay):
-    job = jobs.start_job(write_job(jobs, SCRIPT, SETTINGS | {"transport.host_relay": has_relay}))
-    wait_for_script(jobs, job)
-    job.wait_for_event("step_delayed", step=5, absent_senders=["worker:3"])
-    job.signal_node("worker:3")
-    continue_script(jobs)
-    job.wait_for_exit()
-    row_steps, dense_steps = load_applying_steps(job)
-    assert (row_steps[23], dense_steps[23]) == (5, -1)
-    complete_count = (np.minimum(row_steps, dense_steps) >= 0).sum()
-    counts = job.get_report()["partition_batches"]
-    assert sum(item["trained_count"] for item in counts) == complete_count
-    assert sum(item["skipped_count"] for item in counts) == 80 - complete_count
-
-
 @pytest.mark.parametrize(("has_relay", "is_killed"), [(False, False), (False, True), (True, False)])
 def test_drained_aggregator_waits_for_a_live_workers_dense_gradient(jobs, has_relay, is_killed):
     settings = {
@@ -85,7 +62,8 @@ def test_drained_aggregator_waits_for_a_live_workers_dense_gradient(jobs, has_re
     continue_script(jobs)
     drain.wait_for_exit()
     job.wait_for_exit()
-    assert load_applying_steps(job)[1][20:24].tolist() == [5, 5, 5, -1 if is_killed else 5]
+    applying_steps = job.load_model()["dense.weight"][:, 0].round() - 1
+    assert applying_steps[20:24].tolist() == [5, 5, 5, -1 if is_killed else 5]
     # A worker that restarts after the last step gets a generation for its final code.
     first_steps = [event["first_step"] for event in job.read_events("generation_started")]
     assert first_steps == [0] or (is_killed and first_steps == [0, 20])

@@ -168,3 +168,11 @@ def test_aggregator_omits_only_what_its_shard_has_left_of_the_limit(missing_indi
         rule.later_stages.record_receipt(Receipt(0, STEP, 8, missing_indices, 0, STEP))
     (status,) = rule.measure_sites()
     assert (find_delay_cause(status, 0.125) is None) == can_close
+
+
+def test_private_stage_waits_for_a_site_whose_size_is_unknown():
+    (aggregator,) = senders = create_senders(1, "server")
+    add_message(aggregator, Stage.PRIVATE, 1, STEP - 1)
+    add_message(aggregator, Stage.FIRST, 20)
+    status = open_later_stage(senders, Stage.PRIVATE, 0.125).measure_site("a")
+    assert find_delay_cause(status, 0.125) == "absent_senders"

@@ -200,6 +200,24 @@ def test_last_batch_of_a_killed_worker_is_applied_whole_or_counted(jobs):
     assert count_reported_batches(job) == count_missing_batches(job)
 
 
+def test_batch_that_a_relay_drops_with_its_worker_does_not_count_as_trained(jobs):
+    script = create_counting_script(10, "(partition, step) == (0, 5) and wait_for_fault()")
+    settings = {"job.step_count": 10, "cluster.worker_count": 3, "transport.host_relay": True}
+    job = jobs.start_job(write_job(jobs, script, settings))
+    killed = job.wait_for_event("worker_step", node="worker:2", step=5)["incarnation"]
+    job.signal_node("worker:2")
+    job.wait_for_event(
+        "worker_connected", lambda event: event["incarnation"] != killed, node="worker:2"
+    )
+    continue_script(jobs)
+    job.wait_for_exit()
+    trained_count = sum(item["trained_count"] for item in job.get_report()["partition_batches"])
+    assert (trained_count, count_reported_batches(job)) == (
+        30 - count_missing_batches(job),
+        count_missing_batches(job),
+    )
+
+
 def test_batches_that_a_rollback_undid_do_not_count_as_trained(jobs):
     script = create_counting_script(10, "step == 8 and wait_for_fault()")
     job = run_with_rollback(jobs, script, {"job.step_count": 10})

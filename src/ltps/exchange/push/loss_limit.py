@@ -155,6 +155,8 @@ def enforce_loss_limit(
         repairable_count = sum(message.missing_count for message in status.messages)
         allowed_count = min(allowed_count, max(count, status.counts.missing - repairable_count))
     if status.stage != Stage.FIRST:
+        if status.is_awaited and not status.messages:  # Nothing shows the stage's size.
+            return "absent_senders"
         return "loss" if request_excess(status, allowed_count, inbox) else None
     # A retired aggregator's last message has only residuals, so it cannot stand for its site.
     if status.absent_senders and not any(item.marker.worker_count for item in status.messages):
