@@ -19,10 +19,10 @@ def test_late_prefetch_does_not_wait_for_its_own_private_gradient(monkeypatch, i
             released_steps.append(arguments[0])
             prefetch_rows(node, *arguments)
 
-    def push_with_prefetch(node, *arguments):
+    def push_with_prefetch(node, *arguments, **options):
         if is_before_push:
             release_prefetch(node)
-        push_gradient(node, *arguments)
+        push_gradient(node, *arguments, **options)
         release_prefetch(node)
 
     monkeypatch.setattr(WorkerNode, "prefetch_rows", hold_prefetch)

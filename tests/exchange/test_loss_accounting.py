@@ -207,7 +207,7 @@ def test_batch_that_a_relay_drops_with_its_worker_does_not_count_as_trained(jobs
     killed = job.wait_for_event("worker_step", node="worker:2", step=5)["incarnation"]
     job.signal_node("worker:2")
     job.wait_for_event(
-        "worker_connected", lambda event: event["incarnation"] != killed, node="worker:2"
+        "process_started", lambda event: event["incarnation"] != killed, node="worker:2"
     )
     continue_script(jobs)
     job.wait_for_exit()
