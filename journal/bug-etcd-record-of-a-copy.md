@@ -7,7 +7,8 @@ launch on a copy made the original exit with 6.
 
 **Cause.** etcd outlives directories, and a leader took its record as its own on the evidence of a run id or a path alone.
 
-**Fix.** A discard that no store confirms erases nothing: the launch exits with 2. A record whose run is in a sibling directory belongs to that directory. With `--resume`, a record
+**Fix.** A discard that no store confirms erases nothing: the launch exits with 2, or with 6 if the new run has saved a checkpoint elsewhere. Such a launch logs no saved step from etcd, which
+had blocked the later `--resume`. A record whose run is in a sibling directory belongs to that directory. With `--resume`, a record
 that this coordinator wrote for another output directory is ignored.
 
 **Cost.** The original of a copy that was launched later needs `--resume`: without it, that directory cannot be told from an outdated copy. A night that was deleted, or moved to another parent

@@ -13,3 +13,6 @@ unless the failure itself came after a stop time, as in the last evaluation.
 **Cost.** One more copy of each shard in memory during that first step.
 
 **Tests.** `test_restart_that_only_validates_erases_nothing` in tests/launcher/test_reruns.py, and `test_launch_that_trains_nothing_keeps_the_failure` in tests/recovery/test_run_tracker.py.
+
+**Open.** `--resume` on a finished run that adds no step turns the verdict `good` into a warning (tests/known_issues/test_rerun_results.py). That warning also keeps a `--resume` with
+new inputs that trains nothing from passing the gate, and the logs do not tell the two apart. No fix was tried.

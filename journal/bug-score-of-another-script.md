@@ -6,9 +6,14 @@
 
 **Cause.** A rerun after exit code 1, or with `--resume`, accepts another evaluation script, but kept the best score in the run's record and in `DIR/best`.
 
-**Fix.** Such a launch discards a best checkpoint that an evaluation selected, in both places. One that `average_metrics` selected stays.
+**Fix.** Such a launch marks that score as outdated in the record. Before any other checkpoint, a coordinator's host evaluates the best one again, and the new score replaces the
+old one even if it is worse. A job whose script cannot score it fails, and keeps it.
 
-**Cost.** Earlier checkpoints are not evaluated again, so the best is then chosen among the later ones and the final one. A corrected *training* script keeps the scores of its `average_metrics`:
-most corrections do not change the metric, and discarding would lose the best checkpoint after every exception.
+**Failed attempt.** The first fix discarded the best checkpoint. A second model tester showed that a comment in a module which both scripts import then deleted a night's only passing
+checkpoint, also in a launch that was refused.
 
-**Test.** `test_corrected_evaluation_script_selects_the_best_checkpoint_anew` in tests/launcher/test_reruns.py.
+**Cost.** One more evaluation. Other earlier checkpoints are gone, and are not compared again.
+
+**Open.** A corrected *training* script keeps the scores of its `average_metrics`. Only that script can compute them, within its loop, and discarding them fails as above.
+
+**Tests.** The two about scoring the best checkpoint again in tests/launcher/test_reruns.py; tests/known_issues/test_rerun_results.py for the open case.

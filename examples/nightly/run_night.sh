@@ -15,19 +15,18 @@ elif [ -e nights/current ]; then
     echo "nights/current must be a symbolic link to the last good night" >&2
     exit 2
 fi
-linked=nights/$night/linked  # Keeps a night that was rolled back from passing again untrained.
 ltps run job.toml --output-directory "nights/$night" --set "job.arguments=['$night']" "$@" &
 trap 'kill $! || :; wait $! || :; exit 143' TERM INT  # The job saves a checkpoint first.
 wait $! || exit_code=$?
 trap - TERM INT
-# A finished night exits with 2. Unless it was to be trained again, its gate may be outstanding.
+# A finished night exits with 2. Its gate is outstanding unless the link has changed since then.
+model=nights/$night/model.safetensors
 case "${exit_code:=0} $* " in
-    "0 "*) rm -f "$linked" ;;
+    "0 "*) ;;
     *" --restart "* | *" --resume "*) exit "$exit_code" ;;
-    "2 "*) [ -e "nights/$night/model.safetensors" ] && [ ! -e "$linked" ] || exit 2 ;;
+    "2 "*) [ -e "$model" ] && [ -z "$(find nights/ -maxdepth 1 -name current -newer "$model")" ] || exit 2 ;;
     *) exit "$exit_code" ;;
 esac
 ltps report "nights/$night" --check
 ln -sfnT "$night" nights/current
 sync nights
-touch "$linked"

@@ -10,7 +10,7 @@ from ltps.exchange.assignment import ExitCode
 from tests.launcher.scripts import create_script
 from tests.support.etcd import EtcdCluster
 from tests.support.jobs import run_ltps
-from tests.support.scripts import BEST_SCORE, SINGLE_WORKER
+from tests.support.scripts import BEST_SCORE, SINGLE_WORKER, STOP_AT_MARKER, wait_while_running
 
 ALL_ROLES = {"run_coordinator": True, "worker_count": 1, "server_count": 2}
 EVALUATION_SCRIPT = """
@@ -28,13 +28,15 @@ def run_with_etcd(jobs, tmp_path):
     def run_job(directory, step_count, *flags, expected_exit_code=0):
         overrides = {"job.step_count": step_count}
         job = jobs.start_node(job_file, directory, *flags, overrides=overrides, **ALL_ROLES)
-        job.wait_for_exit(expected_exit_code)
+        if expected_exit_code is not None:
+            job.wait_for_exit(expected_exit_code)
         return job
 
     with EtcdCluster(tmp_path / "etcd") as etcd:
-        settings = SINGLE_WORKER | {"metadata.etcd_endpoints": etcd.endpoints}
+        settings = {"cluster.worker_count": 1, "metadata.etcd_endpoints": etcd.endpoints}
         job_file = jobs.write_job(
-            create_script(in_step="assert batch < 6"), settings | {"cluster.stall_timeout_s": 60}
+            create_script(in_step="time.sleep(300 * (batch == 6))"),
+            settings | {"cluster.stall_timeout_s": 30},
         )
         yield run_job
 
@@ -42,7 +44,9 @@ def run_with_etcd(jobs, tmp_path):
 def test_restart_that_only_etcd_knows_of_does_not_erase_a_backup(run_with_etcd, tmp_path):
     run_with_etcd("output", 3)
     shutil.copytree(tmp_path / "output", tmp_path / "backup")
-    run_with_etcd("output", 7, "--restart", expected_exit_code=ExitCode.FAILED)
+    job = run_with_etcd("output", 7, "--restart", expected_exit_code=None)
+    wait_while_running(job, (tmp_path / "output/restart-id").exists)
+    job.kill_host()  # After its first step, and before its first checkpoint.
     job = run_with_etcd("backup", 5, expected_exit_code=ExitCode.INVALID_INPUT)
     assert "pass --resume" in job.read_output()
     job = run_with_etcd("backup", 5, "--resume")
@@ -54,6 +58,7 @@ def test_original_resumes_after_a_launch_on_its_copy(run_with_etcd, tmp_path):
     run_with_etcd("output", 2)
     shutil.copytree(tmp_path / "output", tmp_path / "copy")
     run_with_etcd("copy", 4)
+    run_with_etcd("output", 5, expected_exit_code=ExitCode.CHECKPOINT_LOST)
     job = run_with_etcd("output", 5, "--resume")
     assert [event["first_step"] for event in job.read_events("generation_started")] == [0, 2]
 
@@ -75,17 +80,44 @@ def test_restart_that_only_validates_erases_nothing(jobs, tmp_path):
     assert (load_file(job.output_directory / "best/model.safetensors")["weight"] == 0).all()
 
 
-def test_corrected_evaluation_script_selects_the_best_checkpoint_anew(jobs, tmp_path):
+@pytest.mark.parametrize(
+    ("formula", "best_step"), [("checkpoint.step", 4), ("-checkpoint.step", 2)]
+)
+def test_corrected_evaluation_script_scores_the_best_checkpoint_again(
+    jobs, tmp_path, formula, best_step
+):
     settings = SINGLE_WORKER | BEST_SCORE | {"job.evaluation_script": "evaluate.py"}
     job_file = jobs.write_job(create_script(), settings)
-    for step_count, failing_step, score in (2, 4, 1000), (4, 4, 1000), (4, -1, 5):
+    for step_count, failing_step, score in (2, 4, 1000), (4, 4, 1000), (4, -1, formula):
         source = EVALUATION_SCRIPT.format(failing_step=failing_step, score=score)
         (tmp_path / "evaluate.py").write_text(source)
         exit_code = ExitCode.FAILED if step_count == failing_step else 0
         job = jobs.run_job(job_file, exit_code, overrides={"job.step_count": step_count})
     score = read_score(job.output_directory / "best")
-    assert (score.step, score.metrics) == (4, {"score": 5})
-    assert (load_file(job.output_directory / "best/model.safetensors")["weight"] == 4).all()
+    assert (score.step, abs(score.metrics["score"])) == (best_step, best_step)
+    assert (load_file(job.output_directory / "best/model.safetensors")["weight"] == best_step).all()
+
+
+def test_best_checkpoint_is_scored_again_before_those_of_the_resumed_training(jobs, tmp_path):
+    """The new scores peak at the first new checkpoint, and stay below the earlier script's."""
+    settings = {"job.evaluation_script": "evaluate.py", "checkpoint.interval_s": 0.5}
+    script = create_script(in_step=f"time.sleep(0.05)\n{STOP_AT_MARKER}")
+    job_file = jobs.write_job(script, SINGLE_WORKER | BEST_SCORE | settings)
+    (path := tmp_path / "evaluate.py").write_text(
+        EVALUATION_SCRIPT.format(failing_step=-1, score=9)
+    )
+    jobs.start_node(
+        job_file, "output", overrides={"job.step_count": 2}, **ALL_ROLES
+    ).wait_for_exit()
+    formula = "(checkpoint.step > 2) / checkpoint.step"
+    path.write_text(EVALUATION_SCRIPT.format(failing_step=-1, score=formula))
+    job = jobs.start_node(job_file, "output", "--resume", **ALL_ROLES)
+    step = job.wait_for_event("metrics", lambda event: event["step"] > 2)["step"]
+    job.wait_for_event("metrics", lambda event: event["step"] > step)
+    (tmp_path / "finish").touch()
+    job.wait_for_exit()
+    assert read_score(job.output_directory / "best").metrics == {"score": 1 / step}
+    assert (load_file(job.output_directory / "best/model.safetensors")["weight"] == step).all()
 
 
 def test_best_checkpoint_survives_an_interrupted_collection_and_empty_stores(jobs, tmp_path):

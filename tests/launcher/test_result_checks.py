@@ -147,8 +147,9 @@ def test_finished_night_is_linked_once_although_its_report_cannot_be_written(job
     assert subprocess.run(command, **options).returncode == 0
     assert (tmp_path / "nights/current").resolve() == tmp_path / "nights/1"
     (tmp_path / "nights/current").unlink()
+    (tmp_path / "nights/current").symlink_to("2")  # A retry must not replace a later night.
     assert subprocess.run(command, **options).returncode == ExitCode.INVALID_INPUT
-    assert not (tmp_path / "nights/current").exists()
+    assert (tmp_path / "nights/current").readlink() == Path("2")
 
 
 def test_damaged_part_of_the_best_directory_is_read_from_the_other_replica(jobs, tmp_path):

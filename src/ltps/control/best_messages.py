@@ -37,6 +37,14 @@ class BestChanged(Message, frozen=True):
     is_abandoned: bool = False
     """Whether a restore has preceded it, so that another checkpoint may have the same step."""
     checkpoint_id: CheckpointId | None = None
+    is_outdated: bool = False
+    """See BestRecord."""
 
 
-BestMessage = SnapshotAccepted | CheckpointsPinned | CheckpointScored
+class BestRescored(Message, frozen=True):
+    """Replaces an outdated score, even by a worse one."""
+
+    score: Score
+
+
+BestMessage = SnapshotAccepted | CheckpointsPinned | CheckpointScored | BestRescored

@@ -41,6 +41,7 @@ class BestCheckpointSelector:
         self._latest: tuple[CheckpointId, Score] | None = None
         """The score of the highest step, whether or not it is the best."""
         self._first_valid_step = 0
+        self._new_best_score: Score | None = None
 
     @property
     def is_saving(self) -> bool:
@@ -66,6 +67,8 @@ class BestCheckpointSelector:
                 self._add_candidate(_Candidate(message.score, message.generation))
             case messages.CheckpointScored():
                 self._add_candidate(_Candidate(message.score, None, message.history_id))
+            case messages.BestRescored():
+                self._new_best_score = message.score
             case messages.CheckpointsPinned():
                 self._pins[member] = message, self._cluster.clock.now
 
@@ -85,6 +88,7 @@ class BestCheckpointSelector:
             self._awaited = None
         self._update_pins()
         if self._catalog.has_committed:
+            self._replace_outdated_score()
             saved = [
                 _Candidate(Score(step, manifest.metrics), manifest.checkpoint_id.generation)
                 for step, manifest in sorted(self._manifests.items())
@@ -100,15 +104,22 @@ class BestCheckpointSelector:
         self._update_threshold_result(checkpoints.repeated_step if checkpoints else None)
         self._announce_best()
 
+    def _replace_outdated_score(self) -> None:
+        best, score = self._catalog.run.best, self._new_best_score
+        if best and best.is_outdated and score and score.step == best.manifest.checkpoint_id.step:
+            self._catalog.update_run(best=BestRecord(best.manifest, score.metrics))
+
     def _announce_best(self) -> None:
         best, record = self._catalog.run.best, self._catalog.record
         if best is None or record is None or self._catalog.is_awaiting_stores:
             return
         if not (self._cluster.run.is_accepted or self._cluster.membership.has_job_started):
-            return  # The launch may yet discard the run, or its scores.
+            return  # The launch may yet discard the run, or find its score outdated.
         key = best.manifest.checkpoint_id
         score = Score(key.step, best.metrics)
-        change = messages.BestChanged(score, record.history_id, record.is_abandoned(key), key)
+        change = messages.BestChanged(
+            score, record.history_id, record.is_abandoned(key), key, best.is_outdated
+        )
         for member in self._cluster.membership.get_members("launcher"):
             if self._announced_changes.get(member) != change:
                 self._announced_changes[member] = change

@@ -18,7 +18,12 @@ from ltps.checkpoint.score import Score
 from ltps.checkpoint.store import CheckpointStore
 from ltps.checkpoint.warm_start.provider import WarmStartProvider
 from ltps.control import messages
-from ltps.control.best_messages import BestChanged, CheckpointScored, CheckpointsPinned
+from ltps.control.best_messages import (
+    BestChanged,
+    BestRescored,
+    CheckpointScored,
+    CheckpointsPinned,
+)
 from ltps.control.placement_messages import DrainEnded, DrainRequested
 from ltps.control.reader_messages import WorkerRequested
 from ltps.control.script_messages import FinishRequested
@@ -99,6 +104,9 @@ class CoordinatorClient(SessionNode):
     def report_score(self, score: Score, history_id: str | None) -> None:
         """Offer a pinned checkpoint, or the newest one, as the best."""
         self._send_persistent(CheckpointScored(score, history_id))
+
+    def replace_best_score(self, score: Score) -> None:
+        self._send_persistent(BestRescored(score))
 
     def request_drain(self, node: str) -> None:
         """Move all work off a server ("server:3") or a host (its id or IP address)."""

@@ -132,12 +132,7 @@ class ReplicaSet:
         }
 
     def find_incomplete_parts(self) -> list[str]:
-        return [
-            part
-            for part in self.parts
-            if not self._is_redundant(holders := self.get_holders(part))
-            or _lacks_second_site(holders, self._awaited_sites)
-        ]
+        return [part for part in self.parts if not self._is_redundant(self.get_holders(part))]
 
     def find_lost_parts(self) -> list[str]:
         """Return the parts whose every replica is deleted or has failed a second verification."""
@@ -196,11 +191,14 @@ class ReplicaSet:
                 self._recheck_part(part, servers)
 
     def _is_redundant(self, stores: Stores) -> bool:
+        return self._spans_hosts(stores) and not _lacks_second_site(stores, self._awaited_sites)
+
+    def _spans_hosts(self, stores: Stores) -> bool:
         host_count = len(get_host_ids(stores.values()))
         return len(stores) >= REPLICA_COUNT and host_count >= self._get_host_count()
 
     def _needs_copy(self, planned: Stores, sites: set[str]) -> bool:
-        return not self._is_redundant(planned) or _lacks_second_site(planned, sites)
+        return not self._spans_hosts(planned) or _lacks_second_site(planned, sites)
 
     def _recheck_part(self, part: str, servers: list[Member]) -> None:
         """Have the holders of rejected replicas verify them: a read error may be transient."""
@@ -248,7 +246,7 @@ class ReplicaSet:
         while has_source and self._needs_copy(planned, sites):
             used_sites: set[str] = set()
             used_hosts = get_host_ids(planned.values()) if len(planned) >= REPLICA_COUNT else set()
-            if self._is_redundant(planned):  # The sites of `ltps run` share one host.
+            if self._spans_hosts(planned):  # The sites of `ltps run` share one host.
                 used_sites, used_hosts = _get_sites(planned), set()
             unused = (
                 key

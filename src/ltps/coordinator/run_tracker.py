@@ -10,7 +10,7 @@ from typing import Any
 import msgspec
 
 from ltps.checkpoint.format import CheckpointId
-from ltps.checkpoint.records import GenerationRecord, RunEnding, RunRecord, StopRequest
+from ltps.checkpoint.records import BestRecord, GenerationRecord, RunEnding, RunRecord, StopRequest
 from ltps.control.script_messages import FinishRequested
 from ltps.coordinator.catalog import Catalog
 from ltps.coordinator.errors import JobError, RecoveryBlockedError, format_names
@@ -46,6 +46,7 @@ class RunTracker:
         self.request = request
         self._membership = membership
         self._catalog = catalog
+        self._has_own_metadata = has_own_metadata
         self._is_known = request.logged_saved_step is not None or (
             has_own_metadata and catalog.saved is not None
         )
@@ -101,7 +102,7 @@ class RunTracker:
             else:
                 catalog.update_run(argument_digests=[], partition_arguments={})
             if any(key.startswith("job.evaluation_script") for key in changed_keys):
-                self._discard_evaluated_scores(run)
+                self._mark_score_outdated(run.best)
             stop = run.stop_request
             if self.request.is_resume_forced or (stop and stop.step > manifest.checkpoint_id.step):
                 stop = None
@@ -173,6 +174,8 @@ class RunTracker:
         refusal = outcome.reason if outcome.is_refusal else None
         if not (self._is_known or self.is_accepted or self._membership.has_job_started):
             saved = None
+        elif outcome.exit_code == ExitCode.CHECKPOINT_LOST and not self._catalog.has_committed:
+            saved = saved if self._has_own_metadata else None  # It may be that of a copy.
         elif refusal and ending and ending.is_exported:
             earlier, step = ending.outcome, ending.checkpoint_id.step
             return JobEnded(earlier.exit_code, earlier.reason, step, refusal=refusal)
@@ -207,10 +210,10 @@ class RunTracker:
         ending = RunEnding(outcome, manifest.checkpoint_id, is_exported, is_stop_time)
         self._catalog.update_run(ending=ending)
 
-    def _discard_evaluated_scores(self, run: RunRecord) -> None:
-        """Those of another evaluation script are not comparable with the new ones."""
-        if run.best is None or run.best.manifest.metrics is None:
-            self._catalog.update_run(best=None, threshold_result=None)
+    def _mark_score_outdated(self, best: BestRecord | None) -> None:
+        """A launcher then evaluates the best checkpoint again, before any other."""
+        if best and best.manifest.metrics is None:
+            self._catalog.update_run(best=msgspec.structs.replace(best, is_outdated=True))
 
     def _record_arguments(self) -> None:
         """Hosts may have their own `job.arguments`, and may join after the start."""
@@ -287,6 +290,8 @@ class RunTracker:
                 "the metadata store a --restart has discarded on other stores; start those, or "
                 "pass --resume with that run's output directory to continue from these"
             )
+            if self._catalog.saved:  # The run that replaced them has a checkpoint, but not here.
+                raise JobError(ExitCode.CHECKPOINT_LOST, reason)
             raise JobError.from_outcome(Outcome(ExitCode.INVALID_INPUT, reason, is_refusal=True))
 
     def _refuse_restarting_hosts(self) -> None:

@@ -58,20 +58,18 @@ class BestDirectory:
         self._trace_directory = launch.output_directory / COORDINATOR_DIRECTORY_NAME
         sources = launch.evaluation_sources
         self._digests = sources.compute_digests() if sources else {}
-        self._is_score_outdated = self._is_enabled and self._has_score_of_another_script()
-        is_valid = self._is_enabled and not self._is_score_outdated
-        self.score = self._read_score() if is_valid else None
-        if self.score and (history_id := self._read_history_id()):
+        self.score = self._read_score() if self._is_enabled else None
+        self._is_score_outdated = bool(self.score) and self._has_score_of_another_script()
+        self._rescored_step: int | None = None
+        if self.score and not self._is_score_outdated and (history_id := self._read_history_id()):
             self._report_score(self.score, history_id)  # A final evaluation follows the job's end.
 
     def forget_score(self) -> None:
         """Call it once `--restart` has removed the directory's files."""
         self.score = self._reported_score = self._change = None
+        self._is_score_outdated = False
 
     def follow_record(self) -> None:
-        if self._is_score_outdated:
-            self._is_score_outdated = False
-            self._remove_copy()
         if self._is_evaluated_step_unknown and (score := read_score(self._evaluation_directory)):
             self._is_evaluated_step_unknown = False
             self._pin_checkpoints(score.step, score.step + 1)
@@ -81,13 +79,40 @@ class BestDirectory:
         if change and identity and identity.history_id not in (None, change.history_id):
             return
         self._change = change
+        if change and change.is_outdated and change.score.step == self._rescored_step:
+            return
+        if change and (self._is_score_outdated or change.is_outdated):
+            self._correct_score(change.score, change.is_outdated)
         # The record lacks a copy of release 0.2 or earlier, which remains until it is surpassed.
-        if change and (
+        elif change and (
             change.score.improves_on(self.score, self._config)
             if self._read_history_id() == change.history_id
             else change.score != self.score
         ):
             self._replace_score(change.score)
+
+    def get_outdated_step(self) -> int | None:
+        """Return the best checkpoint's step while the current script has yet to evaluate it."""
+        change = self._client.best_change
+        if self._is_enabled and self._digests and change and change.is_outdated:
+            return None if change.score.step == self._rescored_step else change.score.step
+        return None
+
+    def export_model(self, step: int, path: Path) -> None:
+        """Export the best checkpoint, after `start_download`."""
+        for directory in self._path, self._download_path:
+            with contextlib.suppress(CheckpointError):
+                return export_checkpoint(find_checkpoint_at_step([directory], step), path)
+        return export_checkpoint(find_checkpoint_at_step([self._launch.store_root], step), path)
+
+    def end_rescoring(self, is_complete: bool) -> None:
+        self._is_evaluated_step_unknown = False
+        if is_complete and (score := read_score(self._evaluation_directory)):
+            self._rescored_step = score.step
+            self._loop.call_soon(lambda _: self._client.replace_best_score(score))
+            self._report_score(score, None)  # It replaces the old one for later leaders.
+            self._correct_score(score, is_outdated=False)
+        self._pin_checkpoints(0, 0)
 
     def begin_evaluation(self, min_step: int) -> None:
         """Have the stores retain the evaluated checkpoint until it has a score."""
@@ -193,12 +218,19 @@ class BestDirectory:
         """Return None unless the directory holds a checkpoint."""
         return min(read_history_ids([self._path]), default=None)
 
-    def _replace_score(self, score: Score) -> None:
+    def _correct_score(self, score: Score, is_outdated: bool) -> None:
+        """The directory may have the only copy of that checkpoint, so it stays."""
+        self._is_score_outdated = is_outdated
+        self._replace_score(score, bool(self.score and self.score.step == score.step))
+
+    def _replace_score(self, score: Score, keeps_copy: bool = False) -> None:
         self.score = score
         try:
-            self._remove_copy()
+            if not keeps_copy:
+                self._remove_copy()
             write_score(self._path, score)
-            update_trace(self._trace_directory, evaluation_digests=self._digests)
+            if not self._is_score_outdated:
+                update_trace(self._trace_directory, evaluation_digests=self._digests)
         except (CheckpointError, OSError) as error:
             print_error(f"warning: cannot name step {score.step} in {self._path}: {error}")
 

@@ -74,7 +74,7 @@ class HostLauncher:
         """Of the last evaluation."""
         self._export_failure: Outcome | None = None
         """Why this host lacks the model. The job fails only if all others do too."""
-        self._has_ended = self._has_exported = False
+        self._has_ended = self._has_exported = self._is_rescoring = False
         self._collected = CollectedCheckpoint(launch.output_directory)
         self._unused_worker_indexes = iter(range(launch.worker_count, launch.max_worker_count))
         self._tracebacks = TracebackPrinter()
@@ -256,6 +256,14 @@ class HostLauncher:
     def _handle_evaluation_exit(self, process: Process, outcome: Outcome) -> None:
         if self._disk.error:
             return
+        if self._is_rescoring:
+            self._is_rescoring = False
+            self._file_tasks.submit_task(partial(self._best.end_rescoring, not outcome.exit_code))
+            if not outcome.exit_code:
+                self._evaluated_step = None
+            elif not process.was_stopped:
+                print_error(f"warning: {outcome.reason}")
+            return
         end_evaluation = partial(self._best.end_evaluation, self._has_ended, not outcome.exit_code)
         self._file_tasks.submit_task(end_evaluation)
         if stop_reason := process.job_stop_reason:
@@ -318,7 +326,38 @@ class HostLauncher:
         if self._launch.faults.time_origin is None:
             self._evaluated_step = self._client.saved_step  # Saved by an earlier launch.
         elif self._client.saved_step not in (None, self._evaluated_step):
-            self._start_evaluation(exported_step=None)
+            if self._best.get_outdated_step() is None:
+                self._start_evaluation(exported_step=None)
+            elif not (self._is_rescoring or self._supervisor.has_processes("evaluation")):
+                self._start_rescoring()
+
+    def _start_rescoring(self) -> None:
+        """Evaluate the best checkpoint again, since `job.evaluation_script` has changed."""
+        self._evaluated_step = self._client.saved_step
+        try:
+            self._call_file_task(self._best.follow_record)
+            if (step := self._best.get_outdated_step()) is None:
+                return
+            self._download_best()
+            path = self._launch.pending_model_path
+            self._call_file_task(partial(self._best.export_model, step, path))
+        except (CheckpointError, OSError) as error:
+            print_error(f"warning: cannot export the best checkpoint for evaluation: {error}")
+        else:
+            self._is_rescoring = True
+            self._start_evaluation(step)
+
+    def _complete_rescoring(self) -> None:
+        signal_count = len(self._signals)
+        if self._best.get_outdated_step() is not None:
+            self._start_rescoring()
+            self._wait_for_disk(lambda: not self._pending_evaluation)
+            self._wait_for_evaluation(signal_count)
+        if (step := self._best.get_outdated_step()) is not None:
+            reason = (
+                f"the changed job.evaluation_script did not score the best checkpoint, step {step}"
+            )
+            self._evaluation_failure = Outcome(ExitCode.FAILED, reason)
 
     def _start_evaluation(self, exported_step: int | None) -> None:
         is_evaluating = self._pending_evaluation or self._supervisor.has_processes("evaluation")
@@ -511,6 +550,7 @@ class HostLauncher:
                 self._download_checkpoint()
                 self._download_best()  # A new leader may have named it only meanwhile.
             if has_model:
+                self._complete_rescoring()
                 step = self._call_file_task(self._export_model)
                 self._has_exported = True
                 self._start_evaluation(step)
