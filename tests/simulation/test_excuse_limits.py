@@ -5,7 +5,14 @@ import pytest
 from ltps.analysis.verification.verifier import verify_records
 from ltps.coordinator.readers import ReaderTracker
 from ltps.link.transport.faults_file import FaultRule
-from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
+from ltps.simulation import (
+    Fault,
+    Scenario,
+    WorkloadOptions,
+    create_config,
+    run_scenario,
+)
+from ltps.simulation.__main__ import run_seed
 from ltps.simulation.handover_generator import generate_handover_scenario
 from tests.simulation.test_miss_causes import (
     NO_CHECKPOINTS,
@@ -197,3 +204,8 @@ def test_consecutive_expensive_batches_explain_one_miss_each(monkeypatch, stalen
     delay_pushes(monkeypatch, [(1, 4)], 1.0)
     settings = {"job.step_count": 24, "sync.staleness_bound": staleness_bound}
     assert_cause(run_job(settings, lag_factors={1: 1.1}), "worker:1")
+
+
+def test_step_waits_at_the_bound_for_what_a_lost_worker_had_pending():
+    """Worker 5 is killed after step 4 has closed with it, and step 6 waits for the rest."""
+    assert run_seed(10004488, has_restarts=True, is_sequential=True)[0] == []

@@ -113,6 +113,8 @@ class Participation:
     has_closed_account: bool = False
     dense_version: int = -1
     """That of a worker's last step."""
+    oldest_pending_step: int | None = None
+    """Of a worker's last account."""
     first_script_ms: float = 0.0
     previous_delay_ms: float = 0.0
     previous_slow_script_ms: float = 0.0
@@ -197,6 +199,7 @@ class EvidenceCollector:
         if participation.missing_event_count == log.missing_event_count:
             first_step = participation.spans[-1][1] + 1
         paused_ms = self._add_step(log, event.generation, event.step).final_pause_ms
+        participation.oldest_pending_step = event.account.oldest_pending_step
         generation.max_staleness = max(generation.max_staleness, event.step - event.dense_version)
         for wait in self._worker_waits.pop((log, event.generation), ()):
             generation.steps[event.step].worker_waits += ((log.node, wait),)

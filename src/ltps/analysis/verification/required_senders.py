@@ -13,6 +13,7 @@ def is_required_sender(
     return (
         not node.startswith("worker")
         or _has_expiring_gradient(evidence, node, step, step - sync.staleness_bound)
+        or _was_lost_with_gradient(evidence, node, step, step - sync.staleness_bound)
         or _is_new_sender(evidence, node, step)
         or _has_spent_budget(evidence, sync, node, step)
     )
@@ -32,6 +33,19 @@ def _has_expiring_gradient(
             for group in evidence.steps[step].late_messages
             for first, last in group.senders
         )
+    )
+
+
+def _was_lost_with_gradient(
+    evidence: GenerationEvidence, worker: str, step: int, origin_step: int
+) -> bool:
+    """No hop logs a residual that never arrives, but the worker's account does."""
+    return any(
+        log.node == worker
+        and item.spans[-1][1] <= step
+        and item.oldest_pending_step is not None
+        and item.oldest_pending_step <= origin_step
+        for log, item in evidence.participations.items()
     )
 
 
