@@ -12,7 +12,7 @@
 **Failed attempt.** Unloading the script's modules and running it again in its process applied their patches of libraries twice: a rollback doubled
 the result of a wrapped `torch.ones`. Every restart now gets a new process, and the code for a second run in one process is gone.
 
-**Cost.** A restart costs a process start and a second rollback to the same checkpoint. A stateless job's worker that restarts may skip a batch, as after a crash.
+**Cost.** A restart costs a process start and a second rollback to the same checkpoint. That one does not count toward the repeated rollbacks that end a job, or a long replay between two restarts would. A stateless job's worker that restarts may skip a batch, as after a crash.
 A new process restores its data position only after the others have restored theirs.
 
 **Tests.** `tests/training/test_script_restart.py`, and `test_scripts_that_cannot_run_twice_do_not_restart_in_turns` in `test_epoch_loop.py`.

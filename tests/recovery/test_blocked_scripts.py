@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from ltps.control.sequential_messages import SCRIPT_RESTART_REASON
 from ltps.exchange.assignment import ExitCode
 
 SCRIPT = """
@@ -33,9 +34,12 @@ def test_script_that_stops_every_shard_is_restarted(jobs, sleep):
     condition = "(epoch, trainer.worker_index, marker.exists()) == (1, 1, False)"
     statement = f"if {condition}: marker.touch(); {sleep}(1000)"
     job = jobs.run_job(write_job(jobs, statement, {"data.max_partition_absence_s": 10}))
-    assert [record["name"] for record in job.read_events("node_lost")] == ["worker:1"]
+    hung, restarted = job.read_events("node_lost")
+    assert hung["name"] == "worker:1"
+    # The rollback leads into worker 0's earlier loop, so its script gets a new process.
+    assert (restarted["name"], restarted["reason"]) == ("worker:0", SCRIPT_RESTART_REASON)
     assert job.read_events("job_ended")[-1]["exit_code"] == ExitCode.FINISHED
-    assert len(job.read_events("generation_started")) == 2
+    assert len(job.read_events("generation_started")) == 3
     np.testing.assert_allclose(job.load_model()["weight"], 2, rtol=1e-6)
 
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from tests.support.jobs import wait_until
-from tests.support.scripts import run_with_rollback
+from tests.support.scripts import BEST_SCORE, run_with_rollback
 from tests.training.settings import EXACT_MODE
 
 SCRIPT = """
@@ -68,3 +68,32 @@ def test_rollback_applies_a_patch_of_a_library_once(jobs):
                 trainer.minimize_loss(torch.ones(()) * model(index))
     """
     assert run_with_rollback(jobs, script).load_model()["counts"].tolist() == [4, 4, 4]
+
+
+def test_restarts_around_a_long_replay_are_no_repeated_rollback(jobs):
+    """A rollback restarts the counting loop, whose slow replay then finds the stream's state."""
+    script = """
+    class Samples:
+        items = itertools.count()
+
+        def __iter__(self):
+            for index in itertools.islice(self.items, 20):
+                time.sleep(read_time_s)
+                yield index
+
+    with (DIRECTORY / "runs").open("a") as file:
+        read_time_s = 1.2 * (file.tell() == file.write(".") == 1)
+    model, source = UseCounts(40), Samples()
+    with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+        for epoch in range(2):
+            for index, batch in enumerate(trainer.iterate_batches(source)):
+                trainer.minimize_loss(model(batch))
+                if (epoch, index) == (1, 15):
+                    trainer.average_metrics({"score": 1})
+                if (epoch, index) == (1, 17):
+                    wait_for_fault()
+    """
+    timeouts = {"cluster.stall_timeout_s": 15, "cluster.failure_timeout_s": 3}
+    job = run_with_rollback(jobs, script, BEST_SCORE | timeouts)
+    assert len(job.read_events("generation_started")) == 4
+    np.testing.assert_array_equal(job.load_model()["counts"], 1)

@@ -195,6 +195,18 @@ def test_dataset_that_reads_another_variable_continues(variable):
     assert steps == expected | ({} if variable == "step" else {6: steps[6]})
 
 
+def test_dataset_that_fails_with_the_initial_state_is_restored():
+    def run_loops(trainer, train_batch, state):
+        for _ in trainer.iterate_batches(range(1)):
+            state["pool"] = list(range(23))
+            train_batch()
+        dataset = Samples(lambda index: (state["pool"][index], UNSEEDED.random()))
+        for ids, _ in trainer.iterate_batches(DataLoader(dataset, 4)):
+            train_batch(ids)
+
+    assert_exact_restores(run_loops, [3])
+
+
 def test_function_with_other_labels_is_refused():
     def resume_job(factor):
         factors = itertools.chain([1], itertools.repeat(factor))

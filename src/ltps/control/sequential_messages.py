@@ -3,6 +3,8 @@
 from ltps.link.interfaces import Message
 
 BEFORE_FIRST_STEP = -1
+SCRIPT_RESTART_REASON = "a restore requires a restart of the script"
+"""Of a worker's exit. The rollback that admits its successor is part of the same restore."""
 
 
 class SequentialStepsRequired(Message, frozen=True):

@@ -380,7 +380,9 @@ class JobController:
     def _record_rollback(self, generation: RunningGeneration) -> None:
         base = self._catalog.record.base if self._catalog.record else None
         unsaved_count = generation.number - 1 - (base.generation if base else 0)
-        if self._recovery_reason or unsaved_count > 1:
+        if indexes := self._membership.restarting_indexes:
+            indexes -= {member.peer.index for member in self._membership.get_members("worker")}
+        elif self._recovery_reason or unsaved_count > 1:
             self.cluster.rollbacks.record_rollback(generation.placement.first_step, unsaved_count)
 
     def _handle_blocker(self, blocker: Outcome) -> None:

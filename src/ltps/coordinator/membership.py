@@ -8,6 +8,7 @@ from ltps.control import messages
 from ltps.control.clock import ActiveClock
 from ltps.control.peer_list import DeltaEncoder
 from ltps.control.placement_messages import ExcludeServer
+from ltps.control.sequential_messages import SCRIPT_RESTART_REASON
 from ltps.control.session import MAX_FENCED_COUNT
 from ltps.coordinator.failure_detector import FailureDetector
 from ltps.coordinator.indexes import IndexTable
@@ -27,6 +28,8 @@ class Membership:
     ) -> None:
         self.members: dict[PeerId, Member] = {}
         self.detector = FailureDetector(context.network, clock, self.members)
+        self.restarting_indexes: set[int] = set()
+        """Of the workers that have exited for a restore, until a rollback admits a successor."""
         self.eviction_reasons: dict[PeerId, str] = {}
         self.indexes = IndexTable(context.config.cluster, indexes)
         self.has_job_started = False
@@ -167,6 +170,8 @@ class Membership:
             del self.eviction_reasons[oldest]
             self._network.remove_peer(oldest)
         if member := self.members.get(peer_id):
+            if SCRIPT_RESTART_REASON in reason:
+                self.restarting_indexes.add(member.peer.index)
             if member.is_responsive and member.peer.role != "launcher":
                 self._log_loss(member, reason)
             self._fenced_slots[member.slot] = peer_id

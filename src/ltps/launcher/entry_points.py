@@ -18,6 +18,7 @@ from ltps.checkpoint.format import CheckpointError
 from ltps.checkpoint.score import Score, write_score
 from ltps.checkpoint.store import CheckpointStore, StoreReader
 from ltps.config.loading import ConfigError
+from ltps.control.sequential_messages import SCRIPT_RESTART_REASON
 from ltps.coordinator.metadata import MetadataAccessError, MetadataError, MetadataStore
 from ltps.coordinator.metadata_sqlite import SqliteMetadataStore
 from ltps.coordinator.node import Coordinator
@@ -177,7 +178,7 @@ class ProcessMain:
         error = self._run_training_script(client)
         if client.is_restarting and not node.outcome:
             flush_files()  # The script has not ended, so its threads and exit handlers do not.
-            return Outcome(ExitCode.EVICTED, "a restore requires a restart of the script")
+            return Outcome(ExitCode.EVICTED, SCRIPT_RESTART_REASON)
         if client.is_restarting:
             error = None
         is_completed = error is None

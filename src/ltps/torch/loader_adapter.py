@@ -340,8 +340,11 @@ class LoaderAdapter:
     def _find_state_dependent_fields(self, cursor: Cursor, is_continued: bool) -> set[int]:
         """Return those of the first batch that follow `state` or the step, as in a curriculum."""
         cursor = dataclasses.replace(cursor, batch_index=1)
-        with self._substitute_initial_state():
-            self._reload_passes(cursor, is_continued)
+        try:
+            with self._substitute_initial_state():
+                self._reload_passes(cursor, is_continued)
+        except Exception:  # The dataset may never have seen that state in this epoch.
+            return set()
         initial_digest = self.digest
         self._reload_passes(cursor, is_continued)
         return initial_digest.find_changed_fields(self.digest)
