@@ -1,12 +1,16 @@
 """A further launch on a run's directories, or on a copy, loses and falsifies nothing of it."""
 
 import shutil
+from unittest.mock import Mock
 
 import pytest
 from safetensors.numpy import load_file
 
-from ltps.checkpoint.score import read_score
+from ltps.checkpoint.score import Score, read_score, write_score
+from ltps.control.best_messages import BestChanged
 from ltps.exchange.assignment import ExitCode
+from ltps.launcher.best_checkpoint import BestDirectory
+from ltps.simulation import create_config
 from tests.launcher.scripts import create_script
 from tests.support.etcd import EtcdCluster
 from tests.support.jobs import run_ltps
@@ -88,7 +92,8 @@ def test_corrected_evaluation_script_scores_the_best_checkpoint_again(
 ):
     settings = SINGLE_WORKER | BEST_SCORE | {"job.evaluation_script": "evaluate.py"}
     job_file = jobs.write_job(create_script(), settings)
-    for step_count, failing_step, score in (2, 4, 1000), (4, 4, 1000), (4, -1, formula):
+    launches = (2, 4, 1000), (3, 4, 1000), (4, 4, 1000), (4, -1, formula)
+    for step_count, failing_step, score in launches:
         source = EVALUATION_SCRIPT.format(failing_step=failing_step, score=score)
         (tmp_path / "evaluate.py").write_text(source)
         exit_code = ExitCode.FAILED if step_count == failing_step else 0
@@ -96,6 +101,24 @@ def test_corrected_evaluation_script_scores_the_best_checkpoint_again(
     score = read_score(job.output_directory / "best")
     assert (score.step, abs(score.metrics["score"])) == (best_step, best_step)
     assert (load_file(job.output_directory / "best/model.safetensors")["weight"] == best_step).all()
+    run_ltps("report", job.output_directory, "--check")  # Step 3 has only an earlier score.
+
+
+def test_late_score_of_the_earlier_best_does_not_replace_a_newer_best(tmp_path):
+    config = create_config(BEST_SCORE)
+    launch = Mock(output_directory=tmp_path, connection=Mock(config=config))
+    launch.evaluation_sources.compute_digests.return_value = {"job.script": "new"}
+    client = Mock(run_identity=None)
+    best = BestDirectory(launch, Mock(), client, tmp_path / "evaluation")
+    client.best_change = BestChanged(Score(2, {"score": 9.0}), "run", is_outdated=True)
+    best.follow_record()
+    assert best.get_outdated_step() == 2
+    client.best_change = BestChanged(newer := Score(5, {"score": 3.0}), "run")
+    best.follow_record()
+    write_score(tmp_path / "evaluation", Score(2, {"score": 1.0}))
+    best.end_rescoring(is_complete=True)
+    best.follow_record()
+    assert best.score == read_score(tmp_path / "best") == newer
 
 
 def test_best_checkpoint_is_scored_again_before_those_of_the_resumed_training(jobs, tmp_path):

@@ -18,6 +18,9 @@ class MetricSummary(msgspec.Struct):
     latest_training_metrics: dict[str, tuple[int, float, int]] = {}
     """(step, sum over workers, worker count) by metric name."""
     evaluations: dict[int, dict[str, float | None]] = {}
+    evaluation_times: dict[int, float] = {}
+    """Of the latest values of each step."""
+    scores_superseded_time: float = 0.0
     notices: list[ModelNotice] = []
     """The distinct ones of the current launch."""
     table_row_counts: dict[str, dict[int, tuple[float, int]]] = {}
@@ -31,12 +34,25 @@ class MetricSummary(msgspec.Struct):
         shards, entry = self.table_row_counts.setdefault(event.table, {}), (time, event.row_count)
         shards[event.shard] = max(shards.get(event.shard, entry), entry)
 
-    def add_metrics(self, event: MetricsLogged) -> None:
+    def list_comparable_evaluations(self) -> list[tuple[int, dict[str, float | None]]]:
+        """Return those of the current evaluation script, by step."""
+        return [
+            (step, values)
+            for step, values in sorted(self.evaluations.items())
+            if self.evaluation_times.get(step, 0.0) >= self.scores_superseded_time
+        ]
+
+    def add_metrics(self, event: MetricsLogged, time: float) -> None:
         if event.source == "evaluation":
-            self.evaluations.setdefault(event.step, {}).update(event.values)
+            values = self.evaluations.setdefault(event.step, {})
+            is_latest = time >= self.evaluation_times.get(event.step, 0.0)
+            values.update(event.values if is_latest else event.values | values)
+            if is_latest:
+                self.evaluation_times[event.step] = time
             if len(self.evaluations) > MAX_EVALUATION_COUNT:
                 for step in sorted(self.evaluations)[1:-1:2]:
                     del self.evaluations[step]
+                    self.evaluation_times.pop(step, None)
             return
         for name, value in event.values.items():
             if len(self.training_metric_names) < MAX_METRIC_NAME_COUNT:

@@ -219,7 +219,9 @@ class JobSummary(LaunchSummary, msgspec.Struct):
                 self._add_closed_step(process, event)
                 self.overlap.add_closed_step(event)
             case MetricsLogged():
-                self.add_metrics(event)
+                self.add_metrics(event, header.time)
+            case control_events.ScoresSuperseded():
+                self.scores_superseded_time = max(self.scores_superseded_time, header.time)
             case exchange_events.GradientForwarded() | exchange_events.AccountClosed():
                 self._add_account(process, event.generation, event.shard, event.account)
             case exchange_events.StepDelayed() if event.hop != "relay":

@@ -195,7 +195,7 @@ def _list_selection_problems(
 ) -> list[str]:
     if (name := config.best_metric) is None:
         return []
-    scores = [Score(*item) for item in sorted(summary.evaluations.items())]
+    scores = [Score(*item) for item in summary.list_comparable_evaluations()]
     names = sorted({key for score in scores for key in score.metrics})
     is_expected = scores or (summary.ended and not summary.ended.exit_code)
     if name not in names and is_expected and not best:

@@ -15,6 +15,7 @@ from ltps.coordinator.checkpoints import CheckpointScheduler
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.member import Member
 from ltps.coordinator.replicas import list_replicas
+from ltps.logs.control_events import ScoresSuperseded
 
 
 class _Candidate(NamedTuple):
@@ -115,6 +116,8 @@ class BestCheckpointSelector:
             return
         if not (self._cluster.run.is_accepted or self._cluster.membership.has_job_started):
             return  # The launch may yet discard the run, or find its score outdated.
+        if best.is_outdated and not self._announced_changes:
+            self._cluster.events.emit(ScoresSuperseded())
         key = best.manifest.checkpoint_id
         score = Score(key.step, best.metrics)
         change = messages.BestChanged(

@@ -108,10 +108,12 @@ class BestDirectory:
     def end_rescoring(self, is_complete: bool) -> None:
         self._is_evaluated_step_unknown = False
         if is_complete and (score := read_score(self._evaluation_directory)):
+            is_first = self.get_outdated_step() == score.step  # Another host may have been faster.
             self._rescored_step = score.step
             self._loop.call_soon(lambda _: self._client.replace_best_score(score))
             self._report_score(score, None)  # It replaces the old one for later leaders.
-            self._correct_score(score, is_outdated=False)
+            if is_first:
+                self._correct_score(score, is_outdated=False)
         self._pin_checkpoints(0, 0)
 
     def begin_evaluation(self, min_step: int) -> None:

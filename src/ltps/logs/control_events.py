@@ -205,6 +205,10 @@ class SlowServerDetected(Event, tag="slow_server_detected"):
     reason: str
 
 
+class ScoresSuperseded(Event, tag="scores_superseded"):
+    """`job.evaluation_script` has changed, so earlier scores do not compare with later ones."""
+
+
 class DrainStarted(Event, tag="drain_started"):
     name: str
 
