@@ -16,7 +16,7 @@ def add_gradient():
     (-model.weight.sum()).backward()
 
 def validate(name):
-    score = model.weight.item()
+    score = model.eval().weight.item()
     means = trainer.average_metrics({"score": score, name: score**2})
     assert means == {"score": score, name: score**2}, (score, means)
 
@@ -36,7 +36,7 @@ with Trainer(model, SGD(model.parameters(), 2.0)) as trainer:
     for _ in trainer.iterate_batches(samples):
         add_gradient()
         trainer.step(1.0)
-    values = model.weight.data.clone()
+    values = model.eval().weight.data.clone()
     model.weight.data.mul_(2)
     assert trainer.average_metrics({"doubled": model.weight})["doubled"] == 2 * values
     model.weight.data.copy_(values)
@@ -54,7 +54,6 @@ with Trainer(model, SGD(model.parameters(), 2.0)) as trainer:
         if index % 2:
             trainer.step(1.0)
     values = model.weight.data.clone()
-    model.eval()
     validate("accumulated_remainder")
     model.weight.data.copy_(values)
     if model.weight.grad is not None:
@@ -65,14 +64,12 @@ with Trainer(model, SGD(model.parameters(), 2.0)) as trainer:
         trainer.step(1.0)
         if index == samples[-1]:
             break
-    model.eval()
     validate("break")
 
     for index in trainer.iterate_batches(samples):
         add_gradient()
         trainer.step(1.0)
         if index == samples[-1]:
-            model.eval()
             validate("last_iteration")
 """
 
@@ -85,33 +82,52 @@ def test_workers_with_uneven_partitions_validate_the_exported_model(jobs):
     assert not [item for item in job.read_events("model_notice") if "score" in item["message"]]
 
 
-def test_worker_that_waits_for_a_longer_partition_finishes_with_it(jobs):
+@pytest.mark.parametrize(
+    ("statements", "step_count", "message"),
+    [
+        ("", None, "of an earlier version from worker:0"),
+        (
+            "copy = model.counts.data.clone(); model.eval().counts.data.copy_(copy)",
+            None,
+            "of an earlier version from worker:0",
+        ),
+        ("model.eval()", 5, "has no values of worker:1"),
+    ],
+    ids=["no_eval", "restored_copy", "step_count"],
+)
+def test_score_of_an_earlier_version_or_one_partition_reaches_no_threshold(
+    jobs, statements, step_count, message
+):
+    script = f"""
+    model = UseCounts(1)
+    with Trainer(model, SGD(model.parameters(), 2.0)) as trainer:
+        for _ in trainer.iterate_batches(range(3 + 4 * trainer.worker_index)):
+            trainer.minimize_loss(model(0))
+        if not trainer.is_finished:
+            {statements}
+            trainer.average_metrics(dict(score=-model.counts))
+    """
+    settings = BEST_SCORE | {"checkpoint.best_threshold": -99, "job.step_count": step_count}
+    job = jobs.run_job(write_job(jobs, script, EXACT_MODE | settings), ExitCode.FAILED)
+    assert message in job.read_output()
+
+
+def test_validation_by_step_has_all_workers_also_in_the_last_iteration_of_one(jobs):
     script = """
     model = UseCounts(1)
     with Trainer(model, SGD(model.parameters(), 2.0)) as trainer:
-        for _ in trainer.iterate_batches(range(2 + 9 * trainer.worker_index)):
-            trainer.minimize_loss(model(0))
-        assert trainer.is_finished
-        means = trainer.average_metrics({"score": model.counts + trainer.worker_index})
-        assert means["score"] == 7.5
+        for epoch in range(6 // (2 + trainer.worker_index)):
+            for _ in trainer.iterate_batches(range(2 + trainer.worker_index)):
+                trainer.minimize_loss(model(0))
+                if trainer.step_index % 2:
+                    model.eval().train()
+                    trainer.average_metrics({"score": trainer.worker_index})
     """
-    settings = EXACT_MODE | BEST_SCORE | {"job.step_count": 5, "checkpoint.best_threshold": 7.5}
-    jobs.run_job(write_job(jobs, script, settings))
-
-
-def test_score_of_an_earlier_version_reaches_no_threshold(jobs):
-    script = """
-    model = UseCounts(1)
-    with Trainer(model, SGD(model.parameters(), 2.0)) as trainer:
-        for index in trainer.iterate_batches(range(9)):
-            trainer.minimize_loss(model(0))
-            if index == 2 + 4 * trainer.worker_index:
-                break
-        trainer.average_metrics({"score": -model.counts})
-    """
-    settings = EXACT_MODE | BEST_SCORE | {"checkpoint.best_threshold": -9}
-    job = jobs.run_job(write_job(jobs, script, settings), ExitCode.FAILED)
-    assert "of an earlier version from worker:0" in job.read_output()
+    job = jobs.run_job(write_job(jobs, script, EXACT_MODE | BEST_SCORE))
+    events = job.read_events("metrics", source="evaluation")
+    assert [(item["step"], item["values"]["score"]) for item in events] == [
+        (step, 0.5) for step in (2, 4, 6)
+    ]
 
 
 def test_new_coordinator_knows_which_workers_validate(jobs):
@@ -267,6 +283,7 @@ def test_extended_job_repeats_a_mean_whose_wait_the_step_count_has_ended(jobs, s
                 trainer.step()  # As for an accumulated remainder.
                 break
             if not trainer.is_skipping:
+                model.eval().train()
                 trainer.average_metrics({"score": trainer.worker_index})
     """
     job_file = write_job(jobs, script, EXACT_MODE | settings)

@@ -154,13 +154,19 @@ class ScriptRequests:
             if _get_barrier(offer) != barrier
             or (barrier is None and _is_later_call(offer, offers.values()))
         }
+        is_released = any(map(_may_join_call, offers.values())) and any(
+            offers[index].values for index in waiting
+        )
         offers = {index: offer for index, offer in offers.items() if index not in waiting}
         offer_ids = frozenset(offer.offer_id for offer in offers.values())
         behind = {key for key, item in declines.items() if _is_behind(item, offers.values())}
-        if any(declines[member].has_pushed for member in behind):
+        if not is_released and any(declines[member].has_pushed for member in behind):
             return self._create_result(offer_ids, None)
         if values := _average_offers([offers[index] for index in sorted(offers)]):
             self._cluster.events.emit(MetricsLogged(step, "evaluation", dict(values)))
+            behind |= {
+                key for key, item in declines.items() if _is_cut_short(item, offers.values())
+            }
             others = (item.peer for item in (*(declines.keys() - behind), *exited))
             passive = {peer.index for peer in others if peer.role == "worker"}
             is_complete = self._check_completeness(step, offers, passive, waiting)
@@ -192,7 +198,7 @@ class ScriptRequests:
         ):
             self._warn_of_mean(
                 f"at step {step} has the {name} of an earlier version from {outdated}, whose "
-                "partition is shorter; call model.eval() before the validation"
+                "partition is shorter; call model.eval() before reading or copying any weight"
             )
         return not outdated
 
@@ -247,9 +253,19 @@ def _get_barrier(offer: messages.MetricsOffered) -> messages.LoopProgress | None
     return None if offer.values else offer.progress
 
 
+def _may_join_call(offer: messages.MetricsOffered) -> bool:
+    """A validation in an epoch's last iteration may be one that all workers run at this step."""
+    barrier = _get_barrier(offer)
+    return barrier is not None and barrier[1] == messages.LAST_ITERATION and not offer.is_repeated
+
+
 def _create_announcement(offers: Collection[messages.MetricsOffered]) -> messages.AveragingStarted:
     """Select the earliest call. At one position in the script, a barrier precedes the means."""
-    first = min(offers, key=lambda item: (item.step, item.position or (-1, 0), bool(item.values)))
+
+    def get_order(offer: messages.MetricsOffered) -> tuple[object, ...]:
+        return offer.step, not _may_join_call(offer), offer.position or (-1, 0), bool(offer.values)
+
+    first = min(offers, key=get_order)
     return messages.AveragingStarted(first.generation, first.step, _get_barrier(first))
 
 
@@ -272,6 +288,16 @@ def _is_behind(
     """Return whether the declining worker has yet to reach the part of the script of `offers`."""
     own = decline.progress
     return all(own and offer.progress and own <= offer.progress for offer in offers)
+
+
+def _is_cut_short(
+    decline: messages.AveragingDeclined, offers: Collection[messages.MetricsOffered]
+) -> bool:
+    """Return whether the job's end has stopped a worker in an epoch that `offers` follow."""
+    own, positions = decline.progress, [offer.position for offer in offers]
+    return not decline.has_pushed and all(
+        own and position and position[1] == math.inf and own < position for position in positions
+    )
 
 
 def _average_offers(offers: list[messages.MetricsOffered]) -> dict[str, float]:

@@ -82,6 +82,16 @@ class DenseParameters:
         for name, tensor in copies.items():
             self._parameters[name].data.copy_(tensor)
 
+    def has_earlier_version(self) -> bool:
+        """Return whether the script has restored a copy from before its idle steps."""
+        if self._deferred_values is None:
+            return False
+        checksums = compute_checksums(self._snapshot, self._bounds)
+        if (checksums == compute_checksums(self._deferred_values, self._bounds)).all():
+            return False
+        published = self._checksums, *self._earlier_checksums
+        return any((checksums == item).all() for item in published)
+
     def load_deferred_values(self) -> None:
         if self._deferred_values is not None:
             self.check_unmodified(is_final=True)

@@ -55,6 +55,8 @@ class MetricAverager:
             progress = None  # Such a script usually validates by step.
         if steps.is_step_open and not steps.loop_end_state:
             progress = None  # The script has a batch for this step.
+        if self._replica.has_earlier_version():
+            self._client.mark_metrics_outdated()
         means = self._await_means(values, weight, progress, state.later_means)
         state.replay.record_means(means)
         return means
@@ -87,10 +89,11 @@ class MetricAverager:
             if has_trained and not self._local_state.has_substitute_buffers:
                 self._local_state.substitute_buffers(self._fetch_exported_buffers)
 
-    def prepare_buffer_update(self) -> None:
-        """Let `update_bn` and the like compute buffers from the epoch's last version."""
+    def prepare_training_pass(self) -> None:
+        """Give the epoch's last version to `update_bn`, or to a validation in training mode."""
+        is_needed = self._has_buffers or self._client.config.checkpoint.best_metric
         is_training = self._steps.is_step_open and torch.is_grad_enabled()
-        if self._has_buffers and not is_training and self._is_between_steps():
+        if is_needed and not is_training and self._is_between_steps():
             self._await_epoch_end(math.inf)
 
     def _is_between_steps(self) -> bool:

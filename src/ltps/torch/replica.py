@@ -80,6 +80,9 @@ class ModelReplica:
     def keep_swapped_values(self) -> contextlib.AbstractContextManager[None]:
         return self._dense.keep_swapped_values() if self._dense else contextlib.nullcontext()
 
+    def has_earlier_version(self) -> bool:
+        return self._dense is not None and self._dense.has_earlier_version()
+
     def check_unmodified(self, is_final: bool = False) -> None:
         if self._dense:
             self._dense.check_unmodified(is_final)

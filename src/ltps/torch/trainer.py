@@ -157,7 +157,7 @@ class Trainer:
             model,
             lambda: self._steps.step_index >= self._steps.state.next_step,
             self._averager.prepare_validation,
-            self._averager.prepare_buffer_update,
+            self._averager.prepare_training_pass,
         )
         self._data_scope: DataScope | None = None
         # A closure, unlike a bound method, keeps copy.deepcopy(model) from copying the Trainer.
@@ -244,20 +244,10 @@ class Trainer:
         self, source: Any, epoch_count: float | None, counters: LoopCounters
     ) -> Generator[Any, None, None]:
         yield from self._loop.generate_batches(source, epoch_count, counters)
-        if not self._steps.is_step_open:  # Otherwise a `step` may follow the loop.
-            self._end_epoch()
-        if self.is_finished and not self._steps.is_entered:
-            self._schedule.close()
-
-    def _end_epoch(self) -> None:
-        """The script may read the model in any way from here on, so wait for the other workers."""
-        steps, next_step = self._steps, self._steps.state.next_step
-        self._averager.prepare_validation()
-        if steps.state.next_step > next_step and (
-            steps.start is None or self._client.is_finish_requested(steps.start.step)
-        ):
-            self._loop.finish_after_loops()  # As the loops of the other workers do.
+        if self.is_finished:
             self._averager.prepare_validation()
+            if not self._steps.is_entered:
+                self._schedule.close()
 
     @torch.compiler.disable
     def minimize_loss(self, loss: Tensor, max_norm: float | None = None) -> None:
@@ -317,8 +307,6 @@ class Trainer:
             self._splitter.record_step()
         self._steps.push_step(loss)
         self._validation.record_step_end()
-        if self._steps.loop_end_state:
-            self._averager.prepare_validation()
 
     @torch.compiler.disable
     def clip_gradient_norm(self, max_norm: float, norm_type: float = 2.0) -> Tensor:

@@ -302,6 +302,11 @@ class WorkerClient:
         """Let the current step close without a batch of this worker."""
         self._loop.call_soon(self._node.push_idle_step)
 
+    def mark_metrics_outdated(self) -> None:
+        """Keep the next `average_metrics` from selecting a checkpoint."""
+        if self._control:
+            self._control.has_outdated_metrics = True
+
     def average_metrics(
         self,
         values: dict[str, float],

@@ -24,6 +24,8 @@ class ScriptSession(SessionNode):
         self._restored_step = 0
         self.offers = StateOffers()
         self.buffer_reply: messages.BuffersProvided | None = None
+        self.has_outdated_metrics = False
+        """Whether the next offer is of an earlier version than its step."""
         self.lacks_exported_buffers = False
         """Whether the script's metrics are of other buffers than the finished job's."""
         self._buffer_requests: list[messages.BuffersRequested] = []
@@ -109,7 +111,8 @@ class ScriptSession(SessionNode):
     ) -> None:
         """Start an averaging, which lasts while `is_averaging`."""
         is_repeated = self._result is not None and self._result.values is None
-        is_repeated |= self.lacks_exported_buffers
+        is_repeated |= self.lacks_exported_buffers or self.has_outdated_metrics
+        self.has_outdated_metrics = False
         self._result, position = None, progress or self.loop_progress
         self._offer = messages.MetricsOffered(
             next(self._offer_ids), generation, step, values, weight, progress, is_repeated, position
