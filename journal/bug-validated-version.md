@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| With uneven partitions, a worker validated an earlier version, and the mean passed the threshold | The wait for longer partitions began at the first forward pass in evaluation mode. A compiled model runs no hook, weights were swapped before it, and a worker without a batch skipped it | With `best_metric`, the loop's end waits, and so does a `step` after the loop |
+| With uneven partitions, a worker validated an earlier version, and the mean passed the threshold | The wait for longer partitions began at the first forward pass in evaluation mode. A compiled model runs no hook, weights were swapped before it, and a worker without a batch skipped it | `model.eval()` and any forward pass wait. The coordinator selects no mean whose offer was repeated after an idle step, or whose worker had restored an older copy |
 | The same with a mean in every step | A barrier passed as soon as the other workers were in any call | Offers are served in the order of their positions in the epoch |
 | The same with a `step` after the loop | A worker at the barrier's position counted as arrived, although it had a gradient left | Only a later position or its own offer does |
 | A new coordinator accepted the mean of a subset | Only the leader knew who had validated | Each result has that set, and workers repeat their last result to a new leader |
@@ -18,14 +18,14 @@
 | With gradients left over, worker 0 validated other buffers than the checkpoint had | The checkpoint's precede the open step | It asks itself for those too |
 | After a higher `job.step_count`, a mean was split | The earlier limit had ended the wait of a shorter partition, whose final state then followed the call | That final state is the one from before the call |
 
-A `break` cannot wait: it reaches the loop as a finalizer's `GeneratorExit`, exactly as an exception does, and a failed script must not
-let the others train on. Neither can the last `step`, since a mean of that step would then miss the other workers' values. In both places
-`model.eval()` or a forward pass waits. If a script has neither, the coordinator sees that the offer was repeated after an idle step, and
-the mean selects nothing. So a missed wait can no longer pass a model.
+**Failed attempt.** Every loop's end first waited, which needs no sign of a validation. A tester of that fix showed that it split the means of workers
+with one loop per file and different numbers of files, and idled at every file. A `break` could not wait anyway: it reaches the loop as a finalizer's
+`GeneratorExit`, exactly as an exception does. So the wait still begins at a sign, but a missed sign now costs the selection instead of passing a wrong model.
+The same tester found that a wait in an epoch's last iteration split a validation by step. It now ends if another worker offers values at that step.
 
-**Cost.** With `best_metric` and several workers, each epoch takes a round trip to the coordinator, and shorter partitions idle, also if only the
-evaluation script reports that metric.
+**Cost.** With uneven partitions, a script that reads weights before `model.eval()` or a forward pass reaches no threshold.
 
-**Limit.** A resume of the whole job forgets which workers have validated, until its first mean.
+**Limit.** A resume of the whole job forgets which workers have validated, until its first mean. Weights that a script swaps in, such as a moving average, are
+never the exported ones, and their metric is still accepted.
 
 **Tests.** tests/training/test_validated_version.py.

@@ -5,6 +5,7 @@ import torch
 
 import ltps.torch
 from tests.support.scripts import (
+    SINGLE_WORKER,
     assert_equals_pytorch,
     assert_equals_pytorch_or_refused,
     assert_resume_equals_pytorch,
@@ -172,15 +173,28 @@ def test_workers_start_from_the_non_persistent_buffers_of_worker_0(jobs):
     script = """
     model = UseCounts(2)
     model.register_buffer("index", torch.tensor(ltps.torch.get_worker_index()), persistent=False)
-    model.register_buffer("angles", model.index.to(torch.complex128).conj(), persistent=False)
+    angles = model.index.to(torch.complex128).conj().expand(2)
+    model.register_buffer("angles", angles, persistent=False)
     with Trainer(model, SGD(model.parameters(), 2.0)) as trainer:
         for _ in trainer.iterate_batches(range(3)):
-            trainer.minimize_loss(model(model.index + model.angles.real.long()))
+            trainer.minimize_loss(model(model.index + model.angles[1].real.long()))
     """
     job_file = write_job(jobs, script, EXACT_MODE)
     run_until_interruption(jobs, job_file, 2)
     job = jobs.run_job(job_file, overrides={"job.step_count": 3})
     assert job.load_model()["counts"].tolist() == [6, 0]
+
+
+def test_non_persistent_buffers_do_not_count_toward_the_limit_of_the_state(jobs):
+    script = """
+    model = UseCounts(1)
+    model.register_buffer("queue", torch.zeros(26 << 18))
+    model.register_buffer("mask", torch.zeros(7 << 18), persistent=False)
+    with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+        for index in trainer.iterate_batches([0]):
+            trainer.minimize_loss(model(index))
+    """
+    assert jobs.run_job(write_job(jobs, script, SINGLE_WORKER)).load_model()["counts"] == 1
 
 
 def test_buffer_that_is_registered_as_none_is_restored(jobs):

@@ -115,6 +115,8 @@ class LocalState:
                 "object_names": object_names,
             }
             data = encode_tensors(buffers)
+            if non_persistent and len(data + encode_value(values, "checkpoint")) > MAX_STATE_BYTES:
+                del values["non_persistent_buffers"]
             if encode_earlier and (earlier := encode_earlier())[0] != values["state"]:
                 byte_count = len(data) + len(encode_value(values, "checkpoint")) + len(earlier[0])
                 if byte_count < MAX_STATE_BYTES - (1 << 16):

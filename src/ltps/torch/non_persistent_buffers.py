@@ -39,7 +39,9 @@ class NonPersistentBuffers:
                 continue
             if not value.equal(_copy_bytes(buffer)):
                 self._adopted[name] = value
-                buffer.data.copy_(value.clone().view(buffer.dtype).view(buffer.shape))
+                value = value.clone().view(buffer.dtype).view(buffer.shape)
+                is_expanded = not all(buffer.stride())
+                buffer.data = value if is_expanded else buffer.data.copy_(value)
 
     def _list_buffers(self) -> dict[str, Tensor]:
         return {
