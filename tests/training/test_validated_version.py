@@ -130,6 +130,22 @@ def test_validation_by_step_has_all_workers_also_in_the_last_iteration_of_one(jo
     ]
 
 
+def test_workers_with_different_numbers_of_loops_get_one_mean(jobs):
+    script = """
+    model = UseCounts(1)
+    with Trainer(model, SGD(model.parameters(), 2.0)) as trainer:
+        for epoch in range(2):
+            for size in [[4], [2, 2]][trainer.worker_index]:
+                for _ in trainer.iterate_batches(range(size)):
+                    trainer.minimize_loss(model(0))
+            model.eval().train()
+            trainer.average_metrics({"score": trainer.worker_index})
+    """
+    job = jobs.run_job(write_job(jobs, script, EXACT_MODE | BEST_SCORE))
+    events = job.read_events("metrics", source="evaluation")
+    assert [(item["step"], item["values"]["score"]) for item in events] == [(4, 0.5), (8, 0.5)]
+
+
 def test_new_coordinator_knows_which_workers_validate(jobs):
     script = """
     model = UseCounts(1)

@@ -263,7 +263,10 @@ def _create_announcement(offers: Collection[messages.MetricsOffered]) -> message
     """Select the earliest call. At one position in the script, a barrier precedes the means."""
 
     def get_order(offer: messages.MetricsOffered) -> tuple[object, ...]:
-        return offer.step, not _may_join_call(offer), offer.position or (-1, 0), bool(offer.values)
+        position: tuple[float, float] = offer.position or (-1, 0)
+        if offer.values and position[1] == math.inf:  # Workers may differ in their loop counts.
+            position = math.inf, math.inf
+        return offer.step, not _may_join_call(offer), position, bool(offer.values)
 
     first = min(offers, key=get_order)
     return messages.AveragingStarted(first.generation, first.step, _get_barrier(first))
