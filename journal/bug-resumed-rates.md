@@ -8,7 +8,8 @@
 | A rate computed from a key such as `peak_lr` reverted | Only the optimizer's options were saved | Every key whose value a checkpoint can hold is |
 | A scheduler that was built after a warm-up restarted | Only the first loop looked for unregistered schedulers | Every scheduler's step is checked, and its constructor takes one |
 | A resume from the last validation raised in `OneCycleLR` | A skipped epoch stepped the restored, exhausted scheduler | Each `OneCycleLR` holds its last value |
-| A `SequentialLR` never left a `OneCycleLR` | An exhausted member stopped its parent | The same |
+| A wrapper's rate froze after a rollback | The snapshot copied its inner scheduler, and with it the optimizer | Copies keep the optimizers |
+| A `SequentialLR` never left a `OneCycleLR` | An exhausted member stopped its parent | Only that member holds its value |
 
 With the step visible, no rule can tell the two kinds of script apart: both reach their loop with another rate than the saved initial one.
 A tester of this fix found that a warm-up wrapper was refused when it stepped its inner scheduler. Members of the known objects now count as known.

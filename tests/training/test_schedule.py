@@ -56,6 +56,22 @@ def test_local_updates_are_refused(name, misuse, message):
         schedule.get_hyperparameters()
 
 
+def test_inner_scheduler_of_a_wrapper_keeps_its_optimizer_after_a_rollback():
+    class Wrapper(optim.lr_scheduler.LRScheduler):
+        def __init__(self, optimizer):
+            self.optimizer, self.inner = optimizer, optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
+
+        def step(self):
+            self.inner.step()
+
+    optimizer = optim.SGD([torch.ones(1)], 1)
+    schedule = Schedule([optimizer], [Wrapper(optimizer)])
+    schedule.disable_local_updates()
+    for step in 3, 1, 4:
+        schedule.seek_step(step)
+        assert schedule.get_hyperparameters()[0]["lr"] == 0.5**step
+
+
 def test_one_cycle_holds_its_last_value():
     optimizer = torch.optim.SGD([torch.ones(1)])
     schedule = Schedule([optimizer], [optim.lr_scheduler.OneCycleLR(optimizer, 1, total_steps=10)])

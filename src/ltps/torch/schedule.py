@@ -389,11 +389,15 @@ class Schedule:
             for _, group in self._groups
         ]
         states = [scheduler.state_dict() for scheduler in self.schedulers]
-        return copy.deepcopy(_Snapshot(self._step, groups, states))
+        return self._copy_snapshot(_Snapshot(self._step, groups, states))
+
+    def _copy_snapshot(self, snapshot: _Snapshot) -> _Snapshot:
+        """A wrapper's `state_dict` has its inner scheduler, which must keep the real optimizer."""
+        return copy.deepcopy(snapshot, {id(item): item for item in self.optimizers})
 
     def _load_snapshot(self, max_step: int) -> None:
         earlier = [snapshot for snapshot in self._snapshots if snapshot.step <= max_step]
-        snapshot = copy.deepcopy(earlier[-1] if earlier else self._initial_snapshot)
+        snapshot = self._copy_snapshot(earlier[-1] if earlier else self._initial_snapshot)
         for scheduler, state in zip(self.schedulers, snapshot.schedulers, strict=True):
             scheduler.load_state_dict(state)
         for (_, group), options in zip(self._groups, snapshot.groups, strict=True):
