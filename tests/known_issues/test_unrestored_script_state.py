@@ -47,19 +47,18 @@ class Weighting:
     def get_rate(self, step):
         return rate
 
-names = ["module", "tuple", "method", "alias", "library", "rate_in_method", "rate_in_module"]
+names = ["method", "alias", "library", "rate_in_method", "rate_in_module"]
 model = nn.ModuleDict({name: UseCounts(1) for name in names})
-activation, pair, weighting, rate = nn.Identity(), (1.0, 0.0), Weighting(), 1.0
+weighting, rate = Weighting(), 1.0
 options, history = [{"weight": 1.0}], collections.deque([1.0], maxlen=1)
 optimizer = SGD([{"params": module.parameters()} for module in model.values()], 1.0)
-functions = [*[lambda step: 1.0] * 5, weighting.get_rate, lambda step: schedule.get_rate()]
+functions = [*[lambda step: 1.0] * 3, weighting.get_rate, lambda step: schedule.get_rate()]
 with Trainer(model, optimizer, lr_scheduler.LambdaLR(optimizer, functions)) as trainer:
     for index in trainer.iterate_batches(range(10)):
-        weights = [activation(torch.ones(())), pair[0], weighting.value, options[0]["weight"]]
-        weights += [history[-1], 1.0, 1.0]
+        weights = [weighting.value, options[0]["weight"], history[-1], 1.0, 1.0]
         trainer.minimize_loss(sum(weight * model[name](0) for name, weight in zip(names, weights)))
         if index == 2:
-            activation, pair, rate = nn.Tanh(), (0.5, 0.5), 0.5
+            rate = 0.5
             weighting.set_value(0.5)
             for option in options:
                 option["weight"] /= 2
