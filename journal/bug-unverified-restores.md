@@ -14,6 +14,7 @@
 | An edited script's `load_batch` could return anything (`test_refused_position.py`) | An edit was taken for the intent to change the data | Only another worker count omits the comparison, which covers every repeatable field |
 | An order that was drawn after a skipped validation differed, or was refused | The validation had drawn from the same generator | A CRC of the states at each loop shows that. The script runs again from the states at the validation's last metric call or DataLoader. If the CRC still differs, the previous pass's first batch is binding |
 | The code after `trainer.step()` was omitted, saw a recomputed loss, or failed on `batch.pop` (`test_interrupted_iteration.py`) | The repeated iteration started from the state after it, with one batch object | It starts from the earlier `state` and random states, with copies, and the loss gets its saved value. |
+| The code after a counting loop that ended with `break` and one more `trainer.step()` was omitted (`test_exact_restores.py`) | The `break` left the restored position's skipped batch with `is_skipping` set | Closing the position's loop ends the skipping |
 | A Hugging Face stream could not resume after epoch 0 (`test_stateful_sources.py`) | Loading the state from between two passes set the earlier epoch | That call of `set_epoch` is dropped |
 | A loss module or a tuple that the loop had replaced gave no warning (`test_script_variables.py`) | Such values had no description to compare | They have one |
 

@@ -139,6 +139,10 @@ with Trainer(model, optimizer, state={"scheduler": scheduler}) as trainer:
         wait_for_stop_signal()
         scheduler.step()
 """
+STEP_AFTER_BREAK = STEP_AFTER_LOOP.replace("DataLoader(range(5))", "DataLoader(range(9))").replace(
+    "        trainer.step()  #",
+    "            if index == 4:\n                break\n        trainer.step()  #",
+)
 
 
 @pytest.mark.parametrize(
@@ -213,6 +217,7 @@ def test_edited_initial_rate_outlasts_the_next_scheduler_step(jobs):
         pytest.param(RATE_FROM_STEP_INDEX, [12], id="step_index"),
         pytest.param(STATE_THAT_HOLDS_THE_MODEL, [6], id="wrapper_in_state"),
         pytest.param(STEP_AFTER_LOOP, [STOP_SIGNAL], id="step_after_loop"),
+        pytest.param(STEP_AFTER_BREAK, [STOP_SIGNAL], id="step_after_break"),
     ],
 )
 def test_resume_equals_pytorch(jobs, script, interruptions):

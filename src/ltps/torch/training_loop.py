@@ -236,6 +236,7 @@ class TrainingLoop:
             if is_skipped:
                 steps.step_index = state.end_skipped_loop(steps.step_index)
             else:
+                state.end_skipping()  # A `break` may have left the restored position's batch.
                 state.replay.record_loop_end(steps.step_index)
                 self._client.set_loop_progress(steps.get_loop_progress(), state.idle_step_count)
 
