@@ -3,6 +3,10 @@
 Six sweeps of 10,200 seeds before 0.3.0, with fixes between them, had 5, 7, 8, 2, 3 and 5 failures. The causes below come from traces on abeddbf,
 since a change of timing moves a seed off its fault. Those that are open are in `tests/known_issues/test_failing_seeds.py`.
 
+While the excuses were being bounded, 4,550 new seeds across all flags ran on six successive versions. Eleven failed, and all pass now: 10000347 through the oracle,
+and 10001202, 10001313, 10001419, 10001446, 10001755, 10001762, 10002613, 10002730, 10003224 and 10004488 through
+[causes that the stricter checker did not measure yet](bug-unbounded-excuses.md). Only the last 550 ran on the final version. The target of 10,000 is not met.
+
 ## Open
 
 | Seed | Cause |
