@@ -7,8 +7,12 @@ without its dense gradient, and the report counted it as trained. Batches that a
 
 **Cause.** Counts came from the workers' logs, and a restarted worker's absence began after the last step of which any hop had accepted anything.
 
-**Fix.** Each hop that drops an evicted worker logs the first step of which it lacks a part (`worker_dropped`). The report counts that
-process's batches from the lowest such step as skipped, and omits undone steps from both counts.
+**Fix.** Each hop that drops an evicted worker logs the steps of which it lacks a part (`worker_dropped`). The report counts those
+batches as skipped, and omits undone steps from both counts.
+
+**Failed attempt.** Counting every step from the oldest such one reported 283 trained batches for 287, as an independent model tester showed:
+one carried chunk stood for all later steps. End markers now count their carried chunks by origin, and a hop tracks each worker's residual.
+With 7 kills at 10% loss, the counts of all six partitions then equalled the values.
 
 **Rejected.** A rollback. A worker has a batch in transit for most of a step, so nearly every lost worker of a stateless job would cost
 half a checkpoint interval, to remove a part of one batch. The applied part is correct gradient with the usual weight.

@@ -146,7 +146,7 @@ def test_stage_closes_if_the_aggregator_lacks_more_after_an_earlier_stage_used_t
 @pytest.mark.parametrize(("missing_count", "expected"), [(3, None), (4, "loss")])
 def test_carried_chunks_do_not_raise_the_limit(missing_count, expected):
     (aggregator,) = senders = create_senders(1, "server")
-    add_message(aggregator, Stage.FIRST, 17, carried_chunk_count=4)
+    add_message(aggregator, Stage.FIRST, 17, carried_chunk_counts={STEP - 1: 4})
     aggregator.get_ended_message(STEP).collector.chunk_count -= missing_count
     status, context = measure_site("a", senders, STEP), create_context()
     sync, inbox = SyncSection(loss_limit=0.25), Inbox(context, 0)
@@ -176,3 +176,10 @@ def test_private_stage_waits_for_a_site_whose_size_is_unknown():
     add_message(aggregator, Stage.FIRST, 20)
     status = open_later_stage(senders, Stage.PRIVATE, 0.125).measure_site("a")
     assert find_delay_cause(status, 0.125) == "absent_senders"
+
+
+def test_dropped_message_makes_only_the_steps_of_its_chunks_incomplete():
+    (sender,) = create_senders(1)
+    add_message(sender, Stage.FIRST, 3, carried_chunk_counts={STEP - 3: 1})
+    sender.get_ended_message(STEP).marker_time = 0
+    assert sender.find_incomplete_steps("shard") == (STEP, {STEP - 3})

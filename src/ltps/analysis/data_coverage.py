@@ -1,6 +1,7 @@
 """How many of each partition's and each site's batches were trained and skipped."""
 
 import bisect
+import math
 
 import msgspec
 
@@ -45,7 +46,12 @@ class PartitionCounts(msgspec.Struct, array_like=True):
     incarnations: dict[str, str] = {}
     """Of its worker, by peer id."""
     incomplete_steps: dict[str, tuple[int, int]] = {}
-    """By peer id of an evicted process: the generation and the first step that any hop lacks."""
+    """By peer id of an evicted process: the generation and the first step of the last ones
+    that any hop lacks."""
+    partial_steps: dict[str, set[int]] = {}
+    """By peer id: further steps of that generation of which any hop lacks a part."""
+    read_partitions: dict[tuple[int, int], int] = {}
+    """By generation and step: the partition of each of `displaced_steps`."""
 
     def add_push(self, incarnation: str, generation: int, step: int) -> None:
         previous, first_step = self.last_pushes.get(incarnation), step
@@ -57,22 +63,34 @@ class PartitionCounts(msgspec.Struct, array_like=True):
 
     def add_dropped_worker(self, event: WorkerDropped) -> None:
         self.add_absence(event.generation, event.first_step, event.stop_step)
+        self.partial_steps.setdefault(event.peer_id, set()).update(event.earlier_steps)
         step = event.generation, event.first_step
         self.incomplete_steps[event.peer_id] = min(
             self.incomplete_steps.get(event.peer_id, step), step
         )
 
-    def discard_incomplete_steps(self, stop_steps: dict[int, int]) -> None:
-        """Keep those pushes of an evicted process that every hop has accepted whole."""
-        for peer_id, (generation, step) in self.incomplete_steps.items():
+    def discard_incomplete_steps(self, stop_steps: dict[int, int]) -> list[tuple[int, int]]:
+        """Remove and return the pushes of evicted processes that any hop has not accepted whole."""
+        removed = []
+        for peer_id, (generation, first_step) in self.incomplete_steps.items():
             pushes = self.last_pushes.get(incarnation := self.incarnations.get(peer_id, ""))
-            if pushes and pushes[0] == generation and step < pushes[2]:
-                stop_step = max(step, pushes[1])
-                self.last_pushes[incarnation] = generation, pushes[1], stop_step
-                self.trained_count -= pushes[2] - stop_step
-                self.add_absence(
-                    generation, stop_step, min(pushes[2], stop_steps.get(generation, 0))
-                )
+            if not pushes or pushes[0] != generation:
+                continue
+            _, start, stop = self.last_pushes.pop(incarnation)
+            steps = {*self.partial_steps.get(peer_id, ()), *range(first_step, stop)}
+            for step in sorted(steps.intersection(range(start, stop))):
+                self.earlier_pushes.append((generation, start, step))
+                removed.append((generation, step))
+                self.trained_count, start = self.trained_count - 1, step + 1
+                self.add_absence(generation, step, min(start, stop_steps.get(generation, 0)))
+            self.earlier_pushes.append((generation, start, stop))
+        return removed
+
+    def undo_substitution(self, read: "PartitionCounts") -> None:
+        """Charge a removed push to `read`, whose batch it was."""
+        self.trained_count, read.trained_count = self.trained_count + 1, read.trained_count - 1
+        self.displaced_count -= 1
+        read.displaced_count += 1
 
     def count_recomputed_skips(self, restored_steps: dict[int, int]) -> int:
         """Return the part of `restart_count` that rollbacks have undone."""
@@ -166,9 +184,12 @@ class DataAccount(msgspec.Struct):
         account = msgspec.convert(msgspec.to_builtins(self), DataAccount)
         for generation, stop_step in stop_steps.items():
             account._count_absence(generation, stop_step)
+        for own in account.partitions.values():
+            for key in own.discard_incomplete_steps(stop_steps):
+                if key in own.read_partitions and key[1] < restored_steps.get(key[0], math.inf):
+                    own.undo_substitution(account.partitions[own.read_partitions[key]])
         counts = []
         for index, partition in sorted(account.partitions.items()):
-            partition.discard_incomplete_steps(stop_steps)
             partition.discard_recomputed_steps(restored_steps)
             absent_count = max(partition.restart_count, lost_counts.get(index, 0))
             absent_count = max(absent_count, partition.count_absent_steps())

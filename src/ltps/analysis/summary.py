@@ -417,6 +417,7 @@ class JobSummary(LaunchSummary, msgspec.Struct):
             partition.add_absence(event.generation, event.step, event.step + 1)
             partition.substituted_steps.add(event.generation, event.step)
             own_partition.displaced_steps.add(event.generation, event.step)
+            own_partition.read_partitions[event.generation, event.step] = event.partition
             partition.displaced_count -= 1
             own_partition.displaced_count += 1
         self._add_account(process, event.generation, None, event.account)

@@ -148,11 +148,17 @@ class ClientTable:
 
     def _log_incomplete_steps(self, sender: Sender) -> None:
         context, worker = self._context, sender.peer
-        if (step := sender.find_oldest_incomplete_step(self._receiver.hop)) < sender.stop_step:
-            steps = int(step), int(min(self._receiver.open_step, sender.stop_step))
+        step, earlier_steps = sender.find_incomplete_steps(self._receiver.hop)
+        if step < sender.stop_step or earlier_steps:
             context.events.emit(
                 WorkerDropped(
-                    context.generation, self._shard, worker.index, worker.peer_id.hex(), *steps
+                    context.generation,
+                    self._shard,
+                    worker.index,
+                    worker.peer_id.hex(),
+                    int(step),
+                    int(min(self._receiver.open_step, sender.stop_step)),
+                    sorted(earlier_steps),
                 )
             )
 

@@ -251,6 +251,8 @@ class WorkerDropped(Event, tag="worker_dropped"):
     first_step: int
     stop_step: int
     """The steps below it have closed, and were due from the worker."""
+    earlier_steps: list[int] = msgspec.field(default_factory=list)
+    """Those below `first_step` of which the hop lacks a part."""
 
 
 class GradientCarried(Event, tag="gradient_carried"):

@@ -36,6 +36,7 @@ from ltps.exchange.wire.chunks import (
     Stage,
     concatenate_chunks,
     count_blocks,
+    count_carried_chunks,
     create_empty_chunk,
     read_field,
     read_integer,
@@ -269,6 +270,7 @@ class GradientSender:
                 return
             if (marker := message.marker) is not message.sent_marker:
                 message.sent_marker = marker
+                carrying_batches = message.batches if message.carried_chunk_count else []
                 fraction = self._recent_discarded_count / max(1, self._recent_computed_count)
                 marker = msgspec.structs.replace(
                     marker,
@@ -277,7 +279,7 @@ class GradientSender:
                         stage for stage in marker.later_stages if stage not in message.sealed_stages
                     ],
                     chunk_count=message.chunk_count,
-                    carried_chunk_count=message.carried_chunk_count,
+                    carried_chunk_counts=dict(count_carried_chunks(carrying_batches, marker.step)),
                     max_age=max(marker.step - message.oldest_step, 0),
                     discarded_fraction=marker.discarded_fraction + fraction,
                 )

@@ -8,6 +8,7 @@ has a receipt and accepts nothing more.
 import heapq
 import itertools
 import math
+from collections import Counter
 from dataclasses import dataclass, field
 
 import msgspec
@@ -19,6 +20,7 @@ from ltps.exchange.wire.chunks import (
     ORIGIN_STEP,
     Stage,
     concatenate_chunks,
+    count_carried_chunks,
     read_field,
 )
 from ltps.exchange.wire.messages import EndMarker, Receipt, RetransmitRequest
@@ -79,6 +81,17 @@ class Sender:
     streams: dict[Stage, MessageStream] = field(
         default_factory=lambda: {stage: MessageStream() for stage in Stage}
     )
+    residual_counts: Counter[int] = field(default_factory=Counter)
+    """Of a worker, by origin step: the missing chunks that no sealed message has carried since."""
+
+    def record_residual(self, message: "IncomingMessage", received: list[ChunkBatch]) -> None:
+        """Call this when `message` is sealed."""
+        carried = Counter(message.marker.carried_chunk_counts)
+        self.residual_counts -= carried
+        if message.missing_count:
+            missing = carried - count_carried_chunks(received if carried else [], message.step)
+            missing[message.step] = message.missing_count - missing.total()
+            self.residual_counts += missing
 
     def find_oldest_undelivered_step(self, open_step: int, hop: Hop) -> float:
         """Return a lower bound on the origin steps of what it has yet to deliver to `hop`.
@@ -108,19 +121,19 @@ class Sender:
                 steps.append(marker.oldest_absent_step)
         return min(steps, default=math.inf)
 
-    def find_oldest_incomplete_step(self, hop: Hop) -> float:
-        """Return the lowest step of whose gradient `hop` has not accepted every part."""
-        steps: list[float] = [
-            message.step if message.marker_time is None else message.oldest_step
-            for stream in self.streams.values()
-            for message in stream.messages.values()
-        ]
+    def find_incomplete_steps(self, hop: Hop) -> tuple[float, set[int]]:
+        """Return the step from which `hop` lacks part of each gradient, and earlier such ones."""
         if (last := self.streams[Stage.FIRST].last_marked) is None:
-            return self.first_step
+            return self.first_step, set()
         parts = self._list_last_messages(last, hop)
-        has_all_stages = len(parts) > len(list_sent_stages(last.marker, hop))
-        steps += [item.oldest_step for item in parts if item.has_residual]
-        return min([*steps, last.step + has_all_stages])
+        first_step = last.step + (len(parts) > len(list_sent_stages(last.marker, hop)))
+        steps = set(self.residual_counts)
+        for stream in self.streams.values():
+            for message in stream.messages.values():
+                steps.add(message.step)
+                if message.marker_time is not None:
+                    steps.update(message.marker.carried_chunk_counts)
+        return first_step, {step for step in steps if step < first_step}
 
     def _list_last_messages(self, first: "IncomingMessage", hop: Hop) -> list["IncomingMessage"]:
         """Return `first`, and the messages that it announces whose markers have arrived."""
@@ -309,6 +322,8 @@ class Inbox:
         del message.sender.streams[message.stage].messages[message.step]
         batches, collector.batches = collector.batches, []
         message.has_residual = message.missing_count > 0
+        if message.sender.peer.role == "worker":
+            message.sender.record_residual(message, batches)
         oldest_step = open_step - context.config.sync.staleness_bound
         missing_indices: list[int] = []
         if message.missing_count or collector.oldest_step < oldest_step:

@@ -6,6 +6,7 @@ received chunks; every other function here requires chunks that passed it or tha
 """
 
 import enum
+from collections import Counter
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -252,6 +253,12 @@ def concatenate_chunks(batches: list[ChunkBatch]) -> ChunkBatch:
         payloads[start : start + row_count, :column_count] = batch.payloads
         start += row_count
     return ChunkBatch(payloads, lengths)
+
+
+def count_carried_chunks(batches: list[ChunkBatch], step: int) -> Counter[int]:
+    """Return the number of chunks of each origin step below `step`."""
+    origins = (read_field(batch, ORIGIN_STEP) for batch in batches)
+    return Counter(origin for steps in origins for origin in steps[steps < step].tolist())
 
 
 def create_empty_chunk(key: MessageKey) -> ChunkBatch:

@@ -97,8 +97,12 @@ class EndMarker(ShardMessage, frozen=True, tag=7):
     """The steps that the worker of `hyperparameters` has spent without a batch in this run."""
     has_residual: bool = False
     """Whether the sender may yet receive gradient of this stage or of an earlier one."""
-    carried_chunk_count: int = 0
-    """The part of `chunk_count` whose origin precedes `step`."""
+    carried_chunk_counts: dict[int, int] = {}
+    """By origin step: the part of `chunk_count` whose origin precedes `step`."""
+
+    @property
+    def carried_chunk_count(self) -> int:
+        return sum(self.carried_chunk_counts.values())
 
 
 class RetransmitRequest(ShardMessage, frozen=True, tag=8):
