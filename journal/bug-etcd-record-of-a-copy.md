@@ -11,7 +11,7 @@ launch on a copy made the original exit with 6.
 had blocked the later `--resume`. A record whose run is in a sibling directory belongs to that directory. With `--resume`, a record
 that this coordinator wrote for another output directory is ignored.
 
-**Cost.** The original of a copy that was launched later needs `--resume`: without it, that directory cannot be told from an outdated copy. A night that was deleted, or moved to another parent
+**Cost.** The original of a copy that was launched later needs `--resume`, and with standbys, the coordinator that led the copy must start first (no test covers the other order, which exits with 6): without it, that directory cannot be told from an outdated copy. A night that was deleted, or moved to another parent
 directory, still exits with 6 until it gets another path or `--restart`, since that looks like the loss of all disks.
 
 **Tests.** The first two in tests/launcher/test_reruns.py, and `test_preempted_night_that_was_moved_aside_is_trained_again_despite_etcd` in tests/launcher/test_nights.py.

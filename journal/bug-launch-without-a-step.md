@@ -8,7 +8,8 @@ started the next night.
 **Cause.** The best checkpoint of step 0 was written like any other, and the first write erases the discarded run. A stop replaced the ending of the same checkpoint. By reading, SIGTERM and a stall did too.
 
 **Fix.** Until the first step of a `--restart`, servers hold parts of step 0 in memory. A failure stays with its checkpoint until a launch judges that model again, and `job.stop_time` repeats it,
-unless the failure itself came after a stop time, as in the last evaluation.
+unless the failure itself came after a stop time, as in the last evaluation. That first kept a fully trained job from ever delivering after its stop time, as a second model tester showed; a launch that
+only repeats a failed end now ignores that time.
 
 **Cost.** One more copy of each shard in memory during that first step.
 

@@ -104,6 +104,31 @@ def test_corrected_evaluation_script_scores_the_best_checkpoint_again(
     run_ltps("report", job.output_directory, "--check")  # Step 3 has only an earlier score.
 
 
+def test_validated_score_survives_a_change_of_an_evaluation_without_that_metric(tmp_path):
+    launch = Mock(output_directory=tmp_path, connection=Mock(config=create_config(BEST_SCORE)))
+    launch.evaluation_sources.compute_digests.return_value = {"job.script": "new"}
+    client, loop = Mock(run_identity=None), Mock(call_soon=lambda function: function(0))
+    best = BestDirectory(launch, loop, client, tmp_path / "evaluation")
+    client.best_change = BestChanged(score := Score(2, {"score": 9.0}), "run", is_outdated=True)
+    best.follow_record()
+    write_score(tmp_path / "evaluation", Score(2, {"other": 1.0}))
+    best.end_rescoring(is_complete=True)
+    client.replace_best_score.assert_called_once_with(score)
+    assert read_score(tmp_path / "best") == score
+
+
+def test_rerun_after_the_stop_time_repeats_the_final_script_code(jobs):
+    script = create_script(epilogue="assert 'FAILS' not in os.environ, os.environ['FAILS']")
+    job_file = jobs.write_job(script, SINGLE_WORKER | {"job.step_count": 2})
+    jobs.run_job(job_file, ExitCode.FAILED, environment={"FAILS": "first failure"})
+    overrides = {"job.stop_time": "2020-01-01T00:00"}
+    job = jobs.run_job(
+        job_file, ExitCode.FAILED, overrides=overrides, environment={"FAILS": "second failure"}
+    )
+    assert "second failure" in job.read_output()
+    assert (jobs.run_job(job_file, overrides=overrides).load_model()["weight"] == 2).all()
+
+
 def test_late_score_of_the_earlier_best_does_not_replace_a_newer_best(tmp_path):
     config = create_config(BEST_SCORE)
     launch = Mock(output_directory=tmp_path, connection=Mock(config=config))

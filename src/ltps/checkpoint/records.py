@@ -49,8 +49,8 @@ class RunEnding(msgspec.Struct, frozen=True):
     checkpoint_id: CheckpointId
     is_exported: bool = False
     """Whether a coordinator's host has written the model."""
-    has_reached_stop_time: bool = False
-    """Whether `job.stop_time` ended the training, so that any failure came after it."""
+    provisional_exit_code: int | None = None
+    """Set if the training had ended with a model, so that any failure came after it."""
 
 
 class ThresholdResult(msgspec.Struct, frozen=True):

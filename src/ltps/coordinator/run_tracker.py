@@ -52,6 +52,8 @@ class RunTracker:
         )
         """Whether the output directory has a trace of a saved checkpoint."""
         self.is_accepted = False
+        self.is_repeating_end = False
+        """Whether the launch has no step to train, and repeats what failed after the last one."""
         self._earlier_ending: RunEnding | None = None
         """That of the checkpoint which this launch found, unless it has `--resume`."""
         self._initial_id: CheckpointId | None = None
@@ -99,6 +101,10 @@ class RunTracker:
                 self._earlier_ending = run.get_ending(manifest.checkpoint_id)
                 self._check_earlier_run(run, manifest.checkpoint_id.step, changed_keys)
                 self._match_partitions(run.partition_arguments)
+                if (ending := self._earlier_ending) and _has_failed(ending):
+                    has_finished = ending.provisional_exit_code == ExitCode.FINISHED
+                    is_extended = run.step_count != self.request.step_count
+                    self.is_repeating_end = has_finished and not is_extended
             else:
                 catalog.update_run(argument_digests=[], partition_arguments={})
             if any(key.startswith("job.evaluation_script") for key in changed_keys):
@@ -147,7 +153,7 @@ class RunTracker:
         if self.is_delivered:
             return self.create_finished_outcome(manifest.checkpoint_id.step)
         ending = self._catalog.run.get_ending(manifest.checkpoint_id)
-        if ending and _has_failed(ending) and not ending.has_reached_stop_time:
+        if ending and _has_failed(ending) and ending.provisional_exit_code != ExitCode.STOP_TIME:
             prefix = f"nothing was trained ({outcome.reason}) since the job failed: "
             reason = prefix + ending.outcome.reason.removeprefix(prefix)
             return Outcome(ending.outcome.exit_code, reason)
@@ -206,8 +212,8 @@ class RunTracker:
             # A launch that has saved nothing does not undo an earlier one's result.
             outcome = outcome if outcome.exit_code == ExitCode.FINISHED else previous.outcome
             is_exported |= previous.is_exported
-        is_stop_time = provisional is not None and provisional.exit_code == ExitCode.STOP_TIME
-        ending = RunEnding(outcome, manifest.checkpoint_id, is_exported, is_stop_time)
+        exit_code = provisional.exit_code if provisional else None
+        ending = RunEnding(outcome, manifest.checkpoint_id, is_exported, exit_code)
         self._catalog.update_run(ending=ending)
 
     def _mark_score_outdated(self, best: BestRecord | None) -> None:

@@ -129,8 +129,9 @@ class Shutdown:
                 result, run = self._confirmed or self._decide_result(outcome), catalog.run
                 if manifest := catalog.manifest:
                     is_exported = result.exit_code in EXPORTING_EXIT_CODES
-                    is_stop_time = outcome.exit_code == ExitCode.STOP_TIME
-                    ending = RunEnding(result, manifest.checkpoint_id, is_exported, is_stop_time)
+                    ending = RunEnding(
+                        result, manifest.checkpoint_id, is_exported, outcome.exit_code
+                    )
                     run = msgspec.structs.replace(run, ending=ending)
                 self._cluster.membership.send_message(member, messages.ResultDecided(result, run))
 
