@@ -12,7 +12,8 @@ old one even if it is worse. A job whose script cannot score it fails, and keeps
 **Failed attempt.** The first fix discarded the best checkpoint. A second model tester showed that a comment in a module which both scripts import then deleted a night's only passing
 checkpoint, also in a launch that was refused. That tester then found two faults of the second fix: a standby's late score replaced a newer best checkpoint, and the verdict
 compared the best with the earlier script's logged scores. A host now uses its score only if it is the first, and the verdict ignores scores before `scores_superseded`.
-A third: an evaluation that does not log the metric erased a score of `average_metrics`, and now leaves it.
+A third: an evaluation that does not log the metric erased a score of `average_metrics`, or passed by the earlier script's. The record now names the score's source, so
+a best checkpoint of release 0.3 is not scored again.
 
 **Cost.** One more evaluation. Other earlier checkpoints are gone, and are not compared again.
 

@@ -104,17 +104,20 @@ def test_corrected_evaluation_script_scores_the_best_checkpoint_again(
     run_ltps("report", job.output_directory, "--check")  # Step 3 has only an earlier score.
 
 
-def test_validated_score_survives_a_change_of_an_evaluation_without_that_metric(tmp_path):
-    launch = Mock(output_directory=tmp_path, connection=Mock(config=create_config(BEST_SCORE)))
-    launch.evaluation_sources.compute_digests.return_value = {"job.script": "new"}
-    client, loop = Mock(run_identity=None), Mock(call_soon=lambda function: function(0))
-    best = BestDirectory(launch, loop, client, tmp_path / "evaluation")
-    client.best_change = BestChanged(score := Score(2, {"score": 9.0}), "run", is_outdated=True)
-    best.follow_record()
-    write_score(tmp_path / "evaluation", Score(2, {"other": 1.0}))
-    best.end_rescoring(is_complete=True)
-    client.replace_best_score.assert_called_once_with(score)
-    assert read_score(tmp_path / "best") == score
+@pytest.mark.parametrize("is_validated", [True, False])
+def test_evaluation_without_the_metric_replaces_only_its_own_score(jobs, tmp_path, is_validated):
+    epilogue = "trainer.average_metrics({'score': 9.0 * (model.weight.max().item() == 2)})"
+    settings = {"job.evaluation_script": "evaluate.py", "checkpoint.best_threshold": 5}
+    script = create_script(epilogue=epilogue * is_validated)
+    job_file = jobs.write_job(script, SINGLE_WORKER | BEST_SCORE | settings)
+    source = EVALUATION_SCRIPT.format(failing_step=-1, score=9)
+    without_metric = source.replace('"score"', '"other"')
+    (path := tmp_path / "evaluate.py").write_text(without_metric if is_validated else source)
+    jobs.run_job(job_file, overrides={"job.step_count": 2})
+    path.write_text(f"{without_metric}# Changed.")
+    job = jobs.start_job(job_file, "--resume", overrides={"job.step_count": 2 + is_validated})
+    job.wait_for_exit(0 if is_validated else ExitCode.FAILED)
+    assert read_score(job.output_directory / "best").step == 2
 
 
 def test_rerun_after_the_stop_time_repeats_the_final_script_code(jobs):

@@ -29,6 +29,8 @@ class BestRecord(msgspec.Struct, frozen=True):
     manifest: Manifest
     metrics: dict[str, float | None]
     """None stands for a non-finite value, which JSON lacks."""
+    is_evaluated: bool = False
+    """Whether `job.evaluation_script` is known to have computed `metrics`."""
     is_outdated: bool = False
     """Whether `metrics` are those of an earlier version of `job.evaluation_script`."""
 

@@ -108,7 +108,7 @@ class BestCheckpointSelector:
     def _replace_outdated_score(self) -> None:
         best, score = self._catalog.run.best, self._new_best_score
         if best and best.is_outdated and score and score.step == best.manifest.checkpoint_id.step:
-            self._catalog.update_run(best=BestRecord(best.manifest, score.metrics))
+            self._catalog.update_run(best=BestRecord(best.manifest, score.metrics, True))
 
     def _announce_best(self) -> None:
         best, record = self._catalog.run.best, self._catalog.record
@@ -134,7 +134,8 @@ class BestCheckpointSelector:
             return
         result, record = None, self._catalog.record
         if (threshold := self._config.best_threshold) is not None:
-            recorded = record and record.run.threshold_result
+            # After a new score of the best, that result is an earlier evaluation script's.
+            recorded = record.run.threshold_result if record and not self._new_best_score else None
             passed = (
                 recorded.passed_version if recorded and recorded.threshold == threshold else None
             )
@@ -195,7 +196,8 @@ class BestCheckpointSelector:
             is_same &= history_id in (None, manifest.history_id)
             replicas = list_replicas(self._cluster.servers, manifest.checkpoint_id)
             if is_same and (manifest is saved or replicas.keys() >= manifest.parts.keys()):
-                self._catalog.update_run(best=BestRecord(manifest, score.metrics))
+                is_evaluated = generation is None and history_id is None
+                self._catalog.update_run(best=BestRecord(manifest, score.metrics, is_evaluated))
             return False
         if generation is None or (
             saved and saved.checkpoint_id > CheckpointId(generation, score.step)

@@ -218,7 +218,7 @@ class RunTracker:
 
     def _mark_score_outdated(self, best: BestRecord | None) -> None:
         """A launcher then evaluates the best checkpoint again, before any other."""
-        if best and best.manifest.metrics is None:
+        if best and best.is_evaluated:
             self._catalog.update_run(best=msgspec.structs.replace(best, is_outdated=True))
 
     def _record_arguments(self) -> None:

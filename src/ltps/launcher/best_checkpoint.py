@@ -108,10 +108,6 @@ class BestDirectory:
     def end_rescoring(self, is_complete: bool) -> None:
         self._is_evaluated_step_unknown = False
         if is_complete and (score := read_score(self._evaluation_directory)):
-            change = self._client.best_change
-            if self._config.best_metric not in score.metrics and change:
-                # The score is that of an `average_metrics` after the checkpoint was saved.
-                score = change.score if change.score.step == score.step else score
             is_first = self.get_outdated_step() == score.step  # Another host may have been faster.
             self._rescored_step = score.step
             self._loop.call_soon(lambda _: self._client.replace_best_score(score))
