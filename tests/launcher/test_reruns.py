@@ -108,7 +108,7 @@ def test_corrected_evaluation_script_scores_the_best_checkpoint_again(
 def test_evaluation_without_the_metric_replaces_only_its_own_score(jobs, tmp_path, is_validated):
     epilogue = "trainer.average_metrics({'score': 9.0 * (model.weight.max().item() == 2)})"
     settings = {"job.evaluation_script": "evaluate.py", "checkpoint.best_threshold": 5}
-    script = create_script(epilogue=epilogue * is_validated)
+    script = create_script() + f"    {epilogue}" * is_validated
     job_file = jobs.write_job(script, SINGLE_WORKER | BEST_SCORE | settings)
     source = EVALUATION_SCRIPT.format(failing_step=-1, score=9)
     without_metric = source.replace('"score"', '"other"')
