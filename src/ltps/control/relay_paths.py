@@ -7,9 +7,10 @@ leave instead, and their successors get a relay with another port.
 from ltps.config.schema import ClusterSection
 from ltps.control.clock import ActiveClock
 from ltps.control.messages import ReachabilityProbe
-from ltps.control.peer_list import PeerList
 from ltps.control.reachability import ReachabilityMonitor
-from ltps.link.interfaces import Message, Network, Peer, PeerId
+from ltps.exchange.aggregator import Aggregator
+from ltps.exchange.relay import RelayNode
+from ltps.link.interfaces import Address, Message, Network, NodeContext, Peer, PeerId
 
 
 class RelayPathsFailed(Message, frozen=True):
@@ -18,29 +19,42 @@ class RelayPathsFailed(Message, frozen=True):
     servers: list[Peer]
 
 
-class RelayPathProber:
-    """The relay's side. It probes only while no version arrives, as any failed path causes."""
+class ProbingRelayNode(RelayNode):
+    """It probes its next hops only while no version arrives, as any failed path causes."""
 
-    def __init__(self, network: Network, cluster: ClusterSection) -> None:
-        self.next_tick = 0.0
-        self._network = network
-        self._clock = ActiveClock(cluster)
-        self.monitor = ReachabilityMonitor(network, self._clock)
+    def __init__(self, node_context: NodeContext, address: Address) -> None:
+        super().__init__(node_context, address)
+        self._clock = ActiveClock(node_context.config.cluster)
+        self._monitor = ReachabilityMonitor(node_context.network, self._clock)
+        self._next_tick = self._version_time = 0.0
         self._version = -1
-        self._version_time = 0.0
 
-    def probe_paths(self, servers: PeerList, version: int, workers: PeerList, now: float) -> None:
-        clock = self._clock
-        clock.advance(now)
-        self.next_tick = now + clock.tick_interval_s
-        if version != self._version:
-            self._version, self._version_time = version, clock.now
-        self.monitor.set_servers(servers if clock.has_elapsed(self._version_time, 0.5) else {}, {})
-        self.monitor.send_probes()
-        if indexes := self.monitor.get_unreachable_servers():
+    def handle_message(self, source: PeerId, message: Message, now: float) -> None:
+        if isinstance(message, ReachabilityProbe):
+            self._monitor.handle_probe(source, message)
+        else:
+            super().handle_message(source, message, now)
+
+    def poll(self, now: float) -> float:
+        timer = super().poll(now)
+        if self._aggregator is None:
+            return timer
+        if now >= self._next_tick:
+            self._clock.advance(now)
+            self._next_tick = now + self._clock.tick_interval_s
+            self._probe_paths(self._aggregator)
+        return min(timer, self._next_tick)
+
+    def _probe_paths(self, aggregator: Aggregator) -> None:
+        clock, servers = self._clock, aggregator.upstream.list_servers()
+        if aggregator.dense_version != self._version:
+            self._version, self._version_time = aggregator.dense_version, clock.now
+        self._monitor.set_servers(servers if clock.has_elapsed(self._version_time, 0.5) else {}, {})
+        self._monitor.send_probes()
+        if indexes := self._monitor.get_unreachable_servers():
             report = RelayPathsFailed([peer for peer in servers.values() if peer.index in indexes])
-            for peer_id in workers:
-                self._network.send_message(peer_id, report)
+            for peer_id in self._workers:
+                self._node_context.network.send_message(peer_id, report)
 
 
 class RelayPathChecker:

@@ -8,8 +8,6 @@ import math
 
 import msgspec
 
-from ltps.control.messages import ReachabilityProbe
-from ltps.control.relay_paths import RelayPathProber
 from ltps.exchange.aggregator import Aggregator
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.exchange.context import DataContext
@@ -48,7 +46,6 @@ class RelayNode:
         self._initial_workers: frozenset[PeerId] = frozenset()
         self._context: DataContext
         self._aggregator: Aggregator | None = None
-        self._prober = RelayPathProber(node_context.network, node_context.config.cluster)
 
     def add_worker(self, peer_id: PeerId) -> None:
         """A worker connects before it registers, and so before any assignment names it."""
@@ -157,9 +154,7 @@ class RelayNode:
         return Aggregator(context, ALL_SHARDS, upstream)
 
     def handle_message(self, source: PeerId, message: Message, now: float) -> None:
-        if isinstance(message, ReachabilityProbe):
-            self._prober.monitor.handle_probe(source, message)
-        elif isinstance(message, RelayAssignment):
+        if isinstance(message, RelayAssignment):
             if source in self._connected_workers and not self.outcome:
                 self._handle_assignment(source, message, now)
             return
@@ -199,10 +194,4 @@ class RelayNode:
             self.outcome = Outcome(ExitCode.FAILED, str(error))
             return math.inf
         self._context.outbox.send_pending()
-        if now >= self._prober.next_tick:
-            servers, version = (
-                self._aggregator.upstream.list_servers(),
-                self._aggregator.dense_version,
-            )
-            self._prober.probe_paths(servers, version, self._workers, now)
-        return min(timer, self._prober.next_tick)
+        return timer

@@ -18,12 +18,12 @@ from ltps.checkpoint.format import CheckpointError
 from ltps.checkpoint.score import Score, write_score
 from ltps.checkpoint.store import CheckpointStore, StoreReader
 from ltps.config.loading import ConfigError
+from ltps.control.relay_paths import ProbingRelayNode
 from ltps.control.sequential_messages import SCRIPT_RESTART_REASON
 from ltps.coordinator.metadata import MetadataAccessError, MetadataError, MetadataStore
 from ltps.coordinator.metadata_sqlite import SqliteMetadataStore
 from ltps.coordinator.node import Coordinator
 from ltps.exchange.assignment import ExitCode, Outcome
-from ltps.exchange.relay import RelayNode
 from ltps.launcher import runtime
 from ltps.launcher.connection import Connection
 from ltps.launcher.directories import MODEL_FILE_NAME
@@ -140,7 +140,7 @@ class ProcessMain:
     def _run_relay(self) -> Outcome:
         runtime.retain_freed_memory()
         process = NodeProcess(self._launch, self._spec, self._events)
-        node = RelayNode(process.context, process.loop.address)
+        node = ProbingRelayNode(process.context, process.loop.address)
         if network := process.host_network:
             network.on_connect, network.on_exit = node.add_worker, node.remove_worker
         return process.run_node(node, lambda: node.outcome)

@@ -7,10 +7,10 @@ from pathlib import Path
 from typing import cast
 
 from ltps.checkpoint.store import CheckpointStore
+from ltps.control.relay_paths import ProbingRelayNode
 from ltps.coordinator.launcher_session import CoordinatorClient
 from ltps.coordinator.node import Coordinator
 from ltps.exchange.assignment import ExitCode, Outcome
-from ltps.exchange.relay import RelayNode
 from ltps.launcher.host import OUTCOME_TIMEOUT_S
 from ltps.launcher.supervisor import END_TIMEOUT_COUNT
 from ltps.link.interfaces import Address, Network, NodeContext, Peer, PeerId, Role
@@ -177,7 +177,7 @@ class Cluster:
             network.on_exit = lambda _: worker.control.leave_job("its relay has exited")
             TrainingScript(worker, self._oracle, process.call_later)
         elif slot.role == "relay":
-            process.node = node = RelayNode(host_context, slot.address)
+            process.node = node = ProbingRelayNode(host_context, slot.address)
             network.on_connect, network.on_exit = node.add_worker, node.remove_worker
         else:
             process.node = CoordinatorClient(context)
