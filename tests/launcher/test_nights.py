@@ -15,20 +15,25 @@ from tests.support.udp_proxy import UdpProxy
 
 STEP_COUNT = 30
 SCRIPT = """
-import os, pathlib, sys, time
+import contextlib, os, pathlib, sys, time
 import torch
 import ltps.torch
 
 night = int(os.environ["NIGHT"])
 model = torch.nn.ParameterDict({"counts": torch.nn.Parameter(torch.zeros(5))})
 hold_path = pathlib.Path(__file__).with_name(f"hold-{night}")
+stop_path = hold_path.with_name(f"stop-{night}")
 with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), lr=1.0)) as trainer:
     for step in trainer.iterate_batches(lambda partition, step: step):
         (-model["counts"][night]).backward()
         trainer.step()
         time.sleep(0.02)
-        if trainer.step_index >= 30 and not hold_path.exists():
-            trainer.stop_job("released")
+        if not hold_path.exists():
+            # The first worker to see the release names a step that no other has passed.
+            with contextlib.suppress(FileExistsError):
+                stop_path.symlink_to(str(max(30, trainer.step_index + 2)))
+            if trainer.step_index >= int(os.readlink(stop_path)):
+                trainer.stop_job("released")
 print("left the loop", flush=True)
 while hold_path.with_name("hold-final-code").exists():
     time.sleep(0.02)
@@ -62,6 +67,7 @@ class Nights:
 
     def hold_night(self, night):
         (self._jobs.directory / f"hold-{night}").touch()
+        (self._jobs.directory / f"stop-{night}").unlink(missing_ok=True)
 
     def finish_night(self, night, coordinator, *others):
         """Assert that each step of the model had the data of `night` alone."""
