@@ -235,3 +235,18 @@ def test_job_below_the_threshold_fails_and_starts_no_other_job(jobs):
     for directory in (job.output_directory, job.output_directory / "best"):
         assert reason in CheckpointSource(directory).defect
         assert reason in StateSource(directory).defect
+
+
+def test_score_of_the_best_checkpoint_is_replaced_atomically(jobs):
+    (directory := jobs.directory / "hooks").mkdir()
+    (directory / "sitecustomize.py").write_text(
+        "import sys\n"
+        "def report_removal(event, arguments):\n"
+        "    if event == 'os.remove' and str(arguments[0]).endswith('output/best/metrics.json'):\n"
+        "        print('removed the score', file=sys.stderr)\n"
+        "sys.addaudithook(report_removal)\n"
+    )
+    job_file = jobs.write_job(VALIDATION_SCRIPT, SELECTION)
+    job = jobs.run_job(job_file, environment={"PYTHONPATH": str(directory)})
+    assert read_best(job)[0]["step"] == 6
+    assert "removed the score" not in job.read_output()

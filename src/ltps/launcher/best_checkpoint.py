@@ -161,7 +161,7 @@ class BestDirectory:
         if self._read_score() != score or not self._read_history_id():
             sources = [self._launch.store_root, self._download_path]
             checkpoint = find_checkpoint_at_step(sources, score.step)
-            self._remove_copy()
+            self._remove_copy(keeps_score=True)
             write_score(self._path, score)
             self._record_failure(checkpoint.manifest, missed)
             link_checkpoint(checkpoint, self._path)
@@ -229,21 +229,22 @@ class BestDirectory:
         self.score = score
         try:
             if not keeps_copy:
-                self._remove_copy()
+                self._remove_copy(keeps_score=True)
             write_score(self._path, score)
             if not self._is_score_outdated:
                 update_trace(self._trace_directory, evaluation_digests=self._digests)
         except (CheckpointError, OSError) as error:
             print_error(f"warning: cannot name step {score.step} in {self._path}: {error}")
 
-    def _remove_copy(self) -> None:
+    def _remove_copy(self, keeps_score: bool = False) -> None:
+        """`keeps_score`: the caller replaces it atomically, so that a reader always finds one."""
         if self._path.is_symlink():  # As releases up to 0.2 wrote it.
             self._path.unlink()
         if self._path.is_dir():
             (self._path / MODEL_FILE_NAME).unlink(missing_ok=True)
         for path in self._path, *list_best_copies(self._path.parent):
             if path != self._download_path and not path.is_symlink():
-                remove_checkpoint_copy(path)
+                remove_checkpoint_copy(path, keeps_score and path == self._path)
 
     def _report_score(self, score: Score, history_id: str | None) -> None:
         self._reported_score = score

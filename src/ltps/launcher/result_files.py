@@ -53,7 +53,7 @@ def _remove_own_file(path: Path) -> None:
             path.unlink()
 
 
-def remove_checkpoint_copy(directory: Path) -> None:
+def remove_checkpoint_copy(directory: Path, keeps_score: bool = False) -> None:
     """Remove a copy of a checkpoint with its model and score, and `directory` if that is all."""
     _remove_own_file(directory / MODEL_FILE_NAME)
     for path in directory.glob(f"{CHECKPOINTS_DIRECTORY}/generation-*-step-*"):
@@ -62,7 +62,8 @@ def remove_checkpoint_copy(directory: Path) -> None:
         shutil.rmtree(path)
     if directory.is_dir():
         (directory / GRANT_FILE).unlink(missing_ok=True)
-    _remove_own_file(directory / SCORE_FILE_NAME)
+    if not keeps_score:
+        _remove_own_file(directory / SCORE_FILE_NAME)
     _remove_if_empty(directory / CHECKPOINTS_DIRECTORY)
     # Releases up to 0.2 wrote `best` as a link.
     if directory.is_symlink() and directory.readlink().name.startswith(BEST_DIRECTORY_PREFIX):
