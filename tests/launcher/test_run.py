@@ -135,6 +135,7 @@ def test_past_and_future_stop_times_export_the_saved_checkpoint(jobs):
         assert datetime.datetime.now() >= stop_time
         saved_step = job.read_events("checkpoint_saved")[-1]["step"]
         np.testing.assert_array_equal(job.load_model()["weight"], saved_step)
+        assert (saved_step > 10) == (delay_s > 0)
 
 
 def test_commands_on_a_running_job(jobs, tmp_path):

@@ -79,7 +79,7 @@ class RecoveryAttempt:
         self._catalog.replicate_state(self._cluster.servers)
         if self._restoring or not self._catalog.is_committed or self._is_probing_paths():
             return None
-        return self._start_generation()
+        return None if self._cluster.run.awaits_stop else self._start_generation()
 
     def describe_wait(self) -> str:
         if self._restoring:

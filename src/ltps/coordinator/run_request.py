@@ -27,6 +27,8 @@ class RunRequest(msgspec.Struct, frozen=True):
     local_run: RunRecord = RunRecord()
     """Stands in if the stores have no record of the run, as after an upgrade or an import."""
     is_logged_as_finished: bool = False
+    is_after_stop_time: bool = False
+    """Whether the launch began after `job.stop_time`."""
     history_ids: frozenset[str] = frozenset()
     """The runs of which the output directory shows a saved checkpoint."""
     ended_launch_ids: list[str] = []

@@ -4,6 +4,7 @@ The decision uses the replicated RunRecord, so it does not depend on any one hos
 journal/run-identity.md has the alternatives.
 """
 
+import math
 from collections.abc import Callable
 from typing import Any
 
@@ -56,6 +57,7 @@ class RunTracker:
         """Whether the launch has no step to train, and repeats what failed after the last one."""
         self._earlier_ending: RunEnding | None = None
         """That of the checkpoint which this launch found, unless it has `--resume`."""
+        self._has_new_step_count = False
         self._initial_id: CheckpointId | None = None
         """The checkpoint that this launch found."""
         catalog.is_restart_pending = request.restart_id is not None
@@ -67,6 +69,12 @@ class RunTracker:
         if not (ending and manifest and _is_delivered(ending)):
             return False
         return ending.checkpoint_id.step == manifest.checkpoint_id.step
+
+    @property
+    def awaits_stop(self) -> bool:
+        """Whether no generation may start: the launcher stops the job once the run is accepted."""
+        is_starting = not (self._membership.has_job_started or self.is_repeating_end)
+        return self.request.is_after_stop_time and is_starting
 
     def get_logged_saved_step(self) -> int | None:
         """Return the newest saved step of this run in the logs of any coordinator's host."""
@@ -101,10 +109,10 @@ class RunTracker:
                 self._earlier_ending = run.get_ending(manifest.checkpoint_id)
                 self._check_earlier_run(run, manifest.checkpoint_id.step, changed_keys)
                 self._match_partitions(run.partition_arguments)
+                self._has_new_step_count = run.step_count != self.request.step_count
                 if (ending := self._earlier_ending) and _has_failed(ending):
                     has_finished = ending.provisional_exit_code == ExitCode.FINISHED
-                    is_extended = run.step_count != self.request.step_count
-                    self.is_repeating_end = has_finished and not is_extended
+                    self.is_repeating_end = has_finished and not self._has_new_step_count
             else:
                 catalog.update_run(argument_digests=[], partition_arguments={})
             if any(key.startswith("job.evaluation_script") for key in changed_keys):
@@ -150,7 +158,9 @@ class RunTracker:
             return outcome
         if manifest is None:
             return Outcome(ExitCode.FAILED, f"nothing was trained: {outcome.reason}")
-        if self.is_delivered:
+        # An extended run is unfinished.
+        has_steps_left = (self.request.step_count or math.inf) > manifest.checkpoint_id.step
+        if self.is_delivered and not (self._has_new_step_count and has_steps_left):
             return self.create_finished_outcome(manifest.checkpoint_id.step)
         ending = self._catalog.run.get_ending(manifest.checkpoint_id)
         if ending and _has_failed(ending) and ending.provisional_exit_code != ExitCode.STOP_TIME:

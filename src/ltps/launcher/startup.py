@@ -5,6 +5,7 @@ import datetime
 import math
 import os
 import sys
+import time
 from collections.abc import Iterator
 from importlib.util import find_spec
 from pathlib import Path
@@ -89,7 +90,9 @@ def launch_host(record: LaunchRecord, options: HostOptions) -> int:
         coordinator_index = record.coordinator_addresses.index(coordinator_address)
         request = complete_run_request(request, output_directory, record.config, sources)
         sibling_runs = find_sibling_runs(options.output_directory, coordinator_index)
-        request = msgspec.structs.replace(request, sibling_runs=sibling_runs)
+        request = msgspec.structs.replace(
+            request, sibling_runs=sibling_runs, is_after_stop_time=stop_time <= time.time()
+        )
         results = _open_output_directory(output_directory, record, request, stop_time)
         update_trace(results.trace_directory, coordinator_index=coordinator_index)
         write_active_faults(output_directory, options.faults)
