@@ -1,0 +1,53 @@
+"""etcd's record of a deleted or copied run must not block a launch."""
+
+import shutil
+import socket
+
+import pytest
+
+from ltps.exchange.assignment import ExitCode
+from ltps.launcher.addresses import LOOPBACK_HOST, find_free_port
+from tests.known_issues.support import mark_known_issue
+from tests.launcher.scripts import ENDLESS_STEP_COUNT, create_script
+from tests.support.etcd import EtcdCluster
+
+SHORT_TIMEOUT = {"cluster.stall_timeout_s": 10}
+"""A blocked launch waits this long for the stores that etcd's record names."""
+
+
+@pytest.fixture
+def start_node(jobs, tmp_path):
+    def start_job(directory, step_count, *flags, settings=None):
+        roles = {"run_coordinator": True, "worker_count": 1, "server_count": 2}
+        overrides = {"job.step_count": step_count, **(settings or {})}
+        return jobs.start_node(job_file, directory, *flags, overrides=overrides, **roles)
+
+    with EtcdCluster(tmp_path / "etcd") as etcd:
+        job_file = jobs.write_job(
+            create_script(), {"cluster.worker_count": 1, "metadata.etcd_endpoints": etcd.endpoints}
+        )
+        yield start_job
+
+
+@mark_known_issue("a deleted output directory looks like the loss of all disks")
+def test_preempted_night_that_was_deleted_is_trained_again(start_node):
+    job = start_node("nights/1", ENDLESS_STEP_COUNT)
+    job.wait_for_step(2)
+    job.process.terminate()
+    job.wait_for_exit(ExitCode.TERMINATED)
+    shutil.rmtree(job.output_directory)
+    job = start_node("nights/1", 2, settings=SHORT_TIMEOUT)
+    assert job.wait_for_exit(None) == ExitCode.FINISHED
+
+
+@mark_known_issue("--resume ignores a copy's record only if the same coordinator wrote it")
+def test_original_resumes_under_a_standby_after_a_launch_on_its_copy(jobs, start_node):
+    port = int(jobs.coordinator.rpartition(":")[2])
+    jobs.coordinator += f",{LOOPBACK_HOST}:{find_free_port()}"
+    start_node("output", 2).wait_for_exit()
+    shutil.copytree(jobs.directory / "output", jobs.directory / "copy")
+    start_node("copy", 4).wait_for_exit()
+    with socket.socket(type=socket.SOCK_DGRAM) as reservation:
+        reservation.bind((LOOPBACK_HOST, port))  # The next coordinator binds the second address.
+        job = start_node("output", 3, "--resume", settings=SHORT_TIMEOUT)
+        assert job.wait_for_exit(None) == ExitCode.FINISHED
