@@ -106,6 +106,7 @@ def test_one_lost_worker_of_48_causes_a_miss_only_at_the_bound(kind, staleness_b
         step = min(item["step"] for item in steps if item["interval_ms"] > 200)
         delays = [item for item in result.get_records("step_delayed") if item["step"] == step]
         assert any("worker:20" in item["absent_senders"] for item in delays)
+        assert max(item["interval_ms"] for item in steps) <= 3000 + 1000  # T, and its detection.
         [lost] = result.get_records("node_lost")
         assert lost["inactive_ms"] <= 1.2 * 3000 + 2 * 600  # Workers report every 600 ms.
         closed = [item for item in steps if (item["event"], item["step"]) == ("step_closed", step)]
