@@ -171,3 +171,16 @@ def test_resume_from_the_collected_checkpoint_alone_keeps_the_best(jobs):
         for name in "hosts", "coordinator":
             shutil.rmtree(job.output_directory / name)
     assert (job.load_model()["weight"] == 2).all()
+
+
+def test_best_checkpoint_without_a_trained_step_fails_the_gate(jobs):
+    """The runbook serves `best`, although the last step reaches the threshold too."""
+    script = create_script().replace(
+        "    for batch", "    trainer.average_metrics({'auc': 0.95})\n    for batch"
+    )
+    script = script.rstrip() + "\n    trainer.average_metrics({'auc': 0.9})\n"
+    job = jobs.run_job(jobs.write_job(script, SETTINGS | GATE))
+    with safe_open(job.output_directory / "best/model.safetensors", "numpy") as best:
+        assert not best.get_tensor("weight").any()
+    assert (job.load_model()["weight"] == 6).all()
+    assert "no trained step has a better auc than step 0" in check_report(job, 1)

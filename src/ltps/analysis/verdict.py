@@ -218,8 +218,11 @@ def _list_selection_problems(
             f"training took {name} past checkpoint.best_threshold: step {last.step} misses it, "
             f"and the best checkpoint is step {best.step}"
         ]
-    if summary.model_step == 0:
-        return ["only the model that the job started from is known to reach the threshold"]
+    if best.step == 0 and summary.saved_step:
+        return [
+            f"no trained step has a better {name} than step 0, so the best checkpoint is the "
+            "model that the job started from"
+        ]
     return []
 
 
