@@ -28,14 +28,19 @@ def run_job(settings, faults=(), hosts_per_site=4, **workload_options):
     return result
 
 
-@pytest.mark.parametrize(("step_distance", "delay_s"), [(1, 0.13), (1, 1), (2, 0.5)])
+@pytest.mark.parametrize("hosts_per_site", [1, 4])
+@pytest.mark.parametrize(("step_distance", "delay_s"), [(1, 0.13), (1, 1), (2, 0.5), (3, 1)])
 @pytest.mark.parametrize("topology", TOPOLOGIES)
-def test_late_batch_before_a_break_is_applied(monkeypatch, topology, step_distance, delay_s):
+def test_late_batch_before_a_break_is_applied(
+    monkeypatch, topology, step_distance, delay_s, hosts_per_site
+):
     delay_method(
         monkeypatch, "_push_gradient", lambda script: script._next_step == SLOW_STEP, delay_s
     )
     stop_steps = (SLOW_STEP + step_distance,) * WORKER_COUNT
-    result = run_job(TOPOLOGIES[topology], [], 1, stop_steps=stop_steps, breaks_loop=True)
+    result = run_job(
+        TOPOLOGIES[topology], [], hosts_per_site, stop_steps=stop_steps, breaks_loop=True
+    )
     assert result.get_records("gradient_discarded") == []
     assert result.counts["counted_cells"] == result.counts["pushed_cells"]
     assert result.counts["trained_batches"] == sum(stop_steps)

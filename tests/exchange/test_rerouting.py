@@ -165,3 +165,15 @@ def test_empty_message_of_a_restarted_relay_is_logged_apart_from_its_predecessor
         ([(0, 0)], 0),
         ([(0, 0)], 2),
     ]
+
+
+def test_subscription_starts_the_timer_of_a_moved_shard():
+    context = Connection().context
+    sync = context.config.sync.model_copy(update={"step_deadline_ms": 200})
+    context.config = context.config.model_copy(update={"sync": sync})
+    service = Service(context, 0, "shard", 5, DenseCopy(context, [0]), None)
+    service.clients.set_clients([context.identity], ())
+    request = Subscribe(0, context.identity, 5, None, 0)
+    service.handle_request(context.identity.peer_id, request, 1.0)
+    timer = service.receiver.rule.timer
+    assert timer.expiry_time == 1.0 + timer.timeout_s < 1.2

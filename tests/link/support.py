@@ -21,7 +21,7 @@ class Recorder:
         self.sources: list[PeerId] = []
         self.chunks: list[bytes] = []
         self.recovered_count = 0
-        self.recovered_chunks: list[bytes] = []
+        self.recovered_indices: list[int] = []
         self.events: list[Event] = []
 
     def handle_message(self, source: PeerId, message: Message, now: float) -> None:
@@ -29,9 +29,10 @@ class Recorder:
         self.messages.append(message)
 
     def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
+        if chunks.is_recovered:
+            self.recovered_count += len(chunks)
+            self.recovered_indices += range(len(self.chunks), len(self.chunks) + len(chunks))
         self.chunks += list_chunks(chunks)
-        self.recovered_count += chunks.is_recovered * len(chunks)
-        self.recovered_chunks += list_chunks(chunks) if chunks.is_recovered else []
 
     def poll(self, now: float) -> float:
         return math.inf

@@ -153,8 +153,11 @@ def test_a_chunk_arrives_at_most_once_as_an_original_and_once_from_parity(delay_
         network.run_for(0.01)
     network.run_for(delay_s)
     assert receiver.node.recovered_count > 100
-    recovered = Counter(receiver.node.recovered_chunks)
-    originals = Counter(receiver.node.chunks) - recovered
+    received, indices = receiver.node.chunks, receiver.node.recovered_indices
+    recovered = Counter(received[index] for index in indices)
+    originals = Counter(received) - recovered
+    # An original may follow its recovered copy, but no recovered copy may follow its original.
+    assert [received.index(received[index]) for index in indices] == indices
     assert set(recovered.values()) == set(originals.values()) == {1}
     assert recovered.keys() & originals.keys()
 

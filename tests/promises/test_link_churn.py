@@ -7,7 +7,7 @@ import functools
 import math
 import random
 import weakref
-from collections import Counter, defaultdict
+from collections import defaultdict
 
 import numpy as np
 import pytest
@@ -26,16 +26,16 @@ class ChurningNode(Recorder):
         super().__init__()
         self._cluster, self._process = cluster, process
         self.messages_by_channel = defaultdict(list)
-        self.chunk_counts = Counter()
+        self.recovery_flags = defaultdict(list)
+        """`is_recovered` of each delivery, by source and chunk."""
 
     def handle_message(self, source, message, now):
         self.messages_by_channel[source, message.number].append(message.data)
         self._cluster.run_nested_operation(self._process)
 
     def handle_chunks(self, source, chunks, now):
-        self.chunk_counts.update(
-            (source, item, chunks.is_recovered) for item in list_chunks(chunks)
-        )
+        for chunk in list_chunks(chunks):
+            self.recovery_flags[source, chunk].append(chunks.is_recovered)
 
 
 class ChurningCluster:
@@ -134,21 +134,18 @@ def test_churn_loses_and_repeats_nothing(seed, process_count):
         is_complete = {source, destination} <= survivors
         assert received == (expected if is_complete else expected[: len(received)])
     for transfer, (source, destination, chunks, repair) in cluster.sent_chunks.items():
-        # An original may follow its copy from parity, and neither arrives twice.
-        pop_count = destination.node.chunk_counts.pop
-        counts = [
-            [pop_count((source.peer.peer_id, chunk, is_copy), 0) for is_copy in (False, True)]
-            for chunk in chunks
-        ]
-        assert repair or max(map(max, counts), default=0) <= 1
+        flags = destination.node.recovery_flags
+        deliveries = [flags.pop((source.peer.peer_id, chunk), []) for chunk in chunks]
+        # The only allowed duplicate is an original after its copy from parity.
+        assert repair or all(len(item) <= 1 or item == [True, False] for item in deliveries)
         if {source, destination} <= survivors:
             assert transfer not in cluster.unsent_transfers
-            assert not repair or all(map(any, counts))
+            assert not repair or all(deliveries)
     sent_count = network.sent_count
     network.run_for(10)
     assert network.sent_count == sent_count
     for process in network.processes:
-        assert not process.node.messages_by_channel and not process.node.chunk_counts
+        assert not process.node.messages_by_channel and not process.node.recovery_flags
         assert process.endpoint.collect_counters().rejected_datagram_count == 0
         shared = process.endpoint.tables.shared
         assert (shared.used_span_count, shared.pool.reserved_count) == (1, 0)

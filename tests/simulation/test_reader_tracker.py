@@ -110,3 +110,17 @@ def test_training_proceeds_to_the_admission_of_a_sites_only_returning_worker():
         for member in workers.values():
             tracker.handle_status(member, ReaderStatus(1, orders.number, {}, False))
     assert (orders.is_waiting, orders.stop_step) == (True, 12)
+
+
+def test_eviction_needs_an_acknowledgment_of_a_wait_that_no_longer_permits_a_rejoin():
+    tracker, send_message = create_tracker()
+    workers = {index: Mock() for index in range(2)}
+    tracker.update_readers(workers, 10)
+    for may_rejoin in True, False:
+        tracker._send_assignment(workers.values(), {}, True, 12, may_rejoin)
+        number = send_message.call_args.args[1].number
+        if not may_rejoin:
+            assert not tracker.may_announce_evictions()
+        for member in workers.values():
+            tracker.handle_status(member, ReaderStatus(1, number, {}, False))
+        assert tracker.may_announce_evictions()

@@ -8,6 +8,7 @@ import signal
 import numpy as np
 import pytest
 
+from ltps.control.sequential_messages import SCRIPT_RESTART_REASON
 from ltps.exchange.assignment import ExitCode
 from ltps.link.transport.process_state import is_process_stopped
 from tests.support.jobs import wait_until
@@ -121,6 +122,10 @@ def test_steps_equal_plain_pytorch_after_a_resume_and_a_rollback(jobs, case):
     # The new processes of a counting loop's two workers join together, or one after the other.
     restart_counts = [1, 2] if case.loop == "islice" else [0]
     assert first_steps in [[0, 10, 10] + [10] * count for count in restart_counts]
+    losses = job.read_events("node_lost")
+    restarted = sorted(item["name"] for item in losses if item["reason"] == SCRIPT_RESTART_REASON)
+    assert restarted == (["worker:0", "worker:1"] if case.loop == "islice" else [])
+    assert [item["name"] for item in losses if item["name"] not in restarted] == ["server:1"]
     for index, hashes in enumerate(job.load_model()["weight"].reshape(2, -1)):
         expected = list(map(data_cases.hash_records, case.run_plain_pytorch(index)))
         assert np.trim_zeros(hashes, "b").tolist() == expected

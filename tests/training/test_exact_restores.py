@@ -36,6 +36,39 @@ with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
         if not trainer.is_skipping:
             torch.rand(3)  # Unlike a validation, this uses no DataLoader and reports no metric.
 """
+MOVING_AVERAGE = """
+from torch.optim.swa_utils import AveragedModel
+
+model = UseCounts(12)
+state = {"average": None}
+with Trainer(model, SGD(model.parameters(), 0.3), state=state) as trainer:
+    for index in trainer.iterate_batches(range(12)):
+        trainer.minimize_loss(model(index))
+        if state["average"] is None:
+            state["average"] = AveragedModel(model)
+        state["average"].update_parameters(model)
+"""
+PERSISTENT_LOADERS = """
+class Samples(data.IterableDataset):
+    def __iter__(self):
+        yield from random.sample(range(20), 20)
+
+torch.manual_seed(1)
+loaders = [data.DataLoader(Samples(), 2, num_workers=1, persistent_workers=True) for _ in "ab"]
+model = UseCounts(20)
+with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+    for loader in 3 * loaders:
+        for batch in trainer.iterate_batches(loader):
+            trainer.minimize_loss(model(batch))
+"""
+SHARED_ITERATOR = """
+model = UseCounts(100)
+with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+    batches = trainer.iterate_batches(data.DataLoader(range(100)), epoch_count=math.inf)
+    for period in range(3):
+        for batch in itertools.islice(batches, 10):
+            trainer.minimize_loss(model(batch))
+"""
 STATE_THAT_HOLDS_THE_MODEL = """
 model = UseCounts(12)
 wrapper = nn.ModuleDict({"online": model, "average": UseCounts(12)})
@@ -213,6 +246,9 @@ def test_edited_initial_rate_outlasts_the_next_scheduler_step(jobs):
         pytest.param(SHUFFLE_BY_PASS_COUNT + TWO_EPOCHS, [28], id="state_dict_without_order"),
         pytest.param(NODES_PIPELINE + TWO_EPOCHS, [28], id="nodes_pipeline"),
         pytest.param(SHUFFLED_FILES, [STOP_SIGNAL], id="shuffled_files"),
+        pytest.param(MOVING_AVERAGE, [6], id="state_object_created_later"),
+        pytest.param(PERSISTENT_LOADERS, [23], id="persistent_loaders"),
+        pytest.param(SHARED_ITERATOR, [24], id="shared_iterator"),
         pytest.param(REORDERED_GROUP, [7], id="group_order"),
         pytest.param(RATE_FROM_STEP_INDEX, [12], id="step_index"),
         pytest.param(STATE_THAT_HOLDS_THE_MODEL, [6], id="wrapper_in_state"),

@@ -86,6 +86,10 @@ with Trainer(model, SGD(model.parameters(), 0.1)) as trainer:
             id="compiled_table_device",
         ),
         pytest.param(
+            COMPILED_LOOKUP.format(lookup="self.items(ids % self.items.weight.shape[0])"),
+            id="compiled_table_shape",
+        ),
+        pytest.param(
             COMPILED_LOOKUP.format(
                 lookup="nn.functional.embedding(ids % len(self.items.weight), self.items.weight)"
             ),

@@ -82,6 +82,24 @@ def test_workers_with_uneven_partitions_validate_the_exported_model(jobs):
     assert not [item for item in job.read_events("model_notice") if "score" in item["message"]]
 
 
+def test_workers_with_uneven_partitions_validate_through_a_compiled_wrapper(jobs):
+    script = """
+    model = nn.Linear(1, 1, bias=False)
+    module = torch.compile(model, backend="eager")
+    with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+        for index in trainer.iterate_batches(range(3 + 4 * trainer.worker_index)):
+            module(torch.ones(1)).backward()
+            trainer.step(1.0)
+        model.eval()
+        with torch.no_grad():
+            mean = trainer.average_metrics(dict(score=module(torch.ones(1)).item()))["score"]
+        (DIRECTORY / f"mean-{trainer.worker_index}").write_text(str(mean))
+    """
+    job = jobs.run_job(write_job(jobs, script, EXACT_MODE | BEST_SCORE))
+    mean = float((jobs.directory / "mean-1").read_text())
+    assert mean == pytest.approx(job.load_model()["weight"].item())
+
+
 @pytest.mark.parametrize(
     ("statements", "step_count", "message"),
     [
