@@ -46,7 +46,7 @@ Subtracting the datagrams that the first acknowledgment shows as lost missed tho
 | A lost relayed worker is due for two steps; an aggregator's earlier eviction | Kept: no server can know the relay's step. Each covers one step |
 | The generator never loses a majority | Kept: such a job must stop, which tests/recovery checks |
 | Deadline tests at `nice -20`, with a first interval of 10 s | Kept: promise 3 assumes a CPU, and the first step waits for the imports |
-| The allowances of tests/promises, the quality suite's late cases, and the twelve tests that changed before 0.3.0 | Not reviewed |
+| The allowances of tests/promises, the quality suite's late cases, and the tests that changed before 0.3.0 | See [the test audit](test-audit.md) |
 
 ## Verdicts on the tests that 0.4.0 made less strict
 
