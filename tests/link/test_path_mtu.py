@@ -10,7 +10,9 @@ from benchmarks.transport.traffic import create_config as create_link_config
 from ltps.link.burst import PACKET_OVERHEAD
 from ltps.link.frames import TRAILER_SIZE
 from ltps.link.interfaces import Priority
+from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Scenario, create_config, run_scenario
+from ltps.simulation.__main__ import run_seed
 from tests.launcher.scripts import ENDLESS_STEP_COUNT, EXACT_SETTINGS
 from tests.link.support import NumberedMessage, create_chunks, list_chunks
 from tests.link.virtual_network import Conditions, VirtualNetwork
@@ -152,6 +154,22 @@ def test_a_simulated_job_starts_with_the_chunk_size_of_its_narrowest_path(inter_
     assert not result.violations
     starts = result.get_records("generation_started")
     assert [record["mtu"] for record in starts] == [inter_site_mtu]
+
+
+@pytest.mark.parametrize(("rate_mbit", "buffer_kb"), [(100, 64), (30, 32)])
+def test_probes_of_a_starting_job_do_not_congest_a_shared_link(rate_mbit, buffer_kb):
+    """Repeating each lost probe at the full rate reduced the MTU and caused a rollback."""
+    settings = {"cluster.worker_count": 17, "cluster.server_count": 6, "cluster.sites": ["a"]}
+    config = create_config(settings | {"transport.mtu": 9000, "job.step_count": 4})
+    link = FaultRule(source="site:a", rate_mbit=rate_mbit, buffer_kb=buffer_kb)
+    result = run_scenario(Scenario(config=config, rules=[FaultRule(drop=0.02), link]))
+    assert not result.violations
+    assert not result.get_records("path_mtu_reduced")
+    assert [record["mtu"] for record in result.get_records("generation_started")] == [9000]
+
+
+def test_seed_with_a_shared_link_keeps_the_promises():
+    assert run_seed(1400674)[0] == []
 
 
 @pytest.fixture

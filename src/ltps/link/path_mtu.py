@@ -20,6 +20,9 @@ _MAX_FAILURE_COUNT = 12
 CONTROL_PAYLOAD_SIZE = MIN_PAYLOAD_SIZE - 1
 """Below every tested size, so that a control datagram confirms none."""
 _CONTROL_SIZE_FACTOR = 1.5
+_MAX_BACKOFF_EXPONENT = 5
+_MAX_BACKOFF_COUNT = 16
+"""A queue that stays full for longer is not filled by other paths' probes."""
 _CONFIRMATION_LIFETIME_S = 1.0
 
 
@@ -39,6 +42,8 @@ class PathMtu(Record):
     tested_size: int
     tested_number: int
     failure_count: float
+    backoff_count: int
+    """Of the failures behind a full queue since the last confirmation."""
     control_count: int
     """Of the control datagrams that end at packet number `last_control_number`."""
     last_control_number: int
@@ -48,6 +53,14 @@ class PathMtu(Record):
 def get_frame_size(mtu: PathMtu) -> int:
     """Messages use a jumbo frame only after one has passed."""
     return min(mtu.payload_size, mtu.max_confirmed_size)
+
+
+@jitable
+def get_probe_backoff(mtu: PathMtu) -> int:
+    """Return the divisor of the probe rate. The probes of many processes can fill a queue."""
+    if mtu.backoff_count > _MAX_BACKOFF_COUNT:
+        return 1
+    return 1 << min(mtu.backoff_count, _MAX_BACKOFF_EXPONENT)
 
 
 @jitable
@@ -99,10 +112,12 @@ def update_path_mtu(mtu: PathMtu, status: Status, control_count: int, now: float
         mtu.confirmed_size, mtu.tested_size = mtu.tested_size, 0
         mtu.max_confirmed_size = max(mtu.max_confirmed_size, mtu.confirmed_size)
         mtu.confirmation_expiry = now + _CONFIRMATION_LIFETIME_S
-        mtu.failure_count = mtu.control_count = 0
+        mtu.failure_count = mtu.control_count = mtu.backoff_count = 0
     elif status.largest >= mtu.tested_number:
         failed_size, mtu.tested_size = mtu.tested_size, 0
         had_room = 0 < mtu.control_count <= _CONTROL_SIZE_FACTOR * control_count
+        if mtu.control_count and not had_room:
+            mtu.backoff_count += 1
         mtu.control_count = 0
         # Other failures must count too: a probe can fill a short queue that precedes a black hole.
         mtu.failure_count += 1.0 if had_room else 1 / _MAX_FAILURE_COUNT

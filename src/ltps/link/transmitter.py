@@ -25,6 +25,7 @@ from ltps.link.path_mtu import (
     BASE_PAYLOAD_SIZE,
     CONTROL_PAYLOAD_SIZE,
     get_frame_size,
+    get_probe_backoff,
     plan_control_datagrams,
     record_sent_size,
 )
@@ -268,7 +269,7 @@ def _send_padding(
         batch.data[offset] = PADDING_FRAME
     if size == connection.path_mtu.payload_size and connection.path_mtu.carries_chunks:
         batch.data[start] = LIMIT_FRAME
-    duration = copy_count * size / _MTU_PROBE_RATE
+    duration = copy_count * size * get_probe_backoff(connection.path_mtu) / _MTU_PROBE_RATE
     shared.mtu_probe_time = max(shared.mtu_probe_time, shared.output_time) + duration
     emit_datagram(link, batch, connection, FRAME_KIND, size, copy_count)
 
