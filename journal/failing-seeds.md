@@ -11,8 +11,6 @@ and 10001202, 10001313, 10001419, 10001446, 10001755, 10001762, 10002613, 100027
 
 | Seed | Cause |
 |---|---|
-| `1601803 --restarts --relays` (oracle) | One step without readers. A rejoining worker had chosen a returning worker's partition for it, and was then lost. The admission needs that step closed, and the others trained it. Making them wait is the deadlock of seed 211372, and closing it empty would skip every other worker's batch too. The seed no longer reaches it |
-| `1400674` (oracle) | 17 workers start behind one 100 Mbit/s link with a 64 KiB queue, and get their first parameters up to 1.5 s apart. This needs bandwidth, not another timer |
 | `1304937 --handovers`, `1810071 --handovers --relays`, `1302698 --relays` | A worker pushed one step early, since its batch was short, and the next after a step that waited for a lagging worker. Each shard's interval met the deadline; the worker's is longer by the difference of its two script times |
 | `1103520`, `1706837 --relays` | A worker that needs 75% of the deadline in every step is waited for, and a pull with loss or a handover follows. The misses are 3-13 ms. `ltps verify` compares that worker with its own median, and so finds no straggler |
 | `1400842`, `1707296 --relays` | Misses of 14 and 1 ms at a worker. Steps closed by their timer with a site running a step behind, and then a 36 ms partition or a straggler's backlog added to the pull |
@@ -23,6 +21,8 @@ No wrong timer was found in these misses. They were not excused, since the promi
 
 | Seed | Cause |
 |---|---|
+| `1601803 --restarts --relays` | [A step without readers](bug-step-without-readers.md) |
+| `1400674` | [Path probes congested the link](bug-path-probes-congest-a-link.md) |
 | `8100056 --restarts --relays` | [A server fenced a live relay](bug-fenced-live-relay.md) |
 | `1806385 --relays`, `1506571 --relays`, `1700737 --restarts`, `1803540 --restarts --relays`, `1208698 --restarts` | [False findings](bug-false-findings.md) |
 | `1505246` | A launcher without children received no datagram during a job of 0.4 s. It cannot tell that from a job that has not started, and exits after `cluster.stall_timeout_s`. The oracle waited for 8 s; it now waits that long for such a launcher only |

@@ -7,10 +7,9 @@ from tests.known_issues.support import mark_known_issue
 
 SEEDS = {
     "deadline": [
-        *("1400674", "1103520", "1400842", "1302698 --relays", "1706837 --relays"),
+        *("1103520", "1400842", "1302698 --relays", "1706837 --relays"),
         *("1707296 --relays", "1304937 --handovers", "1810071 --handovers --relays"),
     ],
-    "readers": ["1601803 --restarts --relays"],
 }
 """Arguments of `python -m ltps.simulation`, by the kind of failure."""
 

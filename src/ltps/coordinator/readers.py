@@ -250,7 +250,18 @@ class ReaderTracker:
             if status.is_loading and (self._is_adopted or index in self._rejoined):
                 has_missed_step = (status.first_step or 0) < (lowest_step or 0)  # It may be lost.
                 first_steps[index] = None if has_missed_step else status.first_step
-        return first_steps | {index: self._find_admission_step(index) for index in returning}
+        # A returning partition counts as read before its admission, for which others chose it.
+        doubtful = {
+            partition
+            for index, step in first_steps.items()
+            if step is None and (status := self._get_status(self._readers[index]))
+            for partition, stop_step in status.substitution_stop_steps.items()
+            if stop_step > (lowest_step or 0)
+        }
+        return first_steps | {
+            index: None if index in doubtful else self._find_admission_step(index)
+            for index in returning
+        }
 
     def _list_unread_without(self, admitted: set[int], indexes: Collection[int]) -> list[int]:
         """Return `indexes`, and the partitions that no other worker of `admitted` can read."""
