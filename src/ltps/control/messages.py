@@ -135,6 +135,8 @@ class Heartbeat(Message, frozen=True):
     load: LoadReport | None = None
     probed_server_count: int = 0
     """The number of servers whose paths `chunk_size` accounts for."""
+    unanswered_ms: int = 0
+    """The longest time since the last answer of a server that has left a probe unanswered."""
 
 
 class HeartbeatReply(Message, frozen=True):

@@ -24,6 +24,7 @@ class ReachabilityMonitor:
         self._clock = clock
         self._servers: PeerList = {}
         self._unanswered_since: dict[PeerId, float] = {}
+        self._answer_times: dict[PeerId, float] = {}
         self._never_reached: set[PeerId] = set()
         self._suspects: set[PeerId] = set()
         self._tick_count = network.peer_id[0]
@@ -39,11 +40,14 @@ class ReachabilityMonitor:
                 self._never_reached.add(peer_id)
         for peer_id in self._servers.keys() - servers.keys():
             self._clear_probe(peer_id)
+            self._answer_times.pop(peer_id, None)
         self._servers = servers
 
     def handle_probe(self, source: PeerId, probe: ReachabilityProbe) -> None:
         if probe.is_reply:
             self._clear_probe(source)
+            if source in self._servers:
+                self._answer_times[source] = self._clock.now
         else:
             self._network.send_unreliable(source, ReachabilityProbe(is_reply=True))
 
@@ -83,6 +87,11 @@ class ReachabilityMonitor:
             for peer_id, start in self._unanswered_since.items()
             if self._clock.has_elapsed(start, UNREACHABLE_TIMEOUT_COUNT)
         ][:_MAX_REPORTED_COUNT]
+
+    def measure_unanswered_s(self) -> float:
+        """Return for how long a path may have been failing. Servers are probed in rotation."""
+        times = (self._answer_times.get(*item) for item in self._unanswered_since.items())
+        return self._clock.now - min(times, default=self._clock.now)
 
     def has_reached_all_servers(self) -> bool:
         return bool(self._servers) and not self._never_reached

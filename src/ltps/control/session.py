@@ -210,6 +210,7 @@ class SessionNode:
             is_idle=self._is_idle(),
             load=self._load.take_report(),
             probed_server_count=self._reported_server_count,
+            unanswered_ms=round(1000 * self._reachability.measure_unanswered_s()),
         )
         if self._leader and self._sequence - self._reply.sequence <= _DISCOVERY_THRESHOLD:
             self._network.send_unreliable(self._leader, heartbeat)

@@ -8,6 +8,7 @@ from ltps.control.probing import get_probe_count
 from ltps.coordinator.member import Member
 from ltps.coordinator.overflow_meter import OverflowMeter
 from ltps.link.interfaces import Network, PeerId, Role
+from ltps.logs.control_events import WorkerInactive
 
 _SILENCE_TIMEOUT_COUNT = 1 + 3 / HEARTBEATS_PER_TIMEOUT
 """A pause just below the failure timeout is preceded and followed by a heartbeat interval."""
@@ -26,7 +27,7 @@ class FailureDetector:
         self._clock = clock
         self._members = members
         self._overflow_meter = OverflowMeter(network, clock)
-        self._newest_echo = self._probe_time = clock.now
+        self._newest_echo = self._probe_time = self._listing_time = clock.now
         roles: list[Role] = ["server", "worker", "launcher"]
         self._periods_s = {role: clock.get_heartbeat_period(role) for role in roles}
 
@@ -39,8 +40,25 @@ class FailureDetector:
 
     def measure_inactivity_ms(self, member: Member) -> float:
         """Return for how long the job may have waited for `member`."""
-        time = max(min(member.progress_time, member.last_echo), member.registration_time)
-        return round(1000 * (self._clock.now - time), 3)
+        unanswered_s = member.heartbeat.unanswered_ms / 1000 if member.heartbeat else 0
+        time = min(member.progress_time, member.last_echo, member.last_heard - unanswered_s)
+        return round(1000 * (self._clock.now - max(time, member.registration_time)), 3)
+
+    def list_inactive_workers(self) -> list[WorkerInactive]:
+        """Return, once per failure timeout, those that others may have waited for as long."""
+        if not self._clock.has_elapsed(self._listing_time):
+            return []
+        self._listing_time = self._clock.now
+        workers = [member for member in self._members.values() if member.peer.role == "worker"]
+        if not any(member.is_script_waiting for member in workers):
+            return []
+        timeout_ms = 1000 * self._clock.failure_timeout_s
+        return [
+            WorkerInactive(member.peer.name, heartbeat.generation, heartbeat.steps[0], inactive_ms)
+            for member in workers
+            if member.is_responsive and (heartbeat := member.heartbeat) and heartbeat.steps
+            if (inactive_ms := self.measure_inactivity_ms(member)) > timeout_ms
+        ]
 
     def handle_heartbeat(self, source: PeerId, heartbeat: messages.Heartbeat, term: int) -> None:
         now = self._clock.now
@@ -51,9 +69,10 @@ class FailureDetector:
         due_time = member.last_heard + period_s - self._clock.tick_interval_s
         if self._clock.has_elapsed(due_time, _SILENCE_TIMEOUT_COUNT / 2):
             member.responsive_since = now
-        has_advanced = member.heartbeat is None or heartbeat.steps != member.heartbeat.steps
-        if has_advanced or heartbeat.is_script_waiting or member.peer.role != "worker":
+        if heartbeat.is_script_waiting or member.peer.role != "worker":
             member.progress_time = now
+        elif member.heartbeat is None or heartbeat.steps != member.heartbeat.steps:
+            member.progress_time = now - period_s  # The step began after the previous heartbeat.
         member.heartbeat, member.last_heard = heartbeat, now
         member.chunk_size = heartbeat.chunk_size
         if heartbeat.load:

@@ -28,7 +28,7 @@ class Member:
     """`heartbeat` was sent after this time."""
     round_trip_s: float = 0
     progress_time: float = -math.inf
-    """When a heartbeat last showed a new step, or a wait for one."""
+    """The earliest start of its current step, or the last time that it waited for one."""
     is_script_waiting: bool = False
     script_activity_time: float = -math.inf
     """When a worker last reported forward passes without a new step, as in a validation."""

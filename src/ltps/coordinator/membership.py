@@ -194,6 +194,8 @@ class Membership:
                 self._log_join(member)
             elif should_log and member.peer.role != "launcher":
                 self._log_loss(member, reason)
+        for event in self.detector.list_inactive_workers():
+            self._context.events.emit(event)
         self._waiting = {
             peer_id: registration
             for peer_id, registration in self._waiting.items()
@@ -301,7 +303,8 @@ class Membership:
 
     def _log_loss(self, member: Member, reason: str) -> None:
         inactive_ms = self.detector.measure_inactivity_ms(member)
-        self._context.events.emit(NodeLost(member.peer.name, reason, inactive_ms))
+        event = NodeLost(member.peer.name, reason, inactive_ms, member.is_responsive)
+        self._context.events.emit(event)
 
     def _log_join(self, member: Member) -> None:
         peer = member.peer

@@ -249,10 +249,12 @@ class Upstream:
         step = min(sender.find_oldest_pending_step(self.next_step or 0) for sender in self.senders)
         return msgspec.structs.replace(self.account, oldest_pending_step=max(step, 0))
 
-    def close_account(self, reason: DiscardReason, logged_shard: int | None) -> None:
+    def close_account(
+        self, reason: DiscardReason, logged_shard: int | None, is_evicted: bool = False
+    ) -> None:
         for sender in self.senders:
             sender.discard_pending(reason)
         self._context.log_carried_blocks()
         self._context.events.emit(
-            AccountClosed(self._context.generation, logged_shard, self.account)
+            AccountClosed(self._context.generation, logged_shard, self.account, is_evicted)
         )

@@ -325,6 +325,6 @@ class WorkerExchange:
             and self._upstream.has_receipts(self.step)
         )
 
-    def close(self, reason: DiscardReason) -> None:
+    def close(self, reason: DiscardReason, is_evicted: bool = False) -> None:
         self._send_private_message()
-        self._upstream.close_account(reason, None)
+        self._upstream.close_account(reason, None, is_evicted and self._upstream.stop_step is None)

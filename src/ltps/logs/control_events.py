@@ -54,7 +54,22 @@ class NodeLost(Event, tag="node_lost"):
     name: str
     reason: str
     inactive_ms: float | None = None
-    """Since the leader last saw it advance or wait for a step. None if it never registered."""
+    """Since this leader last saw it advance or wait for a step, with working paths to its servers.
+
+    None if it never registered.
+    """
+    is_responsive: bool = False
+    """Whether the reason is not silence, but an exit, a hung script or a failed path."""
+
+
+class WorkerInactive(Event, tag="worker_inactive"):
+    """The `inactive_ms` of a live worker so far, which a later leader's `node_lost` lacks."""
+
+    name: str
+    generation: int
+    step: int
+    """The last one that the worker began."""
+    inactive_ms: float
 
 
 class LeaderRegained(Event, tag="leader_regained"):

@@ -200,6 +200,8 @@ class AccountClosed(Event, tag="account_closed"):
     generation: int
     shard: int | None
     account: GradientAccount
+    is_evicted: bool = False
+    """Whether the worker exits before its last step, and hops wait for its eviction."""
 
 
 class GradientDiscarded(Event, tag="gradient_discarded"):

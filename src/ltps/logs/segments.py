@@ -36,6 +36,7 @@ _PER_STEP_PREFIXES = tuple(
         b"peer_unresponsive",
         b"peer_responsive",
         b"leader_regained",
+        b"worker_inactive",
         b"metrics",
     )
 )

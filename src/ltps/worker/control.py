@@ -156,6 +156,8 @@ class WorkerControl(ScriptSession):
     def get_wait_step(self) -> float:
         """Return the first step that lacks readers; infinite if training does not wait."""
         orders = self.reader_orders
+        if orders.generation > self._generation:  # A rollback has replaced this generation.
+            return 0
         if orders.is_waiting is False or orders.generation != self._generation:
             return math.inf
         return orders.stop_step or 0

@@ -12,7 +12,7 @@ import numpy as np
 from ltps.config.schema import DataScope
 from ltps.control.relay_paths import RelayPathChecker
 from ltps.control.script_messages import BuffersRequested, LoopProgress
-from ltps.exchange.assignment import Assignment, Outcome, WorkerState
+from ltps.exchange.assignment import Assignment, ExitCode, Outcome, WorkerState
 from ltps.exchange.context import DataContext
 from ltps.exchange.pull.step_rows import Lookup
 from ltps.exchange.push.gradient_encoder import EncodedGradient, SliceCallback
@@ -460,7 +460,7 @@ class WorkerNode:
         if self.outcome and (plane := self._data_plane):
             if plane.is_drained and self._operation:  # Otherwise the script is using `dense`.
                 plane.read_dense(self.dense)
-            plane.close("shutdown")
+            plane.close("shutdown", self.outcome.exit_code == ExitCode.EVICTED)
             self._data_plane = None
         self.is_closed = self.outcome is not None
         return timer

@@ -47,11 +47,7 @@ class DeadlineMiss(MissWindow):
 
     def find_cause(self) -> Diagnosis:
         sites, absent_nodes, unknown_nodes = self._find_participants()
-        outages, generation = self._evidence.outages, self._generation
-        eviction_times_ms = {
-            node: outages.get_detection_ms(generation, node) + self._leader_absence_ms
-            for node in absent_nodes
-        }
+        eviction_times_ms = {node: self._measure_eviction_ms(node) for node in absent_nodes}
         pauses = sorted((ms, node) for node, ms in self._external_ms.items() if is_server(node))
         pauses = pauses[-MAX_SERVER_HOP_COUNT:]
         server_ms = sum(duration_ms for duration_ms, _ in pauses)
@@ -86,11 +82,29 @@ class DeadlineMiss(MissWindow):
                 return Diagnosis("explained", cause, alternatives_ms)
         if unknown_nodes:
             return Diagnosis("not checkable", f"the logs of {format_names(unknown_nodes)} lack it")
+        if any(self._measure_leader_absence_ms(node) is None for node in absent_nodes):
+            return Diagnosis("not checkable", "no log has the duration of a coordinator's failover")
         return Diagnosis(
             "violation",
             "no loss above 10%, slow path, paused server or slow workers explain it"
             + (f" beyond {explained_ms:.0f} ms" if explained_ms else ""),
         )
+
+    def _measure_leader_absence_ms(self, lost_node: str) -> float | None:
+        outages, generation = self._evidence.outages, self._generation
+        return self._leader_absence_ms or outages.estimate_leader_absence(generation, lost_node)
+
+    def _measure_eviction_ms(self, node: str) -> float:
+        """Return the time from the last activity of `node` to its eviction."""
+        outages, generation = self._evidence.outages, self._generation
+        total_ms = outages.get_detection_ms(generation, node)
+        total_ms += self._measure_leader_absence_ms(node) or 0
+        for log, participation in self._evidence.participations.items():
+            last_step = participation.spans[-1][1]
+            if log.node == node and last_step <= self._step and self._is_last_incarnation(log):
+                steps = range(last_step, last_step + 2)
+                total_ms += outages.sum_earlier_inactivity(generation, node, steps)
+        return total_ms
 
     def _iterate_other_causes(
         self, sites: dict[str, str], eviction_times_ms: dict[str, float], workers: LateWorkers
@@ -206,7 +220,9 @@ class DeadlineMiss(MissWindow):
         for log, participation in self._evidence.participations.items():
             first_step, last_step = participation.spans[0][0], participation.spans[-1][1]
             is_hop = is_server(log.node)
-            has_left = participation.has_closed_account or (
+            # A silent worker that could still close its account has logged a pause or an outage.
+            is_lost = participation.is_evicted and self._evidence.outages.was_responsive(log.node)
+            has_left = (participation.has_closed_account and not is_lost) or (
                 is_hop and log.has_end_of(self._generation)
             )
             is_awaited = log.node in self._awaited_nodes
@@ -313,7 +329,8 @@ class DeadlineMiss(MissWindow):
             outage
             for evidence in self._window.values()
             for outage in evidence.outages
-            if outage.duration_ms is not None or outage.peer not in lost_nodes
+            if outage.duration_ms is not None
+            or (outage.peer not in lost_nodes and outage.observer.node not in lost_nodes)
         ]
         unanswered_counts: Counter[str] = Counter()
         for outage in outages:

@@ -23,14 +23,12 @@ from ltps.analysis.verification.loss_statistics import (
     describe_excess_loss,
 )
 from ltps.analysis.verification.masks import create_mask
-from ltps.analysis.verification.outages import Outage, OutageEvidence
+from ltps.analysis.verification.outages import Outage, OutageEvent, OutageEvidence
 from ltps.analysis.verification.path_faults import PathFault, find_excess_loss, find_path_fault
 from ltps.logs.base import Event
 from ltps.logs.control_events import (
     HandoverCancelled,
     HandoverStarted,
-    LeaderRegained,
-    NodeLost,
     PlacementChanged,
     ShardFrozen,
 )
@@ -111,6 +109,7 @@ class Participation:
     """Inclusive step ranges; a gap in the log starts a new one."""
     missing_event_count: int = -1
     has_closed_account: bool = False
+    is_evicted: bool = False
     dense_version: int = -1
     """That of a worker's last step."""
     oldest_pending_step: int | None = None
@@ -279,7 +278,7 @@ class EvidenceCollector:
         self._hop_senders[key] = self._hop_senders.get(key, 0) | workers
 
     def add_other_event(self, log: ProcessLog, event: Event) -> None:
-        if isinstance(event, PeerResponsive | NodeLost | LeaderRegained):
+        if isinstance(event, OutageEvent):
             self._outages.add_event(log, event)
             if isinstance(event, PeerResponsive):
                 self._outage_loss_counts[log][event.peer] += event.datagram_count
@@ -304,6 +303,7 @@ class EvidenceCollector:
         ):
             self.generations[event.generation].handovers.add_event(log, event)
         elif isinstance(event, ProcessStalled) and log.node.startswith("coordinator"):
+            self._outages.add_leader_pause(log, event.duration_ms)
             for generation in self.generations.values():
                 generation.handovers.add_event(log, event)
                 generation.add_leader_pause(log, event.duration_ms)
@@ -321,6 +321,7 @@ class EvidenceCollector:
             participations = self.generations[event.generation].participations
             if log in participations:
                 participations[log].has_closed_account = True
+                participations[log].is_evicted = event.is_evicted
 
     def _get_open_step(self, log: ProcessLog) -> StepEvidence:
         """Return the evidence of the log's next step; a throwaway before its first step."""

@@ -3,7 +3,6 @@
 import time
 
 from ltps.simulation.__main__ import run_seed
-from tests.known_issues.support import mark_known_issue
 from tests.launcher.scripts import create_script
 from tests.support.scripts import wait_for_script
 
@@ -16,13 +15,11 @@ if (trainer.worker_index, batch) == (1, 10) and not os.path.exists(marker):
 """
 
 
-@mark_known_issue("an evicted process that closes its account counts as finished", strict=False)
 def test_hung_script_explains_its_deadline_miss(jobs):
     settings = SETTINGS | {"data.max_partition_absence_s": 12}
     jobs.run_job(jobs.write_job(create_script(in_step=HANG_ONCE), settings)).verify_logs()
 
 
-@mark_known_issue("a new leader measures inactivity only from the registration", strict=False)
 def test_slow_worker_that_dies_after_a_failover_explains_its_deadline_miss(jobs):
     job = jobs.start_job(jobs.write_job(create_script(in_step=HANG_ONCE), SETTINGS))
     wait_for_script(jobs, job)
@@ -34,7 +31,6 @@ def test_slow_worker_that_dies_after_a_failover_explains_its_deadline_miss(jobs)
     job.verify_logs()
 
 
-@mark_known_issue("no log has the end of a wait for readers that a rollback ends", strict=False)
 def test_wait_for_readers_before_a_rollback_explains_its_deadline_miss():
     violations, _ = run_seed(31700623, has_relays=True, is_sequential=True)
     assert violations == []
