@@ -128,6 +128,9 @@ class PromiseChecker:
             )
             if mask.any():
                 yield f"inexact checkpoint: {checkpoint.describe_element(mask)}"
+            mask = (values == 0) & (history.applied_steps[slots] != NEVER)
+            if mask[: checkpoint.step].any():
+                yield f"checkpoint lacks a gradient: {checkpoint.describe_element(mask)}"
         for generation, first_step in history.first_steps.items():
             start_time = min(step.time for step in history.steps if step.generation == generation)
             saved_steps = [step for time, step in self.saved_steps if time < start_time]

@@ -92,10 +92,11 @@ def test_checker_detects_planted_values(lossy_checker):
         ("stale gradient", updates[60]),
         ("applied before its step", updates[54]),
         ("inexact checkpoint", 0),
+        ("checkpoint lacks a gradient", 0),
     ]:
         checker = copy.deepcopy(lossy_checker)
         for read in checker.history.reads:
-            read.is_exact = kind in ("changed twice", "inexact checkpoint")
+            read.is_exact = kind == "changed twice" or update == 0
         replace_values(checker.history.checkpoints[-1], (55, 0), update / WORKER_COUNT)
         assert kind in list_kinds(checker.find_violations())
 
