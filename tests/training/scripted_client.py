@@ -2,6 +2,7 @@
 
 import contextlib
 import gc
+import uuid
 from unittest import mock
 
 import numpy as np
@@ -48,7 +49,7 @@ class ScriptedClient:
             flags[:] = bytes(len(flags))
         self._faults = dict(faults)
         self._index = worker_index
-        self._generation = 0
+        self._generation, self._launch_id = 0, uuid.uuid4().hex
         self.is_sequential = False
         self._restore_checkpoint()
 
@@ -87,6 +88,8 @@ class ScriptedClient:
         if fault == "kill" and not self.is_sequential:
             self._jump_step = self._step = self._step + ABSENT_STEP_COUNT
         self._create_start(needs_state=fault == "checkpoint")
+        if fault in ("step_count", "preemption"):
+            self._launch_id = uuid.uuid4().hex
         if fault == "step_count":
             self._start = None
         elif fault == "kill" and self.is_sequential:
@@ -113,6 +116,9 @@ class ScriptedClient:
     def declare_model(self, model, *_):
         self._layout = Layout(model, 1)
         return self._layout
+
+    def get_launch_id(self):
+        return self._launch_id
 
     def get_dense(self):
         return np.zeros((self._layout.segments[DENSE_SEGMENT].row_count, DENSE_WIDTH), np.float32)

@@ -6,7 +6,7 @@ import pytest
 from torch.utils.data import IterableDataset
 from torchdata.stateful_dataloader import StatefulDataLoader
 
-from ltps.torch.loader_adapter import ReplayMismatchError
+from ltps.torch.loader_replay import ReplayMismatchError
 from tests.training.scripted_client import ScriptedClient
 from tests.training.test_loader_positions import train_samples
 
@@ -70,10 +70,10 @@ def test_restore_repeats_and_omits_no_sample(stream_class, process_count, get_id
     assert samples == 2 * list(stream_class())
 
 
-def test_complete_state_reloads_only_the_last_batch():
+def test_complete_state_reloads_only_the_last_batch_within_a_launch():
     streams = [Stream(), Stream()]
     loaders = (StatefulDataLoader(stream, 4) for stream in streams)
-    train_samples(ScriptedClient({10: "step_count"}), loaders.__next__)
+    train_samples(ScriptedClient({10: "checkpoint", 12: "kill"}), loaders.__next__)
     assert min(streams[1].read_items) == 36
 
 

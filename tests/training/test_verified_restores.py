@@ -18,7 +18,7 @@ from tests.training.test_replay_digest import UNSEEDED, Samples, Stream
 pytestmark = pytest.mark.usefixtures("frozen_heap")
 
 
-def run_job(run_loops, faults, has_warning=False):
+def run_job(run_loops, faults):
     """Return the records that `run_loops(trainer, train_batch, state)` trains, by step."""
     client = ScriptedClient(faults)
     client.get_partition = lambda step: 0
@@ -34,7 +34,7 @@ def run_job(run_loops, faults, has_warning=False):
             run_loops(trainer, train_batch, state)
 
     steps = client.run_script(run_script)
-    assert ("with other values" in str(client.events.emit.call_args_list)) == has_warning
+    assert "is_warning=True" not in str(client.events.emit.call_args_list)
     return steps
 
 
@@ -132,7 +132,7 @@ def change_one_label(rows):
 
 @pytest.mark.parametrize("change_rows", [swap_rows, negate_labels, change_one_label])
 @pytest.mark.parametrize("kind", ["map_style", "process", "stream", "augmented_stream"])
-def test_changed_samples_are_refused_or_reported_but_not_another_rounding(kind, change_rows):
+def test_changed_samples_are_refused_but_not_another_rounding(kind, change_rows):
     def build_loader(samples):
         return {
             "map_style": DataLoader(samples),
@@ -141,22 +141,18 @@ def test_changed_samples_are_refused_or_reported_but_not_another_rounding(kind, 
             "augmented_stream": Stream(lambda: [(*item, UNSEEDED.random()) for item in samples]),
         }[kind]
 
-    def resume_job(change_rows, has_warning=False):
+    def resume_job(change_rows):
         changes = itertools.chain([lambda rows: rows], itertools.repeat(change_rows))
 
         def build_loaders():
             rows = next(changes)(torch.arange(20.0).view(10, 2))
             return [build_loader([(index.round().long(), label) for index, label in rows])]
 
-        return run_job(loop_over(build_loaders), {5: "step_count"}, has_warning)
+        return run_job(loop_over(build_loaders), {5: "step_count"})
 
     assert len(resume_job(lambda rows: rows * (1 + 2e-7))) == 10
-    is_refused = {swap_rows: True, negate_labels: "stream" in kind}
-    if is_refused.get(change_rows, kind == "augmented_stream"):
-        with pytest.raises(ConfigError, match="the loader now yields other batches"):
-            resume_job(change_rows)
-    else:
-        assert len(resume_job(change_rows, has_warning=True)) == 10
+    with pytest.raises(ConfigError, match="the loader now yields other batches"):
+        resume_job(change_rows)
 
 
 def train_curriculum(variable, is_stream=False):
@@ -166,33 +162,35 @@ def train_curriculum(variable, is_stream=False):
                 "state": state["level"],
                 "step": trainer.step_index,
                 "attribute": dataset.level,
+                "variable": level,
             }
             value = index + levels[variable] / 100
             return (index, value) if is_stream else value
 
         dataset = Stream(lambda: map(load_sample, range(23))) if is_stream else Samples(load_sample)
-        dataset.level = 0
+        dataset.level = level = 0
         for batch in trainer.iterate_batches(DataLoader(dataset, 6), 3):
             state["level"] += 1
-            dataset.level = state["level"]
+            dataset.level, level = dataset.level + 1, state["level"]
             train_batch(batch)
 
     return run_loops
 
 
 @pytest.mark.parametrize("is_stream", [False, True])
-def test_dataset_that_reads_state_is_restored(is_stream):
-    assert_exact_restores(train_curriculum("state", is_stream), [2, 6])
+@pytest.mark.parametrize("variable", ["state", "attribute"])
+def test_dataset_that_reads_state_or_its_attribute_is_restored(variable, is_stream):
+    assert_exact_restores(train_curriculum(variable, is_stream), [1, 2, 4, 6])
 
 
-@pytest.mark.parametrize("variable", ["step", "attribute"])
-def test_dataset_that_reads_another_variable_continues(variable):
-    run_loops = train_curriculum(variable)
-    steps, expected = (
-        run_job(run_loops, {6: "step_count"}, variable != "step"),
-        run_job(run_loops, {}),
-    )
-    assert steps == expected | ({} if variable == "step" else {6: steps[6]})
+def test_dataset_that_reads_the_step_continues():
+    run_loops = train_curriculum("step")
+    assert run_job(run_loops, {6: "step_count"}) == run_job(run_loops, {})
+
+
+def test_dataset_that_reads_another_variable_is_refused():
+    with pytest.raises(ConfigError, match="reads a variable that is not in `state`"):
+        run_job(train_curriculum("variable"), {6: "step_count"})
 
 
 def test_dataset_that_fails_with_the_initial_state_is_restored():

@@ -4,10 +4,11 @@ import contextlib
 import dataclasses
 import itertools
 import math
+import re
 import zlib
 from collections import deque
 from collections.abc import Callable, Collection, Iterator, Mapping
-from typing import Any, Self
+from typing import Any, NamedTuple, Self
 
 import numpy as np
 import torch
@@ -25,9 +26,17 @@ _MAX_ROW_LENGTH = 256
 """Longer rows of an array, such as images, are sampled at equal intervals."""
 _FLOAT_TOLERANCE = 1e-5
 """Relative to the norm of a field's values, since CPUs round `log` and the like differently."""
+_PATH_PREFIX = re.compile(r"^/(.*/)?(tmp\w{8})?")
+"""The directory of an absolute path, and the random part of a temporary file's name."""
 
 FloatSum = tuple[int, float, float]
 """Of a field: its row count, a weighted sum of its values, and the sum of their squares."""
+
+
+class _Array(NamedTuple):
+    values: np.ndarray
+    names: np.ndarray | None = None
+    """Only if `values` are the CRCs of strings: their CRCs without `_PATH_PREFIX`."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -45,19 +54,34 @@ class Digest:
     """Empty up to release 0.3."""
     contents: "Digest | None" = None
     """Of the batches, if this is the digest of their indices."""
+    name_crcs: dict[int, int] = dataclasses.field(default_factory=dict)
+    """By field that holds strings: their CRC without `_PATH_PREFIX`."""
+    row_crcs: dict[int, int] = dataclasses.field(default_factory=dict)
+    """By field that is not in `varying_fields`: the CRC of the row that it repeats."""
+    varying_fields: tuple[int, ...] = ()
+    """Those with two different rows within one process."""
 
     def add_batch(self, batch: Any) -> Self:
         integers, floats, distinct = list(self.integer_crcs), list(self.float_crcs), 0
-        sums = list(self.float_sums)
-        for index, array in enumerate(_list_arrays(batch)):
+        sums, name_crcs, row_crcs = list(self.float_sums), dict(self.name_crcs), dict(self.row_crcs)
+        varying = set(self.varying_fields)
+        for index, (array, names) in enumerate(_list_arrays(batch)):
             crcs, field = floats if array.dtype.kind in "fc" else integers, index % _FIELD_COUNT
             crcs[field] = zlib.crc32(array.data, crcs[field])
             if crcs is floats and sums:
                 sums[field] = _add_floats(sums[field], array)
             if crcs is integers and len(self.distinct_crcs) < 2:
                 distinct = zlib.crc32(array.data, distinct)
+            if field in name_crcs or names is not None:
+                data = array.data if names is None else names.data
+                name_crcs[field] = zlib.crc32(data, name_crcs.get(field, 0))
+            if field not in varying:
+                crc = zlib.crc32(array[0].data)
+                if row_crcs.setdefault(field, crc) != crc or (array != array[:1]).any():
+                    varying.add(field)
         distinct_crcs = tuple(dict.fromkeys((*self.distinct_crcs, distinct)))[:2]
-        return type(self)(tuple(integers), tuple(floats), distinct_crcs, tuple(sums))
+        values = tuple(integers), tuple(floats), distinct_crcs, tuple(sums)
+        return type(self)(*values, None, name_crcs, row_crcs, tuple(sorted(varying)))
 
     def find_changed_fields(self, other: "Digest") -> set[int]:
         """Return the fields of the batches that differ by more than rounding errors."""
@@ -71,14 +95,36 @@ class Digest:
             if abs(first - second) > _FLOAT_TOLERANCE * math.sqrt(square_sum)
         }
 
+    def find_process_fields(self, other: "Digest", is_same_launch: bool) -> set[int]:
+        """Return the changed fields that describe the process instead of its samples.
+
+        These are paths with the same file names, a constant string, and within a launch any
+        constant. There are none unless an unchanged field distinguishes the samples.
+        """
+        if self.contents and other.contents:
+            return self.contents.find_process_fields(other.contents, is_same_launch)
+        changed = self.find_changed_fields(other)
+        if changed.issuperset(self.varying_fields):
+            return set()
+        constant = changed.difference(self.varying_fields, other.varying_fields)
+        strings = changed & self.name_crcs.keys() & other.name_crcs.keys()
+        paths = {field for field in strings if self.name_crcs[field] == other.name_crcs[field]}
+        return paths | (constant if is_same_launch else constant & strings)
+
+    def enter_process(self) -> Self:
+        """Return the digest for another process to extend, whose constants may differ."""
+        return dataclasses.replace(self, row_crcs={})
+
     def find_fields(self) -> set[int]:
         return (self.contents or self).find_changed_fields(Digest())
 
-    def has_same_samples(self, other: Self) -> bool:
+    def has_same_samples(self, other: Self, is_same_launch: bool = False) -> bool:
         """Compare what identifies the samples: floats only if no integers distinguish batches."""
-        return self.integer_crcs == other.integer_crcs and (
-            len(self.distinct_crcs) > 1 or self.float_crcs == other.float_crcs
-        )
+        ignored = set() if self.contents else self.find_process_fields(other, is_same_launch)
+        pairs = [(self.integer_crcs, other.integer_crcs)]
+        pairs += [(self.float_crcs, other.float_crcs)] * (len(self.distinct_crcs) < 2)
+        fields = set(range(_FIELD_COUNT)) - ignored
+        return all(first[field] == second[field] for first, second in pairs for field in fields)
 
 
 def parse_digest(values: dict[str, Any] | None) -> Digest | None:
@@ -113,7 +159,7 @@ def _compute_weights(start: int, count: int) -> np.ndarray:
 
 def compute_field_crcs(batch: Any) -> tuple[int, ...]:
     """Return a CRC of each field that varies within `batch`, or of all fields if none varies."""
-    arrays = _list_arrays(batch)
+    arrays = [array for array, _ in _list_arrays(batch)]
     varying = [array for array in arrays if (array != array[:1]).any()]
     return tuple(zlib.crc32(array.data) for array in (varying or arrays)[: 2 * _FIELD_COUNT])
 
@@ -136,38 +182,50 @@ def has_other_samples(
     return bool(fields) and fields.isdisjoint(saved)
 
 
-def _list_arrays(batch: Any) -> list[np.ndarray]:
+def _list_arrays(batch: Any) -> list[_Array]:
     """Return the data of `batch` as contiguous matrices with one row per sample."""
     arrays = []
-    for array in itertools.islice(_generate_arrays(batch, 0), _MAX_ARRAY_COUNT):
+    for array, names in itertools.islice(_generate_arrays(batch, 0), _MAX_ARRAY_COUNT):
         if array.size:
             rows = array.reshape(len(array) if array.ndim else 1, -1)
-            arrays.append(np.ascontiguousarray(rows[:, :: 1 + rows.shape[1] // _MAX_ROW_LENGTH]))
+            rows = np.ascontiguousarray(rows[:, :: 1 + rows.shape[1] // _MAX_ROW_LENGTH])
+            arrays.append(_Array(rows, names))
     return arrays
 
 
-def _generate_arrays(value: Any, depth: int) -> Iterator[np.ndarray]:
+def _generate_arrays(value: Any, depth: int) -> Iterator[_Array]:
     if isinstance(value, torch.Tensor):
-        yield _convert_tensor(value)
+        yield _Array(_convert_tensor(value))
     elif isinstance(value, np.ndarray | np.generic) and value.dtype.kind in "biufcmM":
-        yield np.asarray(value.astype(np.int64) if value.dtype.kind in "mM" else value)
+        yield _Array(np.asarray(value.astype(np.int64) if value.dtype.kind in "mM" else value))
     elif isinstance(value, float):
-        yield np.array(value)
+        yield _Array(np.array(value))
     elif isinstance(value, int | str | bytes | bytearray):
-        yield np.array(_compute_scalar_crc(value))
+        yield _convert_scalars([value])
     elif depth < _MAX_DEPTH:
         children = _list_children(value)
         types = set(map(type, children))
         if len(types) == 1 and isinstance(children[0], int | float | np.number):
             array = np.array(children)
             if not array.dtype.hasobject:
-                yield array
+                yield _Array(array)
                 return
         if types <= {int, str, bytes}:
-            yield np.array(list(map(_compute_scalar_crc, children)))
+            yield _convert_scalars(children)
             return
         for child in children:
             yield from _generate_arrays(child, depth + 1)
+
+
+def _convert_scalars(values: list[Any]) -> _Array:
+    crcs = np.array(list(map(_compute_scalar_crc, values)))
+    if not any(isinstance(value, str) for value in values):
+        return _Array(crcs)
+    names = crcs.copy()
+    for index, value in enumerate(values):
+        if isinstance(value, str) and value.startswith("/"):
+            names[index] = _compute_scalar_crc(_PATH_PREFIX.sub("", value))
+    return _Array(crcs, names)
 
 
 def _compute_scalar_crc(value: int | str | bytes | bytearray) -> int:

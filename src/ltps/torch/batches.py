@@ -1,7 +1,5 @@
 """Batch sources, and the prefetching of the table rows that their next batches use."""
 
-import contextlib
-import dataclasses
 import enum
 import os
 import zlib
@@ -11,29 +9,16 @@ from typing import Any, Protocol
 
 from torch import Tensor
 
-from ltps.config.loading import ConfigError
 from ltps.config.schema import JobConfig
 from ltps.tensors.layout import Ids
 from ltps.tensors.model import get_plain_name
 from ltps.torch.batch_copy import UncopyableBatchError, copy_batch
-from ltps.torch.batch_digest import (
-    REPLAY_ADVICE,
-    Digest,
-    compute_field_crcs,
-    has_other_samples,
-    parse_digest,
-)
-from ltps.torch.random_state import GeneratorSet
+from ltps.torch.function_replay import FunctionVerifier
 from ltps.torch.remote_table import RemoteTable
 from ltps.worker.child_processes import SOURCE_CRC_VARIABLE, StopSignalMonitor
 from ltps.worker.client import WorkerClient
 
 GetIds = Callable[[Any], Mapping[str, Tensor | list[Tensor] | tuple[Tensor, ...]]]
-BatchRecord = tuple[Any, ...]
-"""Part of the checkpoint format: the worker count, a step, and its batch's field CRCs and Digest.
-Up to release 0.3, the first is the result of `compute_input_crc`, and there is no Digest."""
-
-_RECORD_INTERVAL = 16
 
 
 @dataclass
@@ -87,13 +72,12 @@ class FunctionSource:
     def __init__(
         self, load_batch: Callable[[int, int], Any], client: WorkerClient, worker_index: int
     ) -> None:
-        self.record: BatchRecord | None = None
-        """Of a recent batch of this worker's own partition."""
+        self.verifier = FunctionVerifier(
+            self._call_function, client, worker_index, compute_input_crc(client.config)
+        )
         self._load_batch = load_batch
         self._client = client
         self._worker_index = worker_index
-        self._input_crc = compute_input_crc(client.config)
-        self._worker_count = client.config.cluster.worker_count
         self._step_count = client.config.job.step_count
         self._batches: dict[tuple[int, int], Batch | None] = {}
         self._is_batch_taken = False
@@ -111,10 +95,8 @@ class FunctionSource:
                 "accumulate gradients within one iteration"
             )
         self._is_batch_taken, batch = True, self._get_batch(step)
-        is_due = self.record is None or step >= self.record[1] + _RECORD_INTERVAL
-        if is_due and batch and batch.partition == self._worker_index:
-            digest = dataclasses.asdict(Digest().add_batch(batch.value))
-            self.record = self._worker_count, step, compute_field_crcs(batch.value), digest
+        if batch:
+            self.verifier.add_batch(batch.partition, step, batch.value)
         return batch
 
     def end_step(self, step: int) -> DataEnd:
@@ -146,50 +128,6 @@ class FunctionSource:
         """Return this worker's own batch of an earlier `step`, if it has one."""
         batch = self._load_once(self._worker_index, step)
         return [batch.value] if batch else []
-
-    def verify_function(self, step: int, record: BatchRecord | None) -> None:
-        """Refuse a function that would not continue the earlier run's data at `step`."""
-        is_comparable = record and record[0] in (self._worker_count, self._input_crc)
-        self.record = record if is_comparable else None
-        _, checked_step, saved, *digests = self.record or (0, max(step - 1, 0), ())
-        first, second = self._compute_crcs(checked_step), self._compute_crcs(checked_step)
-        if first and second and set(first).isdisjoint(second):
-            raise ConfigError(
-                f"cannot continue at step {step}: load_batch returns different batches for equal "
-                "arguments. Derive each batch from partition_index and step, or pass an iterable"
-            )
-        has_other_fields = any(self._has_other_fields(checked_step, item) for item in digests)
-        if has_other_fields or (
-            saved
-            and has_other_samples(
-                saved,
-                first,
-                lambda: self._compute_crcs(checked_step, is_reseeded=True),
-                lambda: self._compute_crcs(abs(checked_step - 1)),
-            )
-        ):
-            raise ConfigError(
-                f"cannot continue at step {step}: load_batch now returns another batch for step "
-                f"{checked_step} than the one that was trained. {REPLAY_ADVICE}"
-            )
-
-    def _has_other_fields(self, step: int, saved_values: dict[str, Any]) -> bool:
-        """Return whether a function that draws no random numbers has changed a repeatable field."""
-        saved, states = parse_digest(saved_values), (generators := GeneratorSet()).get_states()
-        with generators.substitute_states(states), contextlib.suppress(StopIteration):
-            first, second = (
-                Digest().add_batch(self._call_function(self._worker_index, step)) for _ in range(2)
-            )
-            if saved and states == generators.get_states():
-                return bool(saved.find_changed_fields(first) - first.find_changed_fields(second))
-        return False
-
-    def _compute_crcs(self, step: int, is_reseeded: bool = False) -> tuple[int, ...]:
-        states = (generators := GeneratorSet()).get_states()
-        with generators.substitute_states(states), contextlib.suppress(StopIteration):
-            generators.reseed_generators(states if is_reseeded else (), 0)
-            return compute_field_crcs(self._call_function(self._worker_index, step))
-        return ()
 
     def _get_batch(self, step: int) -> Batch | None:
         if self._step_count is not None and step >= self._step_count:

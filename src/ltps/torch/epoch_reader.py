@@ -9,7 +9,9 @@ from typing import Any, NamedTuple
 from ltps.torch.batch_copy import UncopyableBatchError, copy_batch
 from ltps.torch.batch_digest import Digest, compute_field_crcs
 from ltps.torch.batches import Batch
-from ltps.torch.loader_adapter import Cursor, LoaderAdapter, SourceRead
+from ltps.torch.loader_adapter import LoaderAdapter
+from ltps.torch.loader_cursor import Cursor, SourceRead
+from ltps.torch.loader_replay import PassReplay
 from ltps.torch.random_state import States, select_changed
 
 
@@ -51,24 +53,33 @@ class EpochReader:
         self.is_complete = False
         """Whether the script has asked for a batch beyond the last."""
         self._last_states: States = {}
-        self._scalars: list[Any] | None = None
+        self._scalars: dict[str, Any] | None = None
         """Of the loader's components, after the latest read."""
         self._loader_generators = set(cursor.drawn_generators)
         self._script_generators: set[str] | None = None
         """Those that the script draws from between reads; None until it has had the chance."""
 
-    def replay_pass(self, is_continued: bool = False) -> list[Any]:
+    def replay_pass(self, replay: PassReplay) -> list[Any]:
         """Move to the cursor, and return up to one of the batches before it."""
-        self._iterator, batches = self._adapter.replay_pass(self._cursor, is_continued)
+        self._iterator, batches = replay.seek_cursor()
+        self._scalars = None
         if self.batch_index:
+            self._record_attributes(is_by_script=False)
             self._digest = self._adapter.digest
             self._first_batch_crcs = self._cursor.first_batch_crcs or self._adapter.first_batch_crcs
         return batches
 
     def get_cursor(self) -> Cursor:
+        components, attributes = self._adapter.components, self._cursor.start_attributes
+        if self._scalars is not None:
+            self._record_attributes(is_by_script=True)
+        if attributes is not None:
+            attributes = components.get_unedited_values() | attributes
         return dataclasses.replace(
             self._cursor,
             batch_index=self.batch_index,
+            start_attributes=attributes,
+            script_attributes=components.get_script_attributes(),
             drawn_generators=tuple(sorted(self._loader_generators)),
             random_log={} if self._iterator is None else self._adapter.log.entries,
             random_offsets=() if self._iterator is None else self._adapter.log.offsets,
@@ -148,7 +159,14 @@ class EpochReader:
         self._signals, self._is_interrupted = self._adapter.monitor_signals(True), False
         self.read_count = self.batch_index
         with generators.substitute_states(generators.get_states() if self.batch_index else {}):
-            self.replay_pass()
+            self.replay_pass(PassReplay(self._adapter, self._cursor))
+
+    def _record_attributes(self, is_by_script: bool) -> None:
+        components = self._adapter.components
+        if self._scalars is not None:
+            self._scalars = components.record_changes(self._scalars, is_by_script)
+        elif not (self._adapter.is_sequence or self._adapter.is_stateful):
+            self._scalars = components.read_scalars()
 
     def _can_read_ahead(self) -> bool:
         is_readable = not (self._is_exhausted or self._is_interrupted)
@@ -163,8 +181,7 @@ class EpochReader:
         if self._signals.is_data_suspect():
             self._is_interrupted = True
             return
-        if self._scalars is not None and self._scalars != adapter.components.list_scalars():
-            self._cursor = dataclasses.replace(self._cursor, has_script_edits=True)
+        self._record_attributes(is_by_script=True)
         before = opened = adapter.generators.get_states()
         if self._last_states:
             if self._script_generators is None:
@@ -182,7 +199,7 @@ class EpochReader:
         if isinstance(result, Exception):
             self._is_exhausted, self._iterator = True, iter(())
         self._last_states = adapter.generators.get_states()
-        self._scalars = adapter.components.list_scalars() if adapter.may_hide_state else None
+        self._record_attributes(is_by_script=False)
         self._loader_generators.update(select_changed(opened, self._last_states))
         previous_states = select_changed(before, self._last_states)
         source_read = self._describe_read(result, select_changed(opened, self._last_states))

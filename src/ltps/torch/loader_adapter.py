@@ -19,17 +19,16 @@ from torch.utils.data import (
     IterableDataset,
 )
 
-from ltps.config.loading import ConfigError
-from ltps.logs.table_events import ModelNotice
-from ltps.torch.batch_digest import REPLAY_ADVICE, Digest, compute_field_crcs, has_other_samples
+from ltps.torch.batch_digest import Digest, compute_field_crcs
 from ltps.torch.loader_components import LoaderComponents, find_generators, list_components
+from ltps.torch.loader_cursor import Cursor
 from ltps.torch.loader_epochs import prepare_components, prepare_nested_loaders
 from ltps.torch.loader_processes import ProcessStates, collate_with_states, initialize_process
 from ltps.torch.local_state import Stateful
-from ltps.torch.random_log import Offsets, RandomLog
-from ltps.torch.random_state import GeneratorSet, States
+from ltps.torch.random_log import RandomLog
+from ltps.torch.random_state import GeneratorSet
 from ltps.worker.child_processes import StopSignalMonitor
-from ltps.worker.client import WorkerClient, get_current_client
+from ltps.worker.client import WorkerClient
 
 _MAX_EARLIER_PASS_COUNT = 64
 """Of a map-style loader's passes that end with `break`, whose cursors take 10 kB each."""
@@ -39,58 +38,6 @@ StateSubstitution = Callable[[], contextlib.AbstractContextManager[None]]
 
 _persistent_clones: weakref.WeakKeyDictionary[Any, Any] = weakref.WeakKeyDictionary()
 """Keeps the processes of a loader with `persistent_workers` while another loader is in use."""
-
-
-@dataclasses.dataclass(frozen=True)
-class SourceRead:
-    """A read by which a restore tests a source's state_dict. Part of the checkpoint format."""
-
-    start_state: Any
-    """The source's state at the start of the pass."""
-    source_state: Any
-    random_states: States
-    """With `source_state`, as they were before the read."""
-    field_crcs: tuple[int, ...]
-
-
-@dataclasses.dataclass(frozen=True)
-class Cursor:
-    """What is needed to continue a pass at `batch_index`. Part of the checkpoint format."""
-
-    epoch: int
-    batch_index: int = 0
-    batch_sizes: tuple[tuple[int, int], ...] = ()
-    """The size and the count of the leading batches, which runs with other sizes consumed."""
-    start_states: States = dataclasses.field(default_factory=dict)
-    start_attributes: dict[str, Any] | None = None
-    random_log: dict[int, States] = dataclasses.field(default_factory=dict)
-    source_state: Any = None
-    """The loader's state_dict before the batch; None to reach `batch_index` by replay."""
-    drawn_generators: tuple[str, ...] = ()
-    """Those that the reads of this pass have drawn from."""
-    digest: Digest | None = None
-    """Of the batches before `batch_index`; None if unknown."""
-    first_batch_crcs: tuple[int, ...] = ()
-    """Of the fields of batch 0; empty if it was not read."""
-    last_read: SourceRead | None = None
-    """That of the batch before `batch_index`."""
-    random_offsets: Offsets = ()
-    """With `random_log`, the contents of the pass's RandomLog."""
-    has_script_edits: bool = False
-    """Whether the script has changed an attribute of the loader's components between two reads."""
-
-    def count_samples(self, batch_size: int) -> int:
-        resized_count = sum(count for _, count in self.batch_sizes)
-        sample_count = sum(size * count for size, count in self.batch_sizes)
-        return sample_count + (self.batch_index - resized_count) * batch_size
-
-
-class ReplayMismatchError(ConfigError):
-    def __init__(self, epoch: int) -> None:
-        super().__init__(
-            f"cannot continue epoch {epoch}: the loader now yields other batches than those that "
-            f"were trained, and no state_dict() restores its position. {REPLAY_ADVICE}"
-        )
 
 
 def estimate_length(loader: object) -> int:
@@ -148,7 +95,7 @@ class LoaderAdapter:
                 "DataLoader, another iterable, or a load_batch function"
             )
         self.loader: Any = loader
-        self._substitute_initial_state = substitute_initial_state
+        self.substitute_initial_state = substitute_initial_state
         self.components = LoaderComponents(loader)
         self.generators = self.components.generators
         self.log = RandomLog(self.generators)
@@ -179,8 +126,6 @@ class LoaderAdapter:
         self.process_states: ProcessStates = {}
         self.earlier_passes: tuple[Cursor, ...] | None = ()
         """Those that persistent processes have read since `process_states`; None if unknown."""
-        self.can_rebuild_state = False
-        """Set by the owner: whether a ReplayMismatchError leads to a replay of all passes."""
         self.is_persistent = options.get("persistent_workers", False)
         self._latest_process_states: ProcessStates = {}
         self._epoch = 0
@@ -301,149 +246,16 @@ class LoaderAdapter:
             self.digest = self.digest.add_batch(batch)
         return batch
 
-    def replay_pass(
-        self, cursor: Cursor, is_continued: bool
-    ) -> tuple[Iterator[Any] | None, list[Any]]:
-        """Continue a pass at `cursor`, or raise ReplayMismatchError.
+    def reload_outer_batch(self, is_last: bool) -> Any:
+        """Load the first or last batch of a map-style pass with other random numbers.
 
-        Returns the iterator, or None if `open_pass` can create it, and up to one replayed batch.
-        `is_continued` means that the caller has replayed the earlier passes.
+        Return None if the last is also the first.
         """
-        if self.is_stateful and (read := cursor.last_read):
-            return self._replay_with_state(cursor, read) or self._replay_without_state(cursor, read)
-        result = self._reload_passes(cursor, is_continued)
-        if self.is_stateful:
-            self.digest = cursor.digest or self.digest
-        if self.is_stateful or not cursor.batch_index:
-            return result
-        self._verify_digest(cursor)
-        saved, actual = cursor.digest, self.digest
-        if self.is_map_style and not (saved and saved.contents):
-            is_different = cursor.first_batch_crcs not in ((), self.first_batch_crcs)
-            if is_different and self.can_rebuild_state:
-                raise ReplayMismatchError(cursor.epoch)
-            self.verify_first_batch(cursor)
-        elif saved and (fields := saved.find_changed_fields(actual)):
-            is_unverified = self.may_hide_state and not is_continued
-            has_no_field = fields >= saved.find_fields() and not cursor.has_script_edits
-            if is_unverified and (self.can_rebuild_state or has_no_field):
-                raise ReplayMismatchError(cursor.epoch)
-            del result
-            is_continued &= not self.is_persistent
-            state_fields = self._find_state_dependent_fields(cursor, is_continued)
-            result = self._reload_passes(cursor, is_continued)
-            self._verify_digest(cursor)
-            random_fields = actual.find_changed_fields(self.digest)
-            self._judge_fields(cursor, fields, random_fields, state_fields, has_no_field)
-        return result
-
-    def _find_state_dependent_fields(self, cursor: Cursor, is_continued: bool) -> set[int]:
-        """Return those of the first batch that follow `state` or the step, as in a curriculum."""
-        cursor = dataclasses.replace(cursor, batch_index=1)
-        try:
-            with self._substitute_initial_state():
-                self._reload_passes(cursor, is_continued)
-        except Exception:  # The dataset may never have seen that state in this epoch.
-            return set()
-        initial_digest = self.digest
-        self._reload_passes(cursor, is_continued)
-        return initial_digest.find_changed_fields(self.digest)
-
-    def _judge_fields(
-        self,
-        cursor: Cursor,
-        changed: set[int],
-        random: set[int],
-        state_dependent: set[int],
-        has_no_field: bool,
-    ) -> None:
-        """Accept, report or refuse a replay whose fields `changed` differ from the trained ones.
-
-        Args:
-            random: Differ between two replays too, as an unseeded augmentation does.
-            has_no_field: Whether nothing shows that the samples are the same.
-        """
-        unexplained = changed - random - state_dependent
-        has_other_start = not self.is_map_style and (
-            cursor.first_batch_crcs != self.first_batch_crcs and not cursor.has_script_edits
-        )
-        is_fatal = has_no_field or has_other_start or self.can_rebuild_state
-        if random - changed or (unexplained and is_fatal):
-            raise ReplayMismatchError(cursor.epoch)
-        if unexplained and self.is_map_style and not cursor.has_script_edits:
-            self.verify_first_batch(cursor)  # The unchanged fields may be constant or random.
-        # Loader processes keep the script's variables as they were at their start.
-        if unexplained or (self.process_count and changed - random):
-            message = (
-                f"the restore of epoch {cursor.epoch} loaded the trained samples with other values "
-                f"in the fields {sorted(changed - random)}: the data has changed, or the dataset "
-                "reads a variable that is not in `state`, or reads one in a loader process"
-            )
-            notice = ModelNotice(message, is_warning=True, may_harm_model=True)
-            get_current_client().events.emit(notice)
-
-    def _verify_digest(self, cursor: Cursor) -> None:
-        if cursor.digest and not cursor.digest.has_same_samples(self.digest):
-            raise ReplayMismatchError(cursor.epoch)
-
-    def _replay_with_state(
-        self, cursor: Cursor, read: SourceRead
-    ) -> tuple[Iterator[Any], list[Any]] | None:
-        """Return an iterator that has just yielded a field which only the last batch has."""
-        # The state at the start of a pass shows nothing about the later ones.
-        if cursor.batch_index == 1 or not read.field_crcs:
+        sampler = self._clone._logged_sampler
+        first, last = sampler.first_indices, sampler.last_indices
+        if is_last and last[0] is first[0]:
             return None
-        try:
-            iterator, batches = self._repeat_read(cursor, read)
-            if compute_field_crcs(batches[0]) != read.field_crcs:
-                expected = set(read.field_crcs) - set(compute_field_crcs(next(iterator, None)))
-                iterator, batches = self._repeat_read(cursor, read)
-                if expected.isdisjoint(compute_field_crcs(batches[0])):
-                    return None
-        except Exception:  # If the state is not the cause, the replay without it raises this too.
-            if getattr(self.loader, "next_iter_state", None):
-                self.loader.next_iter_state = None  # torchdata would load it again.
-            return None
-        self.digest = cursor.digest or self.digest
-        return iterator, batches
-
-    def _repeat_read(self, cursor: Cursor, read: SourceRead) -> tuple[Iterator[Any], list[Any]]:
-        iterator, _ = self.reload_pass(
-            dataclasses.replace(cursor, batch_index=0, source_state=read.source_state)
-        )
-        self.generators.set_states(read.random_states)
-        return iterator, [self.read_batch(iterator)]
-
-    def _replay_without_state(
-        self, cursor: Cursor, read: SourceRead
-    ) -> tuple[Iterator[Any], list[Any]]:
-        start = dataclasses.replace(cursor, batch_index=0, source_state=read.start_state)
-        iterator, batches = self.reload_pass(start)
-        with contextlib.suppress(StopIteration):
-            for _ in range(cursor.batch_index):
-                WorkerClient.script_clock.replayed_batch_count += 1
-                batches = [self.read_batch(iterator)]
-        self._verify_digest(cursor)
-        return iterator, batches
-
-    def verify_first_batch(self, cursor: Cursor) -> None:
-        saved, actual = cursor.first_batch_crcs, self.first_batch_crcs
-        if self.is_map_style and actual:
-            sampler = self._clone._logged_sampler
-            first, last = sampler.first_indices, sampler.last_indices
-            is_different = bool(saved) and has_other_samples(
-                saved,
-                actual,
-                lambda: compute_field_crcs(self._reload_batch(first)),
-                lambda: () if last[0] is first[0] else compute_field_crcs(self._reload_batch(last)),
-            )
-        else:
-            is_different = bool(saved) and set(saved).isdisjoint(actual)
-        if is_different:
-            raise ReplayMismatchError(cursor.epoch)
-
-    def _reload_batch(self, indices: list[Any]) -> Any:
-        """Load a batch with other random numbers, so that its random fields differ."""
+        indices = last if is_last else first
         loader, generators = copy.copy(self._clone), self.generators
         name = "sampler" if loader.batch_sampler is None else "batch_sampler"
         vars(loader).update(
@@ -457,9 +269,10 @@ class LoaderAdapter:
         if self._clone is not None:
             self._clone._iterator = None
 
-    def _reload_passes(
+    def reload_passes(
         self, cursor: Cursor, is_continued: bool
     ) -> tuple[Iterator[Any] | None, list[Any]]:
+        """Like `reload_pass`, after the passes that persistent processes must read first."""
         if self.is_persistent and not is_continued:
             self.stop_processes()
             self._latest_process_states = dict(self.process_states)

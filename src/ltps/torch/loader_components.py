@@ -8,13 +8,14 @@ import numpy as np
 from torch.utils.data import DataLoader, Dataset, IterableDataset, Sampler
 
 from ltps.torch.local_state import Stateful
-from ltps.torch.random_state import GLOBAL_GENERATORS, GeneratorSet, is_generator
+from ltps.torch.random_state import GLOBAL_GENERATORS, GeneratorSet, is_generator, select_changed
 
 MAX_SHUFFLED_LENGTH = 250_000
 """The order of a longer list would take too much of a worker's state."""
 _MAX_GENERATOR_COUNT = 256
 _MAX_COMPARED_COMPONENT_COUNT = 16
 _CHILD_NAMES = ("dataset", "sampler", "batch_sampler", "collate_fn", "transform")
+_SCALAR_TYPES = (bool, int, float, str)
 _COUNTER_NAME = re.compile("epoch|seed")
 
 
@@ -62,19 +63,51 @@ class LoaderComponents:
             for name, value in _get_attributes(component).items()
             if _is_tracked(name, value)
         }
+        self._owners = dict(itertools.islice(components.items(), _MAX_COMPARED_COMPONENT_COUNT))
+        self._unedited_values: dict[str, Any] = {}
+        """Of each scalar that the script has set between two reads: its value before that."""
+        self._loader_keys: set[str] = set()
+        """Of the scalars that a read has changed. They may describe a cache, so none is set."""
 
-    def list_scalars(self) -> list[Any]:
+    def read_scalars(self) -> dict[str, Any]:
         """Return the numbers and strings among the attributes of the outermost components."""
-        return [
-            value
-            for component in self.objects[:_MAX_COMPARED_COMPONENT_COUNT]
-            for value in list(_get_attributes(component).values())
-            if type(value) in (bool, int, float, str)
-        ]
+        return {
+            f"{path}.{name}": value
+            for path, component in self._owners.items()
+            for name, value in list(_get_attributes(component).items())
+            if type(value) in _SCALAR_TYPES
+        }
+
+    def record_changes(self, previous: dict[str, Any], is_by_script: bool) -> dict[str, Any]:
+        """Attribute the changes since `previous` to the script or to a read. Return the scalars."""
+        scalars = self.read_scalars()
+        for key in select_changed(scalars, previous):
+            if not is_by_script:
+                self._loader_keys.add(key)
+                self._unedited_values.pop(key, None)
+            elif key in previous and key not in self._loader_keys:
+                self._unedited_values.setdefault(key, previous[key])
+        return scalars
+
+    def get_unedited_values(self) -> dict[str, Any]:
+        return dict(self._unedited_values)
+
+    def get_script_attributes(self) -> dict[str, Any]:
+        """Return the scalars that only the script has set, such as the level of a curriculum."""
+        scalars = self.read_scalars() if self._unedited_values else {}
+        return {key: value for key, value in scalars.items() if key in self._unedited_values}
+
+    def set_script_attributes(self, values: dict[str, Any]) -> None:
+        for key, value in values.items():
+            path, _, name = key.rpartition(".")
+            attributes = _get_attributes(self._owners.get(path))
+            if type(value) in _SCALAR_TYPES and name in attributes:
+                self._unedited_values.setdefault(key, attributes[name])
+                attributes[name] = value
 
     def get_attributes(self) -> dict[str, Any]:
-        """Return the counters that have changed, and the permutation of each shuffled list."""
-        values: dict[str, Any] = {}
+        """Return the changed counters and scalars, and the permutation of each shuffled list."""
+        values = self.get_script_attributes()
         for key, (component, name, initial) in self._attributes.items():
             value = getattr(component, name, None)
             if type(value) is not type(initial):
@@ -89,6 +122,8 @@ class LoaderComponents:
         return values
 
     def set_attributes(self, values: dict[str, Any]) -> None:
+        scalars = self._unedited_values | values
+        self.set_script_attributes({key: scalars[key] for key in scalars.keys() - self._attributes})
         for key, (component, name, initial) in self._attributes.items():
             value: Any = getattr(component, name, None)
             if type(value) is not type(initial):

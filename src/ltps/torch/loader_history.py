@@ -4,7 +4,7 @@ import ctypes
 import dataclasses
 import mmap
 
-from ltps.torch.loader_adapter import Cursor
+from ltps.torch.loader_cursor import Cursor
 from ltps.torch.random_state import States, select_changed
 
 _MAX_PASS_COUNT = 4096
@@ -20,7 +20,7 @@ reaches the new process in which the script runs again."""
 def describe_pass(cursor: Cursor, read_count: int, end_states: States) -> Cursor:
     """Return what a history holds of a pass. A shuffled list's order would be too large."""
     attributes = cursor.start_attributes
-    is_small = all(type(value) is int for value in (attributes or {}).values())
+    is_small = all(isinstance(value, int | float | str) for value in (attributes or {}).values())
     return dataclasses.replace(
         cursor,
         batch_index=read_count,

@@ -8,8 +8,9 @@ import torch
 
 from ltps.config.loading import ConfigError
 from ltps.torch.batch_digest import parse_digest
-from ltps.torch.loader_adapter import Cursor, LoaderAdapter, SourceRead
+from ltps.torch.loader_adapter import LoaderAdapter
 from ltps.torch.loader_components import find_generators, list_components
+from ltps.torch.loader_cursor import Cursor, SourceRead
 from ltps.torch.loader_processes import ProcessStates
 from ltps.torch.loop_draws import DrawRecord
 from ltps.torch.random_state import States, get_generator_state
@@ -41,6 +42,7 @@ class Position:
     draws: DrawRecord = dataclasses.field(default_factory=DrawRecord)
     has_several_loaders: bool = False
     process_states: ProcessStates = dataclasses.field(default_factory=dict)
+    launch_id: str | None = None
 
     def follows_loop(self, stop_epoch: float) -> bool:
         is_later = (self.cursor.epoch, self.cursor.batch_index) > (stop_epoch, 0)
@@ -76,6 +78,7 @@ def parse_position(values: dict[str, Any], random_states: States, seed: int) -> 
 def _parse_cursor(values: dict[str, Any], batch_size: int | None) -> Cursor:
     values = values | {"digest": parse_digest(values.get("digest"))}
     values["last_read"] = (read := values.get("last_read")) and SourceRead(**read)
+    values.pop("has_script_edits", None)  # Of a prerelease of 0.4.
     # Format 2 omitted the samples that runs with other batch sizes had consumed.
     if (sample_count := values.pop("sample_offset", 0)) and batch_size:
         sizes = _divide_samples(sample_count, batch_size)

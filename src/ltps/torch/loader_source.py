@@ -7,7 +7,8 @@ from typing import Any
 
 from ltps.torch.batches import Batch, DataEnd
 from ltps.torch.epoch_reader import EpochReader
-from ltps.torch.loader_adapter import Cursor, LoaderAdapter, ReplayMismatchError, StateSubstitution
+from ltps.torch.loader_adapter import LoaderAdapter, StateSubstitution
+from ltps.torch.loader_cursor import Cursor
 from ltps.torch.loader_epochs import record_script_epochs
 from ltps.torch.loader_history import (
     History,
@@ -17,6 +18,7 @@ from ltps.torch.loader_history import (
     select_passes,
 )
 from ltps.torch.loader_position import Position, convert_position
+from ltps.torch.loader_replay import PassReplay, ReplayMismatchError, verify_first_batch
 from ltps.torch.loop_counters import LoopCounters
 from ltps.torch.loop_draws import LoopDraws
 from ltps.torch.random_state import GeneratorSet, select_changed
@@ -46,6 +48,8 @@ class LoaderSource:
         """A restored position that `seek_position` has not applied yet."""
         self._substitute_initial_state = substitute_initial_state
         self._partition = (worker_index, worker_count)
+        self._launch_id = get_current_client().get_launch_id()
+        self._restored_attributes: dict[str, Any] = {}
         # An entry takes up to 5 kB in each worker's state.
         self._max_log_entry_count = min(max(4096 // worker_count, 16), 256)
         self._first_epoch = self._next_epoch = 0
@@ -239,6 +243,7 @@ class LoaderSource:
             draws=self._draws.record,
             has_several_loaders=self._has_several_loaders,
             process_states=adapter.process_states,
+            launch_id=self._launch_id,
         )
 
     def restore_position(self, position: Position) -> bool:
@@ -293,12 +298,19 @@ class LoaderSource:
         self._draws.load_record(position.draws)
         self._loop_generators = {name for end in self._loop_ends for name in end.start_states}
         self._unverified_cursor = None if cursor.batch_index else cursor
+        self._restored_attributes = {}
         if cursor.epoch < self._stop_epoch:
             self._reader, self._next_epoch = reader, cursor.epoch + 1
             adapter.generators.set_states(position.random_states)
+            self._restored_attributes = cursor.script_attributes
+            self.restore_script_attributes()
         else:
             self._next_epoch = cursor.epoch
             adapter.load_cursor(cursor)
+
+    def restore_script_attributes(self) -> None:
+        """Undo what a skipped iteration has set in the loader's components."""
+        self._adapter.components.set_script_attributes(self._restored_attributes)
 
     def seek_last_batch(self) -> tuple[list[Any], GeneratorSet]:
         """Apply the pending position. Return the batch before it, and the loop's generators.
@@ -318,16 +330,21 @@ class LoaderSource:
         if position:
             adapter.earlier_passes = position.earlier_passes
             adapter.process_states = position.process_states
-            adapter.can_rebuild_state = self._can_rebuild_state()
+            replay = PassReplay(
+                adapter,
+                position.cursor,
+                is_same_launch=position.launch_id == self._launch_id,
+                is_continued=is_continued,
+                can_rebuild_state=self._can_rebuild_state(),
+            )
             reader = EpochReader(adapter, position.cursor, self._partition[0], self._may_read_ahead)
             try:
-                self._samples = reader.replay_pass(is_continued) or self._samples
+                self._samples = reader.replay_pass(replay) or self._samples
             except ReplayMismatchError:
                 self._has_lost_state = True
                 if is_loop_open:  # Otherwise the pass has ended, and a finalizer cannot raise.
                     self._rebuild_lost_state()
                     raise
-            adapter.can_rebuild_state = False
             for cursor in () if is_continued else adapter.earlier_passes or ():
                 self._record_pass(cursor, cursor.batch_index)
             self._replayed_reader = reader
@@ -385,7 +402,7 @@ class LoaderSource:
         self._has_lost_state = cursor.first_batch_crcs not in ((), adapter.first_batch_crcs)
         self._rebuild_lost_state()
         if self.owed_batch_count:  # Otherwise no batch of this pass was trained.
-            adapter.verify_first_batch(cursor)
+            verify_first_batch(adapter, cursor)
 
     def _rebuild_lost_state(self) -> None:
         """Run the script again for a full replay, if that can help."""

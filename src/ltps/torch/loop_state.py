@@ -13,8 +13,9 @@ from ltps.exchange.assignment import WorkerState
 from ltps.logs.table_events import ModelNotice
 from ltps.logs.training_events import BatchesSkipped
 from ltps.torch.batch_copy import UncopyableBatchError, copy_batch
-from ltps.torch.batches import BatchRecord, FunctionSource, compute_input_crc
+from ltps.torch.batches import FunctionSource, compute_input_crc
 from ltps.torch.divergence import DivergenceMonitor
+from ltps.torch.function_replay import BatchLog, BatchRecord
 from ltps.torch.loader_position import Position, parse_position
 from ltps.torch.loader_source import LoaderSource
 from ltps.torch.local_state import LocalState
@@ -54,6 +55,7 @@ class _TrainerValues:
     is_mid_iteration: bool
     """Whether the script has yet to run the code that follows `trainer.step()`."""
     batch_record: BatchRecord | None
+    batch_log: BatchLog | None
     variable_record: VariableRecord
     loop_log: LoopLog
     idle_step_count: int
@@ -117,6 +119,7 @@ class LoopState:
     ) -> Callable[[], WorkerState]:
         """Copy the state before `next_step`, and return a function that encodes it."""
         position = self.source.get_position() if isinstance(self.source, LoaderSource) else None
+        verifier = self.source.verifier if isinstance(self.source, FunctionSource) else None
         values = _TrainerValues(
             position,
             {name: list(items) for name, items in self.divergence.initial_values.items()},
@@ -124,7 +127,8 @@ class LoopState:
             is_final,
             self.counters is None or self.counters.is_single_loop,
             is_mid_iteration,
-            self.source.record if isinstance(self.source, FunctionSource) else None,
+            verifier.record if verifier else None,
+            verifier.log if verifier else None,
             self.variables.record,
             self.replay.log,
             self.idle_step_count,
@@ -234,7 +238,10 @@ class LoopState:
         random_states = values["random_states"] if is_own else {}
         if isinstance(self.source, FunctionSource):
             self.source.discard_batches()
-            self.source.verify_function(state.step, values.get("batch_record") if is_own else None)
+            own_values = values if is_own else {}
+            self.source.verifier.verify_function(
+                state.step, own_values.get("batch_record"), own_values.get("batch_log")
+            )
             self._generators.set_states(random_states)
         elif self.source and values["position"]:
             position = parse_position(
@@ -402,6 +409,8 @@ class LoopState:
         if self._repeated_random_states:
             generators, states = self._repeated_random_states
             generators.set_states(states)
+            if isinstance(self.source, LoaderSource):
+                self.source.restore_script_attributes()
         self._state_before_skipping, self._repeated_random_states = None, None
         self.is_skipping = False
 

@@ -141,6 +141,11 @@ class WorkerClient:
             lambda set_result, _: self._node.require_sequential_steps(step, set_result)
         )
 
+    def get_launch_id(self) -> str | None:
+        """Return what identifies this start of the whole job, across rollbacks and restarts."""
+        identity = self._control and self._control.run_identity
+        return identity.launch_id if identity else None
+
     def get_dense(self) -> Values:
         """Return the array that every StepStart refers to."""
         return self._node.dense
