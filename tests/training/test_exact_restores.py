@@ -116,6 +116,17 @@ class Samples(data.IterableDataset):
 
 loader = StatefulDataLoader(Samples(), 3)
 """
+HIDDEN_GENERATOR = """
+from torchdata.nodes import Batcher, Loader, SamplerWrapper
+
+sampler = data.RandomSampler(range(60), generator=torch.Generator().manual_seed(1))
+
+class Wrapper:
+    def __iter__(self):
+        return iter(sampler)
+
+loader = Loader(Batcher(SamplerWrapper(Wrapper()), 3))
+"""
 NODES_PIPELINE = """
 from torchdata.nodes import Batcher, Loader, SamplerWrapper
 
@@ -244,7 +255,9 @@ def test_edited_initial_rate_outlasts_the_next_scheduler_step(jobs):
     [
         pytest.param(STATEFUL_STREAM, [8, 9, 14], id="repeated_resumes"),
         pytest.param(SHUFFLE_BY_PASS_COUNT + TWO_EPOCHS, [28], id="state_dict_without_order"),
-        pytest.param(NODES_PIPELINE + TWO_EPOCHS, [28], id="nodes_pipeline"),
+        pytest.param(
+            NODES_PIPELINE + TWO_EPOCHS.replace("(2)", "(7)"), [28, 128], id="nodes_pipeline"
+        ),
         pytest.param(SHUFFLED_FILES, [STOP_SIGNAL], id="shuffled_files"),
         pytest.param(MOVING_AVERAGE, [6], id="state_object_created_later"),
         pytest.param(PERSISTENT_LOADERS, [23], id="persistent_loaders"),
@@ -261,7 +274,8 @@ def test_resume_equals_pytorch(jobs, script, interruptions):
 
 
 def test_order_that_neither_a_state_dict_nor_a_replay_restores_is_refused(jobs):
-    job_file = write_job(jobs, NODES_PIPELINE + TWO_EPOCHS.replace("(2)", "(7)"), SINGLE_WORKER)
+    script = HIDDEN_GENERATOR + TWO_EPOCHS.replace("(2)", "(1)").replace("(loader)", "(loader, 7)")
+    job_file = write_job(jobs, script, SINGLE_WORKER)
     run_until_interruption(jobs, job_file, 128)
     job = jobs.start_job(job_file, "--resume")
     job.wait_for_exit(ExitCode.INVALID_INPUT)

@@ -3,12 +3,15 @@
 import random
 
 import pytest
-from torch.utils.data import IterableDataset
+import torch
+from torch.utils.data import DistributedSampler, IterableDataset, RandomSampler
+from torchdata.nodes import Batcher, Loader, SamplerWrapper
 from torchdata.stateful_dataloader import StatefulDataLoader
 
 from ltps.torch.loader_replay import ReplayMismatchError
 from tests.training.scripted_client import ScriptedClient
 from tests.training.test_loader_positions import train_samples
+from tests.training.test_verified_restores import assert_exact_restores, loop_over
 
 pytestmark = pytest.mark.usefixtures("frozen_heap")
 
@@ -128,3 +131,15 @@ def test_state_of_the_previous_pass_does_not_change_the_epoch():
         )
 
     assert train_epochs({20: "step_count", 35: "preemption"}) == train_epochs({})
+
+
+@pytest.mark.parametrize(
+    "build_sampler",
+    [
+        lambda: RandomSampler(range(12), generator=torch.Generator().manual_seed(1)),
+        lambda: DistributedSampler(range(12), 1, 0),
+    ],
+)
+def test_node_pipeline_keeps_the_order_of_each_epoch(build_sampler):
+    run_loops = loop_over(lambda: 3 * [Loader(Batcher(SamplerWrapper(build_sampler()), 3))])
+    assert_exact_restores(run_loops, [1, 4, 5, 8])

@@ -206,6 +206,8 @@ class LoaderAdapter:
     def load_source_state(self, cursor: Cursor) -> None:
         if self.is_stateful and cursor.source_state is not None:
             self.loader.load_state_dict(copy.deepcopy(cursor.source_state))
+            if hasattr(self.loader, "_iter_for_state_dict"):
+                _apply_node_state(self.loader, is_between_passes=not cursor.batch_index)
 
     def record_pass(self, cursor: Cursor, is_complete: bool) -> None:
         """Record that a pass ended at `cursor`."""
@@ -337,6 +339,17 @@ class LoaderAdapter:
             return {name: logged}
         collate = functools.partial(collate_with_states, loader.collate_fn)
         return {name: logged, "collate_fn": collate}
+
+
+def _apply_node_state(loader: Any, is_between_passes: bool) -> None:
+    """The Loader of torchdata.nodes defers a state, and would continue a pass that has ended."""
+    loader._iter_for_state_dict = False
+    if is_between_passes:
+        state, loader._next_iter_state_dict = loader._next_iter_state_dict, None
+        iterator = loader._it or iter(loader)
+        iterator.reset(state)
+        if iterator._num_yielded:
+            next(iterator, None)  # Its sampler advances the epoch only after a read.
 
 
 def _get_batch_size(loader: Any) -> int | None:

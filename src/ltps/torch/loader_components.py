@@ -15,6 +15,7 @@ MAX_SHUFFLED_LENGTH = 250_000
 _MAX_GENERATOR_COUNT = 256
 _MAX_COMPARED_COMPONENT_COUNT = 16
 _CHILD_NAMES = ("dataset", "sampler", "batch_sampler", "collate_fn", "transform")
+_COMPONENT_TYPES = (DataLoader, Dataset, Sampler)
 _SCALAR_TYPES = (bool, int, float, str)
 _COUNTER_NAME = re.compile("epoch|seed")
 
@@ -141,7 +142,9 @@ def _get_attributes(component: object) -> dict[str, Any]:
 
 
 def _is_component(value: object) -> bool:
-    return isinstance(value, DataLoader | Dataset | Sampler) or hasattr(type(value), "set_epoch")
+    kind = type(value)
+    is_node = hasattr(kind, "get_state") and hasattr(kind, "reset")  # Of torchdata.nodes.
+    return is_node or hasattr(kind, "set_epoch") or isinstance(value, _COMPONENT_TYPES)
 
 
 def _is_iterated(component: object) -> bool:

@@ -121,7 +121,7 @@ class PassReplay:
             raise ReplayMismatchError(cursor.epoch, fields)
 
     def _verify_stateful_pass(self, read: SourceRead) -> Replay | None:
-        """Compare all trained batches. Return the replay if it has repeated them exactly.
+        """Compare all trained batches. Return None if the caller must seek the cursor.
 
         A state_dict may hold what no replay reproduces, such as a level that the script sets. Other
         batches are thus refused only if the replay has reached the position of that state.
@@ -131,12 +131,19 @@ class PassReplay:
         if not (fields := self._find_changed_fields()):
             return iterator, batches
         del iterator
-        actual, crcs = adapter.digest, compute_field_crcs(batches)
-        states = adapter.get_source_state(), cursor.source_state
-        if encode_value(states[0], "state_dict") != encode_value(states[1], "state_dict"):
-            result = self._load_last_state(read)
-            if result and compute_field_crcs(result[1]) != crcs:
+        actual, crcs = adapter.digest, set(compute_field_crcs(batches))
+        state, saved_state = (
+            encode_value(item, "state_dict")
+            for item in (adapter.get_source_state(), cursor.source_state)
+        )
+        if result := self._load_last_state(read):
+            last_crcs = set(compute_field_crcs(result[1]))
+            if last_crcs.isdisjoint(crcs) or (last_crcs != crcs and state != saved_state):
                 return result
+        else:
+            adapter.digest = actual
+            self._verify_samples()
+        del result
         with reseed_processes(adapter.components.objects):
             self._read_from_start(read, cursor, is_reseeded=True)
         if fields := fields - actual.find_changed_fields(adapter.digest):
@@ -187,7 +194,7 @@ class PassReplay:
     def _repeat_read(self, read: SourceRead) -> tuple[Iterator[Any], list[Any]]:
         adapter = self.adapter
         iterator, _ = adapter.reload_pass(
-            dataclasses.replace(self.cursor, batch_index=0, source_state=read.source_state)
+            dataclasses.replace(self.cursor, batch_index=1, source_state=read.source_state)
         )
         adapter.generators.set_states(read.random_states)
         return iterator, [adapter.read_batch(iterator)]

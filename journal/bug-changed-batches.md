@@ -1,0 +1,21 @@
+# A resume accepted changed batches
+
+**Found by** independent model testers of data loading, and by a model that compared moved tests with their originals.
+The tests are in `tests/training/test_changed_batches.py` and `test_verified_restores.py`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| With two samples swapped, a resume trained one twice and the other never | A `load_batch` function and a stateful source were compared in one batch | A worker logs each call and digests its batch. The first restore of a launch replays all of them, or a stateful source's epoch |
+| Negated labels beside unchanged ids gave a warning and exit code 0 | They could not be told from a curriculum | A changed field is refused unless a replay with other random numbers, the initial `state` or the script's attributes changes it too |
+| A dataset's `level`, which the loop set, was stale in the first batch after a restore | Only the fact of the change was saved | The position holds the scalars that only the script has set. One that a read has changed may describe a cache, and is left alone |
+| A temporary path or a process id gave that warning, or failed a stream's rollback | Every field counted as data | The digest also has file names, and knows which fields vary |
+
+**Rejected.** Replaying everything at each restore would make a rollback late in a night as slow as loading the night's data. Within a launch the user changes no input.
+Ignoring all strings would accept other text. Ignoring a constant number across launches would accept labels that were all 1 and are now all 0.
+Refusing every difference in a stateful source's replay would refuse a `state_dict` that the script edits, which restores exactly although no replay can.
+
+**Cost.** A resume loads the trained batches again, twice if a field is random. Every batch of a function is digested.
+A curriculum in a global variable, or one that loader processes read, now ends a restore with exit code 2. So does a number that is constant within a launch but not across launches.
+
+**Found while fixing it.** A pipeline of `torchdata.nodes` resumed only where the number of attempts happened to equal its epoch, and repeated an epoch's order after some positions.
+Its nodes now count as components, so their generators are restored, and a state from between two passes is applied at once (`test_stateful_sources.py`).
