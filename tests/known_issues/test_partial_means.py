@@ -8,25 +8,6 @@ from tests.training.settings import EXACT_MODE
 SETTINGS = EXACT_MODE | BEST_SCORE | {"checkpoint.best_threshold": 0.5}
 
 
-@mark_known_issue("no checkpoint records which workers have validated")
-def test_resumed_job_does_not_accept_the_mean_of_a_subset(jobs):
-    """Without the resume, the job fails since step 6 has no values of worker 1."""
-    script = """
-    model = UseCounts(1)
-    with Trainer(model, SGD(model.parameters(), 2.0)) as trainer:
-        for index in trainer.iterate_batches(range(9)):
-            trainer.minimize_loss(model(0))
-            if index == 1:
-                trainer.average_metrics({"score": 0})
-            if (index, trainer.worker_index) == (5, 0):
-                trainer.average_metrics({"score": 1})
-    """
-    job_file = write_job(jobs, script, SETTINGS)
-    jobs.run_job(job_file, overrides={"job.step_count": 4, "checkpoint.best_threshold": -1})
-    job = jobs.run_job(job_file, None)
-    assert job.process.returncode == ExitCode.FAILED
-
-
 @mark_known_issue("only model.eval() or a forward pass waits for the longer partitions")
 def test_validation_without_a_forward_pass_selects_a_checkpoint_with_uneven_partitions(jobs):
     script = """

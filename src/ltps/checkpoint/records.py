@@ -70,6 +70,17 @@ class ThresholdResult(msgspec.Struct, frozen=True):
         return passed is not None and passed.step == checkpoint_id.step and checkpoint_id <= passed
 
 
+class ValidatorRecord(msgspec.Struct, frozen=True):
+    """The workers whose values a mean of `checkpoint.best_metric` must have."""
+
+    input_digest: str
+    """Of that setting and the run's inputs. Another script may validate on other workers."""
+    worker_count: int
+    indexes: list[int]
+    first_valid_step: int
+    """The means before it have turned out to lack one of `indexes`."""
+
+
 class RunRecord(msgspec.Struct, frozen=True):
     """A run's inputs and outcome. It is empty in the stores of releases up to 0.2."""
 
@@ -95,6 +106,7 @@ class RunRecord(msgspec.Struct, frozen=True):
     best: BestRecord | None = None
     """The stores retain this checkpoint."""
     threshold_result: ThresholdResult | None = None
+    validators: ValidatorRecord | None = None
 
     def get_ending(self, checkpoint_id: CheckpointId) -> RunEnding | None:
         return self.ending if self.ending and self.ending.checkpoint_id == checkpoint_id else None

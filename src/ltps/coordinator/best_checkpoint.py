@@ -15,6 +15,7 @@ from ltps.coordinator.checkpoints import CheckpointScheduler
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.member import Member
 from ltps.coordinator.replicas import list_replicas
+from ltps.coordinator.validators import Validators
 from ltps.logs.control_events import ScoresSuperseded
 
 
@@ -27,6 +28,7 @@ class _Candidate(NamedTuple):
 
 class BestCheckpointSelector:
     def __init__(self, cluster: Cluster) -> None:
+        self.validators = Validators(cluster)
         self._cluster = cluster
         self._catalog = cluster.catalog
         self._config = cluster.config.checkpoint
@@ -41,7 +43,6 @@ class BestCheckpointSelector:
         self._announced_changes: dict[Member, messages.BestChanged] = {}
         self._latest: tuple[CheckpointId, Score] | None = None
         """The score of the highest step, whether or not it is the best."""
-        self._first_valid_step = 0
         self._new_best_score: Score | None = None
 
     @property
@@ -57,10 +58,6 @@ class BestCheckpointSelector:
         """Save the shards' version `score.step` if it is the best so far."""
         self._awaited = _Candidate(score, generation)
         self._add_candidate(self._awaited)
-
-    def invalidate_scores(self, stop_step: int) -> None:
-        """The means before `stop_step` have turned out to lack workers, so none may pass."""
-        self._first_valid_step = stop_step
 
     def handle_message(self, member: Member, message: messages.BestMessage) -> None:
         match message:
@@ -88,6 +85,7 @@ class BestCheckpointSelector:
         if checkpoints is None:
             self._awaited = None
         self._update_pins()
+        self.validators.synchronize_record()
         if self._catalog.has_committed:
             self._replace_outdated_score()
             saved = [
@@ -143,12 +141,13 @@ class BestCheckpointSelector:
                 version, score = self._latest
                 passed = None if describe_missed_threshold(score, self._config) else version
             failure = describe_missed_threshold(best := self._get_best_score(), self._config)
-            if best and best.step < self._first_valid_step:
+            first_valid_step = self.validators.first_valid_step
+            if best and best.step < first_valid_step:
                 failure = failure or (
                     f"the {self._config.best_metric} of step {best.step} lacks the values of some "
                     "workers, so it does not count toward checkpoint.best_threshold"
                 )
-            passed = passed if passed and passed.step >= self._first_valid_step else None
+            passed = passed if passed and passed.step >= first_valid_step else None
             result = ThresholdResult(threshold, failure, passed)
             if repeated_step is not None:
                 version = CheckpointId(self._catalog.generation, repeated_step)

@@ -374,6 +374,8 @@ class CheckpointScheduler:
             pending.manifest is None
             and self._cluster.model
             and self._catalog.record
+            # The stores get the record with the manifest, so a resume has the earlier validators.
+            and self._catalog.record.run.validators == self._catalog.run.validators
             and len(replicas.parts) == len(self._part_names)
             and not replicas.find_incomplete_parts()
         ):

@@ -42,7 +42,8 @@ class ScriptRequests:
         self._averaging: _Averaging | None = None
         self._validator_indexes: defaultdict[str, set[int]] = defaultdict(set)
         """By metric: the workers that have contributed to any mean of it."""
-        self._first_valid_step = 0
+        if name := cluster.config.checkpoint.best_metric:
+            self._validator_indexes[name] = best.validators.indexes
         self._inherited_results: list[messages.MetricsAveraged] = []
         """Those of earlier leaders, which may have reached only some of the workers."""
 
@@ -73,8 +74,8 @@ class ScriptRequests:
                 known_ids = (result.offer_ids for result in self._inherited_results)
                 if message.offer_ids not in known_ids:
                     self._inherited_results.append(message)
-                    self._get_best_validators().update(message.validator_indexes)
-                    self._invalidate_scores(message.first_valid_step)
+                    self._best.validators.indexes.update(message.validator_indexes)
+                    self._best.validators.invalidate_means(message.first_valid_step)
 
     def has_requests(self) -> bool:
         return bool(self.finish_request or self._offers or self._buffers.pending)
@@ -177,16 +178,9 @@ class ScriptRequests:
     def _create_result(
         self, offer_ids: frozenset[int], values: dict[str, float] | None
     ) -> messages.MetricsAveraged:
-        validators = frozenset(self._get_best_validators())
-        return messages.MetricsAveraged(offer_ids, values, validators, self._first_valid_step)
-
-    def _get_best_validators(self) -> set[int]:
-        name = self._cluster.config.checkpoint.best_metric
-        return self._validator_indexes[name] if name else set()
-
-    def _invalidate_scores(self, stop_step: int) -> None:
-        self._first_valid_step = max(self._first_valid_step, stop_step)
-        self._best.invalidate_scores(self._first_valid_step)
+        validators = self._best.validators
+        indexes = frozenset(validators.indexes)
+        return messages.MetricsAveraged(offer_ids, values, indexes, validators.first_valid_step)
 
     def _check_versions(self, step: int, offers: dict[int, messages.MetricsOffered]) -> bool:
         """Warn unless every worker had version `step` when it computed `checkpoint.best_metric`."""
@@ -227,7 +221,7 @@ class ScriptRequests:
             known, is_best = self._validator_indexes[name], name == config.checkpoint.best_metric
             missing |= known - offering if is_best else known - offers.keys() - waiting
             if is_best and known and offering - known:
-                self._invalidate_scores(step)
+                self._best.validators.invalidate_means(step)
             known |= offering
         if missing:
             cause = "did not call it" if missing <= running else "was lost or stopped"
