@@ -118,6 +118,14 @@ class DenseParameters:
             ):
                 raise create_modification_error(name)
 
+    def has_other_values(self) -> bool:
+        """Return whether the script has swapped in values that the shards did not publish."""
+        try:
+            self.check_unmodified(is_final=True)
+        except RuntimeError:
+            return True
+        return False
+
     def _is_copy_equal(self, name: str) -> bool:
         actual, expected = self._parameters[name].data, self._copied_values[name]
         return actual.view(torch.int32).equal(expected.view(torch.int32))

@@ -83,6 +83,9 @@ class ModelReplica:
     def has_earlier_version(self) -> bool:
         return self._dense is not None and self._dense.has_earlier_version()
 
+    def has_other_values(self) -> bool:
+        return self._dense is not None and self._dense.has_other_values()
+
     def check_unmodified(self, is_final: bool = False) -> None:
         if self._dense:
             self._dense.check_unmodified(is_final)

@@ -35,6 +35,7 @@ from ltps.torch.replica import ModelReplica
 from ltps.torch.schedule import Schedule
 from ltps.torch.script_optimizers import adopt_backward_optimizers
 from ltps.torch.training_loop import TrainingLoop
+from ltps.torch.validated_weights import ValidatedWeights
 from ltps.torch.validation import ValidationMonitor
 from ltps.torch.worker_steps import WorkerSteps, fail_job
 from ltps.worker.child_processes import read_inherited_job
@@ -152,12 +153,14 @@ class Trainer:
         self._averager = MetricAverager(self._client, self._steps, self._replica, local_state)
         self._model = model
         self._checked_locations: set[object] = set()
+        best_metric = self.config.checkpoint.best_metric
         self._validation = ValidationMonitor(
             self._client,
             model,
             lambda: self._steps.step_index >= self._steps.state.next_step,
             self._averager.prepare_validation,
             self._averager.prepare_training_pass,
+            ValidatedWeights(model, self._replica, best_metric) if best_metric else None,
         )
         self._data_scope: DataScope | None = None
         # A closure, unlike a bound method, keeps copy.deepcopy(model) from copying the Trainer.
@@ -377,6 +380,7 @@ class Trainer:
             return self._steps.state.replay.take_means(scalars)
         self._validation.begin_pause()
         self._averager.begin_averaging()
+        self._validation.check_metrics(scalars)
         try:
             averages = self._averager.average_metrics(scalars, weight)
         except JobEndedError:

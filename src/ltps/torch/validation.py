@@ -14,6 +14,7 @@ from torch.utils.hooks import RemovableHandle
 
 from ltps.logs.script_events import ScriptPaused
 from ltps.torch.remote_table import lookup_lock
+from ltps.torch.validated_weights import ValidatedWeights
 from ltps.worker.client import WorkerClient
 
 _MIN_LOGGED_PAUSE_S = 0.02
@@ -36,9 +37,11 @@ class ValidationMonitor:
         is_step_open: Callable[[], bool],
         on_evaluation: Callable[[], None],
         on_training_pass: Callable[[], None],
+        weights: ValidatedWeights | None,
     ) -> None:
         """The callbacks precede `model.eval()` and each forward pass in the respective mode."""
         self._client = client
+        self._weights = weights
         self._model = model
         self._module_ids = set(map(id, model.modules()))
         self._is_step_open = is_step_open
@@ -79,9 +82,18 @@ class ValidationMonitor:
 
     def record_step_end(self) -> None:
         self._step_end = time.monotonic()
+        if self._weights:
+            self._weights.reset_validation()
+
+    def check_metrics(self, values: dict[str, float]) -> None:
+        if self._weights:
+            self._weights.check_metrics(values)
 
     def _record_call(self, module: nn.Module) -> None:
         self._client.script_clock.forward_pass_count += 1
+        is_trained = self._is_step_open() and self._model.training and torch.is_grad_enabled()
+        if self._weights and not is_trained:
+            self._weights.record_pass(module, id(module) in self._module_ids)
         if torch.is_grad_enabled() and id(module) not in self._module_ids:
             return  # A loss function, or a data loader's transform.
         if self._is_step_open() and (self._model.training or torch.is_grad_enabled()):
@@ -108,6 +120,8 @@ def _install_mode_wrapper() -> None:
         if not (mode or torch.compiler.is_compiling()):
             monitor = ValidationMonitor._instance
             if monitor and module is monitor._model:
+                if monitor._weights:
+                    monitor._run_callback(monitor._weights.record_eval_call)
                 monitor._run_callback(monitor._on_evaluation)
         return set_mode(module, mode)
 

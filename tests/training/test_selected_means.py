@@ -1,0 +1,124 @@
+"""Only a mean of all validating workers, for the model's own weights, selects a checkpoint."""
+
+import pytest
+
+from ltps.exchange.assignment import ExitCode
+from tests.support.scripts import BEST_SCORE, SINGLE_WORKER, write_job
+from tests.training.settings import EXACT_MODE
+
+SETTINGS = EXACT_MODE | BEST_SCORE | {"checkpoint.best_threshold": 0.5}
+
+VALIDATIONS = """
+import contextlib, copy
+
+model = nn.Sequential(nn.Linear(1, 1), nn.ReLU())
+compiled, features = torch.compile(model[0].forward, backend="eager"), torch.ones(1)
+average = copy.deepcopy(model)
+
+@contextlib.contextmanager
+def swap_weights():
+    values = model[0].bias.data.clone()
+    model[0].bias.data.add_(1)
+    yield
+    model[0].bias.data.copy_(values)
+
+def is_refused():
+    try:
+        trainer.average_metrics({"score": 1})
+    except RuntimeError as error:
+        return "checkpoint.best_metric = 'score'" in str(error)
+    return False
+
+with Trainer(model, SGD(model.parameters(), 0.1)) as trainer:
+    for _ in trainer.iterate_batches(range(2)):
+        trainer.minimize_loss(model[0](features).sum())
+    with torch.no_grad():
+        with swap_weights():
+            assert is_refused()
+            model(features)
+        trainer.average_metrics({"loss": 1})
+        assert is_refused()
+        with swap_weights():
+            model.eval()
+            compiled(features)
+        assert is_refused()
+        torch.func.functional_call(model, average.state_dict(), features)
+        assert is_refused()
+        average(features)
+        assert is_refused()
+
+        model(average(features))  # As for a teacher.
+        assert not is_refused()
+        copy.deepcopy(model)(features)
+        assert not is_refused()
+        with swap_weights():
+            model(features)
+        trainer.average_metrics({"averaged_score": 1})
+    for _ in trainer.iterate_batches(range(2)):
+        with torch.no_grad():
+            average(features)
+        trainer.minimize_loss(model[0](features).sum())
+    assert not is_refused()
+"""
+
+
+def test_resumed_job_does_not_accept_the_mean_of_a_subset(jobs):
+    """Without the resume, the job fails since step 6 has no values of worker 1."""
+    script = """
+    model = UseCounts(1)
+    with Trainer(model, SGD(model.parameters(), 2.0)) as trainer:
+        for index in trainer.iterate_batches(range(9)):
+            trainer.minimize_loss(model(0))
+            if index == 1:
+                trainer.average_metrics({"score": 0})
+            if (index, trainer.worker_index) == (5, 0):
+                trainer.average_metrics({"score": 1})
+    """
+    job_file = write_job(jobs, script, SETTINGS)
+    jobs.run_job(job_file, overrides={"job.step_count": 4, "checkpoint.best_threshold": -1})
+    job = jobs.run_job(job_file, None)
+    assert job.process.returncode == ExitCode.FAILED
+
+
+@pytest.mark.parametrize(
+    ("condition", "overrides"),
+    [("trainer.worker_index == 0", {}), ("True", {"cluster.worker_count": 3})],
+)
+def test_resumed_job_may_have_other_validators(jobs, condition, overrides):
+    """Either the script is edited, or the job has another worker."""
+    script = """
+    model = UseCounts(1)
+    with Trainer(model, SGD(model.parameters(), 2.0)) as trainer:
+        for step in trainer.iterate_batches(lambda partition, step: step):
+            trainer.minimize_loss(model(0))
+            if step in (1, 5) and CONDITION:
+                trainer.average_metrics({"score": step})
+    """
+    settings = SETTINGS | {"job.step_count": 4}
+    jobs.run_job(write_job(jobs, script.replace("CONDITION", "True"), settings))
+    settings |= overrides | {"job.step_count": 8, "checkpoint.best_threshold": 5}
+    job_file = write_job(jobs, script.replace("CONDITION", condition), settings)
+    job = jobs.start_job(job_file, "--resume")
+    job.wait_for_exit()
+    assert "select no best checkpoint" not in job.read_output()
+
+
+def test_resumed_job_remembers_that_its_best_mean_lacks_a_worker(jobs):
+    script = """
+    model = UseCounts(1)
+    with Trainer(model, SGD(model.parameters(), 2.0)) as trainer:
+        for index in trainer.iterate_batches(range(9)):
+            trainer.minimize_loss(model(0))
+            if (index, trainer.worker_index) == (1, 0):
+                trainer.average_metrics({"score": 1})
+            if index == 3:
+                trainer.average_metrics({"score": 0})
+    """
+    job_file = write_job(jobs, script, SETTINGS)
+    jobs.run_job(job_file, ExitCode.FAILED, overrides={"job.step_count": 6})
+    job = jobs.run_job(job_file, ExitCode.FAILED)
+    assert "the score of step 2 lacks the values of some workers" in job.read_output()
+
+
+def test_best_metric_of_other_weights_is_refused(jobs):
+    jobs.run_job(write_job(jobs, VALIDATIONS, SINGLE_WORKER | BEST_SCORE))
