@@ -57,6 +57,7 @@ class LocalState:
         }
         """Those that are registered as None, so that a state may lack them."""
         self._non_persistent = NonPersistentBuffers(model)
+        self._has_snapshot = False
         self._schedule = schedule
         self._restored_state: WorkerState | None = None
         self.unloaded_objects: dict[Any, Any] = {}
@@ -104,7 +105,8 @@ class LocalState:
         self._snapshot_buffers, restored = buffers, self._restored_state
         encode_user_values = snapshot_value(self._get_user_values(), "state")
         edits, object_names = self._schedule.save_edits(), self._list_object_names()
-        non_persistent = self._non_persistent.get_saved_values()
+        non_persistent = self._non_persistent.get_adopted_values()
+        is_initial, self._has_snapshot = not self._has_snapshot, True
 
         def encode_state() -> WorkerState:
             values: dict[str, Any] = {
@@ -115,8 +117,9 @@ class LocalState:
                 "object_names": object_names,
             }
             data = encode_tensors(buffers)
-            if non_persistent and len(data + encode_value(values, "checkpoint")) > MAX_STATE_BYTES:
-                del values["non_persistent_buffers"]
+            if is_initial:  # It is encoded at once.
+                byte_count = len(data) + len(encode_value(values, "checkpoint"))
+                self._non_persistent.add_entries(values, MAX_STATE_BYTES - (1 << 16) - byte_count)
             if encode_earlier and (earlier := encode_earlier())[0] != values["state"]:
                 byte_count = len(data) + len(encode_value(values, "checkpoint")) + len(earlier[0])
                 if byte_count < MAX_STATE_BYTES - (1 << 16):
@@ -126,7 +129,8 @@ class LocalState:
             if (byte_count := len(state.buffers) + len(state.trainer_state)) > MAX_STATE_BYTES:
                 raise ValueError(
                     f"buffers and `state` take {byte_count} bytes; the limit is {MAX_STATE_BYTES}. "
-                    "Make large constants frozen parameters or non-persistent buffers."
+                    "Make large constants frozen parameters, or non-persistent buffers that all "
+                    "workers build equally."
                 )
             return state
 
@@ -208,8 +212,7 @@ class LocalState:
         if not self._non_persistent.is_loaded:
             values = decode_value(state.trainer_state) if state.trainer_state else {}
             is_valid = not state.step or self._has_same_inputs(state)
-            tensors = values.get("non_persistent_buffers", {}) if is_valid else {}
-            self._non_persistent.load_values(tensors)
+            self._non_persistent.load_entries(values if is_valid else {})
         self._restored_state = state
 
     def _has_same_inputs(self, state: WorkerState) -> bool:

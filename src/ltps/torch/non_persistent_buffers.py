@@ -1,40 +1,55 @@
 """As in DistributedDataParallel, the buffers outside `state_dict()` start from worker 0's too."""
 
+import hashlib
+from typing import Any
+
 import torch
 from torch import Tensor, nn
 
 from ltps.tensors.model import get_plain_name
 
-MAX_BYTES = 8 << 20
-"""A quarter of the limit of a worker's state, in which they travel."""
+_ENTRY_BYTES = 256
+"""Exceeds what the encoding adds to a buffer's name and values."""
 
 
 class NonPersistentBuffers:
+    """They travel in a worker's state. Of those that exceed its limit, only a digest does."""
+
     def __init__(self, model: nn.Module) -> None:
         self._model = model
         self._adopted: dict[str, Tensor] | None = None
         """Worker 0's values of those that this worker has built differently; None until known."""
-        self._has_saved = False
 
     @property
     def is_loaded(self) -> bool:
         return self._adopted is not None
 
-    def get_saved_values(self) -> dict[str, Tensor]:
-        """The first state, a job's initial one, has all. Others have what a resume cannot build."""
-        if self._has_saved:
-            return self._adopted or {}
-        self._has_saved = True
-        values, byte_count = {}, 0
-        for name, buffer in sorted(self._list_buffers().items(), key=lambda item: item[1].nbytes):
-            if (byte_count := byte_count + buffer.nbytes) <= MAX_BYTES:
-                values[name] = _copy_bytes(buffer)
-        return values
+    def add_entries(self, values: dict[str, Any], free_byte_count: int) -> None:
+        """Add all buffers to the `values` of a job's initial state, as far as they fit."""
+        buffers, copies, digests = self._list_buffers(), {}, {}
+        free_byte_count -= sum(_ENTRY_BYTES + len(name.encode()) for name in buffers)
+        for name, buffer in sorted(buffers.items(), key=lambda item: item[1].nbytes):
+            if (free_byte_count := free_byte_count - buffer.nbytes) >= 0:
+                copies[name] = _copy_bytes(buffer)
+            else:
+                digests[name] = buffer.nbytes, _compute_digest(buffer)
+        values.update(non_persistent_buffers=copies, non_persistent_digests=digests)
 
-    def load_values(self, values: dict[str, Tensor]) -> None:
+    def get_adopted_values(self) -> dict[str, Tensor]:
+        """Return those that a later state has, since a resume cannot build them."""
+        return self._adopted or {}
+
+    def load_entries(self, values: dict[str, Any]) -> None:
         self._adopted = {}
         for name, buffer in self._list_buffers().items():
-            value = values.get(name)
+            byte_count, digest = values.get("non_persistent_digests", {}).get(name, (0, ""))
+            if byte_count == buffer.nbytes and digest != _compute_digest(buffer):
+                raise ValueError(
+                    f"the non-persistent buffer {name!r} differs from worker 0's, and its "
+                    f"{byte_count} bytes exceed what a worker's state has left to broadcast it; "
+                    "build it equally on all workers, or make it a frozen parameter"
+                )
+            value = values.get("non_persistent_buffers", {}).get(name)
             if value is None or len(value) != buffer.nbytes:
                 continue
             if not value.equal(_copy_bytes(buffer)):
@@ -61,3 +76,8 @@ def _copy_bytes(buffer: Tensor) -> Tensor:
     """A checkpoint cannot hold every dtype, such as complex128."""
     copy = buffer.new_empty(buffer.shape).copy_(buffer.detach())
     return copy.view(-1).view(torch.uint8)
+
+
+def _compute_digest(buffer: Tensor) -> str:
+    values = buffer.detach().resolve_conj().resolve_neg().contiguous().view(-1)
+    return hashlib.sha256(values.view(torch.uint8).numpy().data).hexdigest()
