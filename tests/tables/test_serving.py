@@ -139,3 +139,25 @@ def test_subclass_with_control_flow_is_refused(forward):
     table = type("Table", (DynamicEmbedding,), {"forward": forward})(3)
     with pytest.raises(ValueError, match="cannot convert 'roads'"):
         convert_for_serving(nn.ModuleDict({"roads": table}))
+
+
+def test_converted_table_accepts_jagged_ids():
+    table = DynamicEmbeddingBag(3, "sum")
+    ids = torch.nested.nested_tensor_from_jagged(torch.arange(5), torch.tensor([0, 1, 5]))
+    expected = table.eval()(ids)
+    torch.testing.assert_close(convert_for_serving(table)(ids), expected)
+
+
+@pytest.mark.parametrize("padding_idx", [None, int(IDS[1])])
+@pytest.mark.parametrize("mode", [None, "sum", "mean"])
+def test_unpickled_table_accepts_jagged_ids_and_weights(mode, padding_idx):
+    options = {"embedding_dim": 3, "padding_idx": padding_idx}
+    table = DynamicEmbeddingBag(mode=mode, **options) if mode else DynamicEmbedding(**options)
+    served, offsets = (
+        pickle.loads(pickle.dumps(train_and_convert(table))),
+        torch.tensor([0, 2, 2, 7]),
+    )
+    ids = torch.nested.nested_tensor_from_jagged(IDS[:7], offsets)
+    weights = torch.nested.nested_tensor_from_jagged(torch.rand(7), offsets)
+    arguments = (ids, None, weights) if mode == "sum" else (ids,)
+    assert_close(served(*arguments).unbind(), table(*arguments).unbind())

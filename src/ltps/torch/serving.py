@@ -18,6 +18,7 @@ M = TypeVar("M", bound=nn.Module)
 
 _INCREMENT = 0x9E3779B97F4A7C15
 """Between the states of SplitMix64."""
+fx.wrap("getattr")  # Makes the call in `_flatten_ids` a node of the graph.
 
 
 def convert_for_serving(model: M) -> M:
@@ -97,17 +98,23 @@ def _create_template(module: DynamicModule) -> nn.Module:
 
 def _resolve_ids(table: Any, key: int, ids: Tensor) -> tuple[Tensor, Tensor, None]:
     """`DynamicModule._resolve_ids`, with one row for each element of `ids`."""
-    message = "a converted table takes no nested ids; pass their values() and offsets()"
-    torch._assert(ids.is_nested == False, message)  # noqa: E712 - torch.fx cannot trace `not`.
-    flat_ids = ids.reshape(-1).bitwise_or(0).long()  # The `or` refuses floating-point ids.
+    flat_ids = _flatten_ids(ids).bitwise_or(0).long()  # The `or` refuses floating-point ids.
     rows = torch.searchsorted(table.ids, flat_ids).clamp(max=len(table.ids) - 1)
     values = torch.where(
         (torch.index_select(table.ids, 0, rows) == flat_ids)[:, None],
         torch.index_select(table.weight, 0, rows),
         _generate_rows(table, key, flat_ids),
     )
-    positions = torch.arange(flat_ids.size(0), dtype=ids.dtype, device=ids.device)
-    return positions.view_as(ids), values, None
+    positions = torch.empty_like(ids.contiguous())  # Nested ids pass their offsets on.
+    indices = _flatten_ids(positions).copy_(torch.arange(flat_ids.size(0), device=ids.device))
+    # This use of `indices` keeps a dead-code elimination from removing the copy.
+    return positions, values.view(indices.size(0), table.embedding_dim), None
+
+
+def _flatten_ids(ids: Any) -> Tensor:
+    """Return a view if `ids` is contiguous. A graph cannot branch, but can select an attribute."""
+    name = ids.is_nested * "_values" + (1 - ids.is_nested) * "real"  # `real` is the tensor itself.
+    return getattr(ids.contiguous(), name).view(-1)
 
 
 def _look_up_padded_bags(
@@ -115,7 +122,7 @@ def _look_up_padded_bags(
 ) -> Tensor:
     """`torch.export` would fix the number of ids of an `embedding_bag` with a `padding_idx`."""
     positions, values, _ = table._resolve_ids(ids)
-    is_used = ids.reshape(-1, 1).long() != table.padding_idx
+    is_used = _flatten_ids(ids)[:, None].long() != table.padding_idx
     pool_rows = functools.partial(
         functional.embedding_bag,
         positions,
