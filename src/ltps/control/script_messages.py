@@ -47,6 +47,23 @@ class FinalBuffersProvided(Message, frozen=True):
     buffers: bytes
 
 
+class RenormalizationRequested(Message, frozen=True):
+    """Asks the server of `shard` to apply a table's `max_norm` to rows that get no gradient."""
+
+    generation: int
+    request_id: int
+    shard: int
+    segment: int
+    ids: bytes
+    """Unique, as int64."""
+
+
+class RenormalizationEnded(Message, frozen=True):
+    request_id: int
+    is_applied: bool
+    """False if the shard is moving, so that the request must be repeated."""
+
+
 class ScriptActive(Message, frozen=True):
     """The sender stays in one step, but its script has been computing since the last report."""
 

@@ -28,7 +28,7 @@ from ltps.exchange.wire.messages import (
 )
 from ltps.link.interfaces import ChunkBatch, Message, NodeContext, Peer, PeerId
 from ltps.logs.exchange_events import DiscardReason
-from ltps.tensors.layout import Layout
+from ltps.tensors.layout import Ids, Layout
 from ltps.tensors.shard_state import ShardState
 
 
@@ -189,6 +189,10 @@ class ServerExchange:
         for shard in self._shards.values():
             shard.request_snapshot(step, on_reached)
         return True
+
+    def renormalize_rows(self, shard: int, segment: int, ids: Ids) -> bool:
+        """Return False if `shard` is moving or has moved."""
+        return shard in self._shards and self._shards[shard].renormalize_rows(segment, ids)
 
     def advance_to(self, step: int) -> None:
         """Let every shard reach version `step` although no worker is left."""

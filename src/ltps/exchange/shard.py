@@ -43,7 +43,7 @@ from ltps.exchange.wire.chunks import Stage
 from ltps.exchange.wire.messages import PartialNorm, RowRequest, RowUses
 from ltps.link.interfaces import Peer, PeerId
 from ltps.logs.exchange_events import ShardCaptured
-from ltps.tensors.layout import DENSE_SEGMENT
+from ltps.tensors.layout import DENSE_SEGMENT, Ids
 from ltps.tensors.model import Hyperparameters
 from ltps.tensors.shard_state import ShardState
 
@@ -130,6 +130,14 @@ class Shard:
         self, client_id: PeerId, request: RowRequest | RowUses, now: float
     ) -> None:
         self._rows.add_request(client_id, request)
+
+    def renormalize_rows(self, segment: int, ids: Ids) -> bool:
+        """Return False if the shard is frozen, since its next owner would lack the change."""
+        if not self._is_frozen:
+            self._state.renormalize_rows(segment, ids)
+            if self.update_log:
+                self.update_log.drop_updates()
+        return not self._is_frozen
 
     def request_snapshot(self, step: int, on_reached: SnapshotCallback) -> None:
         self._snapshot_request, self.service.receiver.exact_version = (step, on_reached), step

@@ -60,6 +60,10 @@ class UpdateLog:
         """False once the log has exceeded `max_size`, and dropped its updates."""
         return self.size <= self._max_size
 
+    def drop_updates(self) -> None:
+        """Make the log incomplete, after a change of the shard that it cannot replay."""
+        self.size, self._updates = self._max_size + 1, []
+
     def add_update(self, gradient: StepSum, update: Update) -> None:
         batches = list(gradient.batches.values())
         fields = _UpdateHeader(

@@ -4,9 +4,16 @@ import gc
 import math
 from collections.abc import Callable, Sequence
 
+import numpy as np
+
 from ltps.checkpoint.store import CheckpointStore, StoreReader
 from ltps.control import messages, placement_messages
-from ltps.control.script_messages import FinalBuffersProvided, FinalBuffersRequested
+from ltps.control.script_messages import (
+    FinalBuffersProvided,
+    FinalBuffersRequested,
+    RenormalizationEnded,
+    RenormalizationRequested,
+)
 from ltps.control.sequential_messages import SequentialStepsRequired
 from ltps.control.session import SessionNode
 from ltps.control.transfer_progress import ProgressSampler, TransferProgressed
@@ -195,6 +202,8 @@ class ServerNode(SessionNode):
                 self._network.add_peer(worker)
                 buffers = self._part_creator.worker_states.encode_model_buffers(message.step)
                 self._network.send_message(source, FinalBuffersProvided(buffers), Priority.BULK)
+        elif isinstance(message, RenormalizationRequested):
+            self._renormalize_rows(source, message)
         elif not isinstance(message, messages.WorkerStatesRequest | messages.WorkerStateSubmitted):
             self._stores.exchange.handle_message(source, message)
         elif self.data_plane and self._part_creator and message.generation == self._generation:
@@ -206,6 +215,14 @@ class ServerNode(SessionNode):
                 states = table.get_restored_states(message, self.data_plane.get_steps()[0])
                 reply = messages.WorkerStatesReply(self._generation, states)
                 self._network.send_message(source, reply)
+
+    def _renormalize_rows(self, source: PeerId, request: RenormalizationRequested) -> None:
+        plane, worker = self.data_plane, self._assignments.workers.get(source)
+        if plane and worker and request.generation == self._generation:
+            ids = np.frombuffer(request.ids, np.int64).copy()
+            is_applied = plane.renormalize_rows(request.shard, request.segment, ids)
+            self._network.add_peer(worker)
+            self._network.send_message(source, RenormalizationEnded(request.request_id, is_applied))
 
     def _update_stores(self, update: messages.UpdateStores) -> None:
         session_number = self._session_number

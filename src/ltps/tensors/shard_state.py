@@ -113,6 +113,13 @@ class ShardState:
                 rows, gradient = rows[is_stored], gradient[is_stored]
             self._update_rows(segment, rows, gradient, hyperparameters, is_continuation)
 
+    def renormalize_rows(self, segment: int, ids: Ids) -> None:
+        """Apply the table's `max_norm` to the rows with global `ids` (unique)."""
+        store, rows = self._segment_stores[segment], self._locate_rows(segment, ids)
+        if norm_limit := self._tables[segment].norm_limit:
+            store.prepare_write(rows)
+            optimizers.renormalize_rows(store.columns[PARAMETERS], rows, *norm_limit)
+
     def end_step(self, step: int) -> None:
         """Call this after the last stage of every step, whichever segments had a gradient."""
         for table in self._list_trained_tables():

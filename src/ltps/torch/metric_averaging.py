@@ -65,6 +65,7 @@ class MetricAverager:
         self, values: Means, weight: float, progress: LoopProgress | None, results: list[Means]
     ) -> Means:
         steps = self._steps
+        steps.store_renormalized_rows()  # The best checkpoint may be of this version.
         while (means := self._client.average_metrics(values, weight, progress, results)) is None:
             if steps.is_step_open and self._replica.has_gradients():  # An accumulated remainder.
                 steps.norm_limit = steps.norm_limit or steps.last_norm_limit

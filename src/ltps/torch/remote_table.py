@@ -41,6 +41,8 @@ METADATA_FUNCTIONS = {
 _ACCUMULATED_GRADIENT = vars(torch._C.TensorBase)["grad"]
 """The attribute in which autograd accumulates, which `RemoteWeight.grad` hides."""
 _COPY_PIECE_VALUE_COUNT = 1 << 20
+_NORM_TOLERANCE = 1e-6
+"""Rounding leaves a renormalized row's norm above `max_norm` by less than this fraction."""
 lookup_lock = threading.RLock()
 """The row caches and the worker's node serve one thread of the script at a time."""
 
@@ -132,6 +134,10 @@ class RemoteTable:
         """A dynamic table's `weight.grad` is indexed by position in the cache, not by id."""
         self._weight = weight
         self._norm_limit = norm_limit
+        self._long_ids: Ids = np.empty(0, np.int64)
+        """Of the step's rows whose stored norm exceeds `max_norm`. Some are only announced."""
+        self._renormalized_ids: list[Ids] = []
+        """Those of `_long_ids` that lookups have used."""
         self._pull_rows = pull_rows
         self._cache = RowCache(self.shape[1], self._pull_checked_rows)
         self._announced_ids: Ids | None = None
@@ -150,6 +156,7 @@ class RemoteTable:
         """Drop the rows and the gradient of the previous step."""
         self._cache.clear()
         self._announced_ids = self._copy = None
+        self._long_ids, self._renormalized_ids = self._long_ids[:0], []
         self._reset_count += 1
         self.set_sparse_gradient(None)
 
@@ -206,6 +213,17 @@ class RemoteTable:
         ids = self._cache.get_ids(indices)
         order = ids.argsort()
         return ids[order], values[order]
+
+    def take_renormalized_ids(self, is_gradient_final: bool) -> Ids:
+        """Return the ids of the rows that lookups have renormalized and the shards have not.
+
+        The shards do so by themselves for the rows of a gradient that is pushed.
+        """
+        ids, self._renormalized_ids = self._renormalized_ids, []
+        if not ids:
+            return self._long_ids[:0]
+        gradient = self.get_gradient() if is_gradient_final else None
+        return np.setdiff1d(np.concatenate(ids), gradient[0] if gradient else self._long_ids[:0])
 
     def get_sparse_gradient(self) -> Tensor | None:
         self._merge_cached_gradient()
@@ -287,6 +305,9 @@ class RemoteTable:
                 self._cache.append_rows(announced)
         flat_ids, row_count = ids.reshape(-1).long().numpy(), len(self._cache)
         positions = self._cache.load_rows(flat_ids)
+        if len(self._long_ids) and (is_used := np.isin(self._long_ids, flat_ids)).any():
+            self._renormalized_ids.append(self._long_ids[is_used])
+            self._long_ids = self._long_ids[~is_used]
         if self.on_lookup:
             self.on_lookup(self, flat_ids, len(self._cache) > row_count)
         return positions
@@ -299,7 +320,9 @@ class RemoteTable:
                 )
         values = self._pull_rows(self.name, ids)
         if self._norm_limit:  # The shard does the same to a row before it applies its gradient.
-            values = values.copy()
+            max_norm, norm_type = self._norm_limit
+            is_long = np.linalg.norm(values, norm_type, axis=1) > max_norm * (1 + _NORM_TOLERANCE)
+            self._long_ids, values = np.append(self._long_ids, ids[is_long]), values.copy()
             renormalize_rows(values, np.arange(len(ids)), *self._norm_limit)
         return values
 

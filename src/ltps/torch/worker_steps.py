@@ -100,6 +100,13 @@ class WorkerSteps:
         ):
             self.require_sequential_steps(self.step_index)
 
+    def store_renormalized_rows(self, is_gradient_final: bool = False) -> None:
+        """As in PyTorch, a lookup with `max_norm` changes its rows also without a gradient."""
+        for name, table in self._replica.tables.items():
+            ids = table.take_renormalized_ids(is_gradient_final)
+            if len(ids) and not (self.is_finished or self.state.is_skipping):
+                self._client.renormalize_rows(name, ids)
+
     def push_rows(self) -> None:
         """Send the tables' final gradients. If that is refused, `push_step` refuses them again."""
         if self.is_step_open and self.state.source:
@@ -107,6 +114,7 @@ class WorkerSteps:
             is_flush = self._is_final(self._end_step(self.state.source)) or self.awaits_all_workers
             with self._client.script_clock.exclude_time():
                 self._replica.check_unmodified()
+                self.store_renormalized_rows(is_gradient_final=True)
                 tables = self._replica.collect_row_gradients()
                 hyperparameters = self._schedule.get_hyperparameters()
                 if tables and self._client.push_rows(tables, hyperparameters, is_flush):
@@ -290,6 +298,7 @@ class WorkerSteps:
         self._client.offer_state(state.generation, state.next_step, encode)
 
     def _push_gradient(self, loss: float | None, end: DataEnd) -> None:
+        self.store_renormalized_rows(is_gradient_final=True)
         gradient = self._replica.collect_gradient()
         is_finite = self._client.push_gradient(
             gradient,
@@ -331,6 +340,7 @@ class WorkerSteps:
         if self.state.divergence.bad_step_count >= MAX_FINAL_BAD_STEP_COUNT:
             self._fail_diverged_job()
         self._replica.check_unmodified(is_final=True)
+        self.store_renormalized_rows()
         state = self.state.take_snapshot(is_final=True)()
         if state.idle_step_count and self._offered_state:
             earlier = msgspec.structs.replace(self._offered_state(), changed_buffer_names=())

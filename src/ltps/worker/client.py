@@ -194,6 +194,13 @@ class WorkerClient:
             )
         return values
 
+    def renormalize_rows(self, table: str, ids: Ids) -> None:
+        """Wait until the shards have applied the table's `max_norm` to `ids` (unique)."""
+        if self._control:
+            self._run_operation(
+                lambda set_result, _: self._node.renormalize_rows(table, ids, set_result)
+            )
+
     def pull_final_rows(self, table: str, ids: Ids) -> Values:
         """Like `pull_rows`, between `finish(retain_shards=True)` and `release_shards`."""
         return self._run_operation(functools.partial(self._node.pull_final_rows, table, ids))

@@ -80,6 +80,8 @@ class WorkerControl(ScriptSession):
         self._unconfirmed_states: list[tuple[WorkerState, bool]] = []
         self.last_jump = (0, 0)
         """Set by the owner; see `SequentialStepsRequired`."""
+        self.renormalized_version = (0, 0)
+        """Set by the owner: the generation and step whose rows the script has last changed."""
         self._announcement_time = 0.0
         self._is_immediate = False
         self._is_validated = False
@@ -212,8 +214,10 @@ class WorkerControl(ScriptSession):
             earlier_states = [item for item, _ in self._sent_states]
             if self.identity and self.identity.index in self.restored_states:
                 earlier_states.append(self.restored_states[self.identity.index])
+            has_new_rows = self.renormalized_version == (self._generation, state.step)
             has_changed = any(
-                item.step == state.step and item.buffers != state.buffers for item in earlier_states
+                item.step == state.step and (has_new_rows or item.buffers != state.buffers)
+                for item in earlier_states
             )
             self._send_state(state, is_final=True)
             self.offers.add_offer(self._generation, state.step, lambda: state)

@@ -11,7 +11,7 @@ import numpy as np
 
 from ltps.config.schema import DataScope
 from ltps.control.relay_paths import RelayPathChecker
-from ltps.control.script_messages import BuffersRequested, LoopProgress
+from ltps.control.script_messages import BuffersRequested, LoopProgress, RenormalizationEnded
 from ltps.exchange.assignment import Assignment, ExitCode, Outcome, WorkerState
 from ltps.exchange.context import DataContext
 from ltps.exchange.pull.step_rows import Lookup
@@ -32,6 +32,7 @@ from ltps.tensors.alignment import allocate_rows
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, ModelSpec
 from ltps.worker.control import WorkerControl
+from ltps.worker.renormalization import RowRenormalizer
 
 FINAL_PULL_TIMEOUT_COUNT = 10
 """In failure timeouts. No recovery replaces a server that is lost after the job has finished."""
@@ -73,6 +74,7 @@ class WorkerNode:
         self._inherited_wait_end_time = -math.inf
         self.control.is_script_waiting = lambda: self._operation is not None
         self._relay_paths = RelayPathChecker(context.network, context.config.cluster)
+        self._renormalizer = RowRenormalizer()
         self._assignment: Assignment | None = None
         self._data_plane: WorkerExchange | None = None
         self._caller_generation: int | None = None
@@ -255,6 +257,23 @@ class WorkerNode:
 
         self._operation = try_gather
 
+    def renormalize_rows(self, table: str, ids: Ids, on_ready: Callable[[None], None]) -> None:
+        """Call `on_ready` once the shards have done so, or the generation or the job has ended."""
+        if plane := self._get_caller_data_plane():
+            self._renormalizer.replace_requests(plane.context, table, ids)
+            self.control.renormalized_version = plane.context.generation, plane.step
+
+        def try_complete(now: float) -> float | None:
+            timer = None
+            if plane and plane is self._data_plane and not self.control.job_outcome:
+                timer = self._renormalizer.send_requests(plane.context, now)
+            if timer is not None:
+                return timer
+            on_ready(None)
+            return None
+
+        self._operation = try_complete
+
     def pull_final_rows(
         self, table: str, ids: Ids, on_ready: Callable[[Values], None], now: float
     ) -> None:
@@ -416,7 +435,9 @@ class WorkerNode:
         self._operation = try_report
 
     def handle_message(self, source: PeerId, message: Message, now: float) -> None:
-        if not isinstance(message, DataPlaneMessage):
+        if isinstance(message, RenormalizationEnded):
+            self._renormalizer.handle_reply(message, now)
+        elif not isinstance(message, DataPlaneMessage):
             if reason := self._relay_paths.handle_message(source, message, now):
                 self.control.leave_job(reason)
             self.control.handle_message(source, message, now)
