@@ -122,3 +122,23 @@ def test_resumed_job_remembers_that_its_best_mean_lacks_a_worker(jobs):
 
 def test_best_metric_of_other_weights_is_refused(jobs):
     jobs.run_job(write_job(jobs, VALIDATIONS, SINGLE_WORKER | BEST_SCORE))
+
+
+def test_final_validation_of_a_rerun_has_the_buffers_and_state_of_the_first_run(jobs):
+    script = """
+    model, state = UseCounts(1), {"batch_count": 0, "epoch_count": 0}
+    model.register_buffer("batch_count", torch.zeros(()))
+    with Trainer(model, SGD(model.parameters(), 2.0), state=state) as trainer:
+        for epoch in range(5):
+            for _ in trainer.iterate_batches(range(3)):
+                model.batch_count += 1
+                state["batch_count"] += 1
+                trainer.minimize_loss(model(0))
+            state["epoch_count"] += 1
+        assert "FAILS" not in os.environ
+        trainer.average_metrics(state | {"score": model.eval().batch_count})
+    """
+    job_file = write_job(jobs, script, SETTINGS | {"job.step_count": 7})
+    jobs.run_job(job_file, ExitCode.FAILED, environment={"FAILS": "1"})
+    (event,) = jobs.run_job(job_file).read_events("metrics", source="evaluation")
+    assert event["values"] == {"batch_count": 7, "epoch_count": 5, "score": 7}

@@ -6,12 +6,13 @@ from collections.abc import Generator, Iterable, Iterator
 from typing import Any
 
 from ltps.control.sequential_messages import BEFORE_FIRST_STEP
-from ltps.exchange.assignment import ExitCode
+from ltps.exchange.assignment import ExitCode, WorkerState
 from ltps.torch.batches import BatchSource, DataEnd, FunctionSource, RowPrefetcher
 from ltps.torch.loader_adapter import estimate_length
 from ltps.torch.loader_source import LoaderSource
 from ltps.torch.local_state import LocalState
 from ltps.torch.loop_counters import LoopCounters
+from ltps.torch.loop_replay import MAX_LOGGED_LOOP_COUNT
 from ltps.torch.replica import ModelReplica
 from ltps.torch.schedule import Schedule
 from ltps.torch.worker_steps import WorkerSteps, fail_job
@@ -42,6 +43,8 @@ class TrainingLoop:
         self._prefetcher = prefetcher
         self._initial_buffers: set[bytes] = set()
         self._empty_loop_counter = itertools.count(1)
+        self._finished_loop_count = 0
+        self._final_state: WorkerState | None = None
 
     def begin_first_step(self) -> None:
         start = self._steps.begin_step()
@@ -109,11 +112,27 @@ class TrainingLoop:
             if state.counters is counters and isinstance(batches, LoaderSource):
                 self._close_loop(batches)
         if steps.is_finished and not (state.generation or steps.is_last_loop):
-            state.is_skipping = True
-            try:
-                yield from itertools.islice(source, 1)
-            finally:
-                state.is_skipping = False  # The script's final code has yet to take effect.
+            yield from self._skip_finished_loop(source)
+
+    def _skip_finished_loop(self, source: Iterable[Any]) -> Iterator[Any]:
+        """Yield one batch to a script that has started after the last step, and undo its effect.
+
+        Up to the loop in which the job finished, that includes the code between the loops.
+        """
+        state = self._state
+        is_logged = self._finished_loop_count <= len(state.replay.log)
+        if not (
+            self._final_state and (is_logged or len(state.replay.log) == MAX_LOGGED_LOOP_COUNT)
+        ):
+            self._final_state = state.take_snapshot()()
+        self._finished_loop_count += 1
+        state.is_skipping = True
+        try:
+            yield from itertools.islice(source, 1)
+        finally:
+            self._local_state.restore_state(self._final_state)
+            self._replica.reset_step()
+            state.is_skipping = False  # The script's final code has yet to take effect.
 
     def _is_loop_skipped(self) -> bool:
         return isinstance(self._state.source, LoaderSource) and self._state.source.is_loop_skipped
