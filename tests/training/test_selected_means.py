@@ -142,3 +142,25 @@ def test_final_validation_of_a_rerun_has_the_buffers_and_state_of_the_first_run(
     jobs.run_job(job_file, ExitCode.FAILED, environment={"FAILS": "1"})
     (event,) = jobs.run_job(job_file).read_events("metrics", source="evaluation")
     assert event["values"] == {"batch_count": 7, "epoch_count": 5, "score": 7}
+
+
+def test_validation_that_a_stop_signal_has_truncated_is_repeated(jobs):
+    script = """
+    import subprocess
+
+    model = UseCounts(1)
+    with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+        for epoch in range(2):
+            for _ in trainer.iterate_batches(range(3)):
+                trainer.minimize_loss(model(0))
+            if not trainer.is_skipping:
+                command = 'echo 1; [ -z "$STOPS" ] || kill -TERM 0; echo 0'
+                output = subprocess.run(command, shell=True, capture_output=True).stdout
+                model.eval()
+                trainer.average_metrics({"score": min(map(int, output.split()))})
+    """
+    job_file = write_job(jobs, script, SETTINGS | SINGLE_WORKER)
+    job = jobs.run_job(job_file, ExitCode.TERMINATED, environment={"STOPS": "1"})
+    assert job.read_events("checkpoint_saved")[-1]["step"] == 3
+    events = jobs.run_job(job_file, ExitCode.FAILED).read_events("metrics", source="evaluation")
+    assert [(item["step"], item["values"]["score"]) for item in events] == [(3, 0), (6, 0)]

@@ -378,6 +378,7 @@ class Trainer:
         scalars = {str(name): _convert_scalar(value) for name, value in values.items()}
         if self.is_skipping:
             return self._steps.state.replay.take_means(scalars)
+        self._validation.discard_truncated_validation()
         self._validation.begin_pause()
         self._averager.begin_averaging()
         self._validation.check_metrics(scalars)

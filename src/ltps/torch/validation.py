@@ -12,9 +12,11 @@ from torch import nn
 from torch.nn.modules.module import register_module_forward_pre_hook
 from torch.utils.hooks import RemovableHandle
 
+from ltps.control.clock import get_hang_timeout
 from ltps.logs.script_events import ScriptPaused
 from ltps.torch.remote_table import lookup_lock
 from ltps.torch.validated_weights import ValidatedWeights
+from ltps.worker.child_processes import StopSignalMonitor
 from ltps.worker.client import WorkerClient
 
 _MIN_LOGGED_PAUSE_S = 0.02
@@ -49,6 +51,8 @@ class ValidationMonitor:
         self._on_training_pass = on_training_pass
         self._process_id = os.getpid()
         """A loader process inherits the hook."""
+        self._signals = StopSignalMonitor()
+        """Since the last step."""
         self._pause_start: float | None = None
         self._step_end: float | None = None
         """When the previous step returned, until the next one's first forward pass."""
@@ -81,9 +85,18 @@ class ValidationMonitor:
         self._step_end = None
 
     def record_step_end(self) -> None:
-        self._step_end = time.monotonic()
+        self._step_end, self._signals = time.monotonic(), StopSignalMonitor()
         if self._weights:
             self._weights.reset_validation()
+
+    def discard_truncated_validation(self) -> None:
+        """Do not return if a stop signal may have ended a process that the validation has read.
+
+        The job's checkpoint then precedes the validation, so that a resume repeats it.
+        """
+        if self._signals.is_result_suspect():
+            self._client.wait_for_job_end(get_hang_timeout(self._client.config))
+            self._client.restart_script()  # The signal has not stopped the job or this host.
 
     def check_metrics(self, values: dict[str, float]) -> None:
         if self._weights:

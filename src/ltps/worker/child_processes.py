@@ -1,5 +1,6 @@
 """The processes that a script starts, such as a DataLoader's: what they inherit, and their end."""
 
+import contextlib
 import ctypes
 import functools
 import mmap
@@ -51,6 +52,14 @@ class StopSignalMonitor:
             self._has_waited = True
             time.sleep(SIGNAL_DELAY_S)
         return _stop_signal_time.value > self._start_time
+
+    def is_result_suspect(self) -> bool:
+        """Like `is_data_suspect`. If a child has ended, wait for a signal that reached it first."""
+        with contextlib.suppress(ChildProcessError):
+            is_reaped = resource.getrusage(resource.RUSAGE_CHILDREN) != self._child_usage
+            if is_reaped or os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+                self.is_end_suspect()
+        return self.is_data_suspect()
 
     def _has_had_children(self) -> bool:
         try:

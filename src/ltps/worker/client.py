@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import functools
 import os
+import time
 from collections.abc import Callable
 from concurrent.futures import Future
 from typing import Any, NoReturn, Protocol
@@ -360,6 +361,14 @@ class WorkerClient:
         if self.has_finished:
             self.on_finished()
         return self.has_finished
+
+    def wait_for_job_end(self, timeout_s: float) -> None:
+        """Raise JobEndedError once the node has closed, or return after `timeout_s`."""
+        deadline = time.monotonic() + timeout_s
+        while time.monotonic() < deadline:
+            if self._node.is_closed and self._node.outcome:
+                raise JobEndedError(self._node.outcome)
+            time.sleep(OUTCOME_POLL_INTERVAL_S)
 
     def release_shards(self) -> None:
         """After `finish` has returned True, let the servers exit and wait for the node to close."""
