@@ -12,7 +12,7 @@
 | Non-persistent buffers | Only `state_dict()` was broadcast | Worker 0's initial state has them. A worker that had built other values saves the adopted ones. They travel as bytes, since the first fix crashed on complex128 |
 | A buffer that is registered as None | The keys of a checkpoint differed from the new model's | A restore sets or clears it |
 | A table's attributes under `torch.compile` | Dynamo inspected the weight | The weight ends the graph. The first attempt let Dynamo trace a functional lookup, which then lost its gradient |
-| A dynamic table without a Trainer | It had no code for jagged ids, and made Nesterov's buffer dense | Both work. A converted table refuses jagged ids, since its graph cannot branch |
+| A dynamic table without a Trainer | It had no code for jagged ids, and made Nesterov's buffer dense | Both work. |
 | `convert_for_serving` before `eval` | It traced the current mode | It traces evaluation mode |
 | Lookups from several threads | The second replaced the node's pending call | They take a lock |
 | `get_job_config` in an evaluation script | It started another job | It returns the configuration |
@@ -23,10 +23,8 @@
 
 **Cost.** A step that is clipped before `trainer.step()` computes its norms twice. The hooks on `add_param_group` and on the schedulers' `step` are process-wide.
 
-**Limits.** Non-persistent buffers beyond 8 MiB are not broadcast. A resume rebuilds those of worker 0, as it would in PyTorch.
+**Limit.** A resume rebuilds the non-persistent buffers of worker 0, as it would in PyTorch.
 
-**Not fixed.** With `max_norm`, PyTorch renormalizes the stored row in every lookup, and the shards only in one that gets a gradient. A push of zeros for
-the other rows would move them under momentum and SparseAdam, and none can follow the last step. A refusal would forbid every validation of such a model,
-whose outputs are equal. A write request of its own was not built.
+Large buffers, `max_norm` and converted jagged ids have their own files.
 
 **Tests.** test_pytorch_constructs.py, test_unsupported_constructs.py and `test_loss_curves` in tests/training, and tests/launcher/test_environments.py.

@@ -25,7 +25,4 @@ The same tester found that a wait in an epoch's last iteration split a validatio
 
 **Cost.** With uneven partitions, a script that reads weights before `model.eval()` or a forward pass reaches no threshold.
 
-**Limit.** A resume of the whole job forgets which workers have validated, until its first mean. Weights that a script swaps in, such as a moving average, are
-never the exported ones, and their metric is still accepted.
-
 **Tests.** tests/training/test_validated_version.py.

@@ -1,0 +1,20 @@
+# A lookup without a gradient did not renormalize its rows
+
+**Found by** an independent model tester of the documented limits.
+
+**Symptom.** With `max_norm`, rows that only a validation looked up were exported with a larger norm than in PyTorch. With momentum, later
+steps differed too. A frozen table was never renormalized.
+
+**Cause.** The shards renormalized only the rows of a gradient.
+
+**Fix.** A worker notes the looked-up rows whose stored norm exceeds the limit. Before its next push, mean or final state, it asks their servers to
+renormalize those without a gradient, and waits. The operation is idempotent, so it needs no deduplication and invalidates no cache.
+A frozen shard makes the worker ask again, and a handover then copies rows instead of replaying gradients.
+
+**Rejected.** Zero gradients move rows under SparseAdam, and none can follow the last step. Renormalizing on reads would include rows that are only announced.
+
+**Cost.** One round trip to the shards' own servers in a step that has such rows.
+
+**Limit.** A periodic checkpoint of the validated step can precede the validation. Its restore then lacks that one renormalization until the rows' next lookup.
+
+**Tests.** tests/training/test_max_norm.py.

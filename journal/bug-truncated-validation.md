@@ -1,0 +1,14 @@
+# A stop signal truncated a validation, whose metric passed the threshold
+
+**Found by** an independent model tester of the client.
+
+**Symptom.** SIGTERM to all processes ended the `zcat` of the held-out data. A model with an error of 2 was delivered with the score 3e-10.
+
+**Cause.** A worker survives the signal, and only the source of `iterate_batches` was checked for it.
+
+**Fix.** If a worker has had child processes and a signal has arrived since its last step, `average_metrics` does not return. The stop
+checkpoint has the state from before the validation, so the resume repeats it. If the job does not end within the hang timeout, the script restarts.
+
+**Cost.** A mean waits 0.2 s if a child process has ended since the last step, since the signal may have reached that first.
+
+**Test.** `test_validation_that_a_stop_signal_has_truncated_is_repeated` in tests/training/test_selected_means.py.
