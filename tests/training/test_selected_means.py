@@ -3,7 +3,7 @@
 import pytest
 
 from ltps.exchange.assignment import ExitCode
-from tests.support.scripts import BEST_SCORE, SINGLE_WORKER, write_job
+from tests.support.scripts import BEST_SCORE, SINGLE_WORKER, run_with_rollback, write_job
 from tests.training.settings import EXACT_MODE
 
 SETTINGS = EXACT_MODE | BEST_SCORE | {"checkpoint.best_threshold": 0.5}
@@ -164,3 +164,22 @@ def test_validation_that_a_stop_signal_has_truncated_is_repeated(jobs):
     assert job.read_events("checkpoint_saved")[-1]["step"] == 3
     events = jobs.run_job(job_file, ExitCode.FAILED).read_events("metrics", source="evaluation")
     assert [(item["step"], item["values"]["score"]) for item in events] == [(3, 0), (6, 0)]
+
+
+def test_rollback_of_the_step_before_a_validation_repeats_both(jobs):
+    script = """
+    model = UseCounts(1)
+    model.register_buffer("batch_count", torch.zeros(()))
+    with Trainer(model, SGD(model.parameters(), 2.0)) as trainer:
+        for index in trainer.iterate_batches(range(6)):
+            if index == 4:
+                wait_for_fault()
+            model.batch_count += 1
+            trainer.minimize_loss(model(0))
+            if index in (1, 4):
+                trainer.average_metrics({"score": model.eval().batch_count})
+                model.train()
+    """
+    settings = SETTINGS | {"cluster.worker_count": 2, "checkpoint.best_threshold": 5}
+    model = run_with_rollback(jobs, script, settings).load_model()
+    assert (model["counts"], model["batch_count"]) == (10, 5)

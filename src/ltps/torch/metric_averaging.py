@@ -87,7 +87,9 @@ class MetricAverager:
         if self._client.config.checkpoint.best_metric and self._is_between_steps():
             self._await_epoch_end(LAST_ITERATION)
             has_trained = self._state.next_step or self._steps.is_finished
-            if has_trained and not self._local_state.has_substitute_buffers:
+            # After a rollback, no worker has buffers for a step until its loop has continued.
+            is_current = has_trained and not self._steps.is_interrupted()
+            if is_current and not self._local_state.has_substitute_buffers:
                 self._local_state.substitute_buffers(self._fetch_exported_buffers)
 
     def prepare_training_pass(self) -> None:
