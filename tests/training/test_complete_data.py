@@ -29,10 +29,10 @@ HEADER = """
             add_gradient(sample)
             trainer.step()
 
-    def validate():
+    def validate(name="score"):
         if not trainer.is_skipping:
             model.eval().train()
-            score = trainer.average_metrics({"score": 1 - index})["score"]
+            score = trainer.average_metrics({name: 1 - index})[name]
             os.write(1, f"mean={score}\\n".encode())
 
     optimizer = torch.optim.SGD(model.parameters(), lr=2)
@@ -73,12 +73,6 @@ UNEVEN_LOOPS = {
     "restored_copy": """
             train_samples(samples)
             values = model.weight.data.clone()
-            validate()
-            model.weight.data.copy_(values)""",
-    "swapped_weights": """
-            train_samples(samples)
-            values = model.weight.data.clone()
-            model.weight.data.zero_()
             validate()
             model.weight.data.copy_(values)""",
 }
@@ -153,6 +147,26 @@ def check_uneven_counts(job):
 @pytest.mark.parametrize("loop", UNEVEN_LOOPS)
 def test_workers_with_uneven_partitions_get_the_mean_of_all(jobs, loop):
     job = jobs.run_job(write_uneven_job(jobs, loop, threshold=0.5))
+    assert read_means(job) == [0.5] * 6
+    check_uneven_counts(job)
+    assert job.get_report()["verdict"]["level"] == "good"
+    job.verify_logs()
+
+
+def test_swapped_weights_with_uneven_partitions_get_the_mean_of_all(jobs):
+    """`checkpoint.best_metric` is refused for such weights, so it is reported before them."""
+    script = f"""{HEADER}
+        for _ in trainer.iterate_batches([0]):
+            trainer.minimize_loss(0 * model.weight.sum())
+        trainer.average_metrics(dict(score=0))
+        for epoch in range(3):
+            train_samples(range(5 if index else 9))
+            values = model.weight.data.clone()
+            model.weight.data.zero_()
+            validate("swapped_score")
+            model.weight.data.copy_(values)
+    """
+    job = jobs.run_job(jobs.write_job(script, BEST_SETTINGS))
     assert read_means(job) == [0.5] * 6
     check_uneven_counts(job)
     assert job.get_report()["verdict"]["level"] == "good"
