@@ -4,7 +4,7 @@ import pytest
 from ltps.analysis.status import find_bias, find_current_bias
 from ltps.analysis.summary import JobSummary
 from ltps.link.transport.faults_file import FaultRule
-from ltps.simulation import Scenario, WorkloadOptions, create_config, run_scenario
+from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
 from tests.analysis.synthetic_job import SyntheticJob, create_loss_matrix, summarize_records
 
 SITE_C_WORKERS = slice(8, 12)
@@ -169,5 +169,25 @@ def test_traffic_within_a_host_is_no_reference_for_the_network(lossy_worker_drop
     rules.append(FaultRule(source="worker:3", drop=lossy_worker_drop))
     workload = WorkloadOptions(counter_rows_per_step=24, counter_width=256, compute_s=0.01)
     result = run_scenario(Scenario(0, config, workload, rules, hosts_per_site=4))
+    summary = summarize_records(result.records)
+    assert [finding.subject for finding in find_bias(summary, summary.delivery)] == expected
+
+
+@pytest.mark.parametrize(("lossy_worker_drop", "expected"), [(0, []), (0.15, ["worker:3"])])
+def test_uniform_loss_names_nobody_after_a_drain(lossy_worker_drop, expected):
+    """Afterwards, all traffic of workers 2 and 3 crosses the network, and none of the others'."""
+    settings = {"cluster.sites": ["a"], "cluster.worker_count": 4, "cluster.server_count": 3}
+    config = create_config(settings | {"job.step_count": 150, "transport.mtu": 576})
+    rules = [
+        FaultRule(source=f"worker:{worker}", destination=f"server:{server}", drop=0.1)
+        for worker in range(4)
+        for server in range(3)
+        if worker // 2 != server // 2
+    ]
+    rules.append(FaultRule(source="worker:3", drop=lossy_worker_drop))
+    workload = WorkloadOptions(counter_rows_per_step=24, counter_width=256, compute_s=0.01)
+    faults = [Fault("drain", "server:2", delay_s=0.3)]
+    result = run_scenario(Scenario(0, config, workload, rules, faults, hosts_per_site=2))
+    assert result.get_records("shard_activated")
     summary = summarize_records(result.records)
     assert [finding.subject for finding in find_bias(summary, summary.delivery)] == expected

@@ -35,6 +35,8 @@ MIN_SLOW_EXCESS_MS = 20.0
 """A worker is slow if its script time exceeds the median worker's by both."""
 
 BiasCause = Literal["network_loss", "socket_overflow", "slow_worker"]
+_Shares = Mapping[str, NDArray[np.float64]]
+"""By row name and bucket."""
 
 
 class BiasFinding(msgspec.Struct):
@@ -94,9 +96,12 @@ def detect_bias(
     slow_workers = _find_outliers(series.worker_steps)
     slow_names = {worker.name for worker in slow_workers}
     link_names = series.links.get_names()
-    shares = compute_network_shares(node_sites, node_hosts, senders, link_names)
-    lossy_workers = _find_loss_outliers(series.worker_chunks, senders, shares)
-    links = _find_link_outliers(series.links, link_names, node_sites, shares)
+    get_shares = functools.partial(
+        compute_network_shares, node_sites, node_hosts, senders, series.links
+    )
+    sender_shares = get_shares(series.worker_chunks)
+    lossy_workers = _find_loss_outliers(series.worker_chunks, senders, sender_shares)
+    links = _find_link_outliers(series.links, link_names, node_sites, get_shares(series.links))
     groups: dict[tuple[str, BiasCause], list[_Outlier]] = defaultdict(list)
 
     site_sizes = Counter(site for name, site in node_sites.items() if name.startswith("worker:"))
@@ -241,7 +246,7 @@ def _merge_outliers(
 
 
 def _find_link_outliers(
-    series: StepSeries, names: list[str], node_sites: Mapping[str, str], shares: Mapping[str, float]
+    series: StepSeries, names: list[str], node_sites: Mapping[str, str], shares: _Shares
 ) -> list[_Outlier]:
     """If every site sends to other sites, loss that all those links share favors no site."""
     outliers = _find_loss_outliers(series, names, shares)
@@ -254,17 +259,19 @@ def _find_link_outliers(
 
 
 def _find_loss_outliers(
-    series: StepSeries, names: Collection[str], shares: Mapping[str, float]
+    series: StepSeries, names: Collection[str], shares: _Shares
 ) -> list[_Outlier]:
     """Traffic within a host is no reference for the network's loss, so both are compared apart."""
-    local = {name for name in names if shares.get(name) == 0}
-    return _find_outliers(series, local) + _find_outliers(series, set(names) - local, shares)
+    local = {name: (shares[name] == 0).astype(float) for name in names if name in shares}
+    local_names = {name for name, mask in local.items() if mask.any()}
+    remote_names = {name for name in names if name not in shares or shares[name].any()}
+    return _find_outliers(series, local_names, local) + _find_outliers(series, remote_names, shares)
 
 
 def _find_outliers(
     series: StepSeries,
     selection: Collection[str] | None = None,
-    shares: Mapping[str, float] | None = None,
+    shares: _Shares | None = None,
 ) -> list[_Outlier]:
     """`shares` are the parts of each row's total that can fail."""
     names, array = series.to_array(selection)
@@ -272,7 +279,9 @@ def _find_outliers(
         return []
     failed, total = array[..., 0], array[..., 1]
     if shares:
-        total = np.maximum(total * np.array([[shares.get(name, 1.0)] for name in names]), failed)
+        factors = np.array([shares.get(name, np.ones(total.shape[1])) for name in names])
+        failed = failed * (factors > 0)
+        total = np.maximum(total * factors, failed)
     is_flagged = np.zeros(failed.shape, bool)
     peer_failed = np.zeros(failed.shape)
     for window in _iterate_windows(failed.shape[1]):

@@ -1,15 +1,19 @@
 """How much of each link's and each worker's gradient arrived, over the steps."""
 
 import statistics
+from collections import defaultdict
 from collections.abc import Collection, Mapping
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from ltps.analysis.series import StepSeries
 from ltps.logs.link_events import TransportCounters
 
 _LINK_SEPARATOR = " -> "
 _MIN_BUCKET_WIDTH = 5
+_MIN_CHUNK_COUNT = 1e-6
 
 
 def format_link(source: str, destination: str) -> str:
@@ -25,25 +29,36 @@ def compute_network_shares(
     node_sites: Mapping[str, str],
     node_hosts: Mapping[str, str],
     senders: Collection[str],
-    links: Collection[str],
-) -> dict[str, float]:
+    links: StepSeries,
+    series: StepSeries,
+) -> dict[str, NDArray[np.float64]]:
     """Return the part of each sender's and link's traffic that goes to another host.
 
-    Senders divide theirs evenly among their site's servers. Those without any are omitted.
+    It has one value per bucket of `series`, since shards and aggregators move. A sender divides its
+    traffic among its site's servers as the whole site does. Those without any are omitted.
     """
     hosts = {name: node_hosts.get(name.replace("relay:", "worker:")) for name in node_sites}
-    shares: dict[str, float] = {}
-    crossings: dict[str, list[bool]] = {sender: [] for sender in senders}
-    for link in links:
+    buckets = [range(step, step + series.bucket_width - 1) for step in series.get_first_steps()]
+    shares: dict[str, NDArray[np.float64]] = {}
+    chunk_counts: dict[str, dict[str, NDArray[np.float64]]] = defaultdict(dict)
+    for link in links.get_names():
         source, server = parse_link(link)
         site_senders = [name for name in senders if f"site:{node_sites[name]}" == source]
-        if site_senders and source == f"site:{node_sites.get(server)}":
-            for name in site_senders:
-                crossings[name].append(hosts[name] != hosts[server])
-            shares[link] = statistics.fmean(crossings[name][-1] for name in site_senders)
-        elif site_senders:
-            shares[link] = float(any(hosts[name] != hosts.get(server) for name in site_senders))
-    return shares | {name: statistics.fmean(items) for name, items in crossings.items() if items}
+        crossings = [hosts[name] != hosts.get(server) for name in site_senders]
+        is_local = source == f"site:{node_sites.get(server)}"
+        if crossings:
+            share = statistics.fmean(crossings) if is_local else float(any(crossings))
+            shares[link] = np.full(len(buckets), share)
+        if is_local:
+            counts = [sum(row[1] for row in links.select_values(link, item)) for item in buckets]
+            # The addend divides the traffic evenly in a bucket that no server has logged.
+            chunk_counts[node_sites[server]][server] = np.array(counts) + _MIN_CHUNK_COUNT
+    for name in senders:
+        if by_server := chunk_counts.get(node_sites[name]):
+            remote = [hosts[name] != hosts[server] for server in by_server]
+            totals = np.array(list(by_server.values()))
+            shares[name] = (totals[remote].sum(axis=0) / totals.sum(axis=0)).round(3)
+    return shares
 
 
 def count_overflows(counters: TransportCounters) -> tuple[int, int]:
