@@ -12,9 +12,15 @@ from tests.support.scripts import (
     wait_for_script,
     write_job,
 )
+from tests.support.udp_proxy import UdpProxy
 
 RECORD_END = "(DIRECTORY / f'end-{trainer.worker_index}').touch()"
 WAIT_ON_SECOND_HOST = "if 'IS_SECOND_HOST' in os.environ: wait_for_fault()\n"
+EPILOGUE = """
+while "FAILS" in os.environ and not os.path.exists(os.environ["FAILS"]):
+    time.sleep(0.02)
+assert "FAILS" not in os.environ
+"""
 MANY_WORKERS = {"cluster.worker_count": 3, "sync.loss_limit": 0.5, "transport.host_relay": False}
 """Training continues without one of them."""
 
@@ -98,3 +104,20 @@ def test_script_may_end_its_process_with_exit_code_0(jobs):
         write_job(jobs, create_script(epilogue="os._exit(0)"), {"job.step_count": 2})
     )
     assert (job.load_model()["weight"] == 2).all()
+
+
+def test_host_that_never_receives_the_result_of_a_failed_job_does_not_exit_with_0(jobs):
+    settings = {"job.step_count": 2, "cluster.stall_timeout_s": 10}
+    job_file = jobs.write_job(create_script(epilogue=EPILOGUE), settings)
+    marker_path = jobs.directory / "fail"
+    roles = {"run_coordinator": True, "worker_count": 1, "server_count": 2}
+    job = jobs.start_node(job_file, "first", environment={"FAILS": str(marker_path)}, **roles)
+    with UdpProxy(jobs.coordinator) as proxy:
+        jobs.coordinator = proxy.address
+        host = jobs.start_node(job_file, "second", worker_count=1)
+        # Only the second host's worker can exit, after that host has learned of the last step.
+        job.wait_for_event("log_closed", lambda event: event["node"].startswith("worker"))
+        proxy.is_blocked = True
+        marker_path.touch()
+        job.wait_for_exit(ExitCode.FAILED)
+        assert host.wait_for_exit(None) != ExitCode.FINISHED

@@ -34,9 +34,17 @@ with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), lr=1.0)) as t
                 stop_path.symlink_to(str(max(30, trainer.step_index + 2)))
             if trainer.step_index >= int(os.readlink(stop_path)):
                 trainer.stop_job("released")
-print("left the loop", flush=True)
-while hold_path.with_name("hold-final-code").exists():
-    time.sleep(0.02)
+time.sleep(float(os.environ.get("FINAL_CODE_S", 0)))
+"""
+HELD_EVALUATION = """
+import pathlib, time
+import ltps.evaluation
+
+directory = pathlib.Path(__file__).parent
+if ltps.evaluation.open_checkpoint().path.parent.name == "pending-model":
+    print("began the last evaluation", flush=True)
+    while (directory / "hold-evaluation").exists():
+        time.sleep(0.02)
 """
 SETTINGS = {
     "sync.staleness_bound": 0,
@@ -169,15 +177,18 @@ def test_host_that_never_joined_its_night_does_not_join_the_next(jobs, has_argum
     nights.finish_night(2, coordinator, nights.start_host("b", 2, WORKER))
 
 
-def test_outcome_of_an_earlier_night_does_not_end_the_next(jobs, tmp_path):
-    nights = Nights(jobs, {"cluster.stall_timeout_s": 40}, has_arguments=False)
-    (hold_path := tmp_path / "hold-final-code").touch()  # The host then awaits the job's result.
+def test_outcome_of_an_earlier_night_does_not_end_the_next(jobs, tmp_path, monkeypatch):
+    (evaluation_path := tmp_path / "evaluate.py").write_text(HELD_EVALUATION)
+    nights = Nights(jobs, {"job.evaluation_script": evaluation_path}, has_arguments=False)
+    (hold_path := tmp_path / "hold-evaluation").touch()  # The host then awaits the job's result.
     coordinator = nights.start_host("a", 1, COORDINATOR | STORAGE)
-    paused = nights.start_host("b", 1, WORKER)
-    wait_until(lambda: "left the loop" in paused.read_output())
+    with monkeypatch.context() as patch:
+        patch.setenv("FINAL_CODE_S", "5")  # Longer than the export that precedes the evaluation.
+        paused = nights.start_host("b", 1, WORKER)
+    wait_until(lambda: "began the last evaluation" in coordinator.read_output())
     paused.signal_host(signal.SIGSTOP)
     hold_path.unlink()
-    coordinator.wait_for_exit(ExitCode.FAILED)  # It lacks the end of the paused script.
+    coordinator.wait_for_exit(timeout_s=120)
 
     nights.hold_night(2)
     coordinator = nights.start_host("a", 2, COORDINATOR | STORAGE | {"worker_count": 2})

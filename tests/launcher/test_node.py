@@ -255,6 +255,16 @@ def test_host_without_servers_reports_its_scripts_to_a_collector_that_restarts(j
     wait_for_exits([collector, cluster, workers])
 
 
+def test_stop_signal_ends_a_final_download_that_waits_for_a_coordinator(jobs):
+    statement = "client._locate_checkpoint = lambda: print('downloading', flush=True)"
+    _, collector, cluster = start_job_with_interrupted_download(jobs, statement)
+    wait_until(lambda: "downloading" in collector.read_output())
+    collector.process.terminate()
+    for host in collector, cluster:
+        host.wait_for_exit(ExitCode.TERMINATED, timeout_s=90)
+    assert not (collector.output_directory / "model.safetensors").exists()
+
+
 def test_coordinator_is_restarted_for_the_final_download(jobs):
     _, collector, cluster = start_job_with_interrupted_download(
         jobs, "os.kill(coordinator_pid, signal.SIGKILL)"

@@ -434,6 +434,13 @@ class EndJob(Message, frozen=True):
     """False for a server that must still serve the final parameters and checkpoint."""
 
 
+class ScriptsEnded(Message, frozen=True):
+    """From a launcher: its workers have exited. From the coordinator: those of all hosts have."""
+
+    completed_indexes: frozenset[int]
+    """Of the workers whose scripts the sender knows to have run to their end."""
+
+
 class EndAcknowledged(Message, frozen=True):
     """The sender no longer needs any other node; see coordinator/shutdown.py."""
 
@@ -443,8 +450,6 @@ class EndAcknowledged(Message, frozen=True):
     """Whether the sender, a launcher, acknowledges again after a ResultDecided."""
     has_exported: bool = False
     """Whether the sender has written the final model; with `awaits_result`, the pending one."""
-    completed_indexes: frozenset[int] = frozenset()
-    """Of the workers whose scripts a launcher knows to have run to their end."""
     export_failure: Outcome | None = None
     """It is the job's only if no other launcher has exported the model."""
 

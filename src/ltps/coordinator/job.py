@@ -216,6 +216,8 @@ class JobController:
                 self._transfer_time = self._clock.now
             case messages.StopRequested():
                 self.request_stop(message.outcome, message.should_save)
+            case messages.ScriptsEnded():
+                self._shutdown.script_reports[member] = message
             case messages.EndAcknowledged():
                 self._shutdown.acknowledgments[member] = message
             case messages.RestartExpected():

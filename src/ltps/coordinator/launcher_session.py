@@ -68,6 +68,9 @@ class CoordinatorClient(SessionNode):
         """Set by the owner: the processes that are running, although their event loops are not."""
         self.best_change: BestChanged | None = None
         self.result: messages.ResultDecided | None = None
+        self.have_scripts_ended = False
+        """Whether the leader awaits no host's workers."""
+        self._completed_indexes: frozenset[int] = frozenset()
         self.located_record: GenerationRecord | None = None
         """The run's record at the start of the latest download."""
         self._warm_start = WarmStartProvider(context.config)
@@ -131,6 +134,11 @@ class CoordinatorClient(SessionNode):
         if len(self._downloads) == 1:
             self._locate_checkpoint()
 
+    def report_scripts(self, completed_indexes: frozenset[int]) -> None:
+        """Report that this host's workers have exited."""
+        self._completed_indexes |= completed_indexes
+        self._send_persistent(messages.ScriptsEnded(self._completed_indexes))
+
     def acknowledge_end(self, message: messages.EndAcknowledged) -> None:
         self._send_persistent(message)
 
@@ -140,6 +148,10 @@ class CoordinatorClient(SessionNode):
                 self._set_outcome(message.outcome)
                 if not self.has_scripts:
                     self.acknowledge_end(messages.EndAcknowledged())
+            case messages.ScriptsEnded(indexes):
+                self.have_scripts_ended = True
+                if not indexes <= self._completed_indexes:
+                    self.report_scripts(indexes)  # A later leader may not hear from their hosts.
             case messages.ResultDecided():
                 self.result = self.result or message
             case InspectWarmStart(generation, model):

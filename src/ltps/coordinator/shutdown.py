@@ -1,10 +1,12 @@
 """Ends a job: workers and launchers first, and servers once nobody reads from them.
 
 An outcome with a model is provisional, since the scripts and the last evaluation still run:
-1. Each launcher acknowledges it when they have exited, with their failure or their indexes.
-2. The coordinator requires the completed script of every worker index, applies
+1. Each launcher reports the indexes of its completed scripts once its workers have exited. The
+   coordinator sends all of them to every launcher, which starts the last evaluations.
+2. Each launcher acknowledges the outcome, with the failure of a script or of its evaluation.
+3. The coordinator requires the completed script of every worker index, applies
    `checkpoint.best_threshold`, and sends the result to all launchers.
-3. They write the model and acknowledge again. The outcome is then logged and recorded.
+4. They write the model and acknowledge again. The outcome is then logged and recorded.
 """
 
 import contextlib
@@ -26,7 +28,9 @@ _COMMIT_TIMEOUT_COUNT = 5
 class Shutdown:
     def __init__(self, cluster: Cluster) -> None:
         self.acknowledgments: dict[Member, messages.EndAcknowledged] = {}
+        self.script_reports: dict[Member, messages.ScriptsEnded] = {}
         self._cluster = cluster
+        self._announced_scripts: dict[Member, messages.ScriptsEnded] = {}
         self._sent: dict[Member, bool] = {}
         """`may_exit` of the last message to each member."""
         self._uncommitted_time: float | None = None
@@ -44,7 +48,8 @@ class Shutdown:
         membership.refuse_waiting(outcome)
         if not self._is_decided:
             self._incomplete_indexes = self._find_incomplete_indexes(outcome)
-        awaited = {*self._find_awaited_collectors(outcome), *self._find_awaited_hosts()}
+        awaited_hosts = self._find_awaited_hosts()
+        awaited = {*self._find_awaited_collectors(outcome), *awaited_hosts}
         remaining = [
             member
             for member in membership.members.values()
@@ -54,12 +59,23 @@ class Shutdown:
         clients = [member for member in remaining if member.peer.role != "server"]
         # After a failover, the collector and the workers may still be looking for this leader.
         is_complete = is_run_recorded and not membership.is_incomplete()
+        if outcome.exit_code == ExitCode.FINISHED and not (
+            awaited_hosts or membership.is_incomplete()
+        ):
+            self._announce_scripts()
         self._is_decided |= is_complete and all(map(self.acknowledgments.__contains__, clients))
         if self._is_decided and outcome.exit_code in EXPORTING_EXIT_CODES:
-            self._send_result(outcome, clients)
+            # The other hosts get it after the collectors, whose writes may still fail.
+            collectors = [m for m in clients if m.registration.is_collector and m.is_responsive]
+            self._send_result(
+                outcome, [m for m in collectors or clients if m in self.acknowledgments]
+            )
             if not (clients or self._confirmed):
                 self._confirm_result(outcome)
                 is_complete &= self._replicate_run(outcome)
+            if self._confirmed:  # A paused host finds it in its socket, or else has no result.
+                silent = [m for m in membership.members.values() if not m.is_responsive]
+                self._send_result(outcome, [m for m in silent if m.peer.role == "launcher"])
         may_servers_exit = is_complete and not clients
         if catalog.is_committed:
             servers = membership.get_members("server")
@@ -95,7 +111,6 @@ class Shutdown:
         """Return those of the workers whose scripts are not known to have run to their end."""
         if outcome.exit_code != ExitCode.FINISHED or not self._cluster.has_scripts:
             return set()
-        completed = (item.completed_indexes for item in self.acknowledgments.values())
         # `python SCRIPT` has no launcher, and the exit code of its own process is the result.
         unsupervised = (
             member.peer.index
@@ -103,7 +118,7 @@ class Shutdown:
             if member.peer.role == "worker" and member.registration.host is None
         )
         indexes = set(range(self._cluster.config.cluster.worker_count))
-        return indexes.difference(unsupervised, *completed)
+        return indexes.difference(unsupervised, self._get_completed_indexes())
 
     def _decide_result(self, outcome: Outcome) -> Outcome:
         if failure := self._find_failure():
@@ -119,12 +134,27 @@ class Shutdown:
             return Outcome(ExitCode.FAILED, run.describe_missed_threshold(key) or "")
         return outcome
 
-    def _send_result(self, outcome: Outcome, clients: list[Member]) -> None:
-        """The other hosts get it after the collectors, whose writes may still fail."""
+    def _announce_scripts(self) -> None:
+        membership = self._cluster.membership
+        launchers = membership.get_members("launcher")
+        if not all(map(self._has_reported_scripts, launchers)):
+            return
+        message = messages.ScriptsEnded(self._get_completed_indexes())
+        for member in launchers:
+            if member in self.script_reports and self._announced_scripts.get(member) != message:
+                self._announced_scripts[member] = message
+                membership.send_message(member, message)
+
+    def _has_reported_scripts(self, launcher: Member) -> bool:
+        return launcher in self.script_reports or launcher in self.acknowledgments
+
+    def _get_completed_indexes(self) -> frozenset[int]:
+        return frozenset().union(*(item.completed_indexes for item in self.script_reports.values()))
+
+    def _send_result(self, outcome: Outcome, recipients: list[Member]) -> None:
         catalog = self._cluster.catalog
-        collectors = [m for m in clients if m.registration.is_collector and m.is_responsive]
-        for member in collectors or clients:
-            if member in self.acknowledgments and member not in self._result_recipients:
+        for member in recipients:
+            if member not in self._result_recipients:
                 self._result_recipients.add(member)
                 result, run = self._confirmed or self._decide_result(outcome), catalog.run
                 if manifest := catalog.manifest:
@@ -202,5 +232,5 @@ class Shutdown:
             if member.peer.role == "launcher"
             and member.slot.host_id in host_ids
             and member.last_echo > min_time
-            and member not in self.acknowledgments
+            and not self._has_reported_scripts(member)
         ]

@@ -8,7 +8,6 @@ import signal
 import sys
 import time
 from collections.abc import Callable
-from concurrent.futures import wait
 from functools import partial
 from importlib.util import find_spec
 from pathlib import Path
@@ -18,12 +17,13 @@ from ltps.checkpoint.export import NoCheckpointError, export_checkpoint, find_ne
 from ltps.checkpoint.format import CheckpointError
 from ltps.control.messages import EndAcknowledged
 from ltps.exchange.assignment import EXPORTING_EXIT_CODES, ExitCode, Outcome
-from ltps.launcher.best_checkpoint import BestDirectory
 from ltps.launcher.collected_checkpoint import CollectedCheckpoint, record_result
 from ltps.launcher.connection import run_in_background
-from ltps.launcher.disk_probe import DiskProbe, HungDiskError
+from ltps.launcher.disk_probe import HungDiskError
 from ltps.launcher.entry_points import ProcessMain
+from ltps.launcher.evaluations import EvaluationRunner
 from ltps.launcher.fork_server import ForkServer
+from ltps.launcher.host_disk import POLL_INTERVAL_S, HostDisk
 from ltps.launcher.launch import Launch
 from ltps.launcher.launcher_node import LauncherNode
 from ltps.launcher.log_service import LogService
@@ -31,13 +31,10 @@ from ltps.launcher.model_export import publish_model, start_download
 from ltps.launcher.output import TracebackPrinter, print_error, print_in_background, run_monitor
 from ltps.launcher.process_messages import ProcessRole, ProcessSpec
 from ltps.launcher.run_follower import RunFollower
-from ltps.launcher.signals import record_stop_signals
+from ltps.launcher.signals import describe_signal, record_stop_signals
 from ltps.launcher.supervisor import Process, Supervisor
-from ltps.launcher.task_queue import T, TaskQueue
-from ltps.logs.event_log import EventWriter, sync_logs
-from ltps.logs.training_events import ScriptFailed
+from ltps.logs.event_log import sync_logs
 
-POLL_INTERVAL_S = 0.02
 PROCESS_EXIT_TIMEOUT_S = 20.0
 OUTCOME_TIMEOUT_S = 3.0
 """After a local process has ended the job, how long to wait for the coordinator's outcome."""
@@ -51,7 +48,6 @@ class HostLauncher:
         self._launch = launch
         self._config = launch.connection.config
         self._has_coordinator = launch.coordinator_address is not None
-        self._evaluation_directory = launch.host_directory.path / "evaluation"
         self._signals = record_stop_signals()
         self._local_outcome: Outcome | None = None
         """This host's outcome, unless the job's arrives before `_local_outcome_time`."""
@@ -60,21 +56,11 @@ class HostLauncher:
         """Whether `_local_outcome` awaits a checkpoint, whose timeout the leader applies."""
         self._departure_step: int | None = None
         """This host leaves the running job once a later step is saved."""
-        self._evaluated_step: int | None = None
-        self._file_tasks = TaskQueue()
-        directories = [
-            launch.host_directory.path,
-            *[launch.output_directory] * self._has_coordinator,
-        ]
-        self._disk = DiskProbe(directories, self._config)
-        self._pending_evaluation: ProcessSpec | None = None
-        """It starts when `_file_tasks` has prepared its directory."""
+        self._disk = HostDisk(launch, self._poll_processes)
         self._script_failure: Outcome | None = None
-        self._evaluation_failure: Outcome | None = None
-        """Of the last evaluation."""
         self._export_failure: Outcome | None = None
         """Why this host lacks the model. The job fails only if all others do too."""
-        self._has_ended = self._has_exported = self._is_rescoring = False
+        self._has_ended = self._has_exported = self._has_reported_scripts = False
         self._collected = CollectedCheckpoint(launch.output_directory)
         self._unused_worker_indexes = iter(range(launch.worker_count, launch.max_worker_count))
         self._tracebacks = TracebackPrinter()
@@ -132,7 +118,16 @@ class HostLauncher:
         context = launch.connection.create_context(self._loop, launch.host_directory.host_id)
         self._logs = LogService(launch, self._loop)
         self._client = LauncherNode(context, launch, self._logs)
-        self._best = BestDirectory(launch, self._loop, self._client, self._evaluation_directory)
+        self._evaluations = EvaluationRunner(
+            launch,
+            self._loop,
+            self._client,
+            self._supervisor,
+            self._logs,
+            self._disk,
+            self._signals,
+        )
+        self._best = self._evaluations.best
         self._follower = RunFollower(
             launch, self._client, self._best, self._collected, self._start_monitor
         )
@@ -150,18 +145,14 @@ class HostLauncher:
                 if time.monotonic() >= self._local_outcome_time or self._can_depart():
                     return self._local_outcome
             elif self._signals:
-                self._request_stop(self._describe_signal())
+                self._request_stop(describe_signal(self._signals[0]))
             elif self._client.worker_requests:
                 self._start_additional_worker(self._client.worker_requests.popleft().partition)
             elif time.time() >= self._launch.stop_time and self._client.is_run_accepted:
                 reason = f"reached job.stop_time = {self._config.job.stop_time}"
                 self._request_stop(Outcome(ExitCode.STOP_TIME, reason))
             elif self._has_coordinator:
-                self._evaluate_new_checkpoint()
-
-    def _describe_signal(self) -> Outcome:
-        number = self._signals[0]
-        return Outcome(ExitCode.TERMINATED, f"received {number.name}", number == signal.SIGINT)
+                self._evaluations.evaluate_new_checkpoint()
 
     def _start_additional_worker(self, partition: int) -> None:
         if (index := next(self._unused_worker_indexes, None)) is None:
@@ -210,19 +201,27 @@ class HostLauncher:
         if self._signals.count(signal.SIGINT) > 1:
             raise KeyboardInterrupt
         self._check_loop()
-        if self._file_tasks.is_idle():
-            self._start_pending_evaluation()
-            self._file_tasks.submit_task(partial(self._follower.follow_run, self._client.outcome))
+        if self._disk.tasks.is_idle():
+            self._evaluations.start_pending_process()
+            self._disk.tasks.submit_task(partial(self._follower.follow_run, self._client.outcome))
         for process in self._supervisor.wait_for_exits(POLL_INTERVAL_S):
             self._logs.recover_lines(process.spec, process.was_stopped)
             self._handle_exit(process)
         self._client.blocked_processes = self._supervisor.find_blocked_processes()
+        if self._has_ended:
+            self._report_scripts()
+
+    def _report_scripts(self) -> None:
+        """Once the coordinator has this report, the job no longer needs this host's workers."""
+        if not (self._has_reported_scripts or self._supervisor.has_processes("worker")):
+            self._has_reported_scripts, indexes = True, self._supervisor.completed_indexes
+            self._loop.call_soon(lambda _: self._client.report_scripts(indexes))
 
     def _handle_exit(self, process: Process) -> None:
         spec, role, reason = process.spec, process.spec.role, process.describe_exit()
         outcome = process.outcome or Outcome(ExitCode.FAILED, f"{spec.name} {reason}")
         if role == "evaluation":
-            self._handle_evaluation_exit(process, outcome)
+            self._evaluations.handle_exit(process, outcome, self._has_ended)
         elif not process.needs_restart:
             if role == "worker" and outcome.exit_code == ExitCode.FAILED:
                 self._script_failure = self._script_failure or outcome
@@ -231,11 +230,14 @@ class HostLauncher:
                 self._abort_job(outcome)  # The refused host may be the one with the right script.
             elif role == "relay":  # It has no session in which to report a failure.
                 self._abort_job(outcome)
-            self._set_local_outcome(outcome, OUTCOME_TIMEOUT_S)
+            if outcome.exit_code not in EXPORTING_EXIT_CODES:  # Only a coordinator confirms those.
+                self._set_local_outcome(outcome, OUTCOME_TIMEOUT_S)
         else:
             if process.has_job_ended and process.return_code and not process.outcome:
                 failure = (
-                    self._describe_signal() if process.was_stopped and self._signals else outcome
+                    describe_signal(self._signals[0])
+                    if process.was_stopped and self._signals
+                    else outcome
                 )
                 self._script_failure = self._script_failure or failure
             self._loop.call_soon(
@@ -252,34 +254,6 @@ class HostLauncher:
                 self._set_local_outcome(failure, OUTCOME_TIMEOUT_S)
                 if self._has_coordinator:
                     self._abort_job(failure)
-
-    def _handle_evaluation_exit(self, process: Process, outcome: Outcome) -> None:
-        if self._disk.error:
-            return
-        if self._is_rescoring:
-            self._is_rescoring = False
-            self._file_tasks.submit_task(partial(self._best.end_rescoring, not outcome.exit_code))
-            if not outcome.exit_code:
-                self._evaluated_step = None
-            elif not process.was_stopped:
-                print_error(f"warning: {outcome.reason}")
-            return
-        end_evaluation = partial(self._best.end_evaluation, self._has_ended, not outcome.exit_code)
-        self._file_tasks.submit_task(end_evaluation)
-        if stop_reason := process.job_stop_reason:
-            self._loop.call_soon(lambda _: self._client.request_finish(stop_reason))
-        if process.outcome is None and not process.was_stopped:
-            self._logs.submit_task(partial(self._log_evaluation_crash, outcome.reason))
-        if outcome.exit_code and process.spec.exported_step is not None:
-            self._evaluation_failure = self._describe_signal() if process.was_stopped else outcome
-        elif outcome.exit_code and not self._has_ended:
-            print_error(f"warning: {outcome.reason}")
-
-    def _log_evaluation_crash(self, reason: str) -> None:
-        launch = self._launch
-        events = EventWriter(launch.output_directory, "evaluation", launch.connection.site)
-        events.emit(ScriptFailed(reason, None))
-        events.close()
 
     def _abort_job(self, outcome: Outcome) -> None:
         self._loop.call_soon(lambda _: self._client.request_outcome(outcome, save=False))
@@ -307,84 +281,17 @@ class HostLauncher:
             lambda: bool(self._disk.error) or not self._supervisor.has_processes(*roles)
         )
 
-    def _wait_for_disk(self, condition: Callable[[], bool]) -> None:
-        """Wait for work of any duration, but raise HungDiskError if the disk stops working."""
-        self._wait_until(lambda: self._disk.is_disk_hung() or condition())
-        if self._disk.error:
-            raise HungDiskError(self._disk.error)
-
-    def _call_file_task(self, function: Callable[[], T]) -> T:
-        """Call `function` after the submitted tasks, and supervise the processes meanwhile."""
-        if self._disk.error:
-            raise HungDiskError(self._disk.error)
-        future = self._file_tasks.call_function(function)
-        wait([future], POLL_INTERVAL_S)
-        self._wait_for_disk(future.done)
-        return future.result()
-
-    def _evaluate_new_checkpoint(self) -> None:
-        if self._launch.faults.time_origin is None:
-            self._evaluated_step = self._client.saved_step  # Saved by an earlier launch.
-        elif self._client.saved_step not in (None, self._evaluated_step):
-            if self._best.get_outdated_step() is None:
-                self._start_evaluation(exported_step=None)
-            elif not (self._is_rescoring or self._supervisor.has_processes("evaluation")):
-                self._start_rescoring()
-
-    def _start_rescoring(self) -> None:
-        """Evaluate the best checkpoint again, since `job.evaluation_script` has changed."""
-        self._evaluated_step = self._client.saved_step
-        try:
-            self._call_file_task(self._best.follow_record)
-            if (step := self._best.get_outdated_step()) is None:
-                return
-            self._download_best()
-            path = self._launch.pending_model_path
-            self._call_file_task(partial(self._best.export_model, step, path))
-        except (CheckpointError, OSError) as error:
-            print_error(f"warning: cannot export the best checkpoint for evaluation: {error}")
-        else:
-            self._is_rescoring = True
-            self._start_evaluation(step)
-
-    def _complete_rescoring(self) -> None:
-        signal_count = len(self._signals)
-        if self._best.get_outdated_step() is not None:
-            self._start_rescoring()
-            self._wait_for_disk(lambda: not self._pending_evaluation)
-            self._wait_for_evaluation(signal_count)
-        if (step := self._best.get_outdated_step()) is not None:
-            reason = (
-                f"the changed job.evaluation_script did not score the best checkpoint, step {step}"
-            )
-            self._evaluation_failure = Outcome(ExitCode.FAILED, reason)
-
-    def _start_evaluation(self, exported_step: int | None) -> None:
-        is_evaluating = self._pending_evaluation or self._supervisor.has_processes("evaluation")
-        if self._config.job.evaluation_script and not is_evaluating:
-            self._evaluated_step = step = self._client.saved_step
-            self._file_tasks.submit_task(partial(self._best.begin_evaluation, step or 0))
-            site, directory = self._launch.connection.site, str(self._evaluation_directory)
-            self._pending_evaluation = ProcessSpec(
-                "evaluation", 0, site, directory, exported_step=exported_step
-            )
-            self._start_pending_evaluation()
-
-    def _start_pending_evaluation(self) -> None:
-        if self._pending_evaluation and self._file_tasks.is_idle():
-            self._supervisor.start_process(self._pending_evaluation)
-            self._pending_evaluation = None
-
     def _finish_job(self, outcome: Outcome) -> Outcome:
         self._has_ended, signal_count = True, len(self._signals)
         self._supervisor.cancel_starts("worker", "relay")
+        self._report_scripts()
         with contextlib.suppress(HungDiskError):
-            self._call_file_task(partial(self._follower.follow_run, outcome))
+            self._disk.call_task(partial(self._follower.follow_run, outcome))
             # It is stopped below, like one that was running.
-            self._wait_for_disk(lambda: not self._pending_evaluation)
+            self._evaluations.wait_for_start()
         self._supervisor.cancel_starts("evaluation")
         self._stop_processes("evaluation", timeout_s=0)
-        self._export_failure = self._collect_model(outcome)
+        self._export_failure = self._collect_model(outcome, signal_count)
         self._supervisor.cancel_starts("server")
         exit_timeout_s = PROCESS_EXIT_TIMEOUT_S if self._client.job_outcome else 0
         if has_result := outcome.exit_code in EXPORTING_EXIT_CODES:
@@ -404,12 +311,12 @@ class HostLauncher:
         self._wait_until(lambda: self._logs.is_drained, drain_timeout_s)
         with contextlib.suppress(HungDiskError):
             if not has_result:
-                self._call_file_task(partial(self._write_results, outcome))
+                self._disk.call_task(partial(self._write_results, outcome))
             elif self._has_exported and outcome.exit_code == ExitCode.FAILED:
-                self._call_file_task(partial(record_result, self._launch.store_root, outcome, None))
+                self._disk.call_task(partial(record_result, self._launch.store_root, outcome, None))
         if self._disk.error:
             self._exit_without_cleanup(outcome)
-        self._file_tasks.stop_thread()
+        self._disk.tasks.stop_thread()
         return outcome
 
     def _is_standby_cut_off(self) -> bool:
@@ -431,7 +338,7 @@ class HostLauncher:
         """Write and acknowledge the job's `result`, and return this host's outcome."""
         is_success = result.exit_code in EXPORTING_EXIT_CODES
         try:
-            failure = self._call_file_task(partial(self._write_results, result))
+            failure = self._disk.call_task(partial(self._write_results, result))
         except HungDiskError as error:
             failure = Outcome(ExitCode.FAILED, f"cannot write the model: {error}")
         failure = failure if self._has_exported and is_success else None
@@ -449,11 +356,7 @@ class HostLauncher:
         has_exported: bool = False,
         export_failure: Outcome | None = None,
     ) -> None:
-        indexes, result = self._supervisor.completed_indexes, self._client.result
-        if result and result.outcome.exit_code == ExitCode.FINISHED:
-            # A later leader does not hear from the hosts that have exited after this result.
-            indexes = frozenset(range(self._config.cluster.worker_count))
-        message = EndAcknowledged(failure, awaits_result, has_exported, indexes, export_failure)
+        message = EndAcknowledged(failure, awaits_result, has_exported, export_failure)
         self._loop.call_soon(lambda _: self._client.acknowledge_end(message))
 
     def _wait_for_result(
@@ -464,19 +367,16 @@ class HostLauncher:
         is_interrupted = len(self._signals) > signal_count
         self._stop_processes("worker", timeout_s=0 if is_interrupted else timeout_s)
         self._wait_for_evaluation(signal_count)
-        failure = (None if outcome.exit_code else self._script_failure) or self._evaluation_failure
+        failure = (None if outcome.exit_code else self._script_failure) or self._evaluations.failure
         if client.job_outcome:
             self._acknowledge_end(failure, True, self._has_exported, self._export_failure)
         failure = failure or self._export_failure
         if client.job_outcome is None:
             return failure or outcome
-        has_scripts_to_report = (
-            bool(self._supervisor.completed_indexes) and not self._has_coordinator
-        )
 
         def is_done() -> bool:
             has_processes = self._supervisor.has_processes("coordinator", "server")
-            is_lost = client.is_leader_lost(has_scripts_to_report) and not has_processes
+            is_lost = client.is_leader_lost() and not has_processes
             return bool(client.result) or is_lost or len(self._signals) > signal_count
 
         self._wait_until(lambda: is_done() or client.is_leader_silent())
@@ -493,19 +393,19 @@ class HostLauncher:
             return client.result.outcome
         self._supervisor.cancel_starts("coordinator")
         self._supervisor.kill_processes("coordinator", "server")
-        if failure or not self._has_coordinator:
-            return failure or outcome
-        unconfirmed = Outcome(ExitCode.STALLED, "no coordinator has confirmed the job's outcome")
-        return self._describe_signal() if len(self._signals) > signal_count else unconfirmed
+        if failure:
+            return failure
+        if len(self._signals) > signal_count:
+            return describe_signal(self._signals[0])
+        reason = (
+            f"the job {outcome.reason}, but no coordinator has confirmed its result to this host"
+        )
+        return Outcome(ExitCode.STALLED, reason)
 
     def _wait_for_evaluation(self, signal_count: int) -> None:
-        has_processes = partial(self._supervisor.has_processes, "evaluation")
         try:
-            self._wait_for_disk(lambda: not has_processes() or len(self._signals) > signal_count)
-            self._stop_processes("evaluation", timeout_s=0)
-            self._call_file_task(lambda: None)  # The score has then been sent.
+            self._evaluations.wait_for_exit(signal_count)
         except HungDiskError as error:
-            self._supervisor.kill_processes("evaluation")
             if self._has_exported:
                 self._has_exported = False
                 self._export_failure = Outcome(ExitCode.FAILED, f"cannot write the model: {error}")
@@ -530,31 +430,38 @@ class HostLauncher:
                 return Outcome(ExitCode.FAILED, reason)
             print_error(f"warning: {reason}")
         finally:
-            shutil.rmtree(self._evaluation_directory, ignore_errors=True)
+            shutil.rmtree(self._evaluations.directory, ignore_errors=True)
             if self._has_coordinator:
                 shutil.rmtree(launch.pending_model_path.parent, ignore_errors=True)
         return None
 
-    def _collect_model(self, outcome: Outcome) -> Outcome | None:
+    def _collect_model(self, outcome: Outcome, signal_count: int) -> Outcome | None:
         """Download, export and start evaluating; return a failure that replaces `outcome`."""
         launch = self._launch
         has_model = self._has_coordinator and outcome.exit_code in EXPORTING_EXIT_CODES
         try:
-            self._remove_directory(self._evaluation_directory)
+            self._remove_directory(self._evaluations.directory)
             has_checkpoint = self._client.job_outcome and self._client.saved_step is not None
             # A refused launch collects nothing, since the stores may hold another run.
             is_refused = outcome.exit_code == ExitCode.INVALID_INPUT
             is_collected = is_refused or self._collected.step == self._client.saved_step
             if launch.is_collector and (has_model or (has_checkpoint and not is_collected)):
-                self._download_best()  # A later launch may resume from the newest one alone.
-                self._download_checkpoint()
-                self._download_best()  # A new leader may have named it only meanwhile.
+                downloads = self._evaluations.download_best, self._download_checkpoint
+                # A later launch may resume from the newest one alone, so the best precedes it.
+                # A new leader may have named the best only meanwhile.
+                for download in (*downloads, downloads[0]):
+                    if len(self._signals) == signal_count:
+                        download()
+                if len(self._signals) > signal_count:
+                    return describe_signal(self._signals[0]) if has_model else None
             if has_model:
-                self._complete_rescoring()
-                step = self._call_file_task(self._export_model)
+                self._evaluations.complete_rescoring(signal_count)
+                step = self._disk.call_task(self._export_model)
                 self._has_exported = True
-                self._start_evaluation(step)
-                self._wait_for_disk(lambda: not self._pending_evaluation)
+                if launch.is_collector and launch.evaluation_sources and not outcome.exit_code:
+                    self._wait_for_all_scripts(signal_count)
+                self._evaluations.start_evaluation(step)
+                self._evaluations.wait_for_start()
         except (CheckpointError, OSError) as error:
             reason = f"cannot collect the final model: {error}"
             if has_model and not (isinstance(error, NoCheckpointError) and outcome.exit_code):
@@ -562,11 +469,15 @@ class HostLauncher:
             print_error(f"warning: {reason}")
         return None
 
-    def _download_best(self) -> None:
-        if download := self._call_file_task(self._best.start_download):
-            self._wait_for_disk(download.done)
-            if error := download.exception():
-                print_error(f"warning: cannot download the best checkpoint: {error}")
+    def _wait_for_all_scripts(self, signal_count: int) -> None:
+        """Afterwards, the loss of a host without a coordinator cannot change the job's result."""
+        self._wait_until(
+            lambda: (
+                self._client.have_scripts_ended
+                or self._client.is_leader_silent(3)
+                or len(self._signals) > signal_count
+            )
+        )
 
     def _export_model(self) -> int:
         checkpoint = find_newest_checkpoint([self._launch.store_root])
@@ -574,17 +485,20 @@ class HostLauncher:
         return checkpoint.manifest.checkpoint_id.step
 
     def _remove_directory(self, path: Path) -> None:
-        self._call_file_task(partial(shutil.rmtree, path, ignore_errors=True))
+        self._disk.call_task(partial(shutil.rmtree, path, ignore_errors=True))
 
     def _download_checkpoint(self) -> None:
         """Replace the checkpoint that an earlier launch collected, once the new one is complete."""
         directory, client = self._launch.store_root.with_suffix(".partial"), self._client
+        signal_count = len(self._signals)
         self._remove_directory(directory)
         try:
-            download = self._call_file_task(partial(start_download, self._loop, client, directory))
-            self._wait_for_disk(download.done)
+            download = self._disk.call_task(partial(start_download, self._loop, client, directory))
+            self._disk.wait_until(lambda: download.done() or len(self._signals) > signal_count)
+            if not download.done():
+                return  # The next launch removes `directory`, which is still being written.
             download.result()
-            self._call_file_task(
+            self._disk.call_task(
                 partial(self._collected.replace_store, directory, client.located_record)
             )
         except (CheckpointError, OSError):

@@ -49,10 +49,10 @@ class LauncherNode(CoordinatorClient):
         """A standby answers within about one failure timeout, with its lease or without etcd."""
         return self.is_leader_silent(2) and self._metadata_error is None
 
-    def is_leader_lost(self, has_scripts_to_report: bool) -> bool:
-        """A job cannot succeed without that report, so a later leader gets time to receive it."""
+    def is_leader_lost(self) -> bool:
+        """A host without a coordinator waits for another host's, which may have to restart."""
         cluster = self._context.config.cluster
-        if has_scripts_to_report and not self._is_refused:
+        if not (self._is_collector or self._is_refused):
             return self.is_leader_silent(cluster.stall_timeout_s / cluster.failure_timeout_s)
         return self.is_leader_silent(3)
 

@@ -5,6 +5,7 @@ import signal
 import time
 from collections.abc import Callable
 
+from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.worker.child_processes import record_stop_signal
 
 STOP_SIGNALS = (
@@ -33,6 +34,10 @@ def record_stop_signals() -> list[signal.Signals]:
 
     _set_handlers(handle_signal)
     return received
+
+
+def describe_signal(number: signal.Signals) -> Outcome:
+    return Outcome(ExitCode.TERMINATED, f"received {number.name}", number == signal.SIGINT)
 
 
 def survive_stop_signals() -> None:
