@@ -9,6 +9,7 @@ from functools import partial
 import pytest
 
 from ltps.exchange.assignment import ExitCode
+from ltps.server.store_witness import get_witness_path
 from tests.recovery.storage_hosts import StorageHosts
 from tests.recovery.support import (
     stop_job,
@@ -57,15 +58,26 @@ def revert_majority(hosts):
     return saved_step
 
 
-def test_launch_waits_for_the_only_store_with_the_newest_checkpoint(jobs):
+def clear_witnesses(hosts):
+    """Have the effect of a reboot of all hosts."""
+    for name in hosts.launchers:
+        for directory in hosts.get_directory(name).glob("hosts/*/server-*"):
+            get_witness_path(directory).unlink(missing_ok=True)
+
+
+@pytest.mark.parametrize("has_rebooted", [False, True])
+def test_launch_waits_for_the_only_store_with_the_newest_checkpoint(jobs, has_rebooted):
     hosts = StorageHosts(jobs, dict.fromkeys("abc", 1))
     saved_step = revert_majority(hosts)
+    if has_rebooted:
+        clear_witnesses(hosts)
     assert resume_with_late_hosts(hosts, "ac", "b") >= saved_step
 
 
 def test_newer_checkpoint_that_appears_after_the_wait_is_restored(jobs):
     hosts = StorageHosts(jobs, dict.fromkeys("abc", 1))
     saved_step, start = revert_majority(hosts), time.time()
+    clear_witnesses(hosts)
     overrides = SHORT_WAIT | {"checkpoint.interval_s": 3600}
     job = hosts.start_hosts("ac", overrides=overrides)
     outdated = wait_for_next_event(job, "generation_started", start)
@@ -73,6 +85,37 @@ def test_newer_checkpoint_that_appears_after_the_wait_is_restored(jobs):
     restored = wait_for_next_event(job, "generation_started", outdated["time"], timeout_s=90)
     assert outdated["first_step"] < saved_step <= restored["first_step"]
     assert "only 2 of 3 servers are running" in job.read_output()
+
+
+def test_launch_without_a_server_does_not_wait_if_the_other_disks_are_known_to_be_current(jobs):
+    hosts = StorageHosts(jobs, dict.fromkeys("abc", 1))
+    hosts.start_training()
+    saved_step, start = crash_job(hosts), time.time()
+    job = hosts.start_hosts("ab", overrides={"cluster.stall_timeout_s": 3600})
+    restored = wait_for_next_event(job, "generation_started", start, timeout_s=180)
+    assert restored["first_step"] >= saved_step
+
+
+def test_launch_stops_if_every_disk_with_the_newest_checkpoint_is_reverted_or_missing(jobs):
+    hosts = StorageHosts(jobs, dict.fromkeys("abc", 1))
+    hosts.start_training()
+    old_step = crash_job(hosts)
+    for name in "ab":
+        shutil.copytree(hosts.get_directory(name), hosts.get_directory(f"backup-{name}"))
+    start = time.time()
+    job = hosts.start_hosts("ab", overrides=SHORT_WAIT)
+    wait_for_next_event(job, "checkpoint_saved", start)
+    wait_for_next_checkpoint(job)
+    assert crash_job(hosts) > old_step
+    for name in "ab":
+        hosts.erase_host(name)
+        hosts.get_directory(f"backup-{name}").rename(hosts.get_directory(name))
+    for names, overrides in ("ac", SHORT_WAIT), ("abc", {}):
+        job = hosts.start_hosts(names, overrides=overrides)
+        job.wait_for_exit(ExitCode.CHECKPOINT_LOST, timeout_s=180)
+        assert "has returned to an earlier state" in job.read_output()
+        assert len(job.read_events("generation_started")) == 1
+        hosts.kill_hosts()
 
 
 def test_launch_on_an_empty_disk_waits_for_the_other_host(jobs):

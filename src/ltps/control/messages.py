@@ -66,6 +66,10 @@ class StoreReport(msgspec.Struct, frozen=True):
     error: str | None = None
     is_readable: bool = True
     """If so, the other fields are valid, and `error` is that of a write."""
+    is_witnessed: bool = False
+    """Whether its host's memory shows that the store has lost nothing that it acknowledged."""
+    lost_manifest_id: CheckpointId | None = None
+    """The newest manifest that the store acknowledged before its disk was reverted."""
 
     def get_history_ids(self) -> set[str]:
         return {item.history_id for item in (self.record, *self.manifests) if item}

@@ -175,6 +175,9 @@ class Catalog:
         voter_sets = self.record.voter_sets if self.record else []
         return quorum.count_voters(voter_sets, present, len(servers) >= self._server_count)
 
+    def describe_absent_voters(self, servers: list[Member]) -> str:
+        return format_names(map(self._get_slot_name, self.count_voters(servers).absent.values()))
+
     def is_voter(self, member: Member) -> bool:
         voter_sets = self.record.voter_sets if self.record else []
         return any(member.slot in voters.values() for voters in voter_sets)
@@ -189,8 +192,7 @@ class Catalog:
         """Raise unless the stores of `servers` show which checkpoint was saved last."""
         if self._has_imported_copy(servers):
             return
-        absent = self.count_voters(servers).absent
-        names = format_names(map(self._get_slot_name, absent.values()))
+        names = self.describe_absent_voters(servers)
         manifest = self.manifest
         if not (self.has_majority(servers) or self._has_shrunk(servers)):
             reason = (
@@ -224,7 +226,7 @@ class Catalog:
             reason += f"; it is {newest_id} or a later one" if manifest else ""
             if manifest and (missing := manifest.parts.keys() - list_replicas(servers, newest_id)):
                 reason += f", and the former lacks {format_names(sorted(missing))}"
-            if absent:
+            if names:
                 raise RecoveryBlockedError(f"{reason} (missing: {names})", ExitCode.CHECKPOINT_LOST)
             raise JobError(ExitCode.CHECKPOINT_LOST, reason)
 

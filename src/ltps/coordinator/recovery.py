@@ -13,8 +13,8 @@ from ltps.checkpoint.format import WORKERS_PART, CheckpointId, get_shard_part_na
 from ltps.checkpoint.parts import get_source_shards
 from ltps.checkpoint.replication import PartLocation, Replica
 from ltps.control import messages
-from ltps.control.clock import get_pre_stall_timeout
 from ltps.coordinator.cluster import Cluster
+from ltps.coordinator.cold_start import check_stores
 from ltps.coordinator.errors import JobError, RecoveryBlockedError, format_names
 from ltps.coordinator.generation import RunningGeneration
 from ltps.coordinator.member import Member
@@ -109,44 +109,23 @@ class RecoveryAttempt:
         if len(self._servers) < settings.get_server_count() and not (
             is_server_wait_over and usable
         ):
+            names = self._catalog.describe_absent_voters(self._servers)
             raise RecoveryBlockedError(
                 f"{len(self._servers)} of {settings.get_server_count()} servers are running"
+                + (f" (missing: {names})" if names else "")
             )
         is_worker_wait_over = ready and clock.now - cluster.declaration_time >= worker_timeout_s
         if cluster.model is None or not (
             len(ready) == settings.worker_count or is_worker_wait_over
         ):
-            names = (f"worker:{i}" for i in range(settings.worker_count) if i not in ready)
-            raise RecoveryBlockedError(f"waiting for {format_names(names)} to declare the model")
+            absent = (f"worker:{i}" for i in range(settings.worker_count) if i not in ready)
+            raise RecoveryBlockedError(f"waiting for {format_names(absent)} to declare the model")
         if not (membership.has_job_started or self._catalog.has_committed):
-            self._wait_for_stores()
+            self._warning = check_stores(cluster)
         cluster.run.accept_launch(self._servers)
         if len(get_active_stores(usable)) < REPLICA_COUNT:
             raise RecoveryBlockedError(f"checkpoints need {REPLICA_COUNT} stores, but 1 is running")
         return cluster.model
-
-    def _wait_for_stores(self) -> None:
-        """Raise while a missing store may still show a newer checkpoint than a majority does.
-
-        A disk that was restored from a backup cannot be told from one that missed nothing.
-        """
-        cluster = self._cluster
-        expected_count = cluster.config.cluster.get_server_count()
-        absent_slots = set(self._catalog.count_voters(self._servers).absent.values())
-        if cluster.run.request.would_discard_run(self._catalog.run.restart_id):
-            absent_slots = set()
-        if (missing_count := max(expected_count - len(self._servers), len(absent_slots))) <= 0:
-            return
-        timeout_s = get_pre_stall_timeout(cluster.config)
-        state = f"{len(self._servers)} of {len(self._servers) + missing_count} servers are running"
-        if cluster.clock.now - cluster.declaration_time < timeout_s:
-            raise RecoveryBlockedError(
-                f"{state}; the others may hold the newest checkpoint, and have {timeout_s:g} s"
-            )
-        self._warning = (
-            f"starting after {timeout_s:g} s although only {state}: "
-            "the others' stores were not searched for a newer checkpoint"
-        )
 
     def _find_replicas(self) -> dict[str, Stores]:
         """Return the replicas of the checkpoint to restore, or raise if it cannot be restored."""

@@ -133,7 +133,7 @@ class ProcessMain:
         if self._launch.coordinator_address and self._spec.local_index == 0:
             path = self._launch.output_directory / COLLECTED_STORE_NAME
             collected = StoreReader(LocalFileSystem(), path)
-        node = ServerNode(process.context, store, extra_stores, collected)
+        node = ServerNode(process.context, store, extra_stores, collected, has_witnesses=True)
         node.host_run = self._launch.request.host_run
         return process.run_node(node, lambda: node.outcome)
 

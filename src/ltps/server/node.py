@@ -49,12 +49,13 @@ class ServerNode(SessionNode):
         store: CheckpointStore,
         extra_stores: Sequence[CheckpointStore] = (),
         collected: StoreReader | None = None,
+        has_witnesses: bool = False,
     ) -> None:
         """`extra_stores` are restore sources, and hold second replicas if no other server runs."""
         super().__init__(context, "server")
         self.data_plane: ServerExchange | None = None
         self._stores = StoreService(
-            context, [store, *extra_stores], self._send_to_leader, collected
+            context, [store, *extra_stores], self._send_to_leader, collected, has_witnesses
         )
         self._transfers = ProgressSampler(self._clock)
         self._handovers: HandoverService | None = None

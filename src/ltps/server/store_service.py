@@ -32,6 +32,7 @@ from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.link.interfaces import Executor, Message, NodeContext, T
 from ltps.logs.control_events import PartStored, StoreFailed
 from ltps.logs.table_events import ModelNotice
+from ltps.server.store_witness import StoreWitness
 
 _MAX_REPORTED_MANIFEST_COUNT = 4
 
@@ -61,6 +62,7 @@ class StoreService:
         stores: Sequence[CheckpointStore],
         send_to_leader: Callable[[Message], None],
         collected: StoreReader | None = None,
+        has_witnesses: bool = False,
     ) -> None:
         self._executor = _CountingExecutor(context.executor)
         self.exchange = PartExchange(
@@ -70,6 +72,9 @@ class StoreService:
         self._primary = stores[0]
         self._collected = collected
         self._stores = {store.store_id: store for store in stores}
+        self._witnesses = {
+            store.store_id: StoreWitness(store.directory) for store in stores if has_witnesses
+        }
         self._send_to_leader = send_to_leader
         self._unwritten_parts: dict[str, tuple[CheckpointId, bytearray]] = {}
         """Parts that the local disk refused, or of an untrained `--restart`. Copies read them."""
@@ -234,7 +239,7 @@ class StoreService:
         except STORAGE_ERRORS as error:
             self._events.emit(StoreFailed(store.store_id, str(error)))
             return msgspec.structs.replace(self._read_report(store), error=str(error))
-        return self._read_report(store)
+        return self._read_report(store, is_updated=True)
 
     def _defer_update(self, store: CheckpointStore, update: messages.UpdateStores) -> bool:
         if deferred := self._deferred_updates.get(store.store_id):
@@ -255,10 +260,15 @@ class StoreService:
             with contextlib.suppress(*STORAGE_ERRORS):  # The next update reports the error.
                 apply_store_update(self._stores[store_id], update)
 
-    def _read_report(self, store: CheckpointStore) -> messages.StoreReport:
+    def _read_report(self, store: CheckpointStore, is_updated: bool = False) -> messages.StoreReport:
         if update := self._deferred_updates.get(store.store_id):
             return messages.StoreReport(store.store_id, update.record, [], [], [], [])
-        return read_store_report(store)
+        report = read_store_report(store)
+        if (witness := self._witnesses.get(store.store_id)) is None:
+            return report
+        if is_updated:
+            witness.record_report(report)
+        return witness.annotate_report(report)
 
     def _read_range(self, request: PartRangeRequest) -> tuple[int, bytes]:
         checkpoint_id, part = request.checkpoint_id, request.part
