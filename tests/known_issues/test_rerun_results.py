@@ -1,18 +1,9 @@
-"""A further launch of a run must judge it by what it has trained, and by its current script."""
+"""A further launch of a run must judge it by its current script."""
 
 from ltps.checkpoint.score import read_score
 from tests.known_issues.support import mark_known_issue
 from tests.launcher.scripts import create_script
-from tests.support.jobs import run_ltps
 from tests.support.scripts import BEST_SCORE, SINGLE_WORKER
-
-
-@mark_known_issue("the verdict warns of any successful launch that has trained nothing")
-def test_resume_without_a_step_keeps_the_verdict(jobs):
-    job_file = jobs.write_job(create_script(), SINGLE_WORKER | {"job.step_count": 2})
-    job = jobs.run_job(job_file)
-    jobs.start_job(job_file, "--resume").wait_for_exit(None)
-    run_ltps("report", job.output_directory, "--check")
 
 
 @mark_known_issue("the best score of average_metrics is kept after the script has changed")

@@ -128,6 +128,16 @@ def test_failed_run_starts_no_other_job(tmp_path, release, events, has_failed):
         assert "low AUC" in source.defect if has_failed else source.defect is None
 
 
+def test_data_directory_of_a_failed_job_of_release_0_2_starts_no_job(tmp_path):
+    directory = shutil.copytree(RELEASES / "0.2", tmp_path / "old")
+    [path] = directory.glob("logs/coordinator-*/*")
+    path.write_text(path.read_text().replace('"exit_code":0', '"exit_code":4'))
+    (owners := tmp_path / "data/owners").mkdir(parents=True)
+    for host in (directory / "hosts").rename(tmp_path / "data/hosts").iterdir():
+        (owners / host.name).write_text(str(directory))
+    assert "exit code 4" in CheckpointSource(tmp_path / "data").defect
+
+
 def test_export_of_a_failed_job_of_release_0_2_starts_no_job(jobs):
     """`ltps export` of that release wrote the file, after the script had raised in step 3."""
     settings = SETTINGS | {"job.initial_state": RELEASES / "failed-0.2.safetensors"}

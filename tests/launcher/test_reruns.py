@@ -194,3 +194,71 @@ def test_best_checkpoint_survives_an_interrupted_collection_and_empty_stores(job
     job.wait_for_exit()
     assert (job.load_model()["weight"] == 7).all()
     assert (load_file(job.output_directory / "best/model.safetensors")["weight"] == 2).all()
+
+
+def test_resume_without_a_step_keeps_the_verdict(jobs):
+    job_file = jobs.write_job(create_script(), SINGLE_WORKER | {"job.step_count": 2})
+    job = jobs.run_job(job_file)
+    jobs.start_job(job_file, "--resume").wait_for_exit(None)
+    run_ltps("report", job.output_directory, "--check")
+
+    overrides = {"job.step_count": 4, "job.stop_time": "2020-01-01T00:00"}
+    jobs.run_job(job_file, ExitCode.STOP_TIME, overrides=overrides)
+    run_ltps("report", job.output_directory, "--check")
+
+    for _ in range(2):  # The second launch has the recorded inputs, but nothing has trained them.
+        jobs.start_job(job_file, "--resume", overrides={"job.arguments": ["next"]}).wait_for_exit()
+        assert "the last run trained nothing" in job.get_report()["verdict"]["problems"][0]
+
+
+def test_renamed_metric_replaces_the_best_score_of_the_earlier_script(jobs):
+    for step_count, name, score in (3, "score", 1000.0), (6, "corrected_score", 1.0):
+        script = create_script(in_step=f"trainer.average_metrics({{'{name}': {score}}})")
+        settings = {"job.step_count": step_count, "checkpoint.best_metric": name}
+        job_file = jobs.write_job(script, SINGLE_WORKER | BEST_SCORE | settings)
+        (job := jobs.start_job(job_file, "--resume")).wait_for_exit()
+    assert read_score(job.output_directory / "best") == Score(3, {"corrected_score": 1.0})
+
+
+def test_slow_rerun_after_the_stop_time_runs_the_final_script_code(jobs):
+    script = create_script(epilogue="assert 'FAILS' not in os.environ, os.environ['FAILS']")
+    delay = "    time.sleep(5 * ('second' in os.environ['FAILS']))\n"
+    script = script.replace("    for batch", f"{delay}    for batch")
+    job_file = jobs.write_job(script, SINGLE_WORKER | {"job.step_count": 2})
+    jobs.run_job(job_file, ExitCode.FAILED, environment={"FAILS": "first failure"})
+    overrides, environment = {"job.stop_time": "2020-01-01T00:00"}, {"FAILS": "second failure"}
+    job = jobs.run_job(job_file, ExitCode.FAILED, overrides=overrides, environment=environment)
+    assert "second failure" in job.read_output()
+
+
+def test_restart_of_a_copy_leaves_the_stores_of_the_original(jobs, tmp_path):
+    job_file = jobs.write_job(create_script(), SINGLE_WORKER)
+
+    def run_host(name, step_count, *flags):
+        flags += ("--data-directory", tmp_path / "data")
+        overrides = {"job.step_count": step_count}
+        job = jobs.start_node(job_file, name, *flags, overrides=overrides, **ALL_ROLES)
+        job.wait_for_exit()
+        return job
+
+    shutil.rmtree(run_host("original", 3).output_directory / "collected-checkpoint")
+    shutil.copytree(tmp_path / "original", tmp_path / "copy")
+    assert (run_host("copy", 2, "--restart").load_model()["weight"] == 2).all()
+    job = run_host("original", 5)
+    assert [event["first_step"] for event in job.read_events("generation_started")] == [0, 3]
+
+
+def test_best_checkpoint_is_not_exported_from_a_minority_of_the_stores(jobs, tmp_path):
+    settings = {"job.step_count": 4, "cluster.server_count": 3}
+    job_file = jobs.write_job(
+        create_script(in_step=PEAK_AT_STEP_2), SINGLE_WORKER | BEST_SCORE | settings
+    )
+    directory = jobs.run_job(job_file).output_directory
+    shutil.rmtree(directory / "best/checkpoints")  # As after a killed launcher.
+    run_ltps("export", directory / "best", tmp_path / "export")
+    first, *others = directory.glob("hosts/*/server-*")
+    for store in others:
+        shutil.copytree(store / "checkpoints", first / "checkpoints", dirs_exist_ok=True)
+        shutil.rmtree(store)
+    result = run_ltps("export", directory / "best", tmp_path / "export", expected_exit_code=1)
+    assert "found only 1 of 3 stores" in result.stderr

@@ -4,7 +4,8 @@ import msgspec
 import pytest
 
 from ltps.checkpoint.file_system import LocalFileSystem
-from ltps.checkpoint.format import CheckpointId
+from ltps.checkpoint.format import CheckpointId, ParentRun
+from ltps.checkpoint.records import BestRecord
 from ltps.checkpoint.store import CheckpointStore
 from ltps.control.script_messages import FinishRequested
 from ltps.coordinator.errors import JobError, MetadataPendingError
@@ -288,3 +289,52 @@ def test_resume_may_name_another_copy_of_the_warm_start(hosts):
     with pytest.raises(JobError, match=r"job\.initial_checkpoint"):
         hosts.launch(other_path | {WARM_START_CONTENT_KEY: "90"})
     assert hosts.launch(other_path) == 10
+
+
+@pytest.mark.parametrize("key", ["job.initial_checkpoint", "job.initial_state"])
+def test_run_of_release_0_3_resumes_with_another_copy_of_the_warm_start(hosts, key):
+    recorded = {"job.initial_checkpoint": None, key: "/sunday", WARM_START_KEY: "sunday"}
+    hosts.launch(recorded)
+    hosts.catalog.update_run(parent=ParentRun("sunday", 100))
+    hosts.save_checkpoint(10)
+    other_path = recorded | {key: "/standby/sunday", WARM_START_CONTENT_KEY: "100"}
+    change = {WARM_START_CONTENT_KEY: "90"} if "checkpoint" in key else {WARM_START_KEY: "friday"}
+    with pytest.raises(JobError, match=key):
+        hosts.launch(other_path | change)
+    assert hosts.launch(other_path) == 10
+
+
+def test_coordinators_that_lack_the_warm_start_may_have_their_own_working_directories(hosts):
+    def launch_in(directory, night):
+        inputs = {"job.initial_checkpoint": f"{directory}/nights/{night}/best"}
+        return hosts.launch(inputs, output_directory=ascii(f"{directory}/nights/2"))
+
+    launch_in("/first", 1)
+    hosts.save_checkpoint(10)
+    with pytest.raises(JobError, match=r"job\.initial_checkpoint"):
+        launch_in("/second", 0)
+    assert [launch_in(directory, 1) for directory in ("/second", "/first")] == [10, 10]
+
+
+@pytest.mark.parametrize("metrics", [None, {"score": 1.0}])
+def test_best_score_of_release_0_3_is_outdated_unless_the_training_script_computed_it(
+    hosts, metrics
+):
+    hosts.launch({"job.evaluation_script": "a"})
+    hosts.save_checkpoint(10)
+    manifest = msgspec.structs.replace(hosts.catalog.saved, metrics=metrics)
+    hosts.catalog.update_run(best=BestRecord(manifest, {"score": 1.0}))
+    hosts.end_job(ExitCode.FAILED)
+    hosts.launch({"job.evaluation_script": "b"})
+    assert hosts.catalog.run.best.is_outdated == (metrics is None)
+
+
+def test_extension_after_the_stop_time_stays_unfinished(hosts):
+    hosts.launch(step_count=10)
+    hosts.save_checkpoint(10)
+    hosts.end_job(ExitCode.FINISHED)
+    stop = Outcome(ExitCode.STOP_TIME, "reached job.stop_time")
+    for _ in range(2):
+        hosts.launch(step_count=20, is_after_stop_time=True)
+        assert hosts.tracker.resolve_outcome(stop) == stop
+        assert hosts.tracker.create_end_event(stop).is_repeated

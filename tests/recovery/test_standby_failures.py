@@ -166,6 +166,7 @@ def test_job_ends_if_no_coordinator_reaches_the_stores(jobs, etcd):
     host.kill_host()
     for job in coordinators:
         wait_for_exit(job, 120, ExitCode.STALLED)
+        assert "server:0" in job.read_output().splitlines()[-1]
 
 
 def test_job_whose_manifests_exceed_the_request_limit_of_etcd_resumes(jobs, etcd):

@@ -52,6 +52,25 @@ def test_rollback_in_a_validation_leaves_no_trace(jobs, scale, handler):
     np.testing.assert_allclose(job.load_model()["weight"], scale * (1 - 0.9**8), rtol=1e-5)
 
 
+def test_restarted_script_leaves_no_temporary_directory(jobs):
+    script = """
+    import tempfile
+
+    directory = tempfile.TemporaryDirectory(prefix="scratch-", dir=DIRECTORY)
+    (DIRECTORY / f"run-{os.getpid()}").touch()
+    model = UseCounts(3)
+    with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+        for epoch in range(2):
+            for index in trainer.iterate_batches(range(3)):
+                if (epoch, index) == (1, 1):
+                    wait_for_fault()
+                trainer.minimize_loss(model(index))
+    """
+    run_with_rollback(jobs, script)
+    assert len(list(jobs.directory.glob("run-*"))) > 1
+    assert not list(jobs.directory.glob("scratch-*"))
+
+
 def test_rollback_applies_a_patch_of_a_library_once(jobs):
     (jobs.directory / "patch.py").write_text(
         "import torch\nones = torch.ones\ntorch.ones = lambda *sizes: 2 * ones(*sizes)"

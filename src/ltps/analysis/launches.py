@@ -6,7 +6,7 @@ import msgspec
 
 from ltps.analysis.incidents import Incident
 from ltps.analysis.metric_summary import MetricSummary
-from ltps.exchange.assignment import ExitCode
+from ltps.exchange.assignment import EXPORTING_EXIT_CODES, ExitCode
 from ltps.logs.control_events import JobEnded, JobStarted, OutcomeConfirmed
 
 MAX_INCIDENT_COUNT = 1000
@@ -15,6 +15,8 @@ MAX_INCIDENT_COUNT = 1000
 class LaunchSummary(MetricSummary, msgspec.Struct):
     config: dict[str, Any] = {}
     ended: JobEnded | None = None
+    earlier_ended: JobEnded | None = None
+    """`ended` before the latest `job_started`."""
     outcomes: list[tuple[float, int]] = []
     """The time and the exit code of each launch's end."""
     model_step: int | None = None
@@ -32,15 +34,16 @@ class LaunchSummary(MetricSummary, msgspec.Struct):
 
     def add_start(self, event: JobStarted, time: float) -> None:
         self.before_launch = (self.config or event.config, time, len(self.restore_steps))
-        self.config, self.ended = event.config, None
+        self.config, self.ended, self.earlier_ended = event.config, None, self.ended
 
     def add_end(self, event: JobEnded, time: float) -> None:
         if event.is_provisional and self.ended and self.outcomes and time < self.outcomes[-1][0]:
             return  # A standby has confirmed it, and its log was read first.
         self.ended = event
         if not event.is_provisional:
+            is_unchanged = event.refusal or event.is_repeated
             self.outcomes.append(
-                (time, ExitCode.INVALID_INPUT if event.refusal else event.exit_code)
+                (time, ExitCode.INVALID_INPUT if is_unchanged else event.exit_code)
             )
         if event.refusal and self.before_launch:  # The launch has not changed the run.
             self.config, start_time, restore_count = self.before_launch
@@ -52,5 +55,10 @@ class LaunchSummary(MetricSummary, msgspec.Struct):
         is_current = self.before_launch is not None and time >= self.before_launch[1]
         if self.ended.is_provisional if self.ended else is_current:
             self.model_step = event.model_step
-            saved_step = self.ended.saved_step if self.ended else None
-            self.add_end(JobEnded(event.exit_code, event.reason, saved_step), time)
+            saved_step, earlier = self.ended.saved_step if self.ended else None, self.earlier_ended
+            ended = JobEnded(event.exit_code, event.reason, saved_step)
+            is_repeated = self.ended and self.ended.is_repeated
+            is_repeated = is_repeated and event.exit_code in EXPORTING_EXIT_CODES
+            if is_repeated and earlier and not (earlier.exit_code or earlier.is_provisional):
+                ended = JobEnded(earlier.exit_code, earlier.reason, saved_step, is_repeated=True)
+            self.add_end(ended, time)

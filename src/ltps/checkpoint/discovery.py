@@ -56,10 +56,22 @@ def read_history_ids(directories: Iterable[Path]) -> set[str]:
     return {manifest.history_id for store in stores for manifest in store.list_manifests()}
 
 
+def get_owner_path(host_directory: Path) -> Path:
+    return host_directory.parents[1] / "owners" / host_directory.name
+
+
+def read_owner(host_directory: Path) -> bytes:
+    """Return the output directory of a host directory in a separate data directory, if known."""
+    path = get_owner_path(host_directory)
+    owner = path.read_bytes() if path.exists() else b""
+    return owner if owner.startswith(b"/") else b""  # Earlier releases did not sync the file.
+
+
 def get_output_directory(store: StoreReader) -> Path | None:
     """Return the directory in which a launcher has put `store`; None for any other copy."""
     if store.directory.match("hosts/*/server-*"):
-        return store.directory.parents[2]
+        owner = read_owner(store.directory.parent)
+        return Path(os.fsdecode(owner)) if owner else store.directory.parents[2]
     return store.directory.parent if store.directory.name == COLLECTED_STORE_NAME else None
 
 

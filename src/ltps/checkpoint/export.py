@@ -185,8 +185,11 @@ def _find_best_checkpoint(directory: Path) -> SavedCheckpoint:
 
 def find_newest_checkpoint(directories: Iterable[Path]) -> SavedCheckpoint:
     """Raises CheckpointError, instead of returning an older checkpoint, if a newer may be saved."""
-    checkpoint = find_newest_local_checkpoint(directories)
-    if problem := checkpoint.describe_missing_stores():
+    directories = list(directories)
+    checkpoint = newest = find_newest_local_checkpoint(directories)
+    if not checkpoint.is_newest:  # The stores that are missing may name another best checkpoint.
+        newest = find_newest_local_checkpoint([directories[0].resolve().parent])
+    if problem := newest.describe_missing_stores():
         raise CheckpointError(problem)
     return checkpoint
 

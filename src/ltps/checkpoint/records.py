@@ -29,8 +29,8 @@ class BestRecord(msgspec.Struct, frozen=True):
     manifest: Manifest
     metrics: dict[str, float | None]
     """None stands for a non-finite value, which JSON lacks."""
-    is_evaluated: bool = False
-    """Whether `job.evaluation_script` is known to have computed `metrics`."""
+    is_evaluated: bool | None = None
+    """Whether `job.evaluation_script` has computed `metrics`; None if that is unknown."""
     is_outdated: bool = False
     """Whether `metrics` are those of an earlier version of `job.evaluation_script`."""
 
@@ -91,8 +91,10 @@ class RunRecord(msgspec.Struct, frozen=True):
     partition_arguments: dict[int, str] = {}
     """Their prefixes by partition, if they differ and not every worker can read every partition."""
     output_directory: str = ""
-    coordinator_index: int | None = None
-    """Of the coordinator that has `output_directory`."""
+    parent_id: str | None = None
+    """With etcd: identifies the directory that contains `output_directory`."""
+    coordinator_directories: dict[int, str] = {}
+    """The output directory with which each coordinator last took part."""
     step_count: int | None = None
     parent: ParentRun | None = None
     restart_id: str | None = None

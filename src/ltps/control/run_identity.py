@@ -57,6 +57,8 @@ class RunIdentity(msgspec.Struct, frozen=True):
     discarded_history_ids: frozenset[str] = frozenset()
     is_tentative: bool = False
     """Whether the launch may yet end without having discarded them."""
+    repeated_step: int | None = None
+    """Set if the launch has no step to train, and repeats what failed after this one."""
 
 
 class HostRun:

@@ -106,7 +106,10 @@ class BestCheckpointSelector:
     def _replace_outdated_score(self) -> None:
         best, score = self._catalog.run.best, self._new_best_score
         if best and best.is_outdated and score and score.step == best.manifest.checkpoint_id.step:
-            self._catalog.update_run(best=BestRecord(best.manifest, score.metrics, True))
+            # A score of unknown origin that the script does not log is one of `average_metrics`.
+            is_evaluated = bool(best.is_evaluated) or self._config.best_metric in score.metrics
+            metrics = score.metrics if is_evaluated else best.metrics
+            self._catalog.update_run(best=BestRecord(best.manifest, metrics, is_evaluated))
 
     def _announce_best(self) -> None:
         best, record = self._catalog.run.best, self._catalog.record
@@ -195,7 +198,7 @@ class BestCheckpointSelector:
             is_same &= history_id in (None, manifest.history_id)
             replicas = list_replicas(self._cluster.servers, manifest.checkpoint_id)
             if is_same and (manifest is saved or replicas.keys() >= manifest.parts.keys()):
-                is_evaluated = generation is None and history_id is None
+                is_evaluated = None if history_id else generation is None
                 self._catalog.update_run(best=BestRecord(manifest, score.metrics, is_evaluated))
             return False
         if generation is None or (

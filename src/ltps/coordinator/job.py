@@ -99,8 +99,6 @@ class JobController:
         return bool(self._stop or self._abort or self.job_outcome)
 
     def request_stop(self, outcome: Outcome, should_save: bool) -> None:
-        if outcome.exit_code == ExitCode.STOP_TIME and self.cluster.run.is_repeating_end:
-            return  # A stop would skip the final script code, which may be what has failed.
         if not should_save and self._best.is_saving:
             self._abort = self._abort or (outcome, self._clock.now)
         elif not should_save:

@@ -67,6 +67,7 @@ class RunAdmission:
                 identity,
                 is_tentative=is_tentative and catalog.saved is None,
                 history_id=catalog.record.history_id,
+                repeated_step=identity.repeated_step or self._cluster.run.repeated_step,
                 restart_id=catalog.record.run.restart_id,
                 discarded_history_ids=frozenset(catalog.record.run.discarded_history_ids),
             )

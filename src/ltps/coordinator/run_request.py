@@ -23,6 +23,8 @@ class RunRequest(msgspec.Struct, frozen=True):
     logged_saved_step: int | None = None
     """The newest saved step in the logs of earlier launches. It forbids a start at step 0."""
     output_directory: str = ""
+    parent_id: str | None = None
+    """See RunRecord."""
     step_count: int | None = None
     local_run: RunRecord = RunRecord()
     """Stands in if the stores have no record of the run, as after an upgrade or an import."""
@@ -36,10 +38,6 @@ class RunRequest(msgspec.Struct, frozen=True):
     """The history ids in this coordinator's other output directories, by path."""
     host_run: HostRun | None = None
     """None without a launcher, as in the simulator."""
-
-    @property
-    def coordinator_index(self) -> int | None:
-        return self.host_run.description.coordinator_index if self.host_run else None
 
     def would_discard_run(self, restart_id: str | None) -> bool:
         """Return whether this launch has a `--restart` other than the one with `restart_id`.

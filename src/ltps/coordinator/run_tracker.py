@@ -4,7 +4,9 @@ The decision uses the replicated RunRecord, so it does not depend on any one hos
 journal/run-identity.md has the alternatives.
 """
 
+import ast
 import math
+import os
 from collections.abc import Callable
 from typing import Any
 
@@ -53,11 +55,13 @@ class RunTracker:
         )
         """Whether the output directory has a trace of a saved checkpoint."""
         self.is_accepted = False
-        self.is_repeating_end = False
-        """Whether the launch has no step to train, and repeats what failed after the last one."""
+        self.repeated_step: int | None = None
+        """See RunIdentity."""
         self._earlier_ending: RunEnding | None = None
         """That of the checkpoint which this launch found, unless it has `--resume`."""
         self._has_new_step_count = False
+        self._delivered_step: int | None = None
+        """Of the model that an earlier launch has delivered with the same training inputs."""
         self._initial_id: CheckpointId | None = None
         """The checkpoint that this launch found."""
         catalog.is_restart_pending = request.restart_id is not None
@@ -73,7 +77,7 @@ class RunTracker:
     @property
     def awaits_stop(self) -> bool:
         """Whether no generation may start: the launcher stops the job once the run is accepted."""
-        is_starting = not (self._membership.has_job_started or self.is_repeating_end)
+        is_starting = not (self._membership.has_job_started or self.repeated_step)
         return self.request.is_after_stop_time and is_starting
 
     def get_logged_saved_step(self) -> int | None:
@@ -104,15 +108,17 @@ class RunTracker:
             self._check_history(manifest.history_id)
             self._initial_id = manifest.checkpoint_id
             run = self._read_earlier_run(manifest.checkpoint_id)
-            changed_keys = _list_changed_keys(run.inputs, inputs)
+            changed_keys = _list_changed_keys(run, inputs, self.request.output_directory)
+            self._delivered_step = self._find_delivered_step(run, changed_keys)
+            self._has_new_step_count = run.step_count != self.request.step_count
             if not self.request.is_resume_forced:
                 self._earlier_ending = run.get_ending(manifest.checkpoint_id)
                 self._check_earlier_run(run, manifest.checkpoint_id.step, changed_keys)
                 self._match_partitions(run.partition_arguments)
-                self._has_new_step_count = run.step_count != self.request.step_count
                 if (ending := self._earlier_ending) and _has_failed(ending):
                     has_finished = ending.provisional_exit_code == ExitCode.FINISHED
-                    self.is_repeating_end = has_finished and not self._has_new_step_count
+                    if has_finished and not self._has_new_step_count:
+                        self.repeated_step = manifest.checkpoint_id.step
             else:
                 catalog.update_run(argument_digests=[], partition_arguments={})
             if any(key.startswith("job.evaluation_script") for key in changed_keys):
@@ -120,6 +126,7 @@ class RunTracker:
             stop = run.stop_request
             if self.request.is_resume_forced or (stop and stop.step > manifest.checkpoint_id.step):
                 stop = None
+            changed_keys += [key for key in WARM_START_PATH_KEYS if inputs.get(key)]
             inputs = inputs | run.inputs | {key: inputs[key] for key in changed_keys}
             catalog.update_run(inputs=inputs, stop_request=stop, ending=run.ending)
             step = manifest.checkpoint_id.step
@@ -128,8 +135,10 @@ class RunTracker:
             if stop:
                 self.repeated_request = FinishRequested(stop.step, stop.reason)
         request = self.request
-        catalog.update_run(output_directory=request.output_directory, step_count=request.step_count)
-        catalog.update_run(coordinator_index=request.coordinator_index)
+        catalog.update_run(output_directory=request.output_directory, parent_id=request.parent_id)
+        if not (manifest and self.awaits_stop):
+            catalog.update_run(step_count=request.step_count)
+        self._record_directories()
         self.is_accepted = True
 
     def follow_job(self, request: FinishRequested | None, step: int | None) -> None:
@@ -148,6 +157,7 @@ class RunTracker:
             catalog.update_run(stop_request=stop)
         if self.is_accepted:
             self._record_arguments()
+            self._record_directories()
         if self.is_accepted and catalog.run.is_tentative and (step or catalog.manifest):
             catalog.update_run(is_tentative=False)
 
@@ -199,7 +209,13 @@ class RunTracker:
             saved = self._catalog.manifest
         saved_step = saved.checkpoint_id.step if saved else None
         is_provisional = outcome.exit_code in EXPORTING_EXIT_CODES
-        return JobEnded(outcome.exit_code, outcome.reason, saved_step, is_provisional, refusal)
+        is_repeated = is_provisional and saved_step is not None
+        is_repeated &= saved_step == self._delivered_step
+        if outcome.exit_code == ExitCode.FINISHED and self._has_new_step_count:
+            is_repeated &= (self.request.step_count or math.inf) <= (saved_step or 0)
+        return JobEnded(
+            outcome.exit_code, outcome.reason, saved_step, is_provisional, refusal, is_repeated
+        )
 
     def record_ending(
         self, outcome: Outcome, is_exported: bool, provisional: Outcome | None = None
@@ -226,9 +242,31 @@ class RunTracker:
         ending = RunEnding(outcome, manifest.checkpoint_id, is_exported, exit_code)
         self._catalog.update_run(ending=ending)
 
+    def _find_delivered_step(self, run: RunRecord, changed_keys: list[str]) -> int | None:
+        ending = self._initial_id and run.get_ending(self._initial_id)
+        workers = self._membership.get_members("worker")
+        digests = {member.registration.argument_digest for member in workers}
+        is_changed = bool(run.argument_digests) and not digests.issubset(run.argument_digests)
+        is_changed |= any(not key.startswith("job.evaluation_script") for key in changed_keys)
+        if ending and _is_delivered(ending) and not is_changed:
+            return ending.checkpoint_id.step
+        return None
+
+    def _record_directories(self) -> None:
+        hosts = [member.registration.host for member in self._membership.get_members("launcher")]
+        hosts += [self.request.host_run.description] if self.request.host_run else []
+        recorded = self._catalog.run.coordinator_directories
+        directories = recorded | {
+            host.coordinator_index: host.resolved_directory
+            for host in hosts
+            if host and host.coordinator_index is not None
+        }
+        if directories != recorded:
+            self._catalog.update_run(coordinator_directories=directories)
+
     def _mark_score_outdated(self, best: BestRecord | None) -> None:
         """A launcher then evaluates the best checkpoint again, before any other."""
-        if best and best.is_evaluated:
+        if best and (not best.manifest.metrics if best.is_evaluated is None else best.is_evaluated):
             self._catalog.update_run(best=msgspec.structs.replace(best, is_outdated=True))
 
     def _record_arguments(self) -> None:
@@ -323,7 +361,8 @@ class RunTracker:
         self._catalog.is_restart_pending = False
         run = self._catalog.run
         if self.request.would_discard_run(run.restart_id) and (
-            run.restart_id is None or _list_changed_keys(run.inputs, self.request.inputs)
+            run.restart_id is None
+            or _list_changed_keys(run, self.request.inputs, self.request.output_directory)
         ):
             raise JobError(
                 ExitCode.INVALID_INPUT,
@@ -397,7 +436,11 @@ def is_own_record(request: RunRequest, record: GenerationRecord) -> bool:
     if identity and identity.history_id:
         return identity.history_id == record.history_id
     is_moved = run.output_directory != request.output_directory
-    if is_moved and request.is_resume_forced and run.coordinator_index == host.coordinator_index:
+    known = request.local_run.coordinator_directories
+    known = known | {host.coordinator_index or 0: host.resolved_directory}
+    if request.is_resume_forced and any(
+        known.get(index, path) != path for index, path in run.coordinator_directories.items()
+    ):
         return False  # The record may be that of a copy which was launched later.
     if own_ids := host.history_ids - host.unowned_history_ids:
         is_discarded = not own_ids.isdisjoint(run.discarded_history_ids)
@@ -407,7 +450,11 @@ def is_own_record(request: RunRequest, record: GenerationRecord) -> bool:
     was_moved_aside = record.history_id in request.sibling_runs.values()
     if is_moved or was_moved_aside:
         return False
-    is_lost = _may_lose_directory(run.ending) and not _list_changed_keys(run.inputs, request.inputs)
+    # The launch ended in order, and the file system that held its directory is intact.
+    has_ended = run.ending and run.ending.checkpoint_id.generation == record.generation
+    was_deleted = has_ended and request.parent_id and request.parent_id == run.parent_id
+    is_lost = _may_lose_directory(run.ending) and not was_deleted
+    is_lost = is_lost and not _list_changed_keys(run, request.inputs, request.output_directory)
     return is_lost or request.logged_saved_step is not None
 
 
@@ -438,10 +485,26 @@ def _is_delivered(ending: RunEnding) -> bool:
     return ending.is_exported and ending.outcome.exit_code == ExitCode.FINISHED
 
 
-def _list_changed_keys(recorded: dict[str, Any], inputs: dict[str, Any]) -> list[str]:
+def _list_changed_keys(run: RunRecord, inputs: dict[str, Any], output_directory: str) -> list[str]:
     """A resume may omit the warm start, which it does not read, or name another copy of it."""
+    recorded = run.inputs
     keys = [key for key, value in inputs.items() if value not in (None, recorded.get(key, value))]
-    identity_keys = WARM_START_KEY, WARM_START_CONTENT_KEY
-    if all(key in inputs and inputs[key] == recorded.get(key) for key in identity_keys):
-        keys = [key for key in keys if key not in WARM_START_PATH_KEYS or not recorded[key]]
+    content_id = expected_id = inputs.get(WARM_START_CONTENT_KEY)
+    if run.parent and recorded.get("job.initial_checkpoint"):
+        expected_id = str(run.parent.step)  # Release 0.3 recorded no other trace of the content.
+    is_copy = WARM_START_KEY in inputs and inputs[WARM_START_KEY] == recorded.get(WARM_START_KEY)
+    is_copy &= content_id == recorded.get(WARM_START_CONTENT_KEY, expected_id)
+    for key in set(keys).intersection(WARM_START_PATH_KEYS):
+        # Coordinators with their own working directories resolve one relative path differently.
+        if recorded[key] and (
+            is_copy
+            or _get_relative_path(inputs[key], output_directory)
+            == _get_relative_path(recorded[key], run.output_directory)
+        ):
+            keys.remove(key)
     return [key for key in keys if key != WARM_START_CONTENT_KEY or WARM_START_KEY not in keys]
+
+
+def _get_relative_path(path: str, output_directory: str) -> str:
+    """`output_directory` is a string literal, as in RunRecord, or empty if it is unknown."""
+    return os.path.relpath(path, ast.literal_eval(output_directory)) if output_directory else path

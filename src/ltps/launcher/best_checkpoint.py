@@ -112,7 +112,7 @@ class BestDirectory:
             self._rescored_step = score.step
             self._loop.call_soon(lambda _: self._client.replace_best_score(score))
             self._report_score(score, None)  # It replaces the old one for later leaders.
-            if is_first:
+            if is_first and self._config.best_metric in score.metrics:
                 self._correct_score(score, is_outdated=False)
         self._pin_checkpoints(0, 0)
 

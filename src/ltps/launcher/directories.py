@@ -18,7 +18,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import quote
 
-from ltps.checkpoint.discovery import read_history_ids
+from ltps.checkpoint.discovery import get_owner_path, read_history_ids, read_owner
 from ltps.checkpoint.file_system import LocalFileSystem
 from ltps.checkpoint.store import StoreReader
 from ltps.config.loading import ConfigError
@@ -94,19 +94,9 @@ def _list_stores(host_directory: Path) -> list[Path]:
     return sorted(host_directory.glob("server-*"))
 
 
-def _get_owner_path(host_directory: Path) -> Path:
-    return host_directory.parents[1] / "owners" / host_directory.name
-
-
-def _read_owner(host_directory: Path) -> bytes:
-    path = _get_owner_path(host_directory)
-    owner = path.read_bytes() if path.exists() else b""
-    return owner if owner.startswith(b"/") else b""  # Earlier releases did not sync the file.
-
-
 def _write_owner(host_directory: Path, output_directory: Path) -> None:
-    path, owner = _get_owner_path(host_directory), output_directory.resolve()
-    if host_directory.parents[1].resolve() != owner and _read_owner(host_directory) != bytes(owner):
+    path, owner = get_owner_path(host_directory), output_directory.resolve()
+    if host_directory.parents[1].resolve() != owner and read_owner(host_directory) != bytes(owner):
         with describe_os_errors(f"write {path}"):
             write_durably(path, bytes(owner))
 
@@ -122,13 +112,20 @@ def _read_origin(host_directory: Path) -> Path | None:
     return None
 
 
-def _select_run_directories(paths: list[Path], output_directory: Path) -> list[Path]:
+def _select_run_directories(
+    paths: list[Path], output_directory: Path, is_restart: bool
+) -> list[Path]:
     """Return the host directories that are known to belong to the run of `output_directory`."""
     owner = output_directory.resolve()
-    own_paths = [path for path in paths if _read_owner(path) == bytes(owner)]
+    own_paths = [path for path in paths if read_owner(path) == bytes(owner)]
+    if is_restart and not read_history_ids(own_paths):
+        # `output_directory` may be a copy, whose original still needs its stores.
+        paths = [
+            path for path in paths if path in own_paths or not os.path.exists(read_owner(path))
+        ]
     history_ids = read_history_ids(own_paths) | read_output_history_ids(output_directory)
     if not history_ids:
-        unowned_paths = (path for path in paths if not _read_owner(path))
+        unowned_paths = (path for path in paths if not read_owner(path))
         own_paths += [
             path for path in unowned_paths if _read_origin(path) == Path(format_path(owner))
         ]
@@ -141,7 +138,7 @@ def _select_unowned_directories(
     paths: list[Path], output_directory: Path, is_resume_forced: bool
 ) -> list[Path]:
     """Return the directories without an owner whose run may have moved to `output_directory`."""
-    origins = {path: _read_origin(path) for path in paths if not _read_owner(path)}
+    origins = {path: _read_origin(path) for path in paths if not read_owner(path)}
     namesakes = [
         path for path, origin in origins.items() if origin and origin.name == output_directory.name
     ]
@@ -193,6 +190,7 @@ def claim_host_directory(
     adoption_delay_s: float,
     may_use_unowned_stores: bool,
     is_resume_forced: bool,
+    is_restart: bool = False,
 ) -> HostDirectory:
     """Lock an existing host directory, preferably one of `site`, or else create one."""
     root = data_directory / "hosts"
@@ -201,7 +199,7 @@ def claim_host_directory(
     paths = [path for path in paths if bool(_list_stores(path)) == has_servers]
     run_paths, unowned_paths = paths, []
     if data_directory.resolve() != output_directory.resolve():
-        run_paths = _select_run_directories(paths, output_directory)
+        run_paths = _select_run_directories(paths, output_directory, is_restart)
         knows_run = read_history_ids(run_paths) or read_output_history_ids(output_directory)
         if may_use_unowned_stores and not knows_run:
             unowned_paths = _select_unowned_directories(paths, output_directory, is_resume_forced)

@@ -44,7 +44,7 @@ from ltps.launcher.process_messages import (
 from ltps.launcher.scripts import (
     describe_exception,
     finalize_script,
-    flush_files,
+    release_resources,
     run_script,
     set_rank_variables,
 )
@@ -177,7 +177,7 @@ class ProcessMain:
         signals = StopSignalMonitor()
         error = self._run_training_script(client)
         if client.is_restarting and not node.outcome:
-            flush_files()  # The script has not ended, so its threads and exit handlers do not.
+            release_resources()  # Its threads and exit handlers are for the end of the script.
             return Outcome(ExitCode.EVICTED, SCRIPT_RESTART_REASON)
         if client.is_restarting:
             error = None
@@ -206,6 +206,7 @@ class ProcessMain:
                     f"{outcome.reason}; restart {restart_count} of job.max_restart_count={limit}"
                 )
                 print_error(f"warning: {reason}")
+                release_resources()
                 return Outcome(ExitCode.EVICTED, reason)
             client.fail(outcome.exit_code, outcome.reason)
             wait([node_outcome], self._config.cluster.stall_timeout_s)

@@ -148,7 +148,7 @@ class HostLauncher:
                 self._request_stop(describe_signal(self._signals[0]))
             elif self._client.worker_requests:
                 self._start_additional_worker(self._client.worker_requests.popleft().partition)
-            elif time.time() >= self._launch.stop_time and self._client.is_run_accepted:
+            elif time.time() >= self._launch.stop_time and self._client.may_apply_stop_time:
                 reason = f"reached job.stop_time = {self._config.job.stop_time}"
                 self._request_stop(Outcome(ExitCode.STOP_TIME, reason))
             elif self._has_coordinator:
@@ -173,7 +173,8 @@ class HostLauncher:
             self._loop.call_soon(lambda _: self._client.request_checkpoint())
             host_id = self._launch.host_directory.host_id
             self._loop.call_soon(lambda _: self._client.request_drain(host_id))
-        if self._launch.faults.time_origin is None:  # No step has run, so nothing is unsaved.
+        has_unsaved_steps = self._launch.faults.time_origin is not None
+        if not has_unsaved_steps and outcome.exit_code not in EXPORTING_EXIT_CODES:
             self._set_local_outcome(outcome, OUTCOME_TIMEOUT_S)
         else:
             self._is_saving = True
@@ -371,8 +372,10 @@ class HostLauncher:
         if client.job_outcome:
             self._acknowledge_end(failure, True, self._has_exported, self._export_failure)
         failure = failure or self._export_failure
+        reason = f"no coordinator has confirmed the job's outcome ({outcome.reason}) to this host"
+        unconfirmed = Outcome(ExitCode.STALLED, reason)
         if client.job_outcome is None:
-            return failure or outcome
+            return failure or unconfirmed
 
         def is_done() -> bool:
             has_processes = self._supervisor.has_processes("coordinator", "server")
@@ -393,14 +396,8 @@ class HostLauncher:
             return client.result.outcome
         self._supervisor.cancel_starts("coordinator")
         self._supervisor.kill_processes("coordinator", "server")
-        if failure:
-            return failure
-        if len(self._signals) > signal_count:
-            return describe_signal(self._signals[0])
-        reason = (
-            f"the job {outcome.reason}, but no coordinator has confirmed its result to this host"
-        )
-        return Outcome(ExitCode.STALLED, reason)
+        is_interrupted = len(self._signals) > signal_count
+        return failure or (describe_signal(self._signals[0]) if is_interrupted else unconfirmed)
 
     def _wait_for_evaluation(self, signal_count: int) -> None:
         try:

@@ -31,9 +31,12 @@ class LauncherNode(CoordinatorClient):
         self._resolution_time = self._notice_time
 
     @property
-    def is_run_accepted(self) -> bool:
-        """Until it is set, the stores may hold a run whose model this launch must not export."""
-        return bool(self.run_identity and self.run_identity.history_id)
+    def may_apply_stop_time(self) -> bool:
+        identity = self.run_identity
+        if not (identity and identity.history_id):
+            return False  # The stores may hold a run whose model this launch must not export.
+        # A stop would skip the final script code, which may be what has failed.
+        return identity.repeated_step is None or (self.step or 0) > identity.repeated_step
 
     def _complete_registration(self, identity: Peer) -> None:
         if self.identity is None and not self._launch.is_whole_cluster:

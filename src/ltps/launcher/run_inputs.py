@@ -17,7 +17,12 @@ from ltps.config.script_config import LAUNCH_RECORD_NAME
 from ltps.coordinator.run_request import JOB_KEYS, RunRequest
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.launcher.directories import MODEL_FILE_NAME
-from ltps.launcher.run_trace import COORDINATOR_DIRECTORY_NAME, read_output_history_ids, read_trace
+from ltps.launcher.run_trace import (
+    COORDINATOR_DIRECTORY_NAME,
+    assign_parent_id,
+    read_output_history_ids,
+    read_trace,
+)
 from ltps.launcher.sources import SourceSnapshot
 from ltps.logs.control_events import JobEnded
 from ltps.logs.event_log import list_logs
@@ -34,6 +39,7 @@ def complete_run_request(
         request,
         inputs=inputs,
         output_directory=ascii(str(output_directory.resolve())),
+        parent_id=assign_parent_id(output_directory) if config.metadata.etcd_endpoints else None,
         step_count=config.job.step_count,
         history_ids=read_output_history_ids(output_directory),
         ended_launch_ids=read_trace(output_directory / COORDINATOR_DIRECTORY_NAME).ended_launch_ids,

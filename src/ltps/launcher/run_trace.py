@@ -14,6 +14,7 @@ from ltps.file_sync import sync_path
 
 COORDINATOR_DIRECTORY_NAME = "coordinator"
 _FILE_NAME = "run.json"
+_PARENT_ID_NAME = ".ltps-id"
 
 
 class RunTrace(msgspec.Struct, frozen=True):
@@ -57,6 +58,18 @@ def update_trace(directory: Path, **changes: object) -> None:
     if (updated := msgspec.structs.replace(trace, **changes)) != trace:
         with contextlib.suppress(OSError):  # A host with a full disk keeps training.
             write_durably(directory / _FILE_NAME, msgspec.json.encode(updated))
+
+
+def assign_parent_id(output_directory: Path) -> str | None:
+    """Return an id that the loss of the directory's disk changes, but not its deletion."""
+    directory = output_directory.resolve()
+    path = directory.parent / _PARENT_ID_NAME
+    with contextlib.suppress(OSError):
+        if not os.path.ismount(directory):
+            with contextlib.suppress(FileExistsError), path.open("x") as file:
+                file.write(os.urandom(16).hex())
+            return path.read_text(errors="replace") or None
+    return None
 
 
 def read_output_history_ids(output_directory: Path) -> frozenset[str]:

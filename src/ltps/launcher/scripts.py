@@ -10,6 +10,7 @@ import sys
 import threading
 import traceback
 import types
+import weakref
 import zlib
 from collections.abc import Sequence
 from pathlib import Path
@@ -78,6 +79,12 @@ def finalize_script() -> None:
     atexit._run_exitfuncs()
     sys.modules["__main__"] = types.ModuleType("__main__")  # Releases the script's objects.
     flush_files()
+
+
+def release_resources() -> None:
+    """Flush the files and remove the temporary directories of a script that has not ended."""
+    flush_files()
+    weakref.finalize._exitfunc()  # type: ignore[attr-defined]
 
 
 def flush_files() -> None:

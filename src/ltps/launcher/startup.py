@@ -105,6 +105,7 @@ def launch_host(record: LaunchRecord, options: HostOptions) -> int:
         adoption_delay_s=0 if is_whole_cluster else directories.ADOPTION_DELAY_S,
         may_use_unowned_stores=not os.environ.pop(_REJECTED_STORES_VARIABLE, None),
         is_resume_forced=options.is_resume_forced,
+        is_restart=request.would_discard_run(restart.read_restart_id(output_directory)),
     )
     if foreign_paths := host_directory.foreign_paths:
         print_error(

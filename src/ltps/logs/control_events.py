@@ -19,6 +19,8 @@ class JobEnded(Event, tag="job_ended"):
     """Whether the outcome may change until an OutcomeConfirmed."""
     refusal: str | None = None
     """Why this launch was refused. The other fields then repeat the run's outcome, if any."""
+    is_repeated: bool = False
+    """Whether an earlier launch has delivered this model, with the same training inputs."""
 
 
 class OutcomeConfirmed(Event, tag="outcome_confirmed"):

@@ -260,7 +260,9 @@ class StoreService:
             with contextlib.suppress(*STORAGE_ERRORS):  # The next update reports the error.
                 apply_store_update(self._stores[store_id], update)
 
-    def _read_report(self, store: CheckpointStore, is_updated: bool = False) -> messages.StoreReport:
+    def _read_report(
+        self, store: CheckpointStore, is_updated: bool = False
+    ) -> messages.StoreReport:
         if update := self._deferred_updates.get(store.store_id):
             return messages.StoreReport(store.store_id, update.record, [], [], [], [])
         report = read_store_report(store)

@@ -7,7 +7,6 @@ import pytest
 
 from ltps.exchange.assignment import ExitCode
 from ltps.launcher.addresses import LOOPBACK_HOST, find_free_port
-from tests.known_issues.support import mark_known_issue
 from tests.launcher.scripts import ENDLESS_STEP_COUNT, create_script
 from tests.support.etcd import EtcdCluster
 
@@ -29,7 +28,6 @@ def start_node(jobs, tmp_path):
         yield start_job
 
 
-@mark_known_issue("a deleted output directory looks like the loss of all disks")
 def test_preempted_night_that_was_deleted_is_trained_again(start_node):
     job = start_node("nights/1", ENDLESS_STEP_COUNT)
     job.wait_for_step(2)
@@ -40,7 +38,6 @@ def test_preempted_night_that_was_deleted_is_trained_again(start_node):
     assert job.wait_for_exit(None) == ExitCode.FINISHED
 
 
-@mark_known_issue("--resume ignores a copy's record only if the same coordinator wrote it")
 def test_original_resumes_under_a_standby_after_a_launch_on_its_copy(jobs, start_node):
     port = int(jobs.coordinator.rpartition(":")[2])
     jobs.coordinator += f",{LOOPBACK_HOST}:{find_free_port()}"
@@ -51,3 +48,12 @@ def test_original_resumes_under_a_standby_after_a_launch_on_its_copy(jobs, start
         reservation.bind((LOOPBACK_HOST, port))  # The next coordinator binds the second address.
         job = start_node("output", 3, "--resume", settings=SHORT_TIMEOUT)
         assert job.wait_for_exit(None) == ExitCode.FINISHED
+
+
+def test_preempted_night_whose_disk_was_replaced_stops(jobs, start_node):
+    job = start_node("disk/1", ENDLESS_STEP_COUNT)
+    job.wait_for_step(2)
+    job.process.terminate()
+    job.wait_for_exit(ExitCode.TERMINATED)
+    shutil.rmtree(jobs.directory / "disk")
+    start_node("disk/1", 2, settings=SHORT_TIMEOUT).wait_for_exit(ExitCode.CHECKPOINT_LOST)
