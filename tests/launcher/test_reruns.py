@@ -1,6 +1,9 @@
 """A further launch on a run's directories, or on a copy, loses and falsifies nothing of it."""
 
+import os
 import shutil
+import subprocess
+import sys
 from unittest.mock import Mock
 
 import pytest
@@ -13,7 +16,7 @@ from ltps.launcher.best_checkpoint import BestDirectory
 from ltps.simulation import create_config
 from tests.launcher.scripts import create_script
 from tests.support.etcd import EtcdCluster
-from tests.support.jobs import run_ltps
+from tests.support.jobs import TIMEOUT_S, run_ltps
 from tests.support.scripts import BEST_SCORE, SINGLE_WORKER, STOP_AT_MARKER, wait_while_running
 
 ALL_ROLES = {"run_coordinator": True, "worker_count": 1, "server_count": 2}
@@ -262,3 +265,25 @@ def test_best_checkpoint_is_not_exported_from_a_minority_of_the_stores(jobs, tmp
         shutil.rmtree(store)
     result = run_ltps("export", directory / "best", tmp_path / "export", expected_exit_code=1)
     assert "found only 1 of 3 stores" in result.stderr
+
+
+def test_restart_under_plain_python_keeps_its_own_log(tmp_path):
+    (path := tmp_path / "train.py").write_text(create_script("source = range(3)"))
+    for value in "01":
+        environment = os.environ | {"LTPS_OUTPUT_DIRECTORY": "output", "LTPS_RESTART": value}
+        command = [sys.executable, path]
+        subprocess.run(command, cwd=tmp_path, env=environment, check=True, timeout=TIMEOUT_S)
+    assert len(list(tmp_path.glob("output/logs/worker-*"))) == 1
+    run_ltps("report", tmp_path / "output", "--check")
+
+
+def test_longer_rerun_of_a_job_that_failed_at_its_end_saves_at_the_stop_time(jobs):
+    def create_epoch_script(epoch_count):
+        script = create_script("source = range(2)", epilogue="assert False")
+        return script.replace("(source)", f"(source, epoch_count={epoch_count})")
+
+    jobs.run_job(jobs.write_job(create_epoch_script(1), SINGLE_WORKER), ExitCode.FAILED)
+    settings = SINGLE_WORKER | {"job.stop_time": "2020-01-01T00:00"}
+    script = create_epoch_script(10**6)
+    (job := jobs.start_job(jobs.write_job(script, settings))).wait_for_exit(ExitCode.STOP_TIME, 120)
+    assert job.load_model()["weight"][0, 0] == job.read_events("job_ended")[-1]["saved_step"] > 2

@@ -15,8 +15,6 @@ MAX_INCIDENT_COUNT = 1000
 class LaunchSummary(MetricSummary, msgspec.Struct):
     config: dict[str, Any] = {}
     ended: JobEnded | None = None
-    earlier_ended: JobEnded | None = None
-    """`ended` before the latest `job_started`."""
     outcomes: list[tuple[float, int]] = []
     """The time and the exit code of each launch's end."""
     model_step: int | None = None
@@ -34,7 +32,7 @@ class LaunchSummary(MetricSummary, msgspec.Struct):
 
     def add_start(self, event: JobStarted, time: float) -> None:
         self.before_launch = (self.config or event.config, time, len(self.restore_steps))
-        self.config, self.ended, self.earlier_ended = event.config, None, self.ended
+        self.config, self.ended = event.config, None
 
     def add_end(self, event: JobEnded, time: float) -> None:
         if event.is_provisional and self.ended and self.outcomes and time < self.outcomes[-1][0]:
@@ -55,10 +53,10 @@ class LaunchSummary(MetricSummary, msgspec.Struct):
         is_current = self.before_launch is not None and time >= self.before_launch[1]
         if self.ended.is_provisional if self.ended else is_current:
             self.model_step = event.model_step
-            saved_step, earlier = self.ended.saved_step if self.ended else None, self.earlier_ended
+            saved_step = self.ended.saved_step if self.ended else None
             ended = JobEnded(event.exit_code, event.reason, saved_step)
-            is_repeated = self.ended and self.ended.is_repeated
-            is_repeated = is_repeated and event.exit_code in EXPORTING_EXIT_CODES
-            if is_repeated and earlier and not (earlier.exit_code or earlier.is_provisional):
-                ended = JobEnded(earlier.exit_code, earlier.reason, saved_step, is_repeated=True)
+            exit_codes = [code for _, code in self.outcomes if code != ExitCode.INVALID_INPUT]
+            is_repeated = self.ended and self.ended.is_repeated and exit_codes[-1:] == [0]
+            if is_repeated and event.exit_code in EXPORTING_EXIT_CODES:
+                ended = JobEnded(0, f"finished at step {saved_step}", saved_step, is_repeated=True)
             self.add_end(ended, time)

@@ -82,11 +82,16 @@ class EarlierResults:
     of this launch are written but not listed, and no monitor may run.
     """
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, own_log_name: str | None = None) -> None:
+        def omit_own_log(names: list[str]) -> list[str]:
+            return [name for name in names if name != own_log_name]
+
         self._directory = directory
         self.trace_directory = directory / COORDINATOR_DIRECTORY_NAME
-        _remove_tentative_logs(directory, self.trace_directory, list_all_logs(directory))
-        self._accepted_logs, self._all_logs = list_logs(directory), list_all_logs(directory)
+        names = omit_own_log(list_all_logs(directory))
+        _remove_tentative_logs(directory, self.trace_directory, names)
+        self._accepted_logs = omit_own_log(list_logs(directory))
+        self._all_logs = omit_own_log(list_all_logs(directory))
         paths = [directory / name for name in _REPLACED_FILE_NAMES]
         self._contents = {path: path.read_bytes() if path.is_file() else None for path in paths}
         self.has_run = bool(self._contents[directory / SUMMARY_FILE_NAME]) or any(

@@ -63,8 +63,10 @@ class ForegroundJob:
             site=config.cluster.sites[0],
         )
         connection = Connection(record)
+        incarnation = os.urandom(8).hex()
+        self._log_name = f"worker-{incarnation}"
         self._events = EventWriter(
-            directory, "worker", record.site, max_bytes=config.logs.get_max_bytes()
+            directory, "worker", record.site, incarnation, config.logs.get_max_bytes()
         )
         self._loop = connection.open_loop(self._events)
         self._node = WorkerNode(connection.create_context(self._loop, "foreground", self._events))
@@ -84,7 +86,8 @@ class ForegroundJob:
         ) as process:
             assert process.stdin and process.stdout
             with process.stdin:
-                pickle.dump((self._pid, pickle.dumps(record), directory), process.stdin)
+                arguments = self._pid, pickle.dumps(record), directory, self._log_name
+                pickle.dump(arguments, process.stdin)
             printed_step = None
             for line in process.stdout:
                 step = line.split()[1] if line.startswith(b"step ") else None

@@ -8,7 +8,7 @@ from ltps.launcher import runtime
 
 
 def main() -> None:
-    parent_pid, record_data, output_directory = pickle.load(sys.stdin.buffer)
+    parent_pid, record_data, output_directory, log_name = pickle.load(sys.stdin.buffer)
     runtime.exit_with_parent(parent_pid)
     runtime.configure_environment()  # Must precede the first import of NumPy.
     from ltps.launcher.startup import HostOptions, exit_on_errors, launch_host
@@ -21,6 +21,7 @@ def main() -> None:
         coordinator_address=record.coordinator_addresses[0],
         is_resume_forced=os.environ.get("LTPS_RESUME") == "1",
         should_restart=os.environ.get("LTPS_RESTART") == "1",
+        worker_log_name=log_name,
     )
     with exit_on_errors():
         sys.exit(launch_host(record, options))

@@ -51,6 +51,8 @@ class HostOptions(NamedTuple):
     faults: FaultFile | None = None
     is_resume_forced: bool = False
     should_restart: bool = False
+    worker_log_name: str | None = None
+    """Of this launch's worker, if it has started before the launcher."""
 
 
 @contextlib.contextmanager
@@ -93,7 +95,8 @@ def launch_host(record: LaunchRecord, options: HostOptions) -> int:
         request = msgspec.structs.replace(
             request, sibling_runs=sibling_runs, is_after_stop_time=stop_time <= time.time()
         )
-        results = _open_output_directory(output_directory, record, request, stop_time)
+        results = EarlierResults(output_directory, options.worker_log_name)
+        _check_output_directory(output_directory, results, record, request, stop_time)
         update_trace(results.trace_directory, coordinator_index=coordinator_index)
         write_active_faults(output_directory, options.faults)
         write_launch_record(output_directory, record)
@@ -155,11 +158,14 @@ def launch_host(record: LaunchRecord, options: HostOptions) -> int:
     return int(outcome.exit_code)
 
 
-def _open_output_directory(
-    directory: Path, record: LaunchRecord, request: RunRequest, stop_time: float
-) -> EarlierResults:
+def _check_output_directory(
+    directory: Path,
+    results: EarlierResults,
+    record: LaunchRecord,
+    request: RunRequest,
+    stop_time: float,
+) -> None:
     """Make the checks that need no other host, and preserve the results that they put at risk."""
-    results = EarlierResults(directory)
     is_restart = request.would_discard_run(restart.read_restart_id(directory))
     if not (is_restart or request.is_resume_forced):
         restart.check_no_pending_restart(directory)
@@ -169,7 +175,6 @@ def _open_output_directory(
         restart.check_restart(directory, record.config, stop_time)
     if (is_restart and results.has_run) or request.is_logged_as_finished:
         results.preserve_results()
-    return results
 
 
 def _describe_host(
