@@ -9,9 +9,12 @@ launch on a copy made the original exit with 6.
 
 **Fix.** A discard that no store confirms erases nothing: the launch exits with 2, or with 6 if the new run has saved a checkpoint elsewhere. Such a launch logs no saved step from etcd, which
 had blocked the later `--resume`. A record whose run is in a sibling directory belongs to that directory. With `--resume`, a record
-that this coordinator wrote for another output directory is ignored.
+is ignored if it has another output directory for any coordinator than this host and its collected checkpoint know. Comparing only the leader's had failed under a standby.
 
-**Cost.** The original of a copy that was launched later needs `--resume`, and with standbys, the coordinator that led the copy must start first (no test covers the other order, which exits with 6): without it, that directory cannot be told from an outdated copy. A night that was deleted, or moved to another parent
-directory, still exits with 6 until it gets another path or `--restart`, since that looks like the loss of all disks.
+A deleted night looked like the loss of all disks. The record now has the id in `.ltps-id` beside the output directory, which a deletion keeps and a new disk lacks. A device and inode number was rejected:
+it differs between the clients of a shared file system, and is equal on clones of a machine image.
 
-**Tests.** The first two in tests/launcher/test_reruns.py, and `test_preempted_night_that_was_moved_aside_is_trained_again_despite_etcd` in tests/launcher/test_nights.py.
+**Cost.** The original of a copy that was launched later needs `--resume`: without it, that directory cannot be told from an outdated copy. A night whose parent directory is gone too, or that was deleted
+after a crash, which may itself have cost the directory, exits with 6 until it gets another path or `--restart`.
+
+**Tests.** tests/launcher/test_etcd_records.py, the first two in tests/launcher/test_reruns.py, and `test_preempted_night_that_was_moved_aside_is_trained_again_despite_etcd` in tests/launcher/test_nights.py.

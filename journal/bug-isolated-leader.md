@@ -18,3 +18,5 @@ waits only 5 s for a host that does not know of the end.
 
 **Tests.** `test_standby_replaces_a_leader_that_reaches_only_etcd` and `test_job_ends_if_no_coordinator_reaches_the_stores` in
 tests/recovery/test_standby_failures.py. The second guards the fix, and has no counterpart in the old code. The case before a start has no test.
+
+A leader that took over without servers ended the job with only their count. It now names the missing voters (`test_job_ends_if_no_coordinator_reaches_the_stores`).

@@ -15,5 +15,8 @@ only repeats a failed end now ignores that time.
 
 **Tests.** `test_restart_that_only_validates_erases_nothing` in tests/launcher/test_reruns.py, and `test_launch_that_trains_nothing_keeps_the_failure` in tests/recovery/test_run_tracker.py.
 
-**Open.** `--resume` on a finished run that adds no step turns the verdict `good` into a warning (tests/known_issues/test_rerun_results.py). That warning also keeps a `--resume` with
-new inputs that trains nothing from passing the gate, and the logs do not tell the two apart. No fix was tried.
+## The verdict of a finished run
+
+`--resume` on a finished run, and an extension after `job.stop_time`, trained nothing and turned `good` into a warning. That warning also keeps a `--resume` with new inputs that trains nothing
+from passing the gate, so it could not simply go. `job_ended` now says whether the model was delivered before with the same training inputs, and the summary then keeps the earlier outcome.
+A launch after the stop time records no new step count, which had made its repetition exit with 2. Tests: `test_resume_without_a_step_keeps_the_verdict` and `test_extension_after_the_stop_time_stays_unfinished`.

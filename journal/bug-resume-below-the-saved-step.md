@@ -19,7 +19,19 @@ A shorter wait for disks that are not copies was rejected: a reverted snapshot o
 servers serve all recorded stores was tried and undone: with an old backup of all stores on one host, a job resumed at step 65 instead of 304.
 Servers beyond `cluster.server_count` cannot be awaited once every record of them is lost.
 
-**Cost.** A launch with a missing server starts after 294 s instead of 12 s, with default timeouts.
+**Witnesses.** That wait only postponed the wrong resume, and it delayed every launch with a missing server. No content of a disk shows that it was reverted, but the host's memory can: after each update,
+and before its reply, a server writes the store's record order and newest manifest id to `/dev/shm`. A store that is not behind that file has lost nothing that it acknowledged, so a majority of such stores needs no wait.
+A store that is behind names the manifest that it has lost, and the launch exits with 6 unless the other stores rule that checkpoint out. Unlike inode numbers or change times, this also detects a volume's snapshot.
+
+| What remains | Why |
+|---|---|
+| After a reboot, reverted disks and a host that is absent for the whole wait resume an older checkpoint | That equals a power loss after which one host stays down. Stopping there would make every such relaunch need an operator |
+| All stores are restored from a backup, and none is missing | That is how an operator returns to a backup |
+| A volume advances on another host, is reverted, and returns to its first host | That host's witness is outdated too |
+
+All three need a disk that undoes an `fsync`. Disks that are *lost*, on any number of hosts, never gave an older checkpoint: an empty store has a new id and no vote. The guarantee therefore needs no limit on their number.
+
+**Cost.** Without witnesses, a launch with a missing server starts after 294 s instead of 12 s, with default timeouts. Each store has a file of about 150 bytes in `/dev/shm`.
 
 **Tests.** tests/recovery/test_cold_start.py, and `test_stores_behind_a_link_are_exported_and_start_a_job` in
 tests/recovery/test_replica_hosts.py.

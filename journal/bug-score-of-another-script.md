@@ -17,6 +17,16 @@ a best checkpoint of release 0.3 is not scored again.
 
 **Cost.** One more evaluation. Other earlier checkpoints are gone, and are not compared again.
 
-**Open.** A corrected *training* script keeps the scores of its `average_metrics`. Only that script can compute them, within its loop, and discarding them fails as above.
+**Open.** A corrected *training* script keeps the scores of its `average_metrics`. Take a run whose best score is 1000, and whose edited script then reports 1. If the edit redefined the metric,
+the new checkpoint is the best. If it raised the epoch count or removed an exception, and the model has overfitted, the old one is. ltps sees the same digests and scores in both cases.
+
+| Option | Result |
+|---|---|
+| The first new score replaces the old one | Rejected: every edit, even after an exception in the final code, would replace the night's best checkpoint by a worse one, or fail its threshold. The failed attempt above showed that for evaluation scripts |
+| The same, and keep the old checkpoint in another directory | Rejected: it loses no data, but `best` and the exit code are still wrong after the far more common edit |
+| Compare the two scripts' scores of one version | Rejected: most resumes validate no version twice, and equal code need not give equal bits |
+| Restore the best checkpoint, let the new script validate it, then restore the newest | Would be right. Not built: it needs a generation below the saved step that abandons nothing and saves nothing, which the catalog, the workers and `ltps verify` all exclude |
+
+A metric with a new name starts a new comparison (`test_renamed_metric_replaces_the_best_score_of_the_earlier_script`).
 
 **Tests.** Those about the earlier best checkpoint's score in tests/launcher/test_reruns.py; tests/known_issues/test_rerun_results.py for the open case.

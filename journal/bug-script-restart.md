@@ -16,3 +16,5 @@ the result of a wrapped `torch.ones`. Every restart now gets a new process, and 
 A new process restores its data position only after the others have restored theirs.
 
 **Tests.** `tests/training/test_script_restart.py`, and `test_scripts_that_cannot_run_twice_do_not_restart_in_turns` in `test_epoch_loop.py`.
+
+A restart skips the exit handlers, and so leaked each `TemporaryDirectory` of the script (found by a model tester of this fix). It now runs the `weakref` finalizers: `test_restarted_script_leaves_no_temporary_directory`.
