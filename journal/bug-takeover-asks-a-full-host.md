@@ -14,3 +14,15 @@ other worker can take turns on its partition, and that narrowed scope also selec
 **Cost.** Each ignored round delays the takeover by 5 T.
 
 **Test.** `test_host_that_cannot_start_more_workers_is_not_the_only_one_asked` and the `iterable` case in tests/training/test_leaving_host.py.
+
+## Full sites, and relaunches
+
+An independent model tester of the promises found two more stalls that ended with exit code 5.
+
+| Symptom | Cause |
+|---|---|
+| A site loses more workers than it keeps | Other sites were asked only if the site had no worker at all |
+| A host that took over a worker is relaunched | It was taken to restart that worker by itself, and was never asked again |
+
+**Fix.** The coordinator no longer guesses from turns. Each launcher reports its `--workers`, so the coordinator knows which workers a host starts by itself and how many
+more it can start. No request is ignored, which also removes the delay above. **Test.** `test_takeover_uses_another_site_and_is_repeated_after_a_relaunch`.

@@ -93,3 +93,25 @@ def test_host_that_cannot_start_more_workers_is_not_the_only_one_asked(jobs):
     job.wait_for_event("generation_started", lambda event: event["generation"] > 1)
     (jobs.directory / "finish").touch()
     job.wait_for_exit()
+
+
+def test_takeover_uses_another_site_and_is_repeated_after_a_relaunch(jobs):
+    """Site b keeps one worker of three, and its host can start only one more."""
+    script = create_script(setup="source = range(10**9)", in_step=STOP_AT_MARKER)
+    settings = {"cluster.worker_count": 4, "cluster.sites": ["a", "b"]}
+    job_file = jobs.write_job(script, settings | {"cluster.stall_timeout_s": 60})
+    options = {"site": "a", "run_coordinator": True, "server_count": 2, "worker_count": 1}
+    job = jobs.start_node(job_file, "output", **options)
+    lost = jobs.start_node(job_file, "lost", site="b", worker_count=2)
+    remaining = jobs.start_node(job_file, "remaining", site="b", worker_count=1)
+    job.wait_for_step(3)
+    lost.kill_host()
+    generation = job.wait_for_event("generation_started", lambda event: event["generation"] > 1)
+    job.wait_for_step(generation["first_step"] + 2, generation=generation["generation"])
+    job.signal_host(signal.SIGTERM)
+    job.wait_for_exit(ExitCode.TERMINATED)
+    remaining.wait_for_exit(ExitCode.TERMINATED)
+    (jobs.directory / "finish").touch()
+    job = jobs.start_node(job_file, "output", **options)
+    jobs.start_node(job_file, "remaining", site="b", worker_count=1)
+    job.wait_for_exit()

@@ -5,6 +5,7 @@ from collections import Counter
 from ltps.control.reader_messages import WorkerRequested
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.errors import JobError, format_names
+from ltps.coordinator.member import Member
 from ltps.exchange.assignment import ExitCode
 
 _REQUEST_TIME_FRACTION = 1 / 3
@@ -20,8 +21,8 @@ class UnreadPartitionMonitor:
         self._has_training_ended = has_training_ended
         self._start_times: dict[int, float] = {}
         self._request_times: dict[int, float] = {}
-        self._request_counts: Counter[str] = Counter()
-        """By host. One that cannot start more workers ignores requests, so it must lose turns."""
+        self._additional_counts: Counter[Member] = Counter()
+        """By launcher: the workers that it has started on request."""
 
     def check_partitions(self, unread: list[int], is_blocked: bool) -> None:
         config, now = self._cluster.config, self._cluster.clock.now
@@ -48,28 +49,43 @@ class UnreadPartitionMonitor:
             self._request_workers(due)
 
     def _request_workers(self, partitions: set[int]) -> None:
-        """For each partition without a process, ask the site's host with the fewest workers."""
-        membership = self._cluster.membership
-        launchers = {member.slot.host_id: member for member in membership.get_members("launcher")}
-        workers = [
-            item for item in membership.get_members("worker") if item.slot.host_id in launchers
-        ]
-        counts = Counter(member.slot.host_id for member in workers)
+        """For each partition without a process, ask a host that can start one more worker.
+
+        The partition's site comes first, and then the host with the fewest workers.
+        """
+        membership, additional = self._cluster.membership, self._additional_counts
+        workers = membership.get_members("worker")
+        own_counts = {
+            member: host.worker_count
+            for member in membership.get_members("launcher")
+            if (host := member.registration.host)
+        }
+        launchers = {member.slot.host_id: member for member in own_counts}
+        for slot in (member.slot for member in workers):
+            if launcher := launchers.get(slot.host_id):
+                count = slot.local_index + 1 - own_counts[launcher]
+                additional[launcher] = max(additional[launcher], count)
         partitions = partitions.difference(member.peer.index for member in workers)
-        previous_hosts = {
-            record.index: record.slot.host_id
+        previous_slots = {
+            record.index: record.slot
             for record in membership.indexes.get_persistent_records()
             if record.slot.role == "worker"
         }
         if not self._has_training_ended:  # The host of an unused index may still be starting.
-            partitions &= previous_hosts.keys()
+            partitions &= previous_slots.keys()
         sites = membership.indexes.get_partition_sites()
         for index in sorted(partitions):
-            others = [item for item in workers if item.slot.host_id != previous_hosts.get(index)]
-            candidates = [item for item in others if item.peer.site == sites[index]]
+            hosts = [member for member, count in own_counts.items() if additional[member] < count]
+            if (previous := previous_slots.get(index)) and (
+                launcher := launchers.get(previous.host_id)
+            ):
+                has_started = previous.local_index < own_counts[launcher] + additional[launcher]
+                # That launcher restarts the worker itself, so another would fail there too.
+                hosts = [member for member in hosts if member is not launcher or not has_started]
+            candidates = [member for member in hosts if member.peer.site == sites[index]]
             if self._cluster.config.data.scope == "global":
-                candidates = candidates or others
-            if hosts := [item.slot.host_id for item in candidates]:
-                host_id = min(hosts, key=lambda key: counts[key] + self._request_counts[key])
-                self._request_counts[host_id] += 1
-                membership.send_message(launchers[host_id], WorkerRequested(index))
+                candidates = candidates or hosts
+            if candidates:
+                launcher = min(candidates, key=lambda item: own_counts[item] + additional[item])
+                additional[launcher] += 1
+                membership.send_message(launcher, WorkerRequested(index))

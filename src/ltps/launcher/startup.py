@@ -190,6 +190,7 @@ def _describe_host(
         resolved_directory=format_path(options.output_directory.resolve()),
         input_digests=compute_input_digests(config, request.inputs),
         has_restart=options.should_restart,
+        worker_count=options.worker_count,
         history_ids=stored_ids.union(request.history_ids, traced_ids),
         stored_history_ids=stored_ids,
         unowned_history_ids=frozenset(read_history_ids(directory.unowned_paths)),
