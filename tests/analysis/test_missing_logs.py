@@ -1,5 +1,7 @@
 """No verdict is good because events are missing."""
 
+import signal
+
 import pytest
 
 from ltps.analysis.report import build_report
@@ -9,6 +11,7 @@ from tests.analysis.editable_log import EditableLog
 from tests.analysis.synthetic_job import summarize_records, write_logs
 from tests.launcher.scripts import create_script
 from tests.support.jobs import run_ltps
+from tests.support.scripts import SINGLE_WORKER, continue_script, wait_for_script, write_job
 
 
 def get_verdict(records, is_alive=False):
@@ -85,3 +88,23 @@ def test_steps_of_processes_without_any_log_are_named(jobs):
     records = [record for record in job.read_events() if record["incarnation"] not in lost]
     assert get_verdict(job.read_events()).level == "good"
     assert "50.0% of the steps of worker:0," in " ".join(get_verdict(records).problems)
+
+
+def test_step_that_a_killed_server_never_closed_is_not_missing(jobs):
+    script = """
+    model = UseCounts(128)
+    with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+        for index in trainer.iterate_batches(range(40)):
+            if index == 2:
+                wait_for_fault()
+            trainer.minimize_loss(model(index))
+    """
+    settings = SINGLE_WORKER | {"cluster.shard_count": 3, "cluster.failure_timeout_s": 60}
+    job = jobs.start_job(write_job(jobs, script, settings | {"transport.host_relay": False}))
+    wait_for_script(jobs, job)
+    job.signal_node("server:1", signal.SIGSTOP)
+    continue_script(jobs)
+    job.wait_for_event("step_closed", hop="shard", step=2)
+    job.signal_node("server:1")
+    job.wait_for_exit()
+    assert "the logs lack" not in str(job.get_report()["verdict"])

@@ -61,12 +61,15 @@ def describe_missing_steps(summary: JobSummary, max_fraction: float) -> str | No
     has_damaged_server |= (
         not summary.step_history.generations.keys() <= summary.generation_sizes.keys()
     )
+    rollback_count = max(len(summary.step_history.generations) - 1, 0)
     total_count = offset + summary.get_step() + count_recomputed_steps(summary)
     for index in range(summary.get_setting("cluster", "shard_count") or 0):
         shard = summary.shards.get(index)
         step_count = total_count - _count_steps_without_shard(summary, index)
         if step_count > 0 and (shard is None or has_damaged_server):
-            fractions[f"shard {index}"] = 1 - (shard.closed_step_count if shard else 0) / step_count
+            # A rollback may have undone a step that only the other shards had closed.
+            logged_count = shard.closed_step_count + rollback_count if shard else 0
+            fractions[f"shard {index}"] = 1 - logged_count / step_count
     if not (names := [name for name, fraction in fractions.items() if fraction > max_fraction]):
         return None
     return (
