@@ -8,8 +8,11 @@ turned out to lack a worker passed after a resume too.
 **Cause.** Only the running processes knew which workers report `checkpoint.best_metric`.
 
 **Fix.** The run's record has them, and the first step whose mean was complete. No manifest is written before that record.
-The set is dropped if the inputs or the metric's name change, since another script may validate elsewhere. If all workers
-validated, so must all of another worker count.
+The set is dropped if the inputs or the metric's name change, since another script may validate elsewhere.
+Workers that a launch adds may join its first mean.
+
+**Failed attempt.** If all workers had validated, so had all of another worker count. A model tester showed that this refused
+every mean of a script that validates on worker 0, after a resume from one worker to two.
 
 **Cost.** One revision of the record per change of the set. Earlier releases' records lack the field, so their first mean defines it.
 

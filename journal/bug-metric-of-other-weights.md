@@ -11,6 +11,8 @@ the threshold, although a checkpoint has only the shards' weights.
 if any pass had other weights, or if only a modified copy ran. Without a visible pass, as under `torch.compile`, the weights at
 `model.eval()` and at the call decide.
 
+A model tester found that the passes of skipped epochs counted toward the next validation, which refused every resume. They no longer do.
+
 **Rejected.** Exporting the validated weights. They would have to travel to the stores outside any version, differ between workers, and
 match no optimizer state. An average in the model's buffers is exported already.
 

@@ -161,3 +161,9 @@ def test_unpickled_table_accepts_jagged_ids_and_weights(mode, padding_idx):
     weights = torch.nested.nested_tensor_from_jagged(torch.rand(7), offsets)
     arguments = (ids, None, weights) if mode == "sum" else (ids,)
     assert_close(served(*arguments).unbind(), table(*arguments).unbind())
+
+
+def test_exported_table_accepts_strided_ids():
+    table, ids = DynamicEmbedding(3), IDS[:16].view(4, 4)
+    exported = torch.export.export(train_and_convert(table), (ids,)).module()
+    assert exported(ids.T).equal(table(ids.T))

@@ -81,23 +81,25 @@ def test_resumed_job_does_not_accept_the_mean_of_a_subset(jobs):
 
 
 @pytest.mark.parametrize(
-    ("condition", "overrides"),
-    [("trainer.worker_index == 0", {}), ("True", {"cluster.worker_count": 3})],
+    ("conditions", "worker_counts"),
+    [(("True", "index == 0"), (2, 2)), (("True",) * 2, (2, 3)), (("index == 0",) * 2, (1, 2))],
 )
-def test_resumed_job_may_have_other_validators(jobs, condition, overrides):
+def test_resumed_job_may_have_other_validators(jobs, conditions, worker_counts):
     """Either the script is edited, or the job has another worker."""
     script = """
     model = UseCounts(1)
     with Trainer(model, SGD(model.parameters(), 2.0)) as trainer:
         for step in trainer.iterate_batches(lambda partition, step: step):
             trainer.minimize_loss(model(0))
+            index = trainer.worker_index
             if step in (1, 5) and CONDITION:
                 trainer.average_metrics({"score": step})
     """
-    settings = SETTINGS | {"job.step_count": 4}
-    jobs.run_job(write_job(jobs, script.replace("CONDITION", "True"), settings))
-    settings |= overrides | {"job.step_count": 8, "checkpoint.best_threshold": 5}
-    job_file = write_job(jobs, script.replace("CONDITION", condition), settings)
+    settings = SETTINGS | {"job.step_count": 4, "cluster.worker_count": worker_counts[0]}
+    jobs.run_job(write_job(jobs, script.replace("CONDITION", conditions[0]), settings))
+    settings["cluster.worker_count"] = worker_counts[1]
+    settings |= {"job.step_count": 8, "checkpoint.best_threshold": 5}
+    job_file = write_job(jobs, script.replace("CONDITION", conditions[1]), settings)
     job = jobs.start_job(job_file, "--resume")
     job.wait_for_exit()
     assert "select no best checkpoint" not in job.read_output()
@@ -183,3 +185,21 @@ def test_rollback_of_the_step_before_a_validation_repeats_both(jobs):
     settings = SETTINGS | {"cluster.worker_count": 2, "checkpoint.best_threshold": 5}
     model = run_with_rollback(jobs, script, settings).load_model()
     assert (model["counts"], model["batch_count"]) == (10, 5)
+
+
+def test_swapped_weights_of_a_skipped_epoch_do_not_count_for_a_repeated_validation(jobs):
+    script = """
+    model = UseCounts(1)
+    with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+        for epoch in range(2):
+            for _ in trainer.iterate_batches(range(3)):
+                trainer.minimize_loss(model(0))
+            assert not (epoch and "FAILS" in os.environ)
+            trainer.average_metrics({"score": model(0) + epoch})
+            model.counts.data.neg_()
+            trainer.average_metrics({"swapped_score": model(0)})
+            model.counts.data.neg_()
+    """
+    job_file = write_job(jobs, script, SETTINGS | SINGLE_WORKER | {"checkpoint.best_threshold": 2})
+    jobs.run_job(job_file, ExitCode.FAILED, environment={"FAILS": "1"})
+    assert jobs.run_job(job_file).load_model()["counts"] == 6

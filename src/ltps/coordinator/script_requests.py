@@ -220,8 +220,11 @@ class ScriptRequests:
             offering = {index for index, offer in offers.items() if name in offer.values}
             known, is_best = self._validator_indexes[name], name == config.checkpoint.best_metric
             missing |= known - offering if is_best else known - offers.keys() - waiting
-            if is_best and known and offering - known:
-                self._best.validators.invalidate_means(step)
+            if is_best:
+                validators = self._best.validators
+                if known and offering.difference(known, validators.added_indexes):
+                    validators.invalidate_means(step)
+                validators.added_indexes = range(0)
             known |= offering
         if missing:
             cause = "did not call it" if missing <= running else "was lost or stopped"

@@ -1,5 +1,7 @@
 """Keeps the workers that report `checkpoint.best_metric` in the run's record, for a resume."""
 
+from msgspec.structs import astuple
+
 from ltps.checkpoint.format import compute_checksum
 from ltps.checkpoint.records import ValidatorRecord
 from ltps.coordinator.cluster import Cluster
@@ -10,6 +12,8 @@ class Validators:
         self.indexes: set[int] = set()
         self.first_valid_step = 0
         """The means before it have turned out to lack one of `indexes`, so none may pass."""
+        self.added_indexes = range(0)
+        """Workers that this launch has added. They may join its first mean."""
         self._cluster = cluster
         self._merged: ValidatorRecord | None = None
 
@@ -24,11 +28,10 @@ class Validators:
         if (stored := catalog.run.validators) is not self._merged and stored:
             self._merge_record(stored)
         if self.indexes and catalog.has_committed:
-            known = (stored.indexes, stored.first_valid_step) if stored else None
-            current = sorted(self.indexes), self.first_valid_step
-            if known != current or stored is not self._merged:
-                worker_count = cluster.config.cluster.worker_count
-                self._merged = ValidatorRecord(self._compute_digest(), worker_count, *current)
+            worker_count = cluster.config.cluster.worker_count - len(self.added_indexes)
+            current = worker_count, sorted(self.indexes), self.first_valid_step
+            if not stored or stored is not self._merged or current != astuple(stored)[1:]:
+                self._merged = ValidatorRecord(self._compute_digest(), *current)
                 catalog.update_run(validators=self._merged)
 
     def _merge_record(self, stored: ValidatorRecord) -> None:
@@ -37,10 +40,9 @@ class Validators:
         best = self._cluster.catalog.run.best
         if is_same_script or (best and best.manifest.checkpoint_id.step < stored.first_valid_step):
             self.invalidate_means(stored.first_valid_step)
-        if is_same_script and len(stored.indexes) == stored.worker_count:
-            self.indexes.update(range(worker_count))
-        elif is_same_script and stored.worker_count == worker_count:
-            self.indexes.update(stored.indexes)
+        if is_same_script:
+            self.indexes.update(index for index in stored.indexes if index < worker_count)
+            self.added_indexes = range(stored.worker_count, worker_count)
 
     def _compute_digest(self) -> str:
         inputs = sorted(self._cluster.catalog.run.inputs.items())

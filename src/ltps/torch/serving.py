@@ -105,7 +105,8 @@ def _resolve_ids(table: Any, key: int, ids: Tensor) -> tuple[Tensor, Tensor, Non
         torch.index_select(table.weight, 0, rows),
         _generate_rows(table, key, flat_ids),
     )
-    positions = torch.empty_like(ids.contiguous())  # Nested ids pass their offsets on.
+    # Nested ids pass their offsets on. `torch.export` omits a `contiguous()` without an effect.
+    positions = torch.empty_like(ids.contiguous(), memory_format=torch.contiguous_format)
     indices = _flatten_ids(positions).copy_(torch.arange(flat_ids.size(0), device=ids.device))
     # This use of `indices` keeps a dead-code elimination from removing the copy.
     return positions, values.view(indices.size(0), table.embedding_dim), None
@@ -114,7 +115,7 @@ def _resolve_ids(table: Any, key: int, ids: Tensor) -> tuple[Tensor, Tensor, Non
 def _flatten_ids(ids: Any) -> Tensor:
     """Return a view if `ids` is contiguous. A graph cannot branch, but can select an attribute."""
     name = ids.is_nested * "_values" + (1 - ids.is_nested) * "real"  # `real` is the tensor itself.
-    return getattr(ids.contiguous(), name).view(-1)
+    return getattr(ids.contiguous(), name).reshape(-1)
 
 
 def _look_up_padded_bags(

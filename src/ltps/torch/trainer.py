@@ -296,6 +296,7 @@ class Trainer:
     def _finish_step(self, loss: SupportsFloat | None) -> None:
         if self.is_skipping:
             self._reset_checks()
+            self._validation.reset_validation()
             self._steps.end_repetition(loss)
             return
         if not self._replica.pushed_tables:  # No code of the script has run since `_push_rows`.
@@ -377,6 +378,7 @@ class Trainer:
         record_validation()
         scalars = {str(name): _convert_scalar(value) for name, value in values.items()}
         if self.is_skipping:
+            self._validation.reset_validation()
             return self._steps.state.replay.take_means(scalars)
         self._validation.discard_truncated_validation()
         self._validation.begin_pause()

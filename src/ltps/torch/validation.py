@@ -86,6 +86,9 @@ class ValidationMonitor:
 
     def record_step_end(self) -> None:
         self._step_end, self._signals = time.monotonic(), StopSignalMonitor()
+        self.reset_validation()
+
+    def reset_validation(self) -> None:
         if self._weights:
             self._weights.reset_validation()
 
