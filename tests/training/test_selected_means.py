@@ -3,7 +3,14 @@
 import pytest
 
 from ltps.exchange.assignment import ExitCode
-from tests.support.scripts import BEST_SCORE, SINGLE_WORKER, run_with_rollback, write_job
+from tests.support.scripts import (
+    BEST_SCORE,
+    SINGLE_WORKER,
+    STOP_SIGNAL,
+    run_until_interruption,
+    run_with_rollback,
+    write_job,
+)
 from tests.training.settings import EXACT_MODE
 
 SETTINGS = EXACT_MODE | BEST_SCORE | {"checkpoint.best_threshold": 0.5}
@@ -203,3 +210,37 @@ def test_swapped_weights_of_a_skipped_epoch_do_not_count_for_a_repeated_validati
     job_file = write_job(jobs, script, SETTINGS | SINGLE_WORKER | {"checkpoint.best_threshold": 2})
     jobs.run_job(job_file, ExitCode.FAILED, environment={"FAILS": "1"})
     assert jobs.run_job(job_file).load_model()["counts"] == 6
+
+
+@pytest.mark.parametrize(
+    "loops",
+    [
+        "for _ in trainer.iterate_batches(lambda *_: 0): run_iteration()",
+        "for _ in range(4):\n        for _ in trainer.iterate_batches(range(4)): run_iteration()",
+    ],
+    ids=["function", "epochs"],
+)
+def test_rerun_repeats_the_interrupted_validation_of_the_last_step(jobs, loops):
+    script = """
+model, state = UseCounts(1), {"step_count": 0}
+model.register_buffer("owner", torch.tensor(1.0))
+
+def run_iteration():
+    trainer.minimize_loss(model(0))
+    state["step_count"] += 1
+    if trainer.step_index == 5:
+        wait_for_stop_signal()
+    if trainer.step_index % 3 == 2:
+        trainer.average_metrics(state | {"score": model.eval().counts})
+        model.train()
+
+with Trainer(model, SGD(model.parameters(), 2.0), state=state) as trainer:
+    """
+    settings = SETTINGS | {"job.step_count": 6, "checkpoint.best_threshold": 12}
+    job_file = write_job(jobs, script + loops, settings)
+    job = run_until_interruption(jobs, job_file, STOP_SIGNAL)
+    assert job.read_events("checkpoint_saved")[-1]["step"] == 6
+    events = jobs.run_job(job_file).read_events("metrics", source="evaluation")
+    assert [item["values"] for item in events] == [
+        {"step_count": step, "score": 2 * step} for step in (3, 6)
+    ]

@@ -14,7 +14,7 @@ from typing import Any, NamedTuple, NoReturn
 
 from torch import Tensor
 from torch.optim import Optimizer
-from torch.optim.lr_scheduler import LRScheduler, OneCycleLR, ReduceLROnPlateau
+from torch.optim.lr_scheduler import LambdaLR, LRScheduler, OneCycleLR, ReduceLROnPlateau
 
 from ltps.logs.table_events import ModelNotice
 from ltps.tensors.model import GroupSpec, Hyperparameters, ModelSpec, OptimizerKind
@@ -106,6 +106,8 @@ class Schedule:
         """The group index and the option of each edit."""
         self._is_replaying_edits = False
         """After loading a checkpoint of release 0.2 or earlier: skipped epochs repeat the edits."""
+        self._has_provisional_rates = False
+        """Whether a restore has computed them, possibly while the script skips another `epoch`."""
         self._snapshots: deque[_Snapshot] = deque(maxlen=_SNAPSHOT_COUNT)
         self._record_initial_options()
 
@@ -201,7 +203,23 @@ class Schedule:
         self._check_variables()
         if step < self._step and self.schedulers:
             self._load_snapshot(step)
+        elif step == self._step and self._has_provisional_rates:
+            self._recompute_rates()
+        self._has_provisional_rates = False
         self._advance_schedulers(step)
+
+    def _recompute_rates(self) -> None:
+        step, groups = self._step, [group for _, group in self._groups]
+        edits = {
+            (index, option): groups[index][option]
+            for index, option in self._edited_keys
+            if option in groups[index]
+        }
+        self._load_snapshot(step)
+        self._advance_schedulers(step)
+        for (index, option), value in edits.items():
+            groups[index][option] = value
+        self._edited_keys = set(edits)
 
     def has_edits(self) -> bool:
         self._record_edits()
@@ -244,6 +262,8 @@ class Schedule:
         if step != self._step or not self._edited_keys <= values.keys():
             self._load_snapshot(step)
             self._advance_schedulers(step)
+            members = (member for item in self.schedulers for member in _list_members(item))
+            self._has_provisional_rates = any(isinstance(item, LambdaLR) for item in members)
         for (index, option), value in values.items():
             self._groups[index][1][option] = _decode_option(value)
         self._edited_keys, self._options = set(values), self._read_options()

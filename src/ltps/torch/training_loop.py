@@ -15,6 +15,7 @@ from ltps.torch.loop_counters import LoopCounters
 from ltps.torch.loop_replay import MAX_LOGGED_LOOP_COUNT
 from ltps.torch.replica import ModelReplica
 from ltps.torch.schedule import Schedule
+from ltps.torch.serialization import decode_value
 from ltps.torch.worker_steps import WorkerSteps, fail_job
 from ltps.worker.client import WorkerClient
 from ltps.worker.node import StepStart
@@ -43,6 +44,7 @@ class TrainingLoop:
         self._prefetcher = prefetcher
         self._initial_buffers: set[bytes] = set()
         self._empty_loop_counter = itertools.count(1)
+        self._owes_last_iteration = False
         self._finished_loop_count = 0
         self._final_state: WorkerState | None = None
 
@@ -105,7 +107,7 @@ class TrainingLoop:
                 steps.require_sequential_steps(BEFORE_FIRST_STEP)
             state.record_initial_state()
             if steps.start is None and not state.generation:  # It started after the last step.
-                state.restore_states(self._client.get_restored_states(), 0)
+                self._restore_last_step()
         try:
             yield from self._run_steps(batches)
         finally:
@@ -113,6 +115,21 @@ class TrainingLoop:
                 self._close_loop(batches)
         if steps.is_finished and not (state.generation or steps.is_last_loop):
             yield from self._skip_finished_loop(source)
+
+    def _restore_last_step(self) -> None:
+        """A stop may have interrupted that step's iteration, which is then repeated as usual."""
+        state, states = self._state, self._client.get_restored_states()
+        state.restore_states(states, 0)
+        own = states.get(self._steps.worker_index)
+        if own and own.step == self._client.config.job.step_count and _is_mid_iteration(own):
+            state.generation, self._steps.step_index = self._client.get_generation(), own.step
+            self._owes_last_iteration = True
+
+    def _repeat_iteration(self, next_step: int) -> Iterator[Any]:
+        self._state.end_skipping()
+        self._steps.step_index = next_step - 1
+        self._schedule.seek_step(self._steps.step_index)
+        yield from self._state.repeat_iteration()
 
     def _skip_finished_loop(self, source: Iterable[Any]) -> Iterator[Any]:
         """Yield one batch to a script that has started after the last step, and undo its effect.
@@ -179,7 +196,17 @@ class TrainingLoop:
     def _run_steps(self, batches: BatchSource) -> Generator[Any, None, None]:
         steps = self._steps
         while not steps.is_finished:
-            if (start := steps.start) is None:
+            if (start := steps.start) is None and self._owes_last_iteration:
+                next_step = self._state.next_step
+                if self._is_loop_skipped() and not steps.is_last_loop:
+                    yield from self._state.seek_step(next_step, is_last_loop=False)
+                    return
+                yield from self._state.replay_ended_counts(self._set_step_index)
+                self._owes_last_iteration = False
+                if self._state.can_repeat_iteration(next_step):
+                    yield from self._repeat_iteration(next_step)
+                self._state.end_skipping()
+            elif start is None:
                 self._state.variables.observe_values()
                 if steps.is_last_loop and steps.data_end is DataEnd.CERTAIN:
                     self._client.set_loop_progress(None)
@@ -192,10 +219,7 @@ class TrainingLoop:
                     continue
                 yield from self._state.replay_ended_counts(self._set_step_index)
                 if self._state.can_repeat_iteration(start.step):
-                    self._state.end_skipping()
-                    steps.step_index = start.step - 1
-                    self._schedule.seek_step(steps.step_index)
-                    yield from self._state.repeat_iteration()
+                    yield from self._repeat_iteration(start.step)
                     continue
                 if self._is_at_restored_position(start):  # A skipped batch stands for that step's.
                     steps.step_index = max(self._state.trained_version - 1, 0)
@@ -273,3 +297,7 @@ class TrainingLoop:
         buffers = {state.buffers for state in start.restored_states.values()}
         has_new_buffers = not start.step and not buffers <= self._initial_buffers
         return self._steps.has_averaged_before_loop or has_new_buffers
+
+
+def _is_mid_iteration(state: WorkerState) -> bool:
+    return bool(decode_value(state.trainer_state)["trainer"].get("is_mid_iteration"))

@@ -151,6 +151,11 @@ class WorkerClient:
         """Return the array that every StepStart refers to."""
         return self._node.dense
 
+    def get_generation(self) -> int:
+        """Return that of `get_restored_states`."""
+        assignment = self._control and self._control.assignment
+        return assignment.generation if assignment else 0
+
     def get_restored_states(self) -> dict[int, WorkerState]:
         return self._node.control.restored_states
 
