@@ -200,6 +200,8 @@ class Register(Message, frozen=True):
     saved_step: int | None = None
     """The newest that an earlier leader of this run has reported to the sender."""
     relay_id: PeerId | None = None
+    previous_index: int | None = None
+    """See `NodeContext`."""
 
 
 class Registered(Message, frozen=True):

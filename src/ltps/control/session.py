@@ -169,6 +169,7 @@ class SessionNode:
             site=self._context.site,
             index=self.identity.index if self.identity else None,
             requested_index=self._context.requested_index,
+            previous_index=self._context.previous_index,
             has_job_started=has_job_started,
             chunk_size=self._network.get_chunk_size(),
             settings=messages.get_shared_settings(self._context.config),

@@ -34,6 +34,9 @@ class IndexTable:
     def find_index(self, slot: Slot) -> int | None:
         return record.index if (record := self._by_slot.get(slot)) else None
 
+    def is_unused_worker_index(self, index: int | None) -> bool:
+        return index in range(self._cluster.worker_count) and index not in self._by_role["worker"]
+
     def choose_index(
         self, slot: Slot, site: str, can_reassign: Callable[[IndexRecord], bool]
     ) -> int | None:

@@ -4,6 +4,8 @@ A member that is silent is only *unresponsive*, and may come back. *Eviction* is
 applies to a process that has exited or been replaced, and to a worker that left a generation.
 """
 
+import functools
+
 from ltps.control import messages
 from ltps.control.clock import ActiveClock
 from ltps.control.peer_list import DeltaEncoder
@@ -224,6 +226,8 @@ class Membership:
         if slot.role == "launcher":
             # Its index is only a name, which is not worth an eviction after a conflict.
             candidates = candidates[-1:]
+        elif self.indexes.is_unused_worker_index(registration.previous_index):
+            candidates.append(registration.previous_index)  # The metadata was lost.
         index = next((index for index in candidates if index is not None), None)
         if index is None:
             index = self._choose_index(registration)
@@ -278,17 +282,29 @@ class Membership:
         if self.is_incomplete() and role != "launcher":
             return None
 
+        # A DataLoader binds a partition to an index, but only the configuration to a site.
+        scope = self._context.config.data.scope if role == "worker" else "global"
+        has_all_workers = functools.cache(lambda: self._has_all_workers(registration.slot))
+
         def can_reassign(record: IndexRecord) -> bool:
             holder = self._by_role[role].get(record.index)
+            is_other_site = scope != "global" and record.site != registration.site
             if not self.has_job_started:
+                if (is_other_site or scope == "worker") and not has_all_workers():
+                    return False  # The host with that partition's data may still be starting.
                 return holder is None or (role == "worker" and not holder.is_responsive)
-            # A DataLoader binds a partition to an index, but only the configuration to a site.
-            is_bound = self._context.config.data.scope != "global"
-            if role != "worker" or (is_bound and record.site != registration.site):
+            if role != "worker" or is_other_site:
                 return False
             return self.is_lost(holder.peer.peer_id) if holder else self._is_detector_reliable()
 
         return self.indexes.choose_index(registration.slot, registration.site, can_reassign)
+
+    def _has_all_workers(self, new_slot: messages.Slot) -> bool:
+        """Return whether the workers that have an index or wait for one fill the job."""
+        slots = {new_slot, *(item.slot for item in self._waiting.values())}
+        slots.update(member.slot for member in self.get_members("worker"))
+        count = sum(slot.role == "worker" for slot in slots)
+        return count >= self._context.config.cluster.worker_count
 
     def _evict_exited(self, peer_id: PeerId, reason: str) -> None:
         self.evict_process(peer_id, reason)

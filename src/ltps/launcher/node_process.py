@@ -1,10 +1,12 @@
 """Hosts one coordinator, server or worker node in a real process."""
 
+import contextlib
 import dataclasses
 import os
 import socket
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import cast
 
 from ltps.exchange.assignment import Outcome
@@ -27,6 +29,18 @@ from ltps.logs.exchange_events import StepClosed, WorkerStep
 FAULT_POLL_INTERVAL_S = 0.02
 
 
+def _get_index_path(launch: Launch, spec: ProcessSpec) -> Path | None:
+    """Return the file that keeps a worker's index, in case the coordinator loses its metadata."""
+    is_bound = launch.connection.config.data.scope != "global" and spec.requested_index is None
+    return Path(spec.data_directory, "index") if is_bound and spec.role == "worker" else None
+
+
+def _read_previous_index(path: Path | None) -> int | None:
+    with contextlib.suppress(OSError, ValueError):
+        return int(path.read_text()) if path else None
+    return None
+
+
 class ProcessEvents(EventWriter):
     """Also logs ProcessStarted, and reports the process's first step to the launcher."""
 
@@ -37,12 +51,17 @@ class ProcessEvents(EventWriter):
         self._reports = launch.reports
         self._spec = spec
         self._has_stepped = False
+        self._index_path = _get_index_path(launch, spec)
 
     def set_node_name(self, name: str) -> None:
         if name != self._node_name:
             super().set_node_name(name)
             self.emit(ProcessStarted(os.getpid(), socket.gethostname(), self._spec.data_directory))
             self._reports.send_report(IdentityAssigned(self._spec.name))
+            if self._index_path:
+                with contextlib.suppress(OSError):
+                    self._index_path.parent.mkdir(exist_ok=True)
+                    self._index_path.write_text(name.partition(":")[2])
 
     def emit(self, event: Event) -> None:
         super().emit(event)
@@ -71,6 +90,7 @@ class NodeProcess:
             site=spec.site,
             local_index=spec.local_index,
             requested_index=spec.requested_index,
+            previous_index=_read_previous_index(_get_index_path(launch, spec)),
         )
         self.host_network: HostNetwork | None = None
         if listener := launch.get_relay_listener(spec):

@@ -192,3 +192,5 @@ class NodeContext:
     """Cluster-wide index, or None to let the coordinator assign one."""
     relay: Peer | None = None
     """The process through which a worker exchanges its gradients and parameters, if any."""
+    previous_index: int | None = None
+    """That of a worker's last process on this host, if only some hosts can read its partition."""
